@@ -91,7 +91,7 @@ public final class Device implements DeviceApi, Closeable {
             grid,
             new TransferSlots(scheduler, grid::getUploadBatchBytes),
             new TransferSlots(scheduler, () -> FolderContent.MAX_BATCH_BYTES),
-            QueueBudgets.createDefault());
+            QueueBudgets.createWithChangeLimit(config.changeLimit()));
     KeyValueStore settings =
         DamagedStores.openStore(
             stores,

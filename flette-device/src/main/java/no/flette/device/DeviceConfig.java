@@ -4,17 +4,27 @@ import java.util.Map;
 import no.flette.device.filter.LocklessTypes;
 import no.flette.device.filter.Selection;
 import no.flette.device.filter.SelectionSetting;
+import no.flette.device.work.QueueBudgets;
 
 /**
  * The settings of a device that are not part of the membership.
  *
  * @param selectionsByFolderName a folder without an entry is kept whole
+ * @param changeLimit the number of local changes at which the queue is full
  */
 public record DeviceConfig(
     Map<String, Selection> selectionsByFolderName,
     LocklessTypes locklessTypes,
-    SelectionSetting.Writer selectionWriter) {
+    SelectionSetting.Writer selectionWriter,
+    int changeLimit) {
   public static final DeviceConfig DEFAULT = new DeviceConfig(Map.of());
+
+  public DeviceConfig(
+      Map<String, Selection> selectionsByFolderName,
+      LocklessTypes locklessTypes,
+      SelectionSetting.Writer selectionWriter) {
+    this(selectionsByFolderName, locklessTypes, selectionWriter, QueueBudgets.DEFAULT_CHANGE_LIMIT);
+  }
 
   /** Creates settings that exist only in memory. */
   public DeviceConfig(Map<String, Selection> selectionsByFolderName) {

@@ -108,6 +108,8 @@ final class FolderOpener {
             Stream.concat(evidence.markerNames().stream(), metadata.getRootMarkers().stream())
                 .toList(),
             environment.random());
+    List<String> delayedPaths =
+        index.getJournal().listDelayed().stream().map(SpooledFile::spoolPath).toList();
     if (!isKnown) {
       List<SpooledFile> saves = listUnpublishedSaves(evidence);
       boolean isRootIntact =
@@ -143,13 +145,16 @@ final class FolderOpener {
             scheduler.offloadWork(
                 Lane.INTERACTIVE,
                 () -> {
+                  Set<String> knownPaths = new HashSet<>(usedPaths);
+                  knownPaths.addAll(delayedPaths);
                   if (!isKnown) {
-                    Orphans.preservePrivateArea(root, usedPaths, environment.random());
+                    // The delayed copies are of files that the restore wrote, and are deleted.
+                    Orphans.preservePrivateArea(root, knownPaths, environment.random());
                   }
                   RootMarker marker =
                       new RootMarker(
                           root, folder.id(), evidence, isKnown, newName, this::stopDevice);
-                  PrivateArea.prepareDirectories(root, usedPaths);
+                  PrivateArea.prepareDirectories(root, isKnown ? knownPaths : usedPaths);
                   return SharedFileSystem.wrapWorkingCopy(
                       new WorkingCopy(root, environment.clock(), marker));
                 }))

@@ -81,6 +81,7 @@ final class FolderSync implements Closeable {
     engine.getForgottenMoves().startTracking();
     context.writeAccess().startTracking(context.generations(), monitor::flushEvents);
     engine.getBlockedTargets().startTracking(scans, monitor::flushEvents);
+    engine.getBarrier().startTracking(monitor::flushWatcher);
     context.getScheduler().observeFuture(recovered, _ -> {});
     rebuild.startRebuild();
   }

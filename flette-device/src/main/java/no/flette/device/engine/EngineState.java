@@ -6,6 +6,7 @@ import no.flette.core.PathKeys;
 import no.flette.device.index.Entry;
 import no.flette.device.index.LocalFile;
 import no.flette.device.index.Snapshot;
+import no.flette.device.publish.Draft;
 import no.flette.device.publish.Spool;
 import no.flette.device.rebuild.Rebuild;
 import no.flette.device.reconcile.DeleteBurst;
@@ -30,6 +31,8 @@ record EngineState(
     RenameCandidates renameCandidates,
     Suspensions suspensions,
     CatchUp catchUp,
+    DetectionBarrier barrier,
+    ContentLinks contentLinks,
     DeleteBurst deleteBurst,
     RestoreDetector restoreDetector,
     BlockedTargets blockedTargets,
@@ -57,6 +60,11 @@ record EngineState(
     getRenamePairs().splitPair(task);
     long generation = task.getChange().generation;
     renameCandidates.removeTask(task);
+    Draft draft = task.getChange().draft;
+    if (draft == null || draft.spooled() == null) {
+      spool.discardDelayedSave(task.path);
+      task.saveReadNanos = null;
+    }
     task.change = null;
     if (spool.findOldest(task.path) != null) {
       table
@@ -66,10 +74,7 @@ record EngineState(
     task.changeEndNanos = context.getMonotonicNanos();
     task.install.name = InstallFacts.Name.FREE;
     context.transfers().getUploader().forgetUpload(task.path);
-    if (task.rescanGeneration != Generations.NONE && table.hasDependents(task.path)) {
-      // A delete may be waiting for the file that the deferred scan has found.
-      scans.startRenameSearch();
-    }
+
     table.repeatScan(task);
     table.wakeDependents(task.path);
     requestIfUnsettled(task.path, task.lane);

@@ -103,6 +103,10 @@ public final class FolderEngine {
     return state.blockedTargets();
   }
 
+  public DetectionBarrier getBarrier() {
+    return state.barrier();
+  }
+
   public Commands getCommands() {
     return new Commands(state, runner.getMovePublisher().getVersionPublisher());
   }
@@ -250,7 +254,7 @@ public final class FolderEngine {
     return table.getRowChanges().listTasks(directory).stream().map(task -> task.path).toList();
   }
 
-  /** Returns whether bulk scans must pause. Changes not yet found stay in the working copy. */
+  /** Returns whether bulk scans must defer what they find. It stays in the working copy. */
   public boolean isFull() {
     return table.getCounts().getChanges().isExhausted();
   }
@@ -277,10 +281,31 @@ public final class FolderEngine {
   public void reportActivity(String directory) {
     table.listHeldTasks(directory).forEach(table::retryTask);
     state.blockedTargets().reportActivity(directory);
-    if (isFull()) {
-      // The paused scanner cannot tell whether a removal of the root is still going on.
-      state.deleteBurst().recordPossibleRemoval(context.getMonotonicNanos());
+  }
+
+  /** Reports the watch event of a removal, whose scan a full queue may defer. */
+  public void reportRemoval(Entry entry) {
+    LocalFile file = entry.local();
+    if (isFull() && file != null && !file.isRemoved() && !table.isSwapping(entry.path())) {
+      state.deleteBurst().recordRemoval(context.getMonotonicNanos(), file.snapshot().stat().size());
     }
+    addRenameSource(entry, context.getGeneration());
+  }
+
+  /**
+   * Returns whether a full queue must take the change at {@code entry}, because the path or the
+   * other half of its rename already has a task.
+   *
+   * @param stat null if the path was absent
+   */
+  public boolean isRelatedToTask(Entry entry, @Nullable FileStat stat) {
+    return hasChange(entry.path())
+        || (stat == null
+            ? !state.renameCandidates().listTargets(entry).isEmpty()
+            : state
+                .renameCandidates()
+                .streamSources(entry.path(), stat)
+                .anyMatch(source -> table.findTask(source.path()) != null));
   }
 
   /** Reports that the grid's state at {@code path} may have changed. */
@@ -305,7 +330,7 @@ public final class FolderEngine {
 
   /** Reports a merged segment, after the installs of its paths were requested. */
   public void linkRenames(Segment segment) {
-    new ContentLinks(index, table).linkTasks(segment);
+    state.contentLinks().linkTasks(segment);
     followUps.observeSegment(segment);
     republisher.observeSegment(segment);
   }

@@ -2,6 +2,8 @@ package no.flette.device.engine;
 
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import no.flette.core.DotSet;
+import no.flette.core.Hash;
 import no.flette.device.reconcile.InstallFacts;
 import no.flette.device.reconcile.Operation;
 import no.flette.device.reconcile.Outcome;
@@ -49,6 +51,12 @@ final class InstallProgress {
   // The other path of a pair of ContentLinks.
   @Nullable String contentSourcePath;
   @Nullable String contentTargetPath;
+
+  /** The content under which {@link ContentLinks} lists this install. */
+  @Nullable Hash linkedHash;
+
+  /** What the writers of this path's segments had merged, and this device had not. */
+  DotSet missingDots = DotSet.EMPTY;
 
   /** Whether the file of a merged move could not be renamed to this path, and must be copied. */
   boolean hasMoveFailed;

@@ -70,7 +70,7 @@ final class InstallView implements InstallFacts {
       return new Move.None();
     }
     MoveView view = new MoveView(state, index, task, entry);
-    return isCopyOperation() ? view.getCopyMove() : view.getMove(getOperation());
+    return isCopyOperation() ? view.getCopyMove(getOperation()) : view.getMove(getOperation());
   }
 
   @Override

@@ -90,6 +90,15 @@ final class LocalChange {
 
   int uploadCount;
 
+  /** The file whose copy was last attempted during a {@link HeuristicDelay}. */
+  @Nullable FileStat delayedStat;
+
+  /** Whether the path is reported as blocked by a {@link HeuristicDelay}. */
+  boolean isHeld;
+
+  /** The round of the {@link DetectionBarrier} that the present state awaits; 0 if none yet. */
+  long barrierRound;
+
   @Nullable Draft draft;
   boolean isFresh;
   private DiskState state = new DiskState.Suspected();
@@ -115,6 +124,9 @@ final class LocalChange {
   /** Records what a scan suggests. A scan can be stale, so only a read leads to a commit. */
   void setHint(DiskState newState, long nowNanos) {
     if (!newState.equals(state)) {
+      if (newState instanceof DiskState.Absent || state instanceof DiskState.Absent) {
+        barrierRound = 0;
+      }
       state = newState;
       stateStartNanos = nowNanos;
     }

@@ -47,6 +47,10 @@ final class MovePublisher {
   private final ForgottenMoves forgottenMoves;
   private final Set<FileId> orphanIds = new LinkedHashSet<>();
   private long generation = Generations.NONE;
+
+  /** The oldest generation of the work that the segment in progress does not include. */
+  private long remainingGeneration = Generations.NONE;
+
   private boolean isRunning;
   private int failureCount;
 
@@ -91,13 +95,8 @@ final class MovePublisher {
   /** Starts the next segment, if there is work and the folder is writable. */
   void resumePublishing(long workGeneration) {
     boolean hasMoves = index.getCount(Counter.UNPUBLISHED_MOVES) > 0;
-    generation =
-        context
-            .generations()
-            .moveWork(
-                Generations.Kind.PUBLICATION,
-                generation,
-                hasMoves ? Math.min(generation, workGeneration) : Generations.NONE);
+    remainingGeneration = Math.min(remainingGeneration, workGeneration);
+    setGeneration(hasMoves ? Math.min(generation, workGeneration) : Generations.NONE);
     if (!isRunning
         && (hasMoves || !orphanIds.isEmpty())
         && context.log().findWriteProblem().isEmpty()
@@ -117,6 +116,11 @@ final class MovePublisher {
                         .thenCompose(deletedPaths -> sealSegment(lane, deletedPaths)));
           });
     }
+  }
+
+  private void setGeneration(long newGeneration) {
+    generation =
+        context.generations().moveWork(Generations.Kind.PUBLICATION, generation, newGeneration);
   }
 
   /**
@@ -153,6 +157,7 @@ final class MovePublisher {
             .filter(file -> file.findUnpublishedLocation() != null)
             .limit(MAX_PATH_COUNT)
             .toList();
+    remainingGeneration = files.size() < MAX_PATH_COUNT ? Generations.NONE : generation;
     RecordSealer sealer = new RecordSealer(index);
     List<LogRecord> records = new ArrayList<>();
     files.stream()
@@ -224,6 +229,10 @@ final class MovePublisher {
       }
     }
     forgottenMoves.clearIfUnused();
+    if (!sealed.isEmpty()) {
+      // A wait must not depend on the moves that keep following it.
+      setGeneration(Math.min(remainingGeneration, context.getGeneration()));
+    }
     isRunning = false;
     resumePublishing(context.getGeneration());
   }

@@ -18,6 +18,11 @@ import org.jspecify.annotations.Nullable;
 record MoveView(EngineState state, FolderIndex index, PathTask task, Entry entry) {
   /** Returns the part in a move of {@code operation}, which is from the path's own plan. */
   Move getMove(Operation operation) {
+    Move move = getOwnMove(operation);
+    return move instanceof Move.None ? state.contentLinks().findRetention(task, operation) : move;
+  }
+
+  private Move getOwnMove(Operation operation) {
     LocalFile main = entry.getMain();
     if (main == null) {
       return operation.previous() == null
@@ -47,7 +52,12 @@ record MoveView(EngineState state, FolderIndex index, PathTask task, Entry entry
     return getOutgoing(main, file.isOrphan() ? null : file.getPath());
   }
 
-  Move getCopyMove() {
+  Move getCopyMove(Operation operation) {
+    Move move = getOwnerMove();
+    return move instanceof Move.None ? state.contentLinks().findRetention(task, operation) : move;
+  }
+
+  private Move getOwnerMove() {
     LocalFile copy = entry.local();
     if (copy == null || copy.copy() == null || copy.version() == null) {
       return new Move.None();

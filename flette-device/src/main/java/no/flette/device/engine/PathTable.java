@@ -1,6 +1,7 @@
 package no.flette.device.engine;
 
 import java.util.Arrays;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -86,6 +87,19 @@ final class PathTable {
 
   List<PathTask> listDependents(String path) {
     return dependentsByPath.listTasks(path);
+  }
+
+  /** Returns whether {@code task} waits for {@code other}, directly or through further paths. */
+  boolean awaitsTask(PathTask task, PathTask other) {
+    Set<PathTask> visited = new HashSet<>();
+    PathTask next = task;
+    while (next != null && !next.equals(other) && visited.add(next)) {
+      next =
+          next.wait == null || next.wait.paths().isEmpty()
+              ? null
+              : findTask(next.wait.paths().getLast());
+    }
+    return other.equals(next);
   }
 
   List<PathTask> listCopyTasks(String ownerPath) {
@@ -307,6 +321,11 @@ final class PathTable {
     return task.isWaitingFor(WaitCondition.EMPTY_DIRECTORY)
         ? task.path
         : PathKeys.getParent(task.path);
+  }
+
+  void clearBlockage(PathTask task) {
+    setBlockage(task, null);
+    updateCounts(task);
   }
 
   private void setBlockage(PathTask task, @Nullable BlockedPath blockage) {

@@ -42,6 +42,9 @@ final class PathTask {
   /** What was last seen at the path, if the last scan, even a deferred one, has found it absent. */
   @Nullable FileStat vanishedStat;
 
+  /** Since when the reads have found a save that is neither published nor queued in the spool. */
+  @Nullable Long saveReadNanos;
+
   /** When the last local change ended. */
   @Nullable Long changeEndNanos;
 

@@ -18,6 +18,7 @@ import no.flette.device.filter.PathFilter;
 import no.flette.device.index.FolderIndex;
 import no.flette.device.index.LocalFile;
 import no.flette.device.index.SpooledFile;
+import no.flette.device.publish.Spool;
 import no.flette.device.publish.UploadBatch;
 import no.flette.device.reconcile.DiskState;
 import no.flette.device.reconcile.LocalState;
@@ -94,6 +95,21 @@ final class PublishSteps {
 
   void spoolSave(PathTask task, DiskState.Present content) {
     spoolCopies.add(spoolSteps.spoolSave(task, content));
+  }
+
+  void copyDelayedSave(PathTask task, DiskState.Present content) {
+    table.startStep(task, PathTask.Status.RUNNING);
+    LocalChange change = task.getChange();
+    change.delayedStat = content.stat();
+    spoolCopies.add(
+        state
+            .spool()
+            .copyDelayedSave(
+                task.path, change.diskName, content, Priority.of(task.lane, change.size))
+            .thenAccept(failure -> {
+              state.spool().setProblem(task.path, failure.map(Spool.Failure::reason).orElse(null));
+              table.finishStep(task);
+            }));
   }
 
   void addUpload(PathTask task) {

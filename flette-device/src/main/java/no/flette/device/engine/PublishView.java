@@ -7,6 +7,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import no.flette.core.FileState;
 import no.flette.core.Hash;
+import no.flette.core.Item;
 import no.flette.core.PathKeys;
 import no.flette.device.filter.PathFilter;
 import no.flette.device.index.Counter;
@@ -16,17 +17,24 @@ import no.flette.device.index.LocalFile;
 import no.flette.device.index.PathSet;
 import no.flette.device.index.SpooledFile;
 import no.flette.device.reconcile.DiskState;
+import no.flette.device.reconcile.HeuristicDelay;
 import no.flette.device.reconcile.LocalState;
 import no.flette.device.reconcile.PublishFacts;
 import no.flette.device.reconcile.RebuildPhase;
 import no.flette.device.reconcile.Step;
 import no.flette.device.reconcile.WaitCondition;
+import no.flette.device.work.ScanQueue;
 import no.flette.grid.log.FolderLog;
 import no.flette.platform.fs.FileStat;
 import org.jspecify.annotations.Nullable;
 
 /** Reads the {@link PublishFacts} of one task. */
 record PublishView(EngineState state, PathTask task, Entry entry) implements PublishFacts {
+  private static final Duration DIRECTORY_RENAME_TIMEOUT = Duration.ofSeconds(5);
+
+  /** The scan of a rebuild can take hours, and a delete is due within 60 s. */
+  private static final Duration REBUILD_BARRIER_TIMEOUT = Duration.ofSeconds(40);
+
   @Override
   public String getPath() {
     return task.path;
@@ -151,8 +159,18 @@ record PublishView(EngineState state, PathTask task, Entry entry) implements Pub
   }
 
   @Override
-  public Duration getRestoreDelay() {
+  public HeuristicDelay getRestoreDelay() {
     return state.restoreDetector().getDelay(task, state.catchUp());
+  }
+
+  @Override
+  public HeuristicDelay getOpenFileDelay() {
+    return state.restoreDetector().getOpenFileDelay(task);
+  }
+
+  @Override
+  public boolean needsDelayedCopy(DiskState.Present present) {
+    return needsSpoolCopy(present) && !present.stat().equals(task.getChange().delayedStat);
   }
 
   @Override
@@ -177,15 +195,17 @@ record PublishView(EngineState state, PathTask task, Entry entry) implements Pub
   }
 
   @Override
-  public boolean isScanning() {
-    return state.scans().hasPendingListings();
+  public boolean hasPassedBarrier() {
+    return state.barrier().hasPassed(task.getChange())
+        || (state.context().index().getMetadata().isHashing()
+            && getDiskStateAge().compareTo(REBUILD_BARRIER_TIMEOUT) >= 0);
   }
 
   @Override
   public boolean isSearchingRenames() {
     return state.suspensions().hasDirectories()
-        || (state.scans().isSearchingRenames()
-            && !state.table().getCounts().getChanges().isExhausted());
+        || state.scans().isSearchingRenames()
+        || state.scans().hasDeferredScans(ScanQueue.ChangeType.ABSENT);
   }
 
   /** The rebuild cannot end while waiting deletes pause its scan. */
@@ -231,7 +251,13 @@ record PublishView(EngineState state, PathTask task, Entry entry) implements Pub
 
   @Override
   public boolean mayBeRenamed() {
-    return task.getChange().mayBeRenamed;
+    LocalChange change = task.getChange();
+    FileStat stat = change.newFileStat;
+    // A rename raises the change time. One of an ancestor is normally found within the timeout.
+    return change.mayBeRenamed
+        && change.renamedFrom == null
+        && (getChangeAge().compareTo(DIRECTORY_RENAME_TIMEOUT) < 0
+            || (stat != null && stat.changeNanos() != stat.modifiedNanos()));
   }
 
   @Override
@@ -240,10 +266,14 @@ record PublishView(EngineState state, PathTask task, Entry entry) implements Pub
   }
 
   @Override
-  public Duration getDeleteBurstDelay() {
+  public HeuristicDelay getDeleteBurstDelay() {
+    LocalChange change = task.getChange();
     return state
         .deleteBurst()
-        .getDelay(task.getChange().getStateStartNanos(), state.context().getMonotonicNanos());
+        .getDelay(
+            change.getStateStartNanos(),
+            state.context().getMonotonicNanos(),
+            /* mayHold= */ change.barrierRound == 0);
   }
 
   @Override
@@ -267,6 +297,54 @@ record PublishView(EngineState state, PathTask task, Entry entry) implements Pub
       }
     }
     return null;
+  }
+
+  @Override
+  public Optional<String> findPrecedingPath() {
+    // Either half of a pair seals both.
+    return Stream.concat(Stream.of(task), Stream.ofNullable(task.getChange().partner))
+        .filter(member -> member.vanishedStat == null)
+        .flatMap(member ->
+            Stream.concat(
+                streamPredecessorTargets(member), Stream.ofNullable(findReplacingAncestor(member))))
+        .filter(target ->
+            !target.equals(task)
+                && !target.equals(task.getChange().partner)
+                && !target.isStalled()
+                && !state.table().awaitsTask(target, task))
+        .map(target -> target.path)
+        .findFirst();
+  }
+
+  private @Nullable PathTask findReplacingAncestor(PathTask member) {
+    for (String path = PathKeys.getParent(member.path);
+        !path.isEmpty();
+        path = PathKeys.getParent(path)) {
+      PathTask ancestor = state.table().findTask(path);
+      LocalFile row =
+          ancestor == null || ancestor.change == null
+              ? null
+              : state.context().index().getEntry(path).local();
+      if (row != null
+          && row.isDirectory()
+          && !row.isRemoved()
+          && row.version() != null
+          && !(row.version().item() instanceof Item.Directory)) {
+        return ancestor;
+      }
+    }
+    return null;
+  }
+
+  private Stream<PathTask> streamPredecessorTargets(PathTask member) {
+    Entry memberEntry = state.context().index().getEntry(member.path);
+    LocalFile file = memberEntry.local();
+    return file == null || file.version() == null
+        ? Stream.empty()
+        : state.renameCandidates().listTargets(memberEntry).stream()
+            .filter(target ->
+                file.snapshot()
+                    .hasSizeAndTimeOf(Objects.requireNonNull(target.getChange().newFileStat)));
   }
 
   @Override

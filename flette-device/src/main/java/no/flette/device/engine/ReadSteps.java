@@ -98,7 +98,7 @@ final class ReadSteps {
             : null;
     boolean awaitsClose =
         !(facts.getLocalState() instanceof LocalState.Unscanned)
-            && state.restoreDetector().mayBePartial(task.path);
+            && state.restoreDetector().getOpenFileDelay(task).isActive();
     change.ignoresWriters =
         spooled == null
             && !awaitsClose
@@ -140,6 +140,7 @@ final class ReadSteps {
     DiskState checked = checkResult(read, result);
     if (read.spooled() == null) {
       state.restoreDetector().observeState(task, read.request().local(), checked);
+      state.spool().queueIfOverwritten(task.path, checked);
     }
     if (checked instanceof DiskState.Present present) {
       state.loadedDocuments().observeCapture(task, present);

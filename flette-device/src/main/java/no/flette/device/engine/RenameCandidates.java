@@ -1,15 +1,19 @@
 package no.flette.device.engine;
 
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.SequencedMap;
+import java.util.SequencedSet;
 import java.util.TreeMap;
 import java.util.stream.Stream;
 import no.flette.core.Hash;
@@ -75,6 +79,12 @@ final class RenameCandidates {
   /** The tasks that have a {@link LocalChange#newFileStat}. */
   private final NavigableMap<Key, PathTask> targets = new TreeMap<>(Key.ORDER);
 
+  /** The keys in {@link #sources} of each unfinished path. */
+  private final Map<String, List<Key>> sourceKeysByPath = new HashMap<>();
+
+  /** The other keys, oldest first. */
+  private final SequencedSet<Key> finishedSourceKeys = new LinkedHashSet<>();
+
   private final SequencedMap<String, Long> vanishedDirectories = new LinkedHashMap<>();
 
   RenameCandidates(FolderIndex index, PathTable table) {
@@ -99,15 +109,23 @@ final class RenameCandidates {
           && vanishedDirectories.size() > MAX_CANDIDATE_COUNT) {
         vanishedDirectories.pollFirstEntry();
       }
-    } else if (file != null
-        && (stat == null || stat.inode() != file.snapshot().stat().inode())
-        && sources.size() < MAX_SOURCE_COUNT) {
-      sources.put(
+    } else if (file != null && (stat == null || stat.inode() != file.snapshot().stat().inode())) {
+      addSource(
           Key.of(Objects.requireNonNullElse(task.vanishedStat, file.snapshot().stat()), task.path),
           new Source(task.path, file));
     }
     if (stat != null) {
       addTarget(task, file, stat);
+    }
+  }
+
+  private void addSource(Key key, Source source) {
+    if (sources.size() >= MAX_SOURCE_COUNT && !finishedSourceKeys.isEmpty()) {
+      sources.remove(finishedSourceKeys.removeFirst());
+    }
+    if (sources.size() < MAX_SOURCE_COUNT
+        && (sources.put(key, source) == null || finishedSourceKeys.remove(key))) {
+      sourceKeysByPath.computeIfAbsent(key.path(), _ -> new ArrayList<>(1)).add(key);
     }
   }
 
@@ -137,8 +155,17 @@ final class RenameCandidates {
     }
   }
 
+  /** Reports that {@code task} has left the table. */
+  void finishTask(PathTask task) {
+    removeTask(task);
+    finishedSourceKeys.addAll(
+        Objects.requireNonNullElse(sourceKeysByPath.remove(task.path), List.of()));
+  }
+
   void removeFinishedSources() {
-    sources.keySet().removeIf(key -> table.findTask(key.path()) == null);
+    while (!finishedSourceKeys.isEmpty()) {
+      sources.remove(finishedSourceKeys.removeFirst());
+    }
   }
 
   /**
@@ -160,6 +187,8 @@ final class RenameCandidates {
         ? List.of()
         : streamMatches(targets, stat)
             .filter(task -> !(task.getChange().getState() instanceof DiskState.Absent))
+            .filter(
+                task -> !isReusedInode(stat, Objects.requireNonNull(task.getChange().newFileStat)))
             .sorted(Comparator.comparing(task -> task.path, orderByLikelihood(entry.path())))
             .toList();
   }
@@ -249,6 +278,12 @@ final class RenameCandidates {
       return task.vanishedStat;
     }
     return entry.local() == null ? null : entry.local().snapshot().stat();
+  }
+
+  private static boolean isReusedInode(FileStat former, FileStat present) {
+    return former.generation() != 0
+        && present.generation() != 0
+        && former.generation() != present.generation();
   }
 
   private static <T> Stream<T> streamMatches(NavigableMap<Key, T> candidates, FileStat stat) {

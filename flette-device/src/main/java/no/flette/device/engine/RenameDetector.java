@@ -323,11 +323,14 @@ final class RenameDetector {
 
   /** A step that began before the suspension still owns its row, and so does another row move. */
   private void awaitIdlePaths(Rename rename, Runnable action) {
-    if (rowMover.isBusy()
-        || streamTasks(rename)
-            .anyMatch(task ->
-                task.status == PathTask.Status.RUNNING
-                    || task.status == PathTask.Status.SWAPPING)) {
+    List<PathTask> busyTasks =
+        streamTasks(rename)
+            .filter(task ->
+                task.status == PathTask.Status.RUNNING || task.status == PathTask.Status.SWAPPING)
+            .toList();
+    // An upload can take hours, and continues under the new path.
+    busyTasks.forEach(task -> context.transfers().getUploader().interruptUpload(task.path));
+    if (rowMover.isBusy() || !busyTasks.isEmpty()) {
       context.getScheduler().scheduleTask(BUSY_POLL_INTERVAL, () -> awaitIdlePaths(rename, action));
     } else {
       action.run();

@@ -2,6 +2,7 @@ package no.flette.device.engine;
 
 import java.time.Duration;
 import java.util.HashSet;
+import java.util.Objects;
 import java.util.Set;
 import no.flette.core.CommittedSegment;
 import no.flette.core.Dot;
@@ -12,6 +13,7 @@ import no.flette.device.index.Snapshot;
 import no.flette.device.index.SpooledFile;
 import no.flette.device.rebuild.Rebuild;
 import no.flette.device.reconcile.DiskState;
+import no.flette.device.reconcile.HeuristicDelay;
 import no.flette.device.reconcile.RebuildPhase;
 import no.flette.device.reconcile.Step;
 import no.flette.device.recovery.ForgottenSaves;
@@ -37,6 +39,10 @@ public final class RestoreDetector {
   private static final int MAX_USED_DIRECTORY_COUNT = 1024;
   private static final long DIRECTORY_POLL_NANOS = Duration.ofMillis(500).toNanos();
   private static final Duration REPLAY_POLL_INTERVAL = Duration.ofSeconds(5);
+
+  private static final String BACKUP_REASON = "the change waits for the restore of a backup";
+  private static final String SERIES_REASON =
+      "the change waits until files stop being overwritten, because a backup may be being restored";
 
   private final FolderContext context;
   private final Rebuild rebuild;
@@ -89,16 +95,25 @@ public final class RestoreDetector {
         != null;
   }
 
-  /** Returns whether an open file at {@code path} may be half restored, however long it is idle. */
-  boolean mayBePartial(String path) {
+  /** Returns the delay of an open file that may be half restored, however long it is idle. */
+  HeuristicDelay getOpenFileDelay(PathTask task) {
     RestoreBurst active = findActiveBurst();
-    return backup.mayBeWriting(path) || (active != null && active.hasOpenFile(path));
+    Duration age = context.getElapsed(task.getChange().startNanos);
+    if (backup.mayBeWriting(task.path)) {
+      return new HeuristicDelay(HeuristicDelay.MAX_DELAY, age, BACKUP_REASON);
+    }
+    return active != null && active.hasOpenFile(task.path)
+        ? new HeuristicDelay(HeuristicDelay.MAX_DELAY, age, findHoldReason(active))
+        : HeuristicDelay.NONE;
   }
 
   /** Notes the result of a read of the file that the index knows as {@code indexed}. */
   void observeState(PathTask task, @Nullable LocalFile indexed, DiskState state) {
     LocalChange change = task.getChange();
     RestoreBurst active = findActiveBurst();
+    if (state instanceof DiskState.Present && task.saveReadNanos == null) {
+      task.saveReadNanos = context.getMonotonicNanos();
+    }
     Sign sign =
         state instanceof DiskState.Present present && change.restoreBurst == null
             ? findSign(task, indexed, present)
@@ -129,32 +144,56 @@ public final class RestoreDetector {
     backup.removePath(path);
   }
 
-  /** Returns how long the task's change must wait until it is read again; zero if it need not. */
-  Duration getDelay(PathTask task, CatchUp catchUp) {
+  /** Returns how long the task's save or delete must wait until it is read again. */
+  HeuristicDelay getDelay(PathTask task, CatchUp catchUp) {
     LocalChange change = task.getChange();
     RestoreBurst active = findActiveBurst();
     long nowNanos = context.getMonotonicNanos();
-    long endNanos = nowNanos;
     if (!(change.getState() instanceof DiskState.Present present)) {
-      endNanos = active == null ? endNanos : active.getDeleteEndNanos(change.startNanos);
+      long removalNanos = change.getStateStartNanos();
+      long endNanos = active == null ? nowNanos : active.getDeleteEndNanos(removalNanos);
       if (backup.isIncomplete() && backup.lacksPath(task.path)) {
-        endNanos = Math.max(endNanos, change.startNanos + RestoreBurst.STALL_NANOS);
+        endNanos = Math.max(endNanos, removalNanos + RestoreBurst.STALL_NANOS);
       }
-    } else if (rebuild.replay().isRunning() && findBackupDot(task, present) != null) {
-      return REPLAY_POLL_INTERVAL;
-    } else if (awaitsLog(present.stat(), catchUp)) {
-      return LOG_POLL_INTERVAL;
-    } else if (change.restoreBurst != null) {
-      endNanos = usedDirectories.contains(task.path) ? nowNanos : change.restoreBurst.getEndNanos();
-      endNanos =
-          present.isDirectory() ? Math.min(endNanos, nowNanos + DIRECTORY_POLL_NANOS) : endNanos;
-    } else if (active != null) {
-      FileStat stat = present.stat();
-      endNanos =
-          active.getWriteEndNanos(
-              stat.modifiedNanos() < stat.changeNanos() - MAX_TIMESTAMP_LAG_NANOS);
+      return createDelay(
+          endNanos, removalNanos, change.barrierRound == 0 ? findHoldReason(active) : null);
     }
-    return Duration.ofNanos(Math.clamp(endNanos - nowNanos, 0, RestoreBurst.STALL_NANOS));
+    long readNanos = Objects.requireNonNullElse(task.saveReadNanos, nowNanos);
+    if (rebuild.replay().isRunning() && findBackupDot(task, present) != null) {
+      return createDelay(nowNanos + REPLAY_POLL_INTERVAL.toNanos(), readNanos, BACKUP_REASON);
+    } else if (awaitsLog(present.stat(), catchUp)) {
+      // The catch-up has its own timeout.
+      return createDelay(nowNanos + LOG_POLL_INTERVAL.toNanos(), nowNanos, null);
+    } else if (change.restoreBurst != null) {
+      long endNanos =
+          usedDirectories.contains(task.path) ? nowNanos : change.restoreBurst.getEndNanos();
+      return createDelay(
+          present.isDirectory() ? Math.min(endNanos, nowNanos + DIRECTORY_POLL_NANOS) : endNanos,
+          readNanos,
+          findHoldReason(change.restoreBurst));
+    } else if (active != null) {
+      boolean hasOldTimestamp = hasOldTimestamp(present.stat());
+      return createDelay(
+          active.getWriteEndNanos(hasOldTimestamp),
+          readNanos,
+          hasOldTimestamp ? findHoldReason(active) : null);
+    }
+    return HeuristicDelay.NONE;
+  }
+
+  private HeuristicDelay createDelay(long endNanos, long startNanos, @Nullable String holdReason) {
+    return new HeuristicDelay(
+        Duration.ofNanos(endNanos - context.getMonotonicNanos()),
+        context.getElapsed(startNanos),
+        holdReason);
+  }
+
+  private @Nullable String findHoldReason(@Nullable RestoreBurst series) {
+    return series != null && series.hasHighRate(context.getMonotonicNanos()) ? SERIES_REASON : null;
+  }
+
+  private static boolean hasOldTimestamp(FileStat stat) {
+    return stat.modifiedNanos() < stat.changeNanos() - MAX_TIMESTAMP_LAG_NANOS;
   }
 
   /** Returns whether the task's file vanished while a restore that lacks it was writing. */
@@ -227,8 +266,13 @@ public final class RestoreDetector {
     } else if (!context.workingCopy().isRecent(stat, Duration.ofNanos(RestoreBurst.STALL_NANOS))) {
       return null;
     } else if (known != null && known.hash().equals(present.hash())) {
-      return known.isFile() ? Sign.REWRITTEN : null;
-    } else if (known != null && stat.modifiedNanos() < known.stat().modifiedNanos()) {
+      // The row of a renamed file is racy, and only its change time differs.
+      boolean isRenamed =
+          known.isRacy() && known.stat().inode() == stat.inode() && known.hasSizeAndTimeOf(stat);
+      return known.isFile() && !isRenamed ? Sign.REWRITTEN : null;
+    } else if (known != null
+        && stat.modifiedNanos() < known.stat().modifiedNanos()
+        && hasOldTimestamp(stat)) {
       return Sign.BACKDATED;
     }
     Sign sign = present.isDirectory() ? Sign.RECREATED : Sign.REVERTED;

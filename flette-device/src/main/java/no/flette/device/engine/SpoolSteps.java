@@ -50,6 +50,10 @@ final class SpoolSteps {
                 .scheduleTask(
                     Backoff.getDelay(change.spoolFailureCount++), () -> retryCopy(task, change));
           }
+          if (context.log().findWriteProblem().isPresent()) {
+            // No wait can end meanwhile, so the next save gets a delay of its own.
+            task.saveReadNanos = null;
+          }
           change.setResult(new DiskState.Queued(), context.getMonotonicNanos());
           table.finishStep(task);
         });

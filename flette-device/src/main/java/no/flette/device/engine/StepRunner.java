@@ -2,6 +2,7 @@ package no.flette.device.engine;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import no.flette.core.PathKeys;
 import no.flette.device.index.Entry;
@@ -31,6 +32,10 @@ import no.flette.platform.fs.FileStat;
 final class StepRunner {
   /** Further paths with the same kind of failure are left to a later pass (I12). */
   private static final int MAX_FAILED_TASK_COUNT = 1024;
+
+  /** The end of such a wait can reveal the new name of a file to a later scan. */
+  private static final Set<WaitCondition> BARRIER_INVALIDATING_CONDITIONS =
+      Set.of(WaitCondition.RENAME_PARTNER, WaitCondition.MOVE_TARGET, WaitCondition.HISTORY_SEARCH);
 
   private final FolderContext context;
   private final EngineState state;
@@ -67,6 +72,8 @@ final class StepRunner {
             new RenameCandidates(context.index(), table),
             new Suspensions(scans),
             new CatchUp(context),
+            new DetectionBarrier(context, table, scans),
+            new ContentLinks(context, table),
             new DeleteBurst(),
             new RestoreDetector(context, rebuild),
             new BlockedTargets(context),
@@ -196,6 +203,14 @@ final class StepRunner {
   }
 
   private void runStep(PathTask task, Step step, InstallView install) {
+    if (task.change != null && !(step instanceof Step.Observe)) {
+      boolean wasHeld = task.change.isHeld;
+      task.change.isHeld =
+          step instanceof Step.Wait wait && wait.condition() == WaitCondition.SERIES_END;
+      if (wasHeld && !task.change.isHeld) {
+        table.clearBlockage(task);
+      }
+    }
     switch (step) {
       case Step.Done _ -> removeTask(task);
       case Step.Skip(String ancestorPath) -> {
@@ -223,6 +238,8 @@ final class StepRunner {
       case Step.Spool(DiskState.Present content) -> publications.spoolSave(task, content);
       case Step.DiscardSpooled _, Step.WithdrawSpooled _ ->
           new ChangeDiscarder(state).discardOldestSave(task);
+      case Step.CopyDelayedSave(DiskState.Present content) ->
+          publications.copyDelayedSave(task, content);
       case Step.Upload _ -> publications.addUpload(task);
       case Step.Seal _ -> seals.addChange(task);
       case Step.Match match -> probes.verifyMatch(task, match);
@@ -265,7 +282,12 @@ final class StepRunner {
       removeTask(task);
       return;
     }
-    if (wait.condition() == WaitCondition.SUSPENSION) {
+    if (task.change != null && BARRIER_INVALIDATING_CONDITIONS.contains(wait.condition())) {
+      task.change.barrierRound = 0;
+    }
+    if (wait.condition() == WaitCondition.DETECTION_BARRIER) {
+      state.barrier().addTask(task);
+    } else if (wait.condition() == WaitCondition.SUSPENSION) {
       state.suspensions().addWaitingTask(task);
     } else if (wait.condition() == WaitCondition.CHILD_CHANGES) {
       // The other half of the rename may be one of the children.
@@ -305,7 +327,8 @@ final class StepRunner {
     task.install.recordOutcome(Outcome.of(Outcome.Kind.OBSOLETE), context.getScheduler());
     fetches.discardContent(task);
     table.removeTask(task);
-    state.renameCandidates().removeTask(task);
+    state.renameCandidates().finishTask(task);
+    state.contentLinks().removeTask(task);
     if (table.getCounts().getCount(TaskCounts.Group.ROW_CHANGES) == 0
         && !state.scans().hasPendingListings()) {
       state.renameCandidates().removeFinishedSources();

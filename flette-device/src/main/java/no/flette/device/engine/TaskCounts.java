@@ -25,7 +25,7 @@ final class TaskCounts {
   enum Group {
     /** Local changes that are not blocked. */
     QUEUED,
-    /** Those of them that pause the scanner at the limit. A directory may be waiting for a scan. */
+    /** The queued and held changes that count towards the limit. A directory may await a scan. */
     CHANGES,
     INSTALLS,
     INTERACTIVE_INSTALLS,
@@ -49,6 +49,7 @@ final class TaskCounts {
 
   /** One task's generations, its groups as a bit set, and its content in memory. */
   record Share(
+      long listing,
       long detection,
       long examination,
       long publication,
@@ -56,7 +57,14 @@ final class TaskCounts {
       int groups,
       int unsentBytes) {
     static final Share NONE =
-        new Share(Generations.NONE, Generations.NONE, Generations.NONE, Generations.NONE, 0, 0);
+        new Share(
+            Generations.NONE,
+            Generations.NONE,
+            Generations.NONE,
+            Generations.NONE,
+            Generations.NONE,
+            0,
+            0);
 
     boolean isIn(Group group) {
       return (groups >> group.getIndex() & 1) != 0;
@@ -99,6 +107,7 @@ final class TaskCounts {
   void setShare(PathTask task, Share share) {
     Share previous = task.share;
     task.share = share;
+    generations.moveWork(Generations.Kind.LISTING, previous.listing(), share.listing());
     generations.moveWork(DETECTION, previous.detection(), share.detection());
     unsentBytes.addUsage(share.unsentBytes() - previous.unsentBytes());
     generations.moveWork(EXAMINATION, previous.examination(), share.examination());
@@ -122,7 +131,10 @@ final class TaskCounts {
     }
     boolean isUndecidedRemoval =
         task.isReady && task.change != null && task.change.getState() instanceof DiskState.Absent;
+    // A scan that meets a running upload has already registered its rename candidates.
+    boolean isPublishing = task.status == PathTask.Status.RUNNING && task.change != null;
     return new Share(
+        isPublishing ? Generations.NONE : task.rescanGeneration,
         Math.min(task.rescanGeneration, isUndecidedRemoval ? changeGeneration : Generations.NONE),
         Math.min(task.rescanGeneration, getAwaited(task, EXAMINATION, changeGeneration)),
         Math.min(task.rescanGeneration, getAwaited(task, PUBLICATION, changeGeneration)),
@@ -154,7 +166,8 @@ final class TaskCounts {
     return switch (group) {
       case QUEUED -> task.change != null && task.blockage == null;
       case CHANGES ->
-          belongsTo(task, Group.QUEUED) && !task.isWaitingFor(WaitCondition.CHILD_CHANGES);
+          (belongsTo(task, Group.QUEUED) || (task.change != null && task.change.isHeld))
+              && !task.isWaitingFor(WaitCondition.CHILD_CHANGES);
       case INSTALLS ->
           task.change == null
               && task.installGeneration != Generations.NONE

@@ -82,6 +82,21 @@ public final class Journal {
         .toList();
   }
 
+  public void putDelayed(SpooledFile file) {
+    putRow(Table.DELAYED_SAVES.getKey(file.path()), RowCodec.encodeSpooled(file));
+  }
+
+  public void removeDelayed(SpooledFile file) {
+    removeRow(Table.DELAYED_SAVES.getKey(file.path()));
+  }
+
+  /** Returns the copies of the saves that a suspected restore delays. They have no sequence. */
+  public List<SpooledFile> listDelayed() {
+    return Table.DELAYED_SAVES.scanAll(store).stream()
+        .map(row -> RowCodec.parseRow(() -> RowCodec.decodeSpooled(0, row.value())))
+        .toList();
+  }
+
   public void putRetained(RetainedFile file) {
     putRow(Table.RETAINED_FILES.getKey(file.privatePath()), RowCodec.encodeRetained(file));
   }

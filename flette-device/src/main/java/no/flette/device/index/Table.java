@@ -40,6 +40,7 @@ enum Table {
   SIGNED_COMMITS('l'),
   VERIFICATION('K'),
   SPOOL('s'),
+  DELAYED_SAVES('S'),
   RETAINED_FILES('h'),
   REPLACED_DOTS('D'),
   LOADED_DOCUMENTS('L'),

@@ -14,6 +14,7 @@ import java.util.SequencedMap;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -57,6 +58,13 @@ public final class Spool {
 
   private final SpoolBudget saveBudget = new SpoolBudget(false);
   private final SpoolBudget importBudget = new SpoolBudget(true);
+
+  /**
+   * By path, the copy of a save that a suspected restore delays. A restore writes each path once,
+   * so the copy is queued only if the working copy's file is overwritten or removed.
+   */
+  private final Map<String, SpooledFile> delayedFiles = new LinkedHashMap<>();
+
   private long nextSequence;
 
   public Spool(FolderContext context) {
@@ -72,6 +80,7 @@ public final class Spool {
         removeFromQueue(file);
       }
     }
+    journal.listDelayed().forEach(this::putDelayed);
     committed.forEach(sequence -> nextSequence = Math.max(nextSequence, sequence + 1));
   }
 
@@ -92,6 +101,13 @@ public final class Spool {
           context.index().getJournal().putSpooled(moved);
           return moved;
         };
+    for (SpooledFile file : List.copyOf(delayedFiles.values())) {
+      if (!mapPath.apply(file.path()).equals(file.path())) {
+        removeDelayed(file.path());
+        discardDelayedSave(mapPath.apply(file.path()));
+        putDelayed(file.withPath(mapPath.apply(file.path())));
+      }
+    }
     List<SpooledFile> committed = streamCommitted().map(move).toList();
     committedFiles.clear();
     committed.forEach(this::addCommitted);
@@ -120,8 +136,11 @@ public final class Spool {
                     first.getValue()));
   }
 
+  /** Returns the paths that have a queued or a delayed save. */
   public List<String> listPaths() {
-    return List.copyOf(filesByPath.keySet());
+    return Stream.concat(filesByPath.keySet().stream(), delayedFiles.keySet().stream())
+        .distinct()
+        .toList();
   }
 
   /** Returns the private paths of the displaced edits. */
@@ -201,6 +220,64 @@ public final class Spool {
     }
   }
 
+  /** Like {@link #copySave}, but the copy is queued only by {@link #queueIfOverwritten}. */
+  public CompletableFuture<Optional<Failure>> copyDelayedSave(
+      String path, @Nullable String diskName, DiskState.Present capture, Priority priority) {
+    return delayedFiles.containsKey(path)
+        ? CompletableFuture.completedFuture(Optional.empty())
+        : createCopy(path, diskName, capture, priority, () -> true, this::putDelayed);
+  }
+
+  /** Queues the delayed save of {@code path}, if a read has found another content or no file. */
+  public void queueIfOverwritten(String path, DiskState state) {
+    SpooledFile file = delayedFiles.get(path);
+    boolean isOverwritten =
+        file != null
+            && switch (state) {
+              case DiskState.Absent _ -> true;
+              case DiskState.Present present ->
+                  present.hash() == null
+                      ? !file.snapshot().hasSizeAndTimeOf(present.stat())
+                      : !file.snapshot().hash().equals(present.hash());
+              default -> false;
+            };
+    if (file != null && isOverwritten) {
+      removeDelayed(path);
+      addFile(
+          new SpooledFile(
+              nextSequence,
+              path,
+              file.spoolPath(),
+              file.snapshot(),
+              file.diskName(),
+              null,
+              file.isImport()));
+    }
+  }
+
+  /** Deletes the copy of a delayed save that is now published, queued or recognized as restored. */
+  public void discardDelayedSave(String path) {
+    SpooledFile file = removeDelayed(path);
+    if (file != null) {
+      context.discardAfterSync(List.of(file.spoolPath()));
+    }
+  }
+
+  private void putDelayed(SpooledFile file) {
+    delayedFiles.put(file.path(), file);
+    getBudget(file.isImport()).addFile(file.snapshot().stat().size());
+    context.index().getJournal().putDelayed(file);
+  }
+
+  private @Nullable SpooledFile removeDelayed(String path) {
+    SpooledFile file = delayedFiles.remove(path);
+    if (file != null) {
+      getBudget(file.isImport()).removeFile(file.snapshot().stat().size());
+      context.index().getJournal().removeDelayed(file);
+    }
+    return file;
+  }
+
   /**
    * Copies the save that {@code capture} describes, if it is new and the budget allows.
    *
@@ -212,6 +289,25 @@ public final class Spool {
       DiskState.Present capture,
       Priority priority,
       BooleanSupplier isNeeded) {
+    return createCopy(
+        path,
+        diskName,
+        capture,
+        priority,
+        isNeeded,
+        file -> {
+          discardDelayedSave(path);
+          addFile(file);
+        });
+  }
+
+  private CompletableFuture<Optional<Failure>> createCopy(
+      String path,
+      @Nullable String diskName,
+      DiskState.Present capture,
+      Priority priority,
+      BooleanSupplier isNeeded,
+      Consumer<SpooledFile> onCopied) {
     if (isRedundant(path, capture.stat(), capture.hash())) {
       return CompletableFuture.completedFuture(Optional.empty());
     }
@@ -240,7 +336,7 @@ public final class Spool {
           if (error == null
               && isNeeded.getAsBoolean()
               && !isRedundant(path, snapshot.stat(), snapshot.hash())) {
-            addFile(
+            onCopied.accept(
                 new SpooledFile(nextSequence, path, spoolPath, snapshot, diskName, null, isImport));
           } else {
             context.discardFiles(List.of(spoolPath));

@@ -1,7 +1,6 @@
 package no.flette.device.reconcile;
 
 import java.time.Duration;
-import java.util.Collections;
 import java.util.List;
 import no.flette.device.filter.PathFilter;
 import no.flette.device.index.LocalFile;
@@ -17,11 +16,7 @@ public final class DeleteRules {
   /** Applications save by renaming the old file away, so a delete must last this long. */
   public static final Duration SETTLE_DELAY = Duration.ofSeconds(1);
 
-  /** How long a delete waits for a running scan to find the file under a new name. */
-  static final Duration MAX_RENAME_SEARCH_TIME = Duration.ofSeconds(5);
-
-  /** The same for a scan of the whole folder, which may reach the new name last. */
-  private static final Duration MAX_FULL_SEARCH_TIME = Duration.ofSeconds(45);
+  static final Duration SCAN_POLL_INTERVAL = Duration.ofSeconds(5);
 
   static final Duration RENAME_POLL_INTERVAL = Duration.ofMillis(250);
 
@@ -53,7 +48,7 @@ public final class DeleteRules {
       return new Step.Wait(WaitCondition.SETTLING, settleDelay);
     }
     boolean isDelete = isUserDelete(facts, file);
-    Step prerequisite = isDelete ? decideDestination(facts, file) : null;
+    Step prerequisite = isDelete ? decideDestination(facts) : null;
     prerequisite = prerequisite != null ? prerequisite : decideChildren(facts, file);
     if (prerequisite != null) {
       return prerequisite;
@@ -113,7 +108,7 @@ public final class DeleteRules {
   }
 
   /** Waits while the file may have been moved, within the folder or together with its root. */
-  private static @Nullable Step decideDestination(PublishFacts facts, LocalFile file) {
+  private static @Nullable Step decideDestination(PublishFacts facts) {
     PublishFacts.Partner partner = facts.findPartner();
     partner = partner != null ? partner : facts.findSuccessor();
     if (partner != null) {
@@ -129,23 +124,17 @@ public final class DeleteRules {
       return new Step.Wait(WaitCondition.CATCH_UP);
     }
     if (facts.isHoldingNewFiles()) {
-      return new Step.Wait(WaitCondition.HISTORY_SEARCH, MAX_RENAME_SEARCH_TIME);
+      return new Step.Wait(WaitCondition.HISTORY_SEARCH, SCAN_POLL_INTERVAL);
     }
-    Duration burstDelay =
-        Collections.max(List.of(facts.getDeleteBurstDelay(), facts.getRestoreDelay()));
-    if (burstDelay.isPositive()) {
-      // A new file can end the delay early.
-      return new Step.Wait(
-          WaitCondition.SETTLING, Collections.min(List.of(burstDelay, MAX_BURST_POLL_INTERVAL)));
+    for (HeuristicDelay delay : List.of(facts.getDeleteBurstDelay(), facts.getRestoreDelay())) {
+      // It polls, because a new file can end the delay early.
+      Step wait = delay.decideWait(facts.getPath(), MAX_BURST_POLL_INTERVAL);
+      if (wait != null) {
+        return wait;
+      }
     }
-    Duration searchTime =
-        facts.isSearchingRenames()
-            ? MAX_FULL_SEARCH_TIME
-            : file.snapshot().isFile() && facts.isScanning()
-                ? MAX_RENAME_SEARCH_TIME
-                : Duration.ZERO;
-    if (facts.getDiskStateAge().compareTo(searchTime) < 0) {
-      return new Step.Wait(WaitCondition.SETTLING, RENAME_POLL_INTERVAL);
+    if (!facts.hasPassedBarrier()) {
+      return new Step.Wait(WaitCondition.DETECTION_BARRIER, SCAN_POLL_INTERVAL);
     }
     return facts
         .findBlockedTarget()

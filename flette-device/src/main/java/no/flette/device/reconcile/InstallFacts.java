@@ -63,6 +63,13 @@ public interface InstallFacts {
 
     /** The file's delete has lost to another device's move. */
     record AwaitingRepublication() implements Move {}
+
+    /**
+     * The file's content is on its way to another name.
+     *
+     * @param targetPaths that name; empty while a segment that may have it is missing
+     */
+    record AwaitingNewName(List<String> targetPaths) implements Move {}
   }
 
   String getPath();

@@ -25,6 +25,8 @@ final class InstallRules {
 
   private static final Duration RELEASE_POLL_INTERVAL = Duration.ofMillis(500);
 
+  private static final Duration NEW_NAME_POLL_INTERVAL = Duration.ofMillis(100);
+
   /** A failing path is reported after this many attempts. */
   private static final int BLOCKED_FAILURE_COUNT = 6;
 
@@ -62,6 +64,8 @@ final class InstallRules {
           case InstallFacts.Move.AwaitingRepublication _
               when facts.getAge().compareTo(REPUBLICATION_TIMEOUT) < 0 ->
               new Step.Wait(WaitCondition.OTHER_PATH, DeleteRules.SETTLE_DELAY);
+          case InstallFacts.Move.AwaitingNewName(List<String> targetPaths) ->
+              new Step.Wait(WaitCondition.NEW_NAME, targetPaths, NEW_NAME_POLL_INTERVAL, null);
           case InstallFacts.Move.RemovedAtSource(String sourcePath) -> awaitPath(sourcePath);
           case InstallFacts.Move.Outgoing(String targetPath) -> awaitPath(targetPath);
           default -> decideDelay(facts);

@@ -89,7 +89,13 @@ public interface PublishFacts {
   boolean canWrite();
 
   /** Returns how long the change may be part of a backup that is being restored. */
-  Duration getRestoreDelay();
+  HeuristicDelay getRestoreDelay();
+
+  /** Returns how long the open file may be half restored. */
+  HeuristicDelay getOpenFileDelay();
+
+  /** Returns whether no copy of {@code present} was attempted during its delay. */
+  boolean needsDelayedCopy(DiskState.Present present);
 
   /**
    * Returns the row for {@code present}, if it is a replaced version that a restore has written.
@@ -112,8 +118,8 @@ public interface PublishFacts {
   /** Returns whether the device has had write access ever since the change may have been made. */
   boolean mayDelete();
 
-  /** Returns whether the scanner may still find the target of a rename. */
-  boolean isScanning();
+  /** Returns whether the scans have reached every change that preceded the disk state. */
+  boolean hasPassedBarrier();
 
   /** Returns whether a large scan may still find the other half of a rename. */
   boolean isSearchingRenames();
@@ -125,7 +131,7 @@ public interface PublishFacts {
   boolean isSuspended();
 
   /** Returns how long the current {@link DeleteBurst} lasts at least. */
-  Duration getDeleteBurstDelay();
+  HeuristicDelay getDeleteBurstDelay();
 
   /** Returns a path that became blocked when the file vanished. */
   Optional<String> findBlockedTarget();
@@ -137,6 +143,12 @@ public interface PublishFacts {
 
   /** Returns whether that file was committed since, and a later commit could still overtake it. */
   boolean isSuccessorUnacknowledged();
+
+  /**
+   * Returns a path whose change must be sealed first: the new name of the file that this change
+   * replaces, or an ancestor that replaces a file.
+   */
+  Optional<String> findPrecedingPath();
 
   LocalChildren getLocalChildren();
 

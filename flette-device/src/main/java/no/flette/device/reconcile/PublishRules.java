@@ -26,8 +26,8 @@ final class PublishRules {
         && facts.getLocalState() instanceof LocalState.Absent
         && facts.findPartner() == null
         && facts.isSearchingRenames()
-        && facts.getChangeAge().compareTo(DeleteRules.MAX_RENAME_SEARCH_TIME) < 0) {
-      return new Step.Wait(WaitCondition.SETTLING, DeleteRules.RENAME_POLL_INTERVAL);
+        && !facts.hasPassedBarrier()) {
+      return new Step.Wait(WaitCondition.DETECTION_BARRIER, DeleteRules.SCAN_POLL_INTERVAL);
     }
     return new Step.Observe();
   }
@@ -79,6 +79,12 @@ final class PublishRules {
     if (facts.hasUnpublishedMove()) {
       return new Step.Wait(WaitCondition.SETTLING, DeleteRules.RENAME_POLL_INTERVAL);
     }
+    // Other devices would have a version under neither name (P1), or a false conflict (P2).
+    Optional<String> target = facts.findPrecedingPath();
+    if (target.isPresent() && facts.getDiskStateAge().compareTo(HeuristicDelay.MAX_DELAY) < 0) {
+      return new Step.Wait(
+          WaitCondition.NEW_NAME, List.of(target.get()), DeleteRules.RENAME_POLL_INTERVAL, null);
+    }
     PublishFacts.Partner partner = facts.findPartner();
     return partner == null || partner.isStored()
         ? new Step.Seal()
@@ -87,6 +93,10 @@ final class PublishRules {
 
   /** Polls, because Linux reports a close slightly before the file stops counting as open. */
   static Step decideOpen(PublishFacts facts) {
+    HeuristicDelay delay = facts.getOpenFileDelay();
+    if (delay.isHold()) {
+      return Objects.requireNonNull(delay.decideWait(facts.getPath(), MAX_WRITER_POLL_INTERVAL));
+    }
     return new Step.Wait(
         WaitCondition.SETTLING,
         Duration.ofNanos(
@@ -155,9 +165,12 @@ final class PublishRules {
     if (rules != null) {
       return spoolBefore(rules, facts, present);
     }
-    Duration restoreDelay = facts.getRestoreDelay();
-    if (restoreDelay.isPositive()) {
-      return new Step.Wait(WaitCondition.SETTLING, restoreDelay);
+    Step delay = facts.getRestoreDelay().decideWait(facts.getPath(), HeuristicDelay.MAX_DELAY);
+    if (delay != null) {
+      // A restore tool may create each file empty before it writes it.
+      return present.stat().size() > 0 && facts.needsDelayedCopy(present)
+          ? new Step.CopyDelayedSave(present)
+          : delay;
     }
     LocalFile restored = facts.findRestoredFile(present);
     if (restored != null) {

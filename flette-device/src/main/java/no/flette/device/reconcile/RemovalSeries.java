@@ -3,8 +3,8 @@ package no.flette.device.reconcile;
 import java.time.Duration;
 
 /**
- * Estimates by when a tool that empties the root, at any rate, would remove its next file. A gap
- * that exceeds the estimate is a <em>pause</em>, in which the deletes are published.
+ * Estimates by when a tool that empties the root would remove its next file. A gap that exceeds the
+ * estimate is a <em>pause</em>, in which the deletes are published.
  */
 public final class RemovalSeries {
   private static final long MIN_TIMEOUT_NANOS = DeleteRules.SETTLE_DELAY.toNanos();

@@ -63,6 +63,9 @@ public sealed interface Step {
   /** Copies a save that cannot be published now. */
   record Spool(DiskState.Present content) implements Step {}
 
+  /** Copies a save that a suspected restore delays, in case it is overwritten meanwhile. */
+  record CopyDelayedSave(DiskState.Present content) implements Step {}
+
   /** Drops the copy of a new file that a rule has ignored since. */
   record DiscardSpooled(SpooledFile file) implements Step {}
 

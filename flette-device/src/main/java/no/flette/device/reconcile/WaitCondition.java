@@ -17,6 +17,12 @@ public enum WaitCondition {
   SETTLING(EXAMINATION, PUBLICATION, INSTALLATION),
   /** The decision whether the path or an ancestor was renamed. */
   SUSPENSION(EXAMINATION, PUBLICATION, INSTALLATION),
+  /** The scans that may find the other half of a rename. */
+  DETECTION_BARRIER(EXAMINATION, PUBLICATION, INSTALLATION),
+  /** The end of a restore or a fast removal that holds the change, which is reported meanwhile. */
+  SERIES_END(EXAMINATION, PUBLICATION, INSTALLATION),
+  /** The other name of the file that this path no longer has. */
+  NEW_NAME(PUBLICATION, INSTALLATION),
   READ_RETRY(EXAMINATION, PUBLICATION, INSTALLATION),
   UPLOAD_RETRY(PUBLICATION),
   /** Enough servers, and the permission to write. */

@@ -4,6 +4,7 @@ import java.time.Duration;
 import java.util.BitSet;
 import java.util.HashSet;
 import java.util.Set;
+import no.flette.device.reconcile.ChangeRate;
 
 /**
  * A series of writes that look like a restore into a running folder. It only delays changes, until
@@ -15,9 +16,6 @@ public final class RestoreBurst {
 
   /** The same while the evidence is a single file, or only what a checkout or an undo also does. */
   private static final long QUIET_NANOS = Duration.ofSeconds(2).toNanos();
-
-  /** The same while the tool has a file open, which shows that it is still running. */
-  static final long OPEN_FILE_NANOS = Duration.ofMinutes(10).toNanos();
 
   /** A user who touches files does not overwrite this many without a pause. */
   private static final int TOOL_OVERWRITE_COUNT = 8;
@@ -44,6 +42,7 @@ public final class RestoreBurst {
   private final BitSet pathHashes = new BitSet();
 
   private final Set<String> openPaths = new HashSet<>();
+  private final ChangeRate rate = new ChangeRate();
   private long lastSignNanos;
   private int overwriteCount;
   private int unpausedOverwriteCount;
@@ -62,6 +61,7 @@ public final class RestoreBurst {
     int pathHash = path.hashCode() & PATH_HASH_MASK;
     if (!pathHashes.get(pathHash)) {
       pathHashes.set(pathHash);
+      rate.recordChange(nowNanos);
       int count = sign == Sign.REWRITTEN || sign == Sign.BACKDATED ? 1 : 0;
       unpausedOverwriteCount =
           count + (nowNanos - lastSignNanos < QUIET_NANOS ? unpausedOverwriteCount : 0);
@@ -90,8 +90,12 @@ public final class RestoreBurst {
 
   /** Returns when a change that has a {@link Sign} may be published. */
   public long getEndNanos() {
-    return lastSignNanos
-        + (!openPaths.isEmpty() ? OPEN_FILE_NANOS : isSustained() ? STALL_NANOS : QUIET_NANOS);
+    return lastSignNanos + (isSustained() ? STALL_NANOS : QUIET_NANOS);
+  }
+
+  /** Returns whether the series is fast enough to hold its changes until its end. */
+  public boolean hasHighRate(long nowNanos) {
+    return rate.isHigh(nowNanos);
   }
 
   /**

@@ -18,6 +18,9 @@ public final class RestoredBackup {
   /** A restore that writes nothing for this long was aborted, or skips newer files. */
   private static final Duration MAX_STALL = Duration.ofHours(1);
 
+  /** After this long without progress, an open file is no longer taken for a half restored one. */
+  private static final Duration MAX_OPEN_FILE_STALL = Duration.ofMinutes(10);
+
   private static final Duration EXPIRY_POLL_INTERVAL = Duration.ofMinutes(1);
 
   private final FolderContext context;
@@ -63,7 +66,7 @@ public final class RestoredBackup {
 
   public boolean mayBeWriting(String path) {
     return isExpected(path)
-        && context.getMonotonicNanos() - progressNanos < RestoreBurst.OPEN_FILE_NANOS;
+        && context.getMonotonicNanos() - progressNanos < MAX_OPEN_FILE_STALL.toNanos();
   }
 
   /** Returns whether a restore is recent, and its backup has nothing at {@code path}. */

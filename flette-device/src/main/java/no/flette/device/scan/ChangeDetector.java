@@ -65,8 +65,7 @@ public final class ChangeDetector {
     String path = request.path();
     problems.recordWarnings(path, observation);
     switch (observation) {
-      case Observation.Path(FileStat stat, _) ->
-          comparePath(path, stat, lane, request.generation());
+      case Observation.Path(FileStat stat, _) -> comparePath(request, stat, lane);
       case Observation.Listing listing ->
           new ListingComparison(index, context.filter(), this, scans, steps, request, listing)
               .startComparison();
@@ -91,13 +90,15 @@ public final class ChangeDetector {
     classifier.addTree(request.path(), context.getMonotonicNanos());
     for (Entry child : index.listChildren(request.path())) {
       if (child.local() != null) {
-        compareAbsent(child, scans.classifyPath(child.path()), request.generation());
+        compareAbsent(child, scans.classifyPath(child.path()), request);
       }
     }
     compareUnindexedChanges(request, _ -> true);
   }
 
-  private void comparePath(String path, @Nullable FileStat stat, Lane lane, long generation) {
+  private void comparePath(Request request, @Nullable FileStat stat, Lane lane) {
+    String path = request.path();
+    long generation = request.generation();
     if (path.isEmpty()) {
       return;
     }
@@ -109,7 +110,7 @@ public final class ChangeDetector {
       scans.scanPath(parent, lane, generation);
       if (stat == null) {
         // A file can be committed after its directory was removed.
-        compareAbsent(index.getEntry(path), lane, generation);
+        compareAbsent(index.getEntry(path), lane, request);
       }
       return;
     }
@@ -131,9 +132,9 @@ public final class ChangeDetector {
         scans.scanTree(path, lane, generation);
       }
     } else if (stat == null || context.filter().isOmitted(path, stat, entry::local)) {
-      compareAbsent(entry, lane, generation);
+      compareAbsent(entry, lane, request);
     } else {
-      comparePresent(entry, new DirectoryListing.Child(stat, null), true, lane, generation);
+      comparePresent(entry, new DirectoryListing.Child(stat, null), true, lane, request);
     }
   }
 
@@ -146,12 +147,16 @@ public final class ChangeDetector {
   void compareUnindexedChanges(Request request, Predicate<String> isAbsent) {
     for (String path : engine.listChangingChildren(request.path())) {
       if (isAbsent.test(path) && index.getEntry(path).local() == null) {
-        compareAbsent(index.getEntry(path), scans.classifyPath(path), request.generation());
+        compareAbsent(index.getEntry(path), scans.classifyPath(path), request);
       }
     }
   }
 
-  void compareAbsent(Entry entry, Lane lane, long generation) {
+  void compareAbsent(Entry entry, Lane lane, Request request) {
+    long generation = request.generation();
+    if (entry.local() != null && !entry.isLocalDirectory() && tryDefer(entry, null, request)) {
+      return;
+    }
     engine.addRenameSource(entry, generation);
     if (engine.deferScanDuringSwap(entry.path(), generation)) {
       return;
@@ -171,7 +176,8 @@ public final class ChangeDetector {
       DirectoryListing.Child child,
       boolean isRecursive,
       @Nullable Lane eventLane,
-      long generation) {
+      Request request) {
+    long generation = request.generation();
     String path = entry.path();
     Supplier<Lane> getLane = () -> eventLane == null ? scans.classifyPath(path) : eventLane;
     LocalFile local = entry.local();
@@ -235,7 +241,21 @@ public final class ChangeDetector {
         long size = eventLane != null && engine.hasChange(path) ? 0 : child.stat().size();
         lane = classifier.limitSaves(size, eventLane == null, context.getMonotonicNanos());
       }
-      engine.markChanged(entry, child.stat(), child.diskName(), lane, generation);
+      if (lane == Lane.INTERACTIVE || isDirectory || !tryDefer(entry, child.stat(), request)) {
+        engine.markChanged(entry, child.stat(), child.diskName(), lane, generation);
+      }
     }
+  }
+
+  /** Returns whether a full queue leaves the change of a file to a later scan of its directory. */
+  private boolean tryDefer(Entry entry, @Nullable FileStat stat, Request request) {
+    boolean isDeferred = request.isQueueFull() && !engine.isRelatedToTask(entry, stat);
+    if (isDeferred) {
+      scans.deferScan(
+          PathKeys.getParent(entry.path()),
+          stat == null ? ScanQueue.ChangeType.ABSENT : ScanQueue.ChangeType.PRESENT,
+          request.generation());
+    }
+    return isDeferred;
   }
 }

@@ -81,11 +81,16 @@ public final class ChangeMonitor implements Closeable {
     return scanner;
   }
 
-  /**
-   * Completes when every change made before the call has a generation. It creates a file and waits
-   * for that file's event, which the watcher delivers after all earlier events.
-   */
+  /** Completes when every change made before the call has a generation. */
   public CompletableFuture<Void> flushEvents() {
+    return Futures.awaitAll(List.of(flushWatcher(), pollFiles(Duration.ZERO)));
+  }
+
+  /**
+   * The same without the writes through hard links and mappings. It creates a file and waits for
+   * that file's event, which the watcher delivers after all earlier events.
+   */
+  public CompletableFuture<Void> flushWatcher() {
     Scheduler scheduler = context.getScheduler();
     String cookie = context.privateArea().allocatePath(COOKIE_DIRECTORY);
     CompletableFuture<Void> flushed = new CompletableFuture<>();
@@ -110,7 +115,7 @@ public final class ChangeMonitor implements Closeable {
             }),
         _ -> {},
         _ -> scanInstead.run());
-    return Futures.awaitAll(List.of(flushed, pollFiles(Duration.ZERO)));
+    return flushed;
   }
 
   @Override
@@ -149,8 +154,7 @@ public final class ChangeMonitor implements Closeable {
       writtenDiskPaths.remove(diskPath);
       scanner.getDetector().getPoller().searchRename();
       if (event.kind() == Watcher.Kind.REMOVED) {
-        engine.addRenameSource(
-            context.index().getEntry(PathKeys.normalizePath(diskPath)), context.getGeneration());
+        engine.reportRemoval(context.index().getEntry(PathKeys.normalizePath(diskPath)));
       }
       scanDiskPath(diskPath);
     }

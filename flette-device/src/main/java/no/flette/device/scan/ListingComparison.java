@@ -47,7 +47,7 @@ final class ListingComparison {
     // A wait that no longer reports the directory as unreadable must cover what it hid.
     this.request =
         detector.getProblems().hasUnsavedPaths(request.path())
-            ? new Request(request.path(), request.scope(), Generations.OLDEST)
+            ? request.withGeneration(Generations.OLDEST)
             : request;
     this.observation = observation;
     // A directory that was polled may have subdirectories that were never reached.
@@ -94,7 +94,7 @@ final class ListingComparison {
     for (Entry entry : page) {
       hasUnknownEntry |= listing.unknownPaths().contains(entry.path());
       if (entry.local() != null && listing.isAbsent(entry.path())) {
-        detector.compareAbsent(entry, scans.classifyPath(entry.path()), request.generation());
+        detector.compareAbsent(entry, scans.classifyPath(entry.path()), request);
       }
     }
     for (Entry entry : page) {
@@ -125,7 +125,7 @@ final class ListingComparison {
 
   private void compareChild(Entry entry, Child child) {
 
-    detector.comparePresent(entry, child, isRecursive, /* eventLane= */ null, request.generation());
+    detector.comparePresent(entry, child, isRecursive, /* eventLane= */ null, request);
   }
 
   private void recordProblems() {

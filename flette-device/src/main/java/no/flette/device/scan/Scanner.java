@@ -51,7 +51,7 @@ public final class Scanner {
     scans.setConsumer(this::startBatches);
   }
 
-  /** Completes when the scan at the start has ended or waits for capacity in the engine. */
+  /** Completes when the scan at the start has ended. */
   public CompletableFuture<Void> awaitFirstScan() {
     return firstScanEnded.copy();
   }
@@ -69,13 +69,14 @@ public final class Scanner {
       return;
     }
     List<Request> missing =
-        engine.isFull() || yieldsToListings() ? List.of() : scans.takeMissingBatch();
+        yieldsToListings() ? List.of() : scans.takeMissingBatch(engine.isFull());
     if (!missing.isEmpty()) {
       missing.forEach(detector::compareMissingTree);
       scans.finishBatch(Lane.BULK, missing);
     }
     startBatch(Lane.INTERACTIVE);
-    boolean hasCapacity = !engine.isFull();
+    // A full queue stops no listing, which also adds the watches and finds saves and renames.
+    boolean hasCapacity = true;
     while (hasCapacity) {
       hasCapacity = startBatch(Lane.BULK);
     }
@@ -91,7 +92,7 @@ public final class Scanner {
   }
 
   private boolean startBatch(Lane lane) {
-    List<Request> batch = scans.takeBatch(lane, yieldsToListings());
+    List<Request> batch = scans.takeBatch(lane, yieldsToListings(), engine.isFull());
     if (batch.isEmpty()) {
       return false;
     }

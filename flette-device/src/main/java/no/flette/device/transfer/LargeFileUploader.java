@@ -4,7 +4,9 @@ import java.io.EOFException;
 import java.io.IOException;
 import java.nio.file.FileSystemException;
 import java.nio.file.NoSuchFileException;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -82,6 +84,7 @@ public final class LargeFileUploader {
   private final DiskReserve reserve;
   private final SessionFiles files;
   private final UploadSessions sessions;
+  private final Map<String, CompletableFuture<Result>> resultsByPath = new HashMap<>();
 
   LargeFileUploader(
       Environment environment,
@@ -105,6 +108,16 @@ public final class LargeFileUploader {
    * another {@link IOException} if the grid cannot store it.
    */
   public CompletableFuture<Result> uploadFile(Request request) {
+    CompletableFuture<Result> result = new CompletableFuture<>();
+    resultsByPath.put(request.path(), result);
+    scheduler.observeFuture(
+        startAttempt(request).whenComplete((_, _) -> resultsByPath.remove(request.path(), result)),
+        result::complete,
+        result::completeExceptionally);
+    return result;
+  }
+
+  private CompletableFuture<Result> startAttempt(Request request) {
 
     return running.runTransfer(
         request.path(),
@@ -122,6 +135,18 @@ public final class LargeFileUploader {
   public void forgetUpload(String path) {
     running.cancelTransfers(path);
     sessions.releasePath(path);
+  }
+
+  /**
+   * Fails the running upload of {@code path} at once, as if its file had changed. The blocks that
+   * are being sent continue, and the next attempt reuses them.
+   */
+  public void interruptUpload(String path) {
+    CompletableFuture<Result> result = resultsByPath.remove(path);
+    if (result != null) {
+      running.cancelTransfers(path);
+      result.completeExceptionally(new FileChangedException(path));
+    }
   }
 
   private CompletableFuture<Void> prepareSession(Session session, Request request) {

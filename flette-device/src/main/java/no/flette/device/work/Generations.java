@@ -22,6 +22,8 @@ public final class Generations {
 
   /** What a wait is for. */
   public enum Kind {
+    /** Local changes, until a scan has compared them, even if a full queue defers their tasks. */
+    LISTING,
     /** Local changes, until a scan has found them and each removal has its time. */
     DETECTION,
 

@@ -6,7 +6,7 @@ import no.flette.core.SharedBudget;
  * The limits on the objects that all folders of a device hold in memory. Work beyond a limit stays
  * in the working copy or the index. journal/footprint.md has the measurements.
  *
- * @param changes local changes; a scan pauses at the limit, which fits a renamed import tree
+ * @param changes local changes; a scan defers files at the limit, which fits a renamed import tree
  * @param tasks paths that await installation, which also fit that rename; a sweep of the index
  *     finds the others later
  * @param bulkJobs planned installations, which are much larger than tasks
@@ -21,9 +21,15 @@ public record QueueBudgets(
     SharedBudget cachedEntries,
     SharedBudget unsentBytes,
     MergeGate merges) {
+  public static final int DEFAULT_CHANGE_LIMIT = 120_000;
+
   public static QueueBudgets createDefault() {
+    return createWithChangeLimit(DEFAULT_CHANGE_LIMIT);
+  }
+
+  public static QueueBudgets createWithChangeLimit(int changeLimit) {
     return new QueueBudgets(
-        new SharedBudget(120_000, 4096),
+        new SharedBudget(changeLimit, Math.min(changeLimit, 4096)),
         new SharedBudget(120_000, 4096),
         new SharedBudget(16_384, 1024),
         new SharedBudget(32_768, 2048),

@@ -1,9 +1,11 @@
 package no.flette.device.work;
 
 import java.util.ArrayList;
+import java.util.EnumMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.SequencedMap;
 import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
@@ -32,8 +34,22 @@ public final class ScanQueue {
     TREE
   }
 
-  /** A scan of an index path. */
-  public record Request(String path, Scope scope, long generation) {}
+  /** What a scan has found at a path that differs from the index. */
+  public enum ChangeType {
+    ABSENT,
+    PRESENT
+  }
+
+  /**
+   * A scan of an index path.
+   *
+   * @param isQueueFull whether the scan must defer the changes of an import
+   */
+  public record Request(String path, Scope scope, long generation, boolean isQueueFull) {
+    public Request withGeneration(long newGeneration) {
+      return new Request(path, scope, newGeneration, isQueueFull);
+    }
+  }
 
   private record Key(String path, Scope scope) {}
 
@@ -46,6 +62,12 @@ public final class ScanQueue {
 
   /** Vanished directories go first, so that a rename's source is known before its target. */
   private final SequencedMap<Key, Long> missingDirectories = new LinkedHashMap<>();
+
+  /** The directories with changes that a full queue did not take. */
+  private final Map<ChangeType, SequencedMap<Key, Long>> deferredDirectories =
+      new EnumMap<>(
+          Map.of(
+              ChangeType.ABSENT, new LinkedHashMap<>(), ChangeType.PRESENT, new LinkedHashMap<>()));
 
   private Runnable consumer = () -> {};
   private boolean isConsumerScheduled;
@@ -149,6 +171,37 @@ public final class ScanQueue {
         request.generation());
   }
 
+  /** Scans {@code directory} again when the queue has capacity for its changes of {@code type}. */
+  public void deferScan(String directory, ChangeType type, long generation) {
+    SequencedMap<Key, Long> deferred = getDeferredDirectories(type);
+    Key key = new Key(directory, Scope.DIRECTORY);
+    long previous = deferred.getOrDefault(key, Generations.NONE);
+    deferred.put(key, Math.min(previous, generation));
+    moveUnlistedWork(previous, Math.min(previous, generation));
+  }
+
+  public boolean hasDeferredScans(ChangeType type) {
+    return !getDeferredDirectories(type).isEmpty();
+  }
+
+  /** Scans the deferred directories now, for the other halves of the queued renames. */
+  public void repeatDeferredScans(ChangeType type) {
+    resumeDeferredScans(type, Integer.MAX_VALUE);
+  }
+
+  private void resumeDeferredScans(ChangeType type, int maxCount) {
+    List<Request> requests = new ArrayList<>();
+    drainRequests(getDeferredDirectories(type), requests, maxCount, false);
+    for (Request request : requests) {
+      repeatScan(request);
+      moveUnlistedWork(request.generation(), Generations.NONE);
+    }
+  }
+
+  private SequencedMap<Key, Long> getDeferredDirectories(ChangeType type) {
+    return Objects.requireNonNull(deferredDirectories.get(type));
+  }
+
   /** Returns whether directories that may hold the targets of renames are still to be listed. */
   public boolean hasPendingListings() {
     return hasBulkBatch() || !missingDirectories.isEmpty() || !newDirectories.isEmpty();
@@ -163,24 +216,29 @@ public final class ScanQueue {
   }
 
   /** Returns a bulk batch of vanished directories; empty if there is none. */
-  public List<Request> takeMissingBatch() {
+  public List<Request> takeMissingBatch(boolean isQueueFull) {
     List<Request> batch = new ArrayList<>();
-    drainRequests(missingDirectories, batch, MAX_BATCH_DIRECTORY_COUNT);
+    drainRequests(missingDirectories, batch, MAX_BATCH_DIRECTORY_COUNT, isQueueFull);
     return countBatch(Lane.BULK, batch, 1);
   }
 
   /** Returns the next batch that may start in {@code lane}; empty if there is none. */
-  public List<Request> takeBatch(Lane lane, boolean overtakesMissingTrees) {
+  public List<Request> takeBatch(Lane lane, boolean overtakesMissingTrees, boolean isQueueFull) {
     List<Request> batch = new ArrayList<>();
     if (lane == Lane.INTERACTIVE && interactiveBatchCount == 0) {
-      drainRequests(interactive, batch, MAX_BATCH_DIRECTORY_COUNT);
+      drainRequests(interactive, batch, MAX_BATCH_DIRECTORY_COUNT, false);
     } else if (lane == Lane.BULK
         && !isPaused.getAsBoolean()
         && bulkBatchCount < MAX_BULK_BATCH_COUNT
         && (overtakesMissingTrees || missingDirectories.isEmpty())) {
-      drainRequests(indexedDirectories, batch, MAX_BATCH_DIRECTORY_COUNT);
-      drainRequests(newDirectories, batch, MAX_BATCH_DIRECTORY_COUNT);
-      drainRequests(bulkPaths, batch, MAX_BATCH_PATH_COUNT);
+      for (ChangeType type : ChangeType.values()) {
+        if (!isQueueFull && indexedDirectories.isEmpty()) {
+          resumeDeferredScans(type, MAX_BATCH_DIRECTORY_COUNT);
+        }
+      }
+      drainRequests(indexedDirectories, batch, MAX_BATCH_DIRECTORY_COUNT, isQueueFull);
+      drainRequests(newDirectories, batch, MAX_BATCH_DIRECTORY_COUNT, isQueueFull);
+      drainRequests(bulkPaths, batch, MAX_BATCH_PATH_COUNT, isQueueFull);
     }
     return countBatch(lane, batch, 1);
   }
@@ -219,16 +277,23 @@ public final class ScanQueue {
 
   /** Changes the generation of one unit of work that leads to a scan. */
   public void moveWork(long oldGeneration, long newGeneration) {
+    context.generations().moveWork(Generations.Kind.LISTING, oldGeneration, newGeneration);
+    moveUnlistedWork(oldGeneration, newGeneration);
+  }
+
+  private void moveUnlistedWork(long oldGeneration, long newGeneration) {
     context.generations().moveWork(Generations.Kind.DETECTION, oldGeneration, newGeneration);
     context.generations().moveWork(Generations.Kind.EXAMINATION, oldGeneration, newGeneration);
     context.generations().moveWork(Generations.Kind.PUBLICATION, oldGeneration, newGeneration);
   }
 
   private static void drainRequests(
-      SequencedMap<Key, Long> queue, List<Request> batch, int maxCount) {
+      SequencedMap<Key, Long> queue, List<Request> batch, int maxCount, boolean isQueueFull) {
     while (batch.size() < maxCount && !queue.isEmpty()) {
       Map.Entry<Key, Long> first = queue.pollFirstEntry();
-      batch.add(new Request(first.getKey().path(), first.getKey().scope(), first.getValue()));
+      batch.add(
+          new Request(
+              first.getKey().path(), first.getKey().scope(), first.getValue(), isQueueFull));
     }
   }
 }

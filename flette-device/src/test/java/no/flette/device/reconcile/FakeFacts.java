@@ -32,7 +32,9 @@ final class FakeFacts implements PublishFacts, InstallFacts {
   @Nullable Duration retryDelay;
   boolean canWrite = true;
   boolean mayDelete = true;
-  boolean isScanning;
+  boolean hasPassedBarrier = true;
+  @Nullable String precedingPath;
+  boolean needsDelayedCopy;
 
   boolean isSearchingRenames;
   boolean mayBeRenamed;
@@ -41,7 +43,7 @@ final class FakeFacts implements PublishFacts, InstallFacts {
   boolean isCatchingUp;
   boolean isHoldingNewFiles;
   boolean hasUnpublishedMove;
-  Duration burstDelay = Duration.ZERO;
+  HeuristicDelay burstDelay = HeuristicDelay.NONE;
   @Nullable String blockedTarget;
   @Nullable Partner partner;
   LocalChildren localChildren = LocalChildren.NONE;
@@ -210,8 +212,23 @@ final class FakeFacts implements PublishFacts, InstallFacts {
   }
 
   @Override
-  public Duration getRestoreDelay() {
+  public HeuristicDelay getRestoreDelay() {
     return burstDelay;
+  }
+
+  @Override
+  public HeuristicDelay getOpenFileDelay() {
+    return burstDelay;
+  }
+
+  @Override
+  public boolean needsDelayedCopy(DiskState.Present present) {
+    return needsDelayedCopy;
+  }
+
+  @Override
+  public Optional<String> findPrecedingPath() {
+    return Optional.ofNullable(precedingPath);
   }
 
   @Override
@@ -235,12 +252,12 @@ final class FakeFacts implements PublishFacts, InstallFacts {
   }
 
   @Override
-  public boolean isScanning() {
-    return isScanning;
+  public boolean hasPassedBarrier() {
+    return hasPassedBarrier;
   }
 
   @Override
-  public Duration getDeleteBurstDelay() {
+  public HeuristicDelay getDeleteBurstDelay() {
     return burstDelay;
   }
 

@@ -52,6 +52,15 @@ class ReconcilerTest {
           edited ignored | UpdateRow
           unknown-base edited ignored | UpdateRow null
           edited burst | Wait SETTLING
+          edited burst uncopied | CopyDelayedSave
+          edited expired-burst | Upload
+          edited held | Wait SERIES_END UNSAVED
+          open-for-writing held | Wait SERIES_END UNSAVED
+          removed absent expired-burst | Upload
+          removed absent held | Wait SERIES_END UNSAVED
+          removed absent before-barrier | Wait DETECTION_BARRIER
+          stored young renamed-predecessor | Wait NEW_NAME
+          stored renamed-predecessor | Seal
           edited offline | Spool
           edited offline bulk | Spool
           edited offline offered| Wait WRITABLE_FOLDER
@@ -92,7 +101,8 @@ class ReconcilerTest {
           removed absent suspended | Wait SUSPENSION
           removed absent successor-committed | Wait UPLOAD_RETRY
           no-row suspected young full-scan | Observe
-          no-row suspected young full-scan old-content | Wait SETTLING
+          no-row suspected young full-scan old-content before-barrier | Wait DETECTION_BARRIER
+          no-row suspected young full-scan old-content | Observe
           no-row update moved-here | Move
           no-row update moved-here pending-parent | Wait OTHER_PATH
           no-row update busy-source young | Wait OWNER_CHANGE
@@ -280,7 +290,17 @@ class ReconcilerTest {
       case "full-scan" -> facts.isSearchingRenames = true;
       case "old-content" -> facts.mayBeRenamed = true;
 
-      case "burst" -> facts.burstDelay = Duration.ofSeconds(1);
+      case "burst" ->
+          facts.burstDelay = new HeuristicDelay(Duration.ofSeconds(1), Duration.ZERO, null);
+      case "expired-burst", "held" ->
+          facts.burstDelay =
+              new HeuristicDelay(
+                  Duration.ofSeconds(1),
+                  HeuristicDelay.MAX_DELAY,
+                  name.equals("held") ? "reason" : null);
+      case "uncopied" -> facts.needsDelayedCopy = true;
+      case "before-barrier" -> facts.hasPassedBarrier = false;
+      case "renamed-predecessor" -> facts.precedingPath = "target";
       case "blocked-target" -> facts.blockedTarget = "target";
       case "partner", "stored-partner", "blocked-partner" ->
           facts.partner =

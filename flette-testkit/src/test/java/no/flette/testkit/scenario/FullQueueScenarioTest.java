@@ -1,0 +1,124 @@
+package no.flette.testkit.scenario;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import no.flette.core.PathKeys;
+import no.flette.device.DeviceConfig;
+import no.flette.device.filter.LocklessTypes;
+import no.flette.device.history.HistoryApi;
+import no.flette.testkit.simulator.SimulatedCluster;
+import no.flette.testkit.simulator.SimulatedDevice;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** A full queue of local changes stops no watch, rename or unrelated change. */
+class FullQueueScenarioTest extends BaseScenarioTest {
+  private static final int CHANGE_LIMIT = 40;
+  private static final int FILE_COUNT = 1500;
+
+  @BeforeEach
+  void limitQueue() throws IOException {
+    beta.setConfig(new DeviceConfig(Map.of(), LocklessTypes.DEFAULT, (_, _) -> {}, CHANGE_LIMIT));
+    beta.restartProcess();
+    cluster.awaitSynced();
+  }
+
+  @Test
+  void offlineSavesAfterARestartReachTheHistory() throws IOException {
+    String path = "site/2027/january/notes/plan";
+    writeAndSync(beta, path, "0");
+    setPaused(beta, true);
+    beta.getNode().crashNode();
+    createProject(beta);
+    beta.startProcess();
+    runFor(10);
+    for (String text : List.of("11", "222", "3333")) {
+      beta.writeText(path, text);
+      runFor(4);
+    }
+    setPaused(beta, false);
+    cluster.awaitSynced();
+
+    assertThat(
+            alpha
+                .awaitResult(() ->
+                    alpha.getProgram().getHistory(SimulatedCluster.FOLDER).readHistory(path, 10))
+                .versions())
+        .extracting(HistoryApi.HistoryEntry::size)
+        .containsExactly(4L, 3L, 2L, 1L);
+    assertThat(alpha.readAllTexts()).hasSize(FILE_COUNT + 1);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"archive, true", "sorted, true", "sorted, false"})
+  void largeMoveTakesConcurrentEditsAlong(String target, boolean isStopped) throws IOException {
+    createProject(beta);
+    syncAfterDelay();
+    if (isStopped) {
+      beta.getNode().crashNode();
+    } else {
+      setPaused(alpha, true);
+    }
+    Map<String, String> expected = new TreeMap<>();
+    for (int index = 0; index < FILE_COUNT; index++) {
+      String newPath = target + "/" + index % 100 + "/" + index;
+      boolean isEdited = index % 17 == 0;
+      if (isEdited) {
+        alpha.writeText(getPath(index), "edit " + index);
+      }
+      beta.getDisk().createDirectories(PathKeys.getParent(newPath));
+      beta.getDisk().renamePath(getPath(index), newPath);
+      expected.put(newPath, (isEdited ? "edit " : "original ") + index);
+    }
+    cluster.startAll();
+    beta.awaitAcknowledged();
+    setPaused(alpha, false);
+    syncAfterDelay();
+
+    assertEverywhere(expected);
+  }
+
+  @Test
+  void jobThatAppendsToALogHoldsNoLargeDelete() throws IOException {
+    createProject(beta);
+    syncAfterDelay();
+    beta.getDisk().deleteRecursively("project");
+    for (int index = 0; index < 1500; index++) {
+      beta.writeText("render.log", "line " + index);
+      cluster.getWorld().runFor(Duration.ofMillis(30));
+    }
+
+    assertThat(alpha.readAllTexts()).containsOnlyKeys("render.log");
+  }
+
+  @Test
+  void removalOfTheRootDeletesNothing() throws IOException {
+    createProject(beta);
+    syncAfterDelay();
+    for (int index = 0; index < FILE_COUNT; index++) {
+      beta.getDisk().deleteFile(getPath(index));
+      cluster.getWorld().runFor(Duration.ofMillis(30));
+    }
+    beta.getDisk().deleteRecursively(".flette");
+    runFor(60);
+
+    assertThat(alpha.readAllTexts()).hasSize(FILE_COUNT);
+  }
+
+  private static void createProject(SimulatedDevice device) throws IOException {
+    for (int index = 0; index < FILE_COUNT; index++) {
+      device.writeText(getPath(index), "original " + index);
+    }
+  }
+
+  private static String getPath(int index) {
+    return "project/" + index / 3 + "/" + index;
+  }
+}
