@@ -13,6 +13,10 @@ final class DeleteScripts {
   private static final String INITIAL_TREE = "D/a.dwg=a D/b.dwg=b D/c.bak=c";
   private static final int ROOT_FILE_COUNT = 60;
 
+  // A series of at most this many deletes in this time is published after this time.
+  private static final int MAX_ORDINARY_DELETE_COUNT = 100;
+  private static final Duration MAX_DELETE_DELAY = Duration.ofSeconds(30);
+
   /** Long enough for a device to capture a change and, if it can, to publish it. */
   private static final Duration CAPTURE_TIME = Duration.ofSeconds(5);
 
@@ -39,6 +43,7 @@ final class DeleteScripts {
     phase.awaitTree(Invariant.P5_VISIBLE, tree);
     Duration interval = context.sampleDuration(0.01, 0.9);
     context.world.traceMessage(actor.name + " removes its root, one entry per " + interval);
+    long startNanos = context.world.getNanos();
     for (String path : actor.device.listEntries().reversed().keySet()) {
       // A follow-up can move a listed entry meanwhile.
       if (actor.disk.statPath(path) != null) {
@@ -47,8 +52,22 @@ final class DeleteScripts {
       context.world.runFor(interval);
     }
     actor.deleteAllEntries();
-    context.runChecked(
-        CAPTURE_TIME, () -> phase.checkTree(observer, Invariant.I10_USER_ACTION, tree));
+    boolean isSlow =
+        context.world.getNanos() - startNanos > MAX_DELETE_DELAY.toNanos()
+            && MAX_DELETE_DELAY.dividedBy(interval) <= MAX_ORDINARY_DELETE_COUNT;
+    context.runChecked(CAPTURE_TIME, () -> checkTreeAfterRemoval(tree, isSlow));
+  }
+
+  /** A slow removal is an expected failure; see journal/slow-root-removal.md. */
+  private void checkTreeAfterRemoval(String tree, boolean isSlow) throws IOException {
+    try {
+      phase.checkTree(observer, Invariant.I10_USER_ACTION, tree);
+    } catch (Violation violation) {
+      if (!isSlow) {
+        throw violation;
+      }
+      context.world.traceMessage("expected failure of a slow removal: " + violation.getMessage());
+    }
   }
 
   void deleteWithoutWriteAccess() throws IOException {

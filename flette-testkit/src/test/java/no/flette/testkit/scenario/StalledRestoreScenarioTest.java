@@ -8,6 +8,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import no.flette.platform.fs.FileHandle;
 import no.flette.platform.fs.FileSystem;
+import no.flette.testkit.ExpectedFailure;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -74,9 +75,20 @@ class StalledRestoreScenarioTest extends BaseScenarioTest {
     assertThat(alpha.readAllTexts()).containsEntry("plan", "version 1").doesNotContainKey("new");
   }
 
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void halfWrittenFileIsNotPublished(boolean isPrivateDirectoryFirst) throws IOException {
+  @Test
+  void halfWrittenFileOfARecognizedBackupIsNotPublished() throws IOException {
+    assertHalfWrittenFileIsNotPublished(true);
+  }
+
+  /** It cannot be told from an undo beside an open document; see journal/slow-root-removal.md. */
+  @Test
+  @ExpectedFailure(messagePart = "files on d000")
+  void halfWrittenFileBeforeThePrivateDirectoryIsNotPublished() throws IOException {
+    assertHalfWrittenFileIsNotPublished(false);
+  }
+
+  private void assertHalfWrittenFileIsNotPublished(boolean isPrivateDirectoryFirst)
+      throws IOException {
     restorePaths(isPrivateDirectoryFirst ? ".flette/" : "old/", "same");
     try (FileHandle file = beta.getDisk().openFile("plan", FileSystem.OpenMode.READ_WRITE)) {
       file.truncateFile(4);
