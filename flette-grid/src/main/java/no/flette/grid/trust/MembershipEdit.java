@@ -39,7 +39,8 @@ public final class MembershipEdit {
   private static final int MAX_PORT = 65_535;
   private static final Duration MAX_RETENTION = Duration.ofDays(36_500);
   private static final Duration REDUCTION_DELAY = Duration.ofDays(1);
-  private static final int MAX_FACT_BYTES = Membership.MAX_STATEMENT_BYTES / 2;
+  private static final int MAX_FACT_BYTES = Membership.MAX_STATEMENT_BYTES / 4;
+  private static final int MAX_FACT_BYTES_WITH_KEYS = 3 * MAX_FACT_BYTES;
 
   private final Administrator administrator;
   private final Membership base;
@@ -253,7 +254,11 @@ public final class MembershipEdit {
           Statement.newBuilder()
               .setFormatVersion(SignedStatement.FORMAT_VERSION)
               .setSequence(Math.max(base.getNextSequence(), minSequence) + statements.size());
-      for (int size = 0; next < facts.size() && size < MAX_FACT_BYTES; next++) {
+      // A device that has an epoch without its key loses write access until the key arrives.
+      for (int size = 0;
+          next < facts.size()
+              && size < (facts.get(next).hasKey() ? MAX_FACT_BYTES_WITH_KEYS : MAX_FACT_BYTES);
+          next++) {
         statement.addFacts(facts.get(next));
         size += facts.get(next).getSerializedSize();
       }

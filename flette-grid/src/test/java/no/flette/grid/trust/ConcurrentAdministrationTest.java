@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
 import java.time.Duration;
+import java.util.List;
+import no.flette.grid.proto.Signed;
 import no.flette.platform.net.Address;
 import org.junit.jupiter.api.Test;
 
@@ -131,6 +133,36 @@ class ConcurrentAdministrationTest {
         edit -> edit.grantAccess("bob", grid.folder, true),
         edit -> edit.revokeAccess("bob", grid.folder),
         "access was changed");
+  }
+
+  @Test
+  void noPrefixOfABulkRevocationEndsAnotherDevicesWriteAccess() throws IOException {
+    Membership base =
+        grid.applyChange(edit -> {
+          for (int index = 0; index < 200; index++) {
+            edit.addDevice("a" + index, Identity.generateIdentity(grid.random).getPublicIdentity());
+            edit.grantAccess("a" + index, grid.folder, true);
+          }
+        });
+    Membership revoked =
+        grid.applyChange(
+            base,
+            edit -> {
+              for (int index = 0; index < 100; index++) {
+                edit.revokeDevice("a" + index);
+              }
+            });
+    List<Signed> statements = revoked.listStatementsExcept(base.listStatementIds());
+    assertThat(statements).hasSizeGreaterThan(1);
+
+    for (int count = 1; count <= statements.size(); count++) {
+      assertThat(
+              base.mergeStatements(statements.subList(0, count))
+                  .listFolders(grid.alice)
+                  .getFirst()
+                  .canWrite())
+          .isTrue();
+    }
   }
 
   private void assertOverridden(
