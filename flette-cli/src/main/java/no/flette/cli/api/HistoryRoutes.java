@@ -37,6 +37,8 @@ final class HistoryRoutes {
     return Map.of(
         "GET history",
         routes::readHistory,
+        "GET history/time",
+        routes::readTime,
         "POST restore",
         routes::startRestore,
         "GET restore",
@@ -59,6 +61,11 @@ final class HistoryRoutes {
     CompletableFuture<HistoryApi.History> future =
         loop.startOperation(() -> getOnlineHistory(folder).readHistory(path, limit));
     return request.awaitResult(future, ChronoUnit.FOREVER.getDuration()).orElseThrow();
+  }
+
+  private HistoryApi.HistoryTime readTime(ApiRequest request) throws IOException {
+    String folder = request.getParameter("folder");
+    return loop.runAsyncOperation(() -> getOnlineHistory(folder).readTime());
   }
 
   private RestoreStatus startRestore(ApiRequest request) throws IOException {

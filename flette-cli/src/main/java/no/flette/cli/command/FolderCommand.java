@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.stream.Collectors;
+import no.flette.cli.home.DeviceSettings;
 import no.flette.cli.setup.FolderJoiner;
 import no.flette.cli.setup.JoinComparison;
 import picocli.CommandLine.Command;
@@ -98,12 +99,15 @@ final class FolderCommand {
     private void printPreview() throws IOException {
       Map<String, Long> countsByLabel = new LinkedHashMap<>();
       for (JoinComparison.Verdict verdict : JoinComparison.Verdict.values()) {
-        countsByLabel.put(getLabel(verdict), 0L);
+        if (verdict != JoinComparison.Verdict.UNSELECTED) {
+          countsByLabel.put(getLabel(verdict), 0L);
+        }
       }
       new FolderJoiner(getHome())
           .previewJoin(
               folderName,
               directory,
+              DeviceSettings.parseSelection(includedPaths, excludedPaths),
               (path, verdict) -> {
                 countsByLabel.merge(getLabel(verdict), 1L, Long::sum);
                 if (verdict != JoinComparison.Verdict.SAME) {

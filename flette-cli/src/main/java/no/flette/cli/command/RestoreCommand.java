@@ -2,6 +2,7 @@ package no.flette.cli.command;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.time.ZoneId;
 import java.time.ZonedDateTime;
 import java.util.LinkedHashMap;
@@ -9,6 +10,7 @@ import java.util.Map;
 import no.flette.cli.api.DeviceClient;
 import no.flette.cli.home.FolderPath;
 import no.flette.cli.home.Times;
+import no.flette.device.history.HistoryApi.HistoryTime;
 import no.flette.device.history.HistoryApi.RestoreStatus;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -110,7 +112,7 @@ final class RestoreCommand extends HomeCommand {
   }
 
   /** Adds the parameters that select the version or time, and returns their description. */
-  private String addSource(Map<String, String> parameters) {
+  private String addSource(Map<String, String> parameters) throws IOException {
     if (version != null
         && time == null
         && !(isMissingOnly || allowsPartialView || removesNewPaths || isDryRun)) {
@@ -124,18 +126,30 @@ final class RestoreCommand extends HomeCommand {
       throw createUsageError("--remove-new excludes --missing-only, --allow-partial and --output");
     }
     ZoneId zone = ZoneId.systemDefault();
-    long timeMillis;
-    try {
-      timeMillis = Times.parseTime(time, ZonedDateTime.now(zone)).toEpochMilli();
-    } catch (IllegalArgumentException error) {
-      throw createUsageError("--at: " + error.getMessage());
-    }
+    // A usage error needs no daemon. An age counts from the servers' time, as the versions do.
+    parseTime(time, ZonedDateTime.now(zone));
+    HistoryTime now =
+        createDeviceClient()
+            .sendRequest(
+                "GET",
+                "history/time",
+                Map.of("folder", resolveFolderPath(path).folder()),
+                HistoryTime.class);
+    long timeMillis = parseTime(time, Instant.ofEpochMilli(now.timeMillis()).atZone(zone));
     parameters.put("time_millis", Long.toString(timeMillis));
     parameters.put("missing_only", Boolean.toString(isMissingOnly));
     parameters.put("allow_partial", Boolean.toString(allowsPartialView));
     parameters.put("remove_new", Boolean.toString(removesNewPaths));
     parameters.put("dry_run", Boolean.toString(isDryRun));
     return "at " + Times.formatTime(timeMillis, zone);
+  }
+
+  private long parseTime(String text, ZonedDateTime now) {
+    try {
+      return Times.parseTime(text, now).toEpochMilli();
+    } catch (IllegalArgumentException error) {
+      throw createUsageError("--at: " + error.getMessage());
+    }
   }
 
   private RestoreStatus runRestore(String folder, Map<String, String> parameters)

@@ -1,6 +1,7 @@
 package no.flette.cli.command;
 
 import java.io.IOException;
+import java.math.BigDecimal;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.locks.LockSupport;
@@ -45,11 +46,13 @@ final class WaitCommand extends HomeCommand {
       names = "--timeout",
       paramLabel = "SECONDS",
       description = "Exit with code 1 after this time. Default: no limit.")
-  double timeoutSeconds = MAX_TIMEOUT_SECONDS;
+  BigDecimal timeoutOption = BigDecimal.valueOf(MAX_TIMEOUT_SECONDS);
 
   @Override
   void runCommand() throws IOException {
-    if (Double.isNaN(timeoutSeconds) || timeoutSeconds < 0) {
+    // A double option would accept '1d' as the literal 1.0.
+    double timeoutSeconds = timeoutOption.doubleValue();
+    if (timeoutSeconds < 0) {
       throw createUsageError("--timeout must be at least 0, found " + timeoutSeconds);
     }
     getHome().requireConfigFile(NodeKind.DEVICE);

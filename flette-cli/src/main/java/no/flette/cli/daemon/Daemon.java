@@ -39,6 +39,8 @@ public final class Daemon implements Closeable {
   /** Limits the rate of restarts if the cause of a failure persists. */
   private static final Duration MIN_RECOVERY_INTERVAL = Duration.ofSeconds(2);
 
+  private static final Duration LOCK_POLL_INTERVAL = Duration.ofSeconds(2);
+
   private final Home home;
   private final HomeLock lock;
   private final DaemonApi api = new DaemonApi();
@@ -76,6 +78,7 @@ public final class Daemon implements Closeable {
     Daemon daemon = new Daemon(home);
     Thread.setDefaultUncaughtExceptionHandler((_, defect) -> daemon.haltProcess(defect));
     HeapTrimmer.startThread();
+    Thread.ofPlatform().name("home-lock").daemon().start(daemon::pollLock);
     Thread stopHook = new Thread(daemon::stopProcess, "shutdown");
     Runtime.getRuntime().addShutdownHook(stopHook);
     try {
@@ -104,6 +107,17 @@ public final class Daemon implements Closeable {
     run.close();
     LastFailure.clearFailure(home);
     lock.close();
+  }
+
+  private void pollLock() {
+    while (true) {
+      LockSupport.parkNanos(LOCK_POLL_INTERVAL.toNanos());
+      try {
+        lock.renewLock();
+      } catch (IOException error) {
+        LOGGER.debug("cannot renew the lock of {}", home, error);
+      }
+    }
   }
 
   private synchronized void startNode(Node node) throws IOException {

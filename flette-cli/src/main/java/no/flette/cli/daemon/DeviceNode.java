@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import no.flette.cli.api.ApiMessages;
 import no.flette.cli.api.DeviceRoutes;
 import no.flette.cli.api.LocalApiServer;
@@ -77,7 +78,8 @@ public record DeviceNode(
         .limitBandwidth(
             new BandwidthLimit(settings.uploadBytesPerSecond()),
             new BandwidthLimit(settings.downloadBytesPerSecond()));
-    DeviceConfig config = settings.toDeviceConfig(home);
+    AtomicBoolean hasFollowedRename = new AtomicBoolean();
+    DeviceConfig config = settings.toDeviceConfig(home, () -> hasFollowedRename.set(true));
     Device device =
         Device.startDevice(
             context.environment(),
@@ -120,7 +122,14 @@ public record DeviceNode(
             () -> CompletableFuture.completedFuture(NodeReports.describeDevice(device.getStatus())),
             settings.metricsAddress());
     SettingsReloader reloader =
-        new SettingsReloader(home, settings, device, context.loop(), monitor, this::requestRestart);
+        new SettingsReloader(
+            home,
+            settings,
+            hasFollowedRename,
+            device,
+            context.loop(),
+            monitor,
+            this::requestRestart);
     routes.put("POST reload", reloader);
     routes.put("POST folder/selection", reloader::selectDirectory);
     for (String route : List.of("POST pause", "POST resume")) {

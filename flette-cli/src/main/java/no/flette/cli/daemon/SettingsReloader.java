@@ -5,6 +5,7 @@ import java.nio.file.Path;
 import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicBoolean;
 import no.flette.cli.api.ApiMessages;
 import no.flette.cli.api.ApiRequest;
 import no.flette.cli.api.LocalApiServer;
@@ -28,11 +29,16 @@ final class SettingsReloader implements LocalApiServer.Handler {
   private final LoopBridge loop;
   private final Monitor monitor;
   private final Runnable requestRestart;
+
+  /** Whether a selection of the device differs from {@link #applied}. */
+  private final AtomicBoolean hasFollowedRename;
+
   private DeviceSettings applied;
 
   SettingsReloader(
       Home home,
       DeviceSettings applied,
+      AtomicBoolean hasFollowedRename,
       Device device,
       LoopBridge loop,
       Monitor monitor,
@@ -40,6 +46,7 @@ final class SettingsReloader implements LocalApiServer.Handler {
     this.monitor = monitor;
     this.home = home;
     this.applied = applied;
+    this.hasFollowedRename = hasFollowedRename;
     this.device = device;
     this.loop = loop;
     this.requestRestart = requestRestart;
@@ -56,7 +63,8 @@ final class SettingsReloader implements LocalApiServer.Handler {
   public synchronized ApiMessages.ReloadResult handleRequest(ApiRequest request)
       throws IOException {
     DeviceSettings settings = DeviceSettings.readSettings(home);
-    if (!settings.retainFolders(applied.rootsByFolderName().keySet()).equals(applied)) {
+    if (hasFollowedRename.get()
+        || !settings.retainFolders(applied.rootsByFolderName().keySet()).equals(applied)) {
       requestRestart.run();
       return new ApiMessages.ReloadResult(false, null);
     }
@@ -65,7 +73,10 @@ final class SettingsReloader implements LocalApiServer.Handler {
       if (folderNames.add(folder.getKey())) {
         FileSystem root = FileSystems.openRoot(folder.getValue());
         loop.runOperation(() -> {
-          device.addFolder(folder.getKey(), root, settings.toDeviceConfig(home));
+          device.addFolder(
+              folder.getKey(),
+              root,
+              settings.toDeviceConfig(home, () -> hasFollowedRename.set(true)));
           return root;
         });
         applied = settings.retainFolders(folderNames);

@@ -90,11 +90,14 @@ final class ConfigFile {
     return values;
   }
 
-  /** Atomically replaces all keys {@code PREFIX.name} with those in {@code valuesByPrefix}. */
+  /**
+   * Atomically sets the keys {@code PREFIX.name} of {@code valuesByPrefix}, or removes empty ones.
+   */
   void replaceNamedValues(String name, Map<String, String> valuesByPrefix) throws IOException {
     List<String> lines = new ArrayList<>(readLines(file));
     for (Map.Entry<String, Entry> entry : List.copyOf(entries.entrySet()).reversed()) {
-      if (entry.getKey().replaceFirst("^[^.]*", "").equals("." + name)) {
+      if (valuesByPrefix.keySet().stream()
+          .anyMatch(prefix -> entry.getKey().equals(prefix + "." + name))) {
         lines.remove(entry.getValue().lineNumber() - 1);
       }
     }
@@ -103,7 +106,9 @@ final class ConfigFile {
         throw new IOException(
             "'%s' must not contain a double quote or a line break".formatted(entry.getValue()));
       }
-      lines.add("%s.%s = \"%s\"".formatted(entry.getKey(), name, entry.getValue()));
+      if (!entry.getValue().isEmpty()) {
+        lines.add("%s.%s = \"%s\"".formatted(entry.getKey(), name, entry.getValue()));
+      }
     }
     DurableFiles.writeFile(
         file, (String.join("\n", lines) + "\n").getBytes(StandardCharsets.UTF_8));

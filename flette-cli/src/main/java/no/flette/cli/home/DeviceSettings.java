@@ -1,20 +1,22 @@
 package no.flette.cli.home;
 
 import java.io.IOException;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.stream.Collectors;
+import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
-import no.flette.core.PathKeys;
 import no.flette.device.DeviceConfig;
 import no.flette.device.filter.LocklessTypes;
 import no.flette.device.filter.Selection;
 import no.flette.grid.trust.Names;
+import no.flette.platform.Workers;
 import no.flette.platform.fs.FileSystems;
 import no.flette.platform.net.Address;
 import no.flette.platform.net.BandwidthLimit;
@@ -96,41 +98,80 @@ public record DeviceSettings(
     return Names.normalizeFolderName(name);
   }
 
+  /** Returns the selection with these paths, each as a user types it. */
+  public static Selection parseSelection(List<String> includedPaths, List<String> excludedPaths)
+      throws IOException {
+    UnaryOperator<List<String>> parse =
+        paths -> paths.stream().flatMap(path -> SelectionText.parsePaths(path).stream()).toList();
+    try {
+      return new Selection(parse.apply(includedPaths), parse.apply(excludedPaths));
+    } catch (IllegalArgumentException error) {
+      throw new IOException(error.getMessage(), error);
+    }
+  }
+
   /** Sets the keys of a folder in the configuration file. */
   public static void writeFolder(
       Home home, String name, Path root, List<String> includedPaths, List<String> excludedPaths)
       throws IOException {
+    Selection selection = parseSelection(includedPaths, excludedPaths);
     Map<String, String> values = new LinkedHashMap<>();
     values.put("folder", root.toString());
-    try {
-      values.put("include", formatPaths(includedPaths));
-      values.put("exclude", formatPaths(excludedPaths));
-    } catch (IllegalArgumentException error) {
-      throw new IOException(error.getMessage(), error);
-    }
-    values.values().removeIf(String::isEmpty);
-    replaceValues(home, name, values);
+    values.put("include", SelectionText.formatPaths(selection.getIncludedPaths()));
+    values.put("exclude", SelectionText.formatPaths(selection.getExcludedPaths()));
+    runLocked(home, () -> replaceValues(home, name, values));
+  }
+
+  /**
+   * Applies {@code change} to the stored selection of a folder, and returns the result. Only the
+   * keys that change are written. {@code change} refuses by IllegalArgumentException.
+   */
+  public static Selection changeSelection(Home home, String name, UnaryOperator<Selection> change)
+      throws IOException {
+    Selection[] changed = {Selection.ALL};
+    runLocked(
+        home,
+        () -> {
+          DeviceSettings settings = readSettings(home);
+          if (!settings.rootsByFolderName.containsKey(name)) {
+            throw new IOException("folder '%s' is not joined".formatted(name));
+          }
+          Selection stored = settings.selectionsByFolderName.getOrDefault(name, Selection.ALL);
+          Map<String, String> values = new LinkedHashMap<>();
+          try {
+            changed[0] = change.apply(stored);
+            if (!changed[0].getIncludedPaths().equals(stored.getIncludedPaths())) {
+              values.put("include", SelectionText.formatPaths(changed[0].getIncludedPaths()));
+            }
+            if (!changed[0].getExcludedPaths().equals(stored.getExcludedPaths())) {
+              values.put("exclude", SelectionText.formatPaths(changed[0].getExcludedPaths()));
+            }
+          } catch (IllegalArgumentException error) {
+            throw new IOException(error.getMessage(), error);
+          }
+          if (!values.isEmpty()) {
+            replaceValues(home, name, values);
+          }
+        });
+    return changed[0];
   }
 
   /**
    * Returns the settings for a device that stores changed selections in {@code home}, unless its
    * user has changed them there.
+   *
+   * @param onSelectionChange runs when the device's selection departs from these settings
    */
-  public DeviceConfig toDeviceConfig(Home home) {
+  public DeviceConfig toDeviceConfig(Home home, Runnable onSelectionChange) {
     Map<String, Selection> stored = new ConcurrentHashMap<>(selectionsByFolderName);
     return new DeviceConfig(
         selectionsByFolderName,
         locklessTypes,
         (name, selection) -> {
-          DeviceSettings current = readSettings(home);
-          Path root = current.rootsByFolderName.get(name);
-          Selection actual = current.selectionsByFolderName.getOrDefault(name, Selection.ALL);
+          onSelectionChange.run();
           Selection expected = stored.getOrDefault(name, Selection.ALL);
-          if (root != null
-              && actual.getIncludedPaths().equals(expected.getIncludedPaths())
-              && actual.getExcludedPaths().equals(expected.getExcludedPaths())) {
-            writeFolder(
-                home, name, root, selection.getIncludedPaths(), selection.getExcludedPaths());
+          if (changeSelection(home, name, actual -> actual.equals(expected) ? selection : actual)
+              .equals(selection)) {
             stored.put(name, selection);
           }
         });
@@ -138,13 +179,30 @@ public record DeviceSettings(
 
   /** Removes the keys of a folder from the configuration file. */
   public static void removeFolder(Home home, String name) throws IOException {
-    replaceValues(home, name, Map.of());
+    runLocked(
+        home, () -> replaceValues(home, name, Map.of("folder", "", "include", "", "exclude", "")));
+  }
+
+  /** Excludes every other writer of the configuration file, in this process and in others. */
+  private static synchronized void runLocked(Home home, Workers.Action action) throws IOException {
+    HomeReserve.runWithReserve(
+        home,
+        () -> {
+          Files.createDirectories(home.getRunDirectory());
+          try (FileChannel channel =
+              FileChannel.open(
+                  home.getRunDirectory().resolve("config-lock"),
+                  StandardOpenOption.CREATE,
+                  StandardOpenOption.WRITE)) {
+            var _ = channel.lock();
+            action.run();
+          }
+        });
   }
 
   private static void replaceValues(Home home, String name, Map<String, String> values)
       throws IOException {
-    ConfigFile config = ConfigFile.readFile(home.getConfigFile(NodeKind.DEVICE), KEYS);
-    HomeReserve.runWithReserve(home, () -> config.replaceNamedValues(name, values));
+    ConfigFile.readFile(home.getConfigFile(NodeKind.DEVICE), KEYS).replaceNamedValues(name, values);
   }
 
   /** Returns these settings with only the folders in {@code folderNames}. */
@@ -162,18 +220,12 @@ public record DeviceSettings(
         metricsAddress);
   }
 
-  private static String formatPaths(List<String> paths) {
-    return paths.stream()
-        .flatMap(path -> parsePaths(path).stream())
-        .collect(Collectors.joining(" | "));
-  }
-
   private static Map<String, Selection> readSelections(
       Path file, ConfigFile config, Set<String> folderNames) throws IOException {
     Map<String, List<String>> included =
-        config.getNamedValues("include", DeviceSettings::parsePaths);
+        config.getNamedValues("include", SelectionText::parsePaths);
     Map<String, List<String>> excluded =
-        config.getNamedValues("exclude", DeviceSettings::parsePaths);
+        config.getNamedValues("exclude", SelectionText::parsePaths);
     Map<String, Selection> selections = new LinkedHashMap<>();
     for (String name :
         Stream.concat(included.keySet().stream(), excluded.keySet().stream()).toList()) {
@@ -188,22 +240,6 @@ public record DeviceSettings(
               included.getOrDefault(name, List.of()), excluded.getOrDefault(name, List.of())));
     }
     return selections;
-  }
-
-  /** Paths are separated by '|', which is rare in names because Windows forbids it. */
-  public static List<String> parsePaths(String value) {
-    return Stream.of(value.split("\\|"))
-        .map(text ->
-            PathKeys.normalizePath(text.replace('\\', '/').replaceAll("^[\\h\"/]+|[\\h\"/]+$", "")))
-        .map(path -> {
-          PathKeys.findProblem(path)
-              .ifPresent(problem -> {
-                throw new IllegalArgumentException(
-                    "invalid path '%s': %s".formatted(path, problem));
-              });
-          return path;
-        })
-        .toList();
   }
 
   private static long readLimit(ConfigFile config, String key) throws IOException {

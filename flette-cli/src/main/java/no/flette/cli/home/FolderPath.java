@@ -21,7 +21,8 @@ public record FolderPath(String folder, String path) {
   /**
    * Interprets a command-line argument that is absolute, relative to one of {@code
    * baseDirectories}, or {@code folder/relative/path}. The first interpretation that exists wins;
-   * if none exists, the first that is inside a folder.
+   * if none exists, the first that is inside a folder. A first component that names a folder, and
+   * nothing in a base directory, is that folder.
    */
   public static FolderPath resolveArgument(
       DeviceSettings settings, List<Path> baseDirectories, Path argument) throws IOException {
@@ -31,7 +32,14 @@ public record FolderPath(String folder, String path) {
     if (!argument.isAbsolute()) {
       Path root = roots.get(normalizeName(argument.getName(0)));
       if (root != null) {
-        candidates.add(root.resolve(argument.getName(0).relativize(argument)));
+        boolean isLocalName =
+            baseDirectories.stream()
+                .anyMatch(directory ->
+                    Files.exists(
+                        directory.resolve(argument.getName(0)), LinkOption.NOFOLLOW_LINKS));
+        candidates.add(
+            isLocalName ? candidates.size() : 0,
+            root.resolve(argument.getName(0).relativize(argument)));
       }
     }
     List<FolderPath> missingPaths = new ArrayList<>();

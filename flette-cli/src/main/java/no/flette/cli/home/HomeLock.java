@@ -15,7 +15,9 @@ import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.nio.file.attribute.BasicFileAttributes;
 import java.time.Duration;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.locks.LockSupport;
 import no.flette.cli.home.DaemonInfo.ApiEndpoint;
@@ -36,9 +38,13 @@ public final class HomeLock implements Closeable {
   private static final Duration RENAME_RETRY_DELAY = Duration.ofMillis(20);
 
   private final Home home;
-  private final FileChannel channel;
+  private FileChannel channel;
+  private @Nullable Object lockFileKey;
+  private boolean isReady;
+  private @Nullable ApiEndpoint api;
 
-  private HomeLock(Home home, FileChannel channel) {
+  private HomeLock(Home home, FileChannel channel) throws IOException {
+    this.lockFileKey = readLockFileKey(home);
     this.home = home;
     this.channel = channel;
   }
@@ -95,8 +101,30 @@ public final class HomeLock implements Closeable {
     writeInfo(false, null);
   }
 
+  /**
+   * Locks and writes the files in {@code run/} again, if a restore of the home has replaced them.
+   */
+  public synchronized void renewLock() throws IOException {
+    if (!channel.isOpen()) {
+      return;
+    }
+    if (!Objects.equals(readLockFileKey(home), lockFileKey)) {
+      HomeLock renewed = lockHome(home);
+      channel.close();
+      channel = renewed.channel;
+      lockFileKey = renewed.lockFileKey;
+    }
+    if (!Files.readString(getInfoFile(home)).equals(formatInfo(isReady, api))) {
+      writeInfo(isReady, api);
+    }
+  }
+
+  private static @Nullable Object readLockFileKey(Home home) throws IOException {
+    return Files.readAttributes(getLockFile(home), BasicFileAttributes.class).fileKey();
+  }
+
   @Override
-  public void close() throws IOException {
+  public synchronized void close() throws IOException {
     channel.close();
   }
 
@@ -118,7 +146,10 @@ public final class HomeLock implements Closeable {
     }
   }
 
-  private void writeInfo(boolean isReady, @Nullable ApiEndpoint api) throws IOException {
+  private synchronized void writeInfo(boolean isReady, @Nullable ApiEndpoint api)
+      throws IOException {
+    this.isReady = isReady;
+    this.api = api;
     // A temporary file has mode 0600 from its creation, which protects the token.
     Path temporaryFile = Files.createTempFile(home.getRunDirectory(), "daemon", ".tmp");
     try {

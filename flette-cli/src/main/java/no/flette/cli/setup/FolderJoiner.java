@@ -16,6 +16,7 @@ import no.flette.cli.home.FolderRoots;
 import no.flette.cli.home.Home;
 import no.flette.device.Device;
 import no.flette.device.disk.RootMarker;
+import no.flette.device.filter.Selection;
 import no.flette.grid.FolderId;
 import no.flette.grid.rpc.MembershipExchange;
 import no.flette.grid.trust.FolderAccess;
@@ -90,14 +91,18 @@ public record FolderJoiner(Home home) {
       throw new IOException(
           "folder '%s' is already joined at %s; leave it first".formatted(name, joinedRoot));
     } else if (!includedPaths.isEmpty() || !excludedPaths.isEmpty()) {
-      DeviceSettings.writeFolder(home, name, root, includedPaths, excludedPaths);
+      Selection selection = DeviceSettings.parseSelection(includedPaths, excludedPaths);
+      var _ = DeviceSettings.changeSelection(home, name, _ -> selection);
     }
     new DeviceClient(home).reloadSettings();
   }
 
   /** Reports what {@link #joinFolder} would do with each file in {@code directory}. */
   public void previewJoin(
-      String folderName, Path directory, BiConsumer<String, JoinComparison.Verdict> consumer)
+      String folderName,
+      Path directory,
+      Selection selection,
+      BiConsumer<String, JoinComparison.Verdict> consumer)
       throws IOException {
     String name = DeviceSettings.normalizeFolderName(folderName);
     Path root = FileSystems.canonicalizePath(directory.toAbsolutePath());
@@ -107,7 +112,8 @@ public record FolderJoiner(Home home) {
     FolderId folderId = getSharedFolder(name).id();
     try (GridConnection connection = new GridConnection(home)) {
       connection.exchangeStatements(Map.of());
-      new JoinPreview(connection, folderId).compareDirectory(FileSystems.openRoot(root), consumer);
+      new JoinPreview(connection, folderId)
+          .compareDirectory(FileSystems.openRoot(root), selection, consumer);
     }
   }
 

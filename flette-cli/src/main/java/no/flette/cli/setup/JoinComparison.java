@@ -10,6 +10,7 @@ import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
 import no.flette.core.CopyNames;
+import no.flette.core.FileId;
 import no.flette.core.Hash;
 import no.flette.core.Item;
 import no.flette.core.PathKeys;
@@ -38,7 +39,9 @@ public final class JoinComparison {
     /** It matches no version, and is older than the history. */
     WITHHELD,
     /** It is ignored, is unreadable or cannot be synced. */
-    SKIPPED
+    SKIPPED,
+    /** It is outside the selection, so it leaves the device once the grid has it. */
+    UNSELECTED
   }
 
   /** A file, and what it is if its content has one of the hashes. */
@@ -60,6 +63,7 @@ public final class JoinComparison {
   private final Map<String, Candidate> candidatesByPath = new TreeMap<>();
   private final Set<String> directoryPaths = new HashSet<>();
   private final Map<String, Verdict> decidedPaths = new TreeMap<>();
+  private final Map<FileId, Set<String>> movedPathsByFile = new HashMap<>();
 
   JoinComparison(FileSystem directory, boolean wasWorkingCopy) throws IOException {
     this.directory = directory;
@@ -105,15 +109,37 @@ public final class JoinComparison {
     addVersion(path, version, Verdict.SAME);
   }
 
-  void addFormerVersion(String path, Version version) {
-    addVersion(path, version, Verdict.OUTDATED);
+  /** Call for every retained version, before {@link #addFormerVersion}. */
+  void addMove(String homePath, Version version) {
+    if (version.item() instanceof Item.Location move) {
+      for (String path : List.of(move.sourcePath(), version.lineage().getWrittenPath(homePath))) {
+        if (candidatesByPath.containsKey(path)) {
+          movedPathsByFile
+              .computeIfAbsent(version.getFileId(homePath), _ -> new HashSet<>())
+              .add(path);
+        }
+      }
+    }
+  }
+
+  void addFormerVersion(String homePath, Version version) {
+    addVersion(version.lineage().getWrittenPath(homePath), version, Verdict.OUTDATED);
+    movedPathsByFile
+        .getOrDefault(version.getFileId(homePath), Set.of())
+        .forEach(path -> addVersion(path, version, Verdict.OUTDATED));
   }
 
   /** Reports every path. Blocks, but reads only the files that can match some version. */
-  void reportVerdicts(long historyStartMillis, BiConsumer<String, Verdict> consumer) {
+  void reportVerdicts(
+      long historyStartMillis, PathFilter filter, BiConsumer<String, Verdict> consumer) {
     decidedPaths.forEach(consumer);
-    candidatesByPath.forEach((path, candidate) ->
-        consumer.accept(path, decideVerdict(path, candidate, historyStartMillis)));
+    candidatesByPath.forEach((path, candidate) -> {
+      Verdict verdict = decideVerdict(path, candidate, historyStartMillis);
+      boolean isRemoved =
+          (verdict == Verdict.SAME || verdict == Verdict.OUTDATED || verdict == Verdict.UPLOAD)
+              && filter.classifyPath(path, false) != PathFilter.Verdict.SYNCED;
+      consumer.accept(path, isRemoved ? Verdict.UNSELECTED : verdict);
+    });
   }
 
   private void addVersion(String path, Version version, Verdict verdict) {

@@ -17,6 +17,7 @@ import no.flette.core.Version;
 import no.flette.device.disk.RootEvidence;
 import no.flette.device.disk.RootMarker;
 import no.flette.device.filter.PathFilter;
+import no.flette.device.filter.Selection;
 import no.flette.grid.FolderId;
 import no.flette.grid.Priority;
 import no.flette.grid.client.GridClient;
@@ -49,14 +50,21 @@ final class JoinPreview {
             () -> CompletableFuture.completedFuture(client.openContent(folderId)));
   }
 
-  void compareDirectory(FileSystem directory, BiConsumer<String, JoinComparison.Verdict> consumer)
+  void compareDirectory(
+      FileSystem directory,
+      Selection selection,
+      BiConsumer<String, JoinComparison.Verdict> consumer)
       throws IOException {
     RootEvidence evidence = RootMarker.readEvidence(directory, folderId);
     JoinComparison comparison = new JoinComparison(directory, !evidence.markerNames().isEmpty());
-    comparison.addTree("", readFilter(directory));
+    PathFilter filter = readFilter(directory);
+    comparison.addTree("", filter);
     readLiveVersions("", comparison::addLiveVersion);
-    readLog(comparison);
-    comparison.reportVerdicts(readBases(comparison), consumer);
+    readLog(comparison::addMove);
+    readBases(comparison::addMove);
+    readLog(comparison::addFormerVersion);
+    comparison.reportVerdicts(
+        readBases(comparison::addFormerVersion), filter.withSelection(selection), consumer);
   }
 
   private PathFilter readFilter(FileSystem directory) throws IOException {
@@ -97,7 +105,7 @@ final class JoinPreview {
     }
   }
 
-  private void readLog(JoinComparison comparison) throws IOException {
+  private void readLog(BiConsumer<String, Version> consumer) throws IOException {
     LogSearch.Visitor visitor =
         new LogSearch.Visitor() {
           @Override
@@ -112,7 +120,7 @@ final class JoinPreview {
             for (int index = 0; index < records.size(); index++) {
               Version version = merge.getVersion(index);
               if (version != null) {
-                comparison.addFormerVersion(records.get(index).getWrittenPath(), version);
+                consumer.accept(records.get(index).path(), version);
               }
             }
           }
@@ -121,7 +129,7 @@ final class JoinPreview {
   }
 
   /** Returns the time before which versions may have been collected; the minimum if none was. */
-  private long readBases(JoinComparison comparison) throws IOException {
+  private long readBases(BiConsumer<String, Version> consumer) throws IOException {
     long startMillis = Long.MIN_VALUE;
     for (ParsedCheckpoint base : connection.runOperation(search::listBases)) {
       startMillis = Math.max(startMillis, base.checkpoint().timeMillis());
@@ -129,12 +137,7 @@ final class JoinPreview {
         int pageIndex = index;
         for (CheckpointEntry entry :
             connection.runOperation(() -> search.readEntryPage(base, pageIndex))) {
-          entry
-              .state()
-              .live()
-              .forEach(version ->
-                  comparison.addFormerVersion(
-                      version.lineage().getWrittenPath(entry.path()), version));
+          entry.state().live().forEach(version -> consumer.accept(entry.path(), version));
         }
       }
     }

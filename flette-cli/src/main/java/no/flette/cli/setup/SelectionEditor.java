@@ -7,6 +7,7 @@ import java.util.function.UnaryOperator;
 import no.flette.cli.api.DeviceClient;
 import no.flette.cli.home.DeviceSettings;
 import no.flette.cli.home.Home;
+import no.flette.cli.home.SelectionText;
 import no.flette.device.filter.Selection;
 
 /** Changes the selection of a joined folder, whether or not the device's daemon runs. */
@@ -41,31 +42,13 @@ public record SelectionEditor(Home home, String folderName, Path root, Selection
   /** Only writes the configuration, because the caller is the daemon. */
   public void writeDirectory(String directory, boolean isSynced) throws IOException {
     var _ =
-        writeSelection(current -> {
-          if (!DeviceSettings.parsePaths(directory).equals(List.of(directory))) {
-            throw new IllegalArgumentException(
-                "a selection cannot name '%s'; remove its bars, backslashes, and outer quotes or spaces"
-                    .formatted(directory));
-          }
-          return current.withDirectory(directory, isSynced);
-        });
+        DeviceSettings.changeSelection(
+            home, folderName, current -> current.withDirectory(directory, isSynced));
   }
 
   private Selection changeSelection(UnaryOperator<Selection> change) throws IOException {
-    Selection changed = writeSelection(change);
+    Selection changed = DeviceSettings.changeSelection(home, folderName, change);
     new DeviceClient(home).reloadSettings();
-    return changed;
-  }
-
-  private Selection writeSelection(UnaryOperator<Selection> change) throws IOException {
-    Selection changed;
-    try {
-      changed = change.apply(selection);
-    } catch (IllegalArgumentException error) {
-      throw new IOException(error.getMessage(), error);
-    }
-    DeviceSettings.writeFolder(
-        home, folderName, root, changed.getIncludedPaths(), changed.getExcludedPaths());
     return changed;
   }
 
@@ -74,7 +57,7 @@ public record SelectionEditor(Home home, String folderName, Path root, Selection
     return arguments.stream()
         .map(Path::of)
         .map(path -> path.startsWith(root) ? root.relativize(path) : path.normalize())
-        .flatMap(path -> DeviceSettings.parsePaths(path.toString()).stream())
+        .flatMap(path -> SelectionText.parsePaths(path.toString()).stream())
         .toList();
   }
 }

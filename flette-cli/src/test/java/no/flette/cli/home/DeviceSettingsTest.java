@@ -51,7 +51,7 @@ class DeviceSettingsTest {
   void followedRenameOverwritesNoSelectionOfTheUser() throws IOException {
     String prefix = "version = 1\nfolder.a = files\nexclude.a = ";
     SelectionSetting.Writer writer =
-        readSettings(prefix + "Old").toDeviceConfig(home).selectionWriter();
+        readSettings(prefix + "Old").toDeviceConfig(home, () -> {}).selectionWriter();
     for (String path : List.of("New", "Newer")) {
       writer.writeSelection("a", new Selection(List.of(), List.of(path)));
       assertThat(home.getConfigFile(NodeKind.DEVICE)).content().contains(path);

@@ -108,6 +108,14 @@ public final class FolderHistory implements HistoryApi {
   }
 
   @Override
+  public CompletableFuture<HistoryTime> readTime() {
+    return search
+        .getClockOffsetMillis()
+        .thenApply(
+            offset -> new HistoryTime(context.environment().clock().getWallMillis() + offset));
+  }
+
+  @Override
   public Restore startRestore(String argument, Source source, @Nullable Output output)
       throws IOException {
     Optional<DeleteGroup> notice =

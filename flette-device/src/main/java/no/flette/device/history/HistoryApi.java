@@ -132,6 +132,11 @@ public interface HistoryApi {
   /** What an undo would restore. The trees have the first of the {@code fileCount} files. */
   record UndoPreview(long fileCount, List<DeletedTree> trees) {}
 
+  /** The present time on the clock of the history, which is that of the servers. */
+  record HistoryTime(long timeMillis) {}
+
+  CompletableFuture<HistoryTime> readTime();
+
   /** Previews the undo of the mass delete with {@code restoreTimeMillis}. */
   CompletableFuture<UndoPreview> previewUndo(long restoreTimeMillis) throws IOException;
 

@@ -42,6 +42,11 @@ record GridLogSearch(
   }
 
   @Override
+  public CompletableFuture<Long> getClockOffsetMillis() {
+    return pool.getGridClock().getOffsetMillis();
+  }
+
+  @Override
   public CompletableFuture<List<ParsedCheckpoint>> listBases() {
 
     return log.listBaseCheckpoints()

@@ -32,6 +32,9 @@ public interface LogSearch {
   <T> CompletableFuture<T> runWithRetries(
       Supplier<CompletableFuture<T>> query, Predicate<T> isPartial);
 
+  /** Returns what to add to this device's wall clock to get the clock of the log's records. */
+  CompletableFuture<Long> getClockOffsetMillis();
+
   /** Returns the checkpoints to which the reachable servers have truncated their logs. */
   CompletableFuture<List<ParsedCheckpoint>> listBases();
 

@@ -12,12 +12,11 @@ import no.flette.platform.Lane;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Measures the error of this device's wall clock against the median of several servers. Histories
- * and point-in-time restores depend on the times that a device signs.
+ * Measures the error of this device's wall clock against a majority of the reachable servers.
+ * Histories and point-in-time restores depend on the times that a device signs.
  */
 public final class GridClock {
-  /** The median tolerates 2 wrong clocks. */
-  private static final int SAMPLE_COUNT = 5;
+  private static final int MIN_SAMPLE_COUNT = 5;
 
   /** A smaller error is not corrected, and a smaller jump needs no new measurement. */
   private static final long TOLERANCE_MILLIS = 5000;
@@ -55,6 +54,7 @@ public final class GridClock {
     CompletableFuture<Long> result = new CompletableFuture<>();
     long sentMillis = originMillis + getMonotonicMillis();
     List<Long> samples = new ArrayList<>();
+    List<GridServer> servers = pool.listReachableServers();
     Consumer<Response> addSample =
         response -> {
           // The server read its clock at some time during the round trip.
@@ -62,13 +62,17 @@ public final class GridClock {
           samples.add(
               serverMillis
                   - Math.clamp(serverMillis, sentMillis, originMillis + getMonotonicMillis()));
-          if (samples.size() == SAMPLE_COUNT) {
-            long median = samples.stream().sorted().toList().get(SAMPLE_COUNT / 2);
-            result.complete(Math.abs(median) > TOLERANCE_MILLIS ? median : 0);
+          long median = getMedian(samples);
+          long agreeingCount =
+              samples.stream()
+                  .filter(sample -> Math.abs(sample - median) <= TOLERANCE_MILLIS)
+                  .count();
+          if (samples.size() >= MIN_SAMPLE_COUNT && agreeingCount > servers.size() / 2) {
+            result.complete(toOffset(median));
           }
         };
     List<CompletableFuture<Void>> pings =
-        pool.listReachableServers().stream()
+        servers.stream()
             .map(server ->
                 Futures.ignoreIoFailure(server.sendPing(Lane.INTERACTIVE).thenAccept(addSample)))
             .toList();
@@ -77,12 +81,22 @@ public final class GridClock {
         .observeFuture(
             Futures.awaitAll(pings),
             _ -> {
-              if (!result.isDone()) {
+              if (samples.size() >= MIN_SAMPLE_COUNT) {
+                result.complete(toOffset(getMedian(samples)));
+              } else {
                 offsetMillis = null;
                 result.complete(0L);
               }
             });
     return result;
+  }
+
+  private static long getMedian(List<Long> samples) {
+    return samples.stream().sorted().toList().get(samples.size() / 2);
+  }
+
+  private static long toOffset(long medianMillis) {
+    return Math.abs(medianMillis) > TOLERANCE_MILLIS ? medianMillis : 0;
   }
 
   private long getMonotonicMillis() {

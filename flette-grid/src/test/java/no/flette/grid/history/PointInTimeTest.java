@@ -169,6 +169,11 @@ class PointInTimeTest {
     }
 
     @Override
+    public CompletableFuture<Long> getClockOffsetMillis() {
+      return CompletableFuture.completedFuture(0L);
+    }
+
+    @Override
     public CompletableFuture<List<ParsedCheckpoint>> listBases() {
       return CompletableFuture.completedFuture(List.copyOf(pagesByBase.keySet()));
     }

@@ -1,0 +1,13 @@
+# A join's dry run predicted uploads for files that the join removed
+
+**Found by.** An independent tester (a model), on real processes.
+
+**Symptom.** Old copies of renamed files were listed as `upload` or `conflict`.
+
+**Cause.** A version was compared only at the path where it was written.
+
+**Fix.** It is also compared at each path that its file had.
+
+**Cost.** The dry run reads the log twice. It still has its own comparison, because the join's needs a daemon and an index.
+
+**Test.** `regressions/files/join_dry_run_after_rename.py`.
