@@ -23,6 +23,7 @@ import no.flette.server.service.ContactService;
 import no.flette.server.service.NoticeRelay;
 import no.flette.server.service.ServerContext;
 import no.flette.server.service.Session;
+import no.flette.server.store.Receipts;
 import no.flette.server.store.ShareStore;
 
 /** A storage server. Confined to the event loop. */
@@ -79,7 +80,12 @@ public final class StorageServer implements Closeable {
     this.store = store;
     this.peers = new Peers(environment, scheduler, network, self, membership, config.repairAfter());
     CommitLog commitLog = new CommitLog(scheduler, store);
-    CheckpointLog checkpointLog = new CheckpointLog(environment.clock(), store, commitLog);
+    CheckpointLog checkpointLog =
+        new CheckpointLog(
+            environment.clock(),
+            store,
+            commitLog,
+            new Receipts(store.getIndex(), environment.clock(), membership));
     this.repairServices =
         new RepairServices(
             scheduler, environment.clock(), peers, store, commitLog, checkpointLog, config);

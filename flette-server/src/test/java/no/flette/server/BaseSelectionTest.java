@@ -13,6 +13,8 @@ import no.flette.grid.proto.Response;
 import no.flette.simulation.SimulatedNetwork;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** No single server's error, and no mistyped retention, shortens the history (I11). */
 class BaseSelectionTest {
@@ -85,6 +87,51 @@ class BaseSelectionTest {
     shiftClocks(OTHER_SERVERS, Duration.ofHours(1));
     assertThat(countShares(dead)).isZero();
     assertThat(countShares(live)).isEqualTo(10);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {2, 5})
+  void fastClocksOfAMinorityApplyNoReduction(int fastCount) throws IOException {
+    grid.writeCheckpoint(live, dead);
+    long wallMillis = grid.writer.node.getEnvironment().clock().getWallMillis();
+    grid.changeMembership(
+        edit -> edit.scheduleRetention(grid.folderId, Duration.ofSeconds(1), wallMillis));
+    grid.runForSeconds(5);
+
+    shiftClocks(TestGrid.listRange(0, fastCount), Duration.ofHours(25));
+
+    assertThat(listServersWithBase()).isEmpty();
+    assertThat(countShares(dead)).isEqualTo(10);
+  }
+
+  @Test
+  void reductionFromASlowClockWaitsADayAfterItsReceipt() throws IOException {
+    grid.writeCheckpoint(live, dead);
+    long wallMillis =
+        grid.writer.node.getEnvironment().clock().getWallMillis() - Duration.ofHours(25).toMillis();
+    grid.changeMembership(
+        edit -> edit.scheduleRetention(grid.folderId, Duration.ofSeconds(1), wallMillis));
+
+    shiftClocks(ALL_SERVERS, Duration.ofHours(23));
+    assertThat(countShares(dead)).isEqualTo(10);
+
+    shiftClocks(ALL_SERVERS, Duration.ofHours(1));
+    assertThat(countShares(dead)).isZero();
+  }
+
+  @Test
+  void retirementAgeCountsFromItsReceiptOnMostServers() throws IOException {
+    grid.changeMembership(edit -> edit.retireFolder(grid.folderId, 1));
+    grid.runForSeconds(5);
+    shiftClocks(TestGrid.listRange(0, SERVER_COUNT / 2), Duration.ofHours(25));
+    assertThat(readRetirementAge()).isLessThan(Duration.ofHours(1));
+
+    shiftClocks(List.of(SERVER_COUNT / 2), Duration.ofHours(25));
+    assertThat(readRetirementAge()).isGreaterThan(Duration.ofHours(25));
+  }
+
+  private Duration readRetirementAge() throws IOException {
+    return grid.world.awaitResult(grid.reader.createInspector().readRetirementAge(grid.folderId));
   }
 
   @Test

@@ -115,7 +115,7 @@ final class AdminFolderCommands {
 
     @Override
     void editGrid(GridEditor editor, AdminSession session) throws IOException {
-      editor.purgeFolder(folderName, isForced, System.currentTimeMillis());
+      editor.purgeFolder(folderName, isForced, session::readRetirementAge);
     }
   }
 

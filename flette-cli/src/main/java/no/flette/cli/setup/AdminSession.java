@@ -4,6 +4,7 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.StandardOpenOption;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -99,6 +100,10 @@ public final class AdminSession implements Closeable {
 
   public Map<String, DeviceContact> readContacts() throws IOException {
     return connection.runInspection(GridInspector::readContacts);
+  }
+
+  public Duration readRetirementAge(FolderId folderId) throws IOException {
+    return connection.runInspection(inspector -> inspector.readRetirementAge(folderId));
   }
 
   public GridStatus readGridStatus() throws IOException {

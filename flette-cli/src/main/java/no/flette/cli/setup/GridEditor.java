@@ -3,7 +3,6 @@ package no.flette.cli.setup;
 import java.io.IOException;
 import java.security.SecureRandom;
 import java.time.Duration;
-import java.time.ZoneId;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
@@ -14,7 +13,6 @@ import java.util.Set;
 import java.util.function.BiPredicate;
 import no.flette.cli.home.DeviceSettings;
 import no.flette.cli.home.Durations;
-import no.flette.cli.home.Times;
 import no.flette.grid.FolderId;
 import no.flette.grid.placement.Placement;
 import no.flette.grid.proto.Signed;
@@ -37,6 +35,11 @@ import no.flette.platform.net.Address;
 public final class GridEditor {
   /** The time in which users notice that the wrong folder was retired. */
   private static final Duration PURGE_DELAY = Duration.ofDays(1);
+
+  /** Asks the servers for how long they have known a folder's retirement. */
+  public interface RetirementAges {
+    Duration readAge(FolderId folderId) throws IOException;
+  }
 
   private final Administrator administrator;
   private final List<String> messages = new ArrayList<>();
@@ -182,8 +185,7 @@ public final class GridEditor {
       throws IOException {
     MembershipEdit edit = administrator.startEdit(membership);
     FolderInfo folder = membership.findFolder(getFolder(folderName).id()).orElseThrow();
-    if (isForced
-        && (!folder.retention().equals(retention) || folder.isReductionPending(wallMillis))) {
+    if (isForced && (!folder.retention().equals(retention) || folder.reductionTimeMillis() != 0)) {
       edit.setRetention(folder.id(), retention);
     } else if (!folder.retention().equals(retention)) {
       edit.scheduleRetention(folder.id(), retention, wallMillis);
@@ -216,15 +218,19 @@ public final class GridEditor {
   }
 
   /** Fails within a day of the folder's retirement, unless {@code isForced}. */
-  public void purgeFolder(String folderName, boolean isForced, long wallMillis) throws IOException {
+  public void purgeFolder(String folderName, boolean isForced, RetirementAges ages)
+      throws IOException {
     MembershipEdit edit = administrator.startEdit(membership);
     FolderId folderId = getAnyFolder(folderName).id();
     if (!membership.isPurged(folderId)) {
-      long earliestMillis = membership.getRetirementMillis(folderId) + PURGE_DELAY.toMillis();
-      if (wallMillis < earliestMillis && !isForced) {
+      Duration remaining =
+          isForced || !membership.isRetired(folderId)
+              ? Duration.ZERO
+              : PURGE_DELAY.minus(ages.readAge(folderId));
+      if (remaining.isPositive()) {
         throw new IOException(
-            "folder '%s' was retired less than a day ago; repeat this after %s, or add --force"
-                .formatted(folderName, Times.formatTime(earliestMillis, ZoneId.systemDefault())));
+            "most servers have known for less than a day that folder '%s' is retired, or did not answer; repeat this in %d hours, or add --force"
+                .formatted(folderName, remaining.plusHours(1).minusMillis(1).toHours()));
       }
       edit.purgeFolder(folderId);
     }

@@ -36,9 +36,13 @@ public record CheckpointEvidence(List<CheckpointStatus> statuses) {
     return isBaseOfTwoServers()
         || (countServers(CheckpointStatus::getIsBase) == 1
             && countServers(status ->
-                status.getIsBase()
-                    || (status.getHasPages() && status.getAgeMillis() >= retentionMillis))
+                status.getIsBase() || (status.getHasPages() && isExpired(status, retentionMillis)))
                 >= MIN_SERVER_COUNT);
+  }
+
+  /** Returns whether the age has reached both {@code retentionMillis} and the server's own. */
+  public static boolean isExpired(CheckpointStatus status, long retentionMillis) {
+    return status.getAgeMillis() >= Math.max(retentionMillis, status.getRetentionMillis());
   }
 
   /** Until this holds, no server truncates its log. */

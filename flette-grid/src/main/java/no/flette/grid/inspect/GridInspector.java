@@ -1,6 +1,7 @@
 package no.flette.grid.inspect;
 
 import java.io.IOException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -81,6 +82,26 @@ public final class GridInspector {
                           GridStatus.summarizeServers(
                               described, membership.getMembership(), drained)));
         });
+  }
+
+  /**
+   * Returns the time for which most servers have known the retirement of {@code folderId}. A server
+   * that does not answer counts as 0.
+   */
+  public CompletableFuture<Duration> readRetirementAge(FolderId folderId) {
+    Request.Builder request = Request.newBuilder().setGetStatus(GetStatus.getDefaultInstance());
+    return runInspection(
+            STATUS_ATTEMPT_COUNT, links -> links.sendToEach(links.listNumbers(), _ -> request))
+        .thenApply(answers ->
+            Duration.ofMillis(
+                answers.stream()
+                    .map(answer -> answer.response().getStatus())
+                    .mapToLong(
+                        status -> status.getRetirementAgeMillisOrDefault(folderId.value(), 0))
+                    .sorted()
+                    .skip(Math.max(0, answers.size() - 1) / 2)
+                    .findFirst()
+                    .orElse(0)));
   }
 
   /** Returns, by device name, the latest contact that any server reports. Fails if none answers. */

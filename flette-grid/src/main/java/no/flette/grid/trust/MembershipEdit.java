@@ -181,7 +181,8 @@ public final class MembershipEdit {
   public void scheduleRetention(FolderId folder, Duration retention, long wallMillis)
       throws IOException {
     FolderFact fact = getFolderFact(folder);
-    Duration current = FolderInfo.fromFact(fact, 0).getRetention(wallMillis);
+    // Only the servers know whether an earlier reduction has applied.
+    Duration current = FolderInfo.fromFact(fact, 0).previousRetention();
     if (retention.isNegative() || retention.compareTo(current) >= 0) {
       setRetention(folder, retention);
     } else {

@@ -14,6 +14,7 @@ import no.flette.grid.proto.CheckpointStatus;
 import no.flette.platform.Clock;
 import no.flette.server.proto.CheckpointRecord;
 import no.flette.server.store.CheckpointIndex;
+import no.flette.server.store.Receipts;
 import no.flette.server.store.ShareStore;
 import no.flette.server.store.StoredCheckpoint;
 
@@ -23,11 +24,13 @@ public final class CheckpointLog {
   private final ShareStore store;
   private final CheckpointIndex checkpoints;
   private final CommitLog commitLog;
+  private final Receipts receipts;
   private final List<Consumer<FolderId>> listeners = new ArrayList<>();
 
   private final Map<FolderId, Hash> promotedIds = new LinkedHashMap<>();
 
-  public CheckpointLog(Clock clock, ShareStore store, CommitLog commitLog) {
+  public CheckpointLog(Clock clock, ShareStore store, CommitLog commitLog, Receipts receipts) {
+    this.receipts = receipts;
     this.clock = clock;
     this.store = store;
     this.checkpoints = store.getCheckpoints();
@@ -102,6 +105,10 @@ public final class CheckpointLog {
     }
   }
 
+  public Receipts getReceipts() {
+    return receipts;
+  }
+
   public long getAgeMillis(StoredCheckpoint stored) {
     return Math.max(0, clock.getWallMillis() - stored.arrivalMillis());
   }
@@ -130,6 +137,7 @@ public final class CheckpointLog {
         .setIsBase(stored.isBase())
         .setIsSuperseded(checkpoints.isSuperseded(stored))
         .setHasPages(hasPages(stored))
+        .setRetentionMillis(receipts.getRetention(stored.getFolderId()).toMillis())
         .build();
   }
 }

@@ -12,14 +12,12 @@ import no.flette.grid.format.SignedCheckpoint;
 import no.flette.grid.proto.CheckpointStatus;
 import no.flette.grid.proto.ListCheckpoints;
 import no.flette.grid.proto.Request;
-import no.flette.platform.Clock;
 import no.flette.platform.Futures;
 import no.flette.platform.Scheduler;
 import no.flette.server.feed.CheckpointLog;
 
 /** Asks all reachable servers about a checkpoint, so that no single report decides (I11). */
-public record CheckpointPolls(
-    Scheduler scheduler, Clock clock, Peers peers, CheckpointLog checkpointLog) {
+public record CheckpointPolls(Scheduler scheduler, Peers peers, CheckpointLog checkpointLog) {
   /** The outcome of a poll. */
   public enum Result {
     CONFIRMED,
@@ -29,7 +27,7 @@ public record CheckpointPolls(
   }
 
   public RetentionPolicy getPolicy(FolderId folderId) {
-    return RetentionPolicy.of(peers.getMembership(), folderId, clock);
+    return RetentionPolicy.of(checkpointLog.getReceipts(), folderId);
   }
 
   /** Tests {@link CheckpointEvidence#isConfirmedBase}. */

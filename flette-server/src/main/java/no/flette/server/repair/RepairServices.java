@@ -72,9 +72,7 @@ public final class RepairServices {
     importer = new CommitImporter(scheduler, peers, store, commitLog);
     checkpointImporter =
         new CheckpointImporter(
-            new CheckpointPolls(scheduler, clock, peers, checkpointLog),
-            store.getCheckpoints(),
-            recovery);
+            new CheckpointPolls(scheduler, peers, checkpointLog), store.getCheckpoints(), recovery);
     rebuilder = new Rebuilder(scheduler, peers, store);
     RateLimiter repairLimiter =
         new RateLimiter(scheduler, clock, config.backgroundBytesPerSecond());

@@ -3,8 +3,7 @@ package no.flette.server.repair;
 import java.time.Duration;
 import no.flette.grid.FolderId;
 import no.flette.grid.format.ParsedCheckpoint;
-import no.flette.grid.trust.Membership;
-import no.flette.platform.Clock;
+import no.flette.server.store.Receipts;
 
 /** The intervals that follow from a folder's retention period, in milliseconds. */
 public record RetentionPolicy(long retentionMillis) {
@@ -13,8 +12,8 @@ public record RetentionPolicy(long retentionMillis) {
   private static final long MIN_ORPHAN_GRACE_MILLIS = Duration.ofMinutes(1).toMillis();
   private static final long MAX_ORPHAN_GRACE_MILLIS = Duration.ofDays(7).toMillis();
 
-  public static RetentionPolicy of(Membership membership, FolderId folderId, Clock clock) {
-    return new RetentionPolicy(membership.getRetention(folderId, clock.getWallMillis()).toMillis());
+  public static RetentionPolicy of(Receipts receipts, FolderId folderId) {
+    return new RetentionPolicy(receipts.getRetention(folderId).toMillis());
   }
 
   /**

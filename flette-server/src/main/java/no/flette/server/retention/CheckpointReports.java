@@ -66,7 +66,7 @@ record CheckpointReports(
   /** Requires a majority, so that one server's clock cannot shorten the retention period. */
   boolean isOlderThan(StoredCheckpoint stored, long ageMillis) {
     long agreeingCount =
-        getEvidence(stored).countServers(status -> status.getAgeMillis() >= ageMillis);
+        getEvidence(stored).countServers(status -> CheckpointEvidence.isExpired(status, ageMillis));
     return 2 * agreeingCount > statusesByServer.size();
   }
 

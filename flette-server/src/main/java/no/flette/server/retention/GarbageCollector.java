@@ -68,6 +68,7 @@ public final class GarbageCollector {
   }
 
   private void wakeAllJobs() {
+    checkpointLog.getReceipts().recordFacts();
     compaction.requestRun();
     for (FolderInfo folder : peers.getMembership().listFolders()) {
       FolderJobs jobs = getJobs(folder.id());
@@ -95,10 +96,13 @@ public final class GarbageCollector {
       this.folderId = folderId;
       Index index = store.getIndex();
       rangeCollector =
-          new RangeCollector(clock, folderId, peers, store, repairServices.getRecovery());
+          new RangeCollector(
+              clock, folderId, checkpointLog.getReceipts(), store, repairServices.getRecovery());
       collection = new BackgroundJob(scheduler, index, rangeCollector);
-      preparedCollection = createRetentionJob(new PreparedCollector(clock, folderId, peers, store));
-      CheckpointPolls polls = new CheckpointPolls(scheduler, clock, peers, checkpointLog);
+      preparedCollection =
+          createRetentionJob(
+              new PreparedCollector(clock, folderId, peers, store, checkpointLog.getReceipts()));
+      CheckpointPolls polls = new CheckpointPolls(scheduler, peers, checkpointLog);
       CheckpointIndex checkpoints = store.getCheckpoints();
       writerCheck = createRetentionJob(new FormerWriterCheck(folderId, checkpoints, polls));
       selection = createRetentionJob(new CheckpointSelector(folderId, checkpoints, polls));

@@ -19,6 +19,7 @@ import no.flette.server.repair.Peers;
 import no.flette.server.repair.RetentionPolicy;
 import no.flette.server.store.Index;
 import no.flette.server.store.PreparedIndex;
+import no.flette.server.store.Receipts;
 import no.flette.server.store.ShareStore;
 import no.flette.server.store.Table;
 
@@ -33,12 +34,15 @@ final class PreparedCollector implements BackgroundJob.Step {
   private final Clock clock;
   private final FolderId folderId;
   private final Peers peers;
+  private final Receipts receipts;
   private final ShareStore store;
   private final byte[] prefix;
   private byte[] nextKey;
   private long nextDeadline = Long.MAX_VALUE;
 
-  PreparedCollector(Clock clock, FolderId folderId, Peers peers, ShareStore store) {
+  PreparedCollector(
+      Clock clock, FolderId folderId, Peers peers, ShareStore store, Receipts receipts) {
+    this.receipts = receipts;
     this.clock = clock;
     this.folderId = folderId;
     this.peers = peers;
@@ -66,7 +70,7 @@ final class PreparedCollector implements BackgroundJob.Step {
             .filter(DeviceInfo::isRevoked)
             .map(device -> device.fingerprint().hex())
             .collect(Collectors.toCollection(TreeSet::new));
-    RetentionPolicy policy = RetentionPolicy.of(membership, folderId, clock);
+    RetentionPolicy policy = RetentionPolicy.of(receipts, folderId);
     for (PreparedIndex.Segment segment : segments) {
       byte[] followingKey = Index.getSuccessor(segment.encodeKey());
       if (revokedOwners.contains(segment.record().getOwner())) {

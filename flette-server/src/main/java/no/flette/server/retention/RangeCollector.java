@@ -4,9 +4,9 @@ import java.io.IOException;
 import java.util.concurrent.CompletableFuture;
 import no.flette.grid.FolderId;
 import no.flette.platform.Clock;
-import no.flette.server.repair.Peers;
 import no.flette.server.repair.Recovery;
 import no.flette.server.repair.RetentionPolicy;
+import no.flette.server.store.Receipts;
 import no.flette.server.store.ReferenceIndex;
 import no.flette.server.store.ShareStore;
 
@@ -16,15 +16,16 @@ final class RangeCollector implements BackgroundJob.Step {
 
   private final Clock clock;
   private final FolderId folderId;
-  private final Peers peers;
+  private final Receipts receipts;
   private final ShareStore store;
   private final Recovery recovery;
   private long lastUploadMillis;
 
-  RangeCollector(Clock clock, FolderId folderId, Peers peers, ShareStore store, Recovery recovery) {
+  RangeCollector(
+      Clock clock, FolderId folderId, Receipts receipts, ShareStore store, Recovery recovery) {
     this.clock = clock;
     this.folderId = folderId;
-    this.peers = peers;
+    this.receipts = receipts;
     this.store = store;
     this.recovery = recovery;
     this.lastUploadMillis = clock.getWallMillis();
@@ -59,7 +60,7 @@ final class RangeCollector implements BackgroundJob.Step {
     long nowMillis = clock.getWallMillis();
     lastUploadMillis = Math.min(lastUploadMillis, nowMillis);
     long delayMillis =
-        RetentionPolicy.of(peers.getMembership(), folderId, clock)
+        RetentionPolicy.of(receipts, folderId)
                 .getOrphanDeadline(orphan.timeMillis(), lastUploadMillis)
             - nowMillis;
     if (delayMillis > 0

@@ -3,6 +3,8 @@ package no.flette.server.service;
 import java.util.concurrent.CompletableFuture;
 import no.flette.grid.format.WireTypes;
 import no.flette.grid.proto.ServerStatus;
+import no.flette.grid.trust.FolderInfo;
+import no.flette.grid.trust.Membership;
 import no.flette.grid.trust.MembershipStore;
 import no.flette.platform.Clock;
 import no.flette.platform.Scheduler;
@@ -37,7 +39,15 @@ public record ServerContext(
   }
 
   private ServerStatus createStatus(long usableBytes) {
-    return ServerStatus.newBuilder()
+    ServerStatus.Builder status = ServerStatus.newBuilder();
+    Membership current = membership.getMembership();
+    for (FolderInfo folder : current.listFolders()) {
+      if (current.isRetired(folder.id())) {
+        status.putRetirementAgeMillis(
+            folder.id().value(), checkpointLog.getReceipts().getRetirementAgeMillis(folder.id()));
+      }
+    }
+    return status
         .setIsRecovering(repairServices.getRecovery().isRecovering())
         .setShareBytes(store.getExtents().getShareBytes())
         .setCommitCount(store.getCommits().getCommitCount())

@@ -61,7 +61,9 @@ public enum Table {
   /** Folder, first word of a key fingerprint: that node's recent uploads. */
   UPLOAD_BYTES('u'),
   /** First word of the hash of a device's name: its last contact. */
-  DEVICE_CONTACT('d');
+  DEVICE_CONTACT('d'),
+  /** Folder, kind: when this server received a reduction of the retention or a retirement. */
+  RECEIPT('r');
 
   private final byte prefix;
 
