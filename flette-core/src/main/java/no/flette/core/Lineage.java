@@ -8,20 +8,27 @@ import org.jspecify.annotations.Nullable;
  * @param creationDot null if the record creates the file
  * @param writtenPath the file's path on the writer; null if that is the home path
  * @param originalDot set if the record publishes this deleted version again, unchanged
+ * @param keptSave set if the record publishes any version of a file or link again, unchanged
  */
 public record Lineage(
-    @Nullable Dot creationDot, @Nullable String writtenPath, @Nullable Dot originalDot) {
+    @Nullable Dot creationDot,
+    @Nullable String writtenPath,
+    @Nullable Dot originalDot,
+    @Nullable KeptSave keptSave) {
   /** The creation of a file at its home path. */
   public static final Lineage NONE = new Lineage(null, null);
 
   public Lineage(@Nullable Dot creationDot, @Nullable String writtenPath) {
-    this(creationDot, writtenPath, null);
+    this(creationDot, writtenPath, null, null);
   }
 
   /** Shares {@link #NONE}, which most versions have. */
   public static Lineage of(
-      @Nullable Dot creationDot, @Nullable String writtenPath, @Nullable Dot originalDot) {
-    Lineage lineage = new Lineage(creationDot, writtenPath, originalDot);
+      @Nullable Dot creationDot,
+      @Nullable String writtenPath,
+      @Nullable Dot originalDot,
+      @Nullable KeptSave keptSave) {
+    Lineage lineage = new Lineage(creationDot, writtenPath, originalDot, keptSave);
     return lineage.equals(NONE) ? NONE : lineage;
   }
 

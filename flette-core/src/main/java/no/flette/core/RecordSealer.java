@@ -34,6 +34,20 @@ public final class RecordSealer {
    */
   public List<LogRecord> sealEdit(
       String path, @Nullable Item item, DotSet base, @Nullable Version shown, long wallMillis) {
+    return sealEdit(path, item, base, shown, false, wallMillis);
+  }
+
+  /**
+   * The same for a version that, if {@code isSubstitute}, {@linkplain KeptSave stands in} for
+   * {@code shown}.
+   */
+  public List<LogRecord> sealEdit(
+      String path,
+      @Nullable Item item,
+      DotSet base,
+      @Nullable Version shown,
+      boolean isSubstitute,
+      long wallMillis) {
     Set<FileId> baseIds = listBaseIds(path, base, shown);
     FileId id = baseIds.isEmpty() || changesKind(shown, item) ? null : baseIds.iterator().next();
     List<LogRecord> records = new ArrayList<>(1);
@@ -64,7 +78,8 @@ public final class RecordSealer {
             new Lineage(
                 id == null ? null : id.creationDot(),
                 writtenPath,
-                findOriginalDot(file, item, shown)),
+                findOriginalDot(file, item, shown),
+                findKeptSave(item, base, shown, isSubstitute)),
             item,
             Objects.requireNonNullElse(replacedByHome.remove(homePath), base),
             wallMillis));
@@ -228,14 +243,29 @@ public final class RecordSealer {
   private static @Nullable Dot findOriginalDot(
       @Nullable FileState file, @Nullable Item item, @Nullable Version shown) {
     return file != null
-            && item != null
             && shown != null
-            && item.permissions().equals(shown.item().permissions())
-            && Projection.getContentKey(item).equals(Projection.getContentKey(shown.item()))
+            && isUnchanged(item, shown)
             && file.listLocations().stream()
                 .anyMatch(location -> file.getDeletedDots(location).containsDot(shown.dot()))
         ? shown.dot()
         : null;
+  }
+
+  private static @Nullable KeptSave findKeptSave(
+      @Nullable Item item, DotSet base, @Nullable Version shown, boolean isSubstitute) {
+    return shown != null
+            && base.containsDot(shown.dot())
+            && !(item instanceof Item.Directory)
+            && isUnchanged(item, shown)
+        ? new KeptSave(
+            shown.getSaveAuthor(), shown.getSaveMillis(), isSubstitute ? shown.dot() : null)
+        : null;
+  }
+
+  private static boolean isUnchanged(@Nullable Item item, Version shown) {
+    return item != null
+        && item.permissions().equals(shown.item().permissions())
+        && Projection.getContentKey(item).equals(Projection.getContentKey(shown.item()));
   }
 
   /** Returns the modification times of the versions that are dead once {@code replaced} are. */
@@ -338,7 +368,8 @@ public final class RecordSealer {
         Lineage.of(
             lineage.creationDot(),
             writtenPath.equals(homePath) ? null : writtenPath,
-            lineage.originalDot()),
+            lineage.originalDot(),
+            lineage.keptSave()),
         colocated,
         false);
   }

@@ -35,6 +35,21 @@ public record Version(
     return lineage.originalDot() == null ? dot : lineage.originalDot();
   }
 
+  /** Returns the device that saved the content, which the author may only have kept. */
+  public String getSaveAuthor() {
+    return lineage.keptSave() == null ? author : lineage.keptSave().author();
+  }
+
+  public long getSaveMillis() {
+    return lineage.keptSave() == null ? timeMillis : lineage.keptSave().timeMillis();
+  }
+
+  /** Returns whether this version {@linkplain KeptSave stands in} for one of {@code dots}. */
+  public boolean isSubstituteFor(DotSet dots) {
+    Dot replacedDot = lineage.keptSave() == null ? null : lineage.keptSave().replacedDot();
+    return replacedDot != null && dots.containsDot(replacedDot);
+  }
+
   /** Returns the file of this version, which is stored or shown at {@code path}. */
   public FileId getFileId(String path) {
     return lineage.getFileId(homePath == null ? path : homePath, dot);

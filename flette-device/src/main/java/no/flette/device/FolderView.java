@@ -213,8 +213,8 @@ public final class FolderView {
       versions.add(
           new ConflictVersion(
               version.dot().toString(),
-              version.author(),
-              version.timeMillis(),
+              version.getSaveAuthor(),
+              version.getSaveMillis(),
               version.item().getFileSize(),
               file));
     }
@@ -255,8 +255,8 @@ public final class FolderView {
         entry.path(),
         version.item() instanceof Item.Directory,
         version.item().getFileSize(),
-        version.author(),
-        version.timeMillis(),
+        version.getSaveAuthor(),
+        version.getSaveMillis(),
         entry.isConflict(),
         isOnDevice,
         verdict);
@@ -264,7 +264,9 @@ public final class FolderView {
 
   private boolean isShownAt(String path, Version version) {
     LocalFile local = index.getEntry(path).local();
-    return local != null && local.base().containsDot(version.dot());
+    return local != null
+        && local.base().containsDot(version.dot())
+        && local.snapshot().hasContentOf(version.item());
   }
 
   private static <T> @Nullable String findNextCursor(List<T> rows, Function<T, String> getPath) {

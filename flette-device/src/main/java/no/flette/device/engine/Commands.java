@@ -15,6 +15,7 @@ import no.flette.device.filter.OsMetadata;
 import no.flette.device.filter.PathFilter;
 import no.flette.device.index.Entry;
 import no.flette.device.index.LocalFile;
+import no.flette.device.index.Snapshot;
 import no.flette.device.reconcile.DiskState;
 import no.flette.device.reconcile.Operation;
 import no.flette.device.reconcile.Outcome;
@@ -23,6 +24,8 @@ import no.flette.device.work.FolderContext;
 import no.flette.platform.Futures;
 import no.flette.platform.Lane;
 import no.flette.platform.Workers;
+import no.flette.platform.fs.FileStat;
+import org.jspecify.annotations.Nullable;
 
 /** Applies a user's choices to the working copy. Their results are then published as edits. */
 public final class Commands {
@@ -46,16 +49,79 @@ public final class Commands {
     return new ChangeDiscarder(state);
   }
 
-  /** See {@code DeviceApi.resolveConflict}. */
-  public CompletableFuture<Void> resolveConflict(String path, String keepPath) throws IOException {
+  /**
+   * See {@code DeviceApi.resolveConflict}.
+   *
+   * @param versionId the version that {@code keepPath} must have; null for whatever it has
+   */
+  public CompletableFuture<Void> resolveConflict(
+      String path, String keepPath, @Nullable String versionId) throws IOException {
     Entry entry = context.index().getEntry(path);
-    if (entry.isConflict()
-        && entry.copyPaths().isEmpty()
-        && context.filter().classifyEntry(entry) != PathFilter.Verdict.SYNCED) {
+    Version expected =
+        versionId == null
+            ? null
+            : entry.getLive().stream()
+                .filter(version -> version.dot().toString().equals(versionId))
+                .findFirst()
+                .orElseThrow(() ->
+                    new IOException(
+                        "the versions of %s have changed; choose again".formatted(path)));
+    PathFilter.Verdict verdict = context.filter().classifyEntry(entry);
+    if (entry.isConflict() && entry.copyPaths().isEmpty() && verdict != PathFilter.Verdict.SYNCED) {
       return resolveUnsyncedConflict(entry, keepPath);
     }
     Resolution resolution = Resolution.createResolution(context.index(), path, keepPath);
+    if (verdict == PathFilter.Verdict.IGNORED) {
+      throw new IOException(
+          path
+              + " is ignored, so no choice would be published; remove its rule from "
+              + PathFilter.IGNORE_FILE_PATH
+              + " first");
+    }
+    String diskPath = context.index().getDiskPath(keepPath);
+    Snapshot indexed = resolution.kept().snapshot();
+    boolean needsHash = expected != null || resolution.kept().copy() != null;
+    return context
+        .getScheduler()
+        .offloadWork(Lane.INTERACTIVE, () -> readKeptFile(diskPath, indexed, needsHash))
+        .thenCompose(current -> {
+          try {
+            Resolution latest = Resolution.createResolution(context.index(), path, keepPath);
+            if (!resolution.shownDots().equals(latest.shownDots())) {
+              throw new IOException(path + " changed; list the conflict again");
+            }
+            latest.verifyKeptFile(path, keepPath, current.orElse(null), expected);
+            return applyResolution(path, latest);
+          } catch (IOException e) {
+            return CompletableFuture.failedFuture(e);
+          }
+        });
+  }
+
+  public CompletableFuture<Void> resolveConflict(String path, String keepPath) throws IOException {
+    return resolveConflict(path, keepPath, null);
+  }
+
+  /** Blocking. The index can be behind the disk, by any time while nothing is published. */
+  private Optional<Snapshot> readKeptFile(String diskPath, Snapshot indexed, boolean needsHash)
+      throws IOException {
+    context.workingCopy().verifyRoot();
+    FileStat stat = context.getFileSystem().statPath(diskPath);
+    return stat != null && (!needsHash || indexed.isCurrent(stat))
+        ? Optional.of(new Snapshot(stat, indexed.hash(), false))
+        : Optional.ofNullable(context.workingCopy().takeSnapshot(diskPath));
+  }
+
+  private CompletableFuture<Void> applyResolution(String path, Resolution resolution)
+      throws IOException {
     LocalFile main = Objects.requireNonNull(context.index().getEntry(path).getMain());
+    if (state.suspensions().containsPath(path)) {
+      throw new IOException(path + " is being renamed; try again in a few seconds");
+    } else if (main.isWithheld() && resolution.kept().copy() != null) {
+      throw new IOException(
+          path
+              + " is withheld, and exists only on this device; publish or discard it with 'flette folder withheld' first");
+    }
     PathTask task = table.findTask(path);
     CompletableFuture<Outcome> outcome;
     if (task != null && task.install.command != null) {

@@ -365,6 +365,7 @@ public final class FolderEngine {
 
   /** Retries the local changes that have failed or wait for the servers or for write access. */
   public void retryChanges() {
+    state.retentionTracker().reportConnectivityChange();
     state
         .catchUp()
         .observeConnectivity(() -> {

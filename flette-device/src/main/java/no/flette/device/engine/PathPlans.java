@@ -4,14 +4,17 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import no.flette.core.DotSet;
 import no.flette.core.Hash;
 import no.flette.core.PathState;
+import no.flette.core.Version;
 import no.flette.device.filter.PathFilter;
 import no.flette.device.index.Entry;
 import no.flette.device.index.FolderIndex;
 import no.flette.device.index.LocalFile;
 import no.flette.device.publish.Spool;
 import no.flette.device.rebuild.Rebuild;
+import no.flette.device.reconcile.Operation;
 import no.flette.device.reconcile.Outcome;
 import no.flette.device.reconcile.Plan;
 import no.flette.device.reconcile.Planner;
@@ -53,8 +56,9 @@ final class PathPlans {
                   || !entry.copyPaths().isEmpty());
       case IGNORED -> false;
       case UNSELECTED ->
-          (entry.local() != null || !entry.copyPaths().isEmpty())
-              && context.filter().canEvict(entry);
+          context.filter().canEvict(entry)
+              ? entry.local() != null || !entry.copyPaths().isEmpty()
+              : !listCopyRemovals(entry).isEmpty();
     };
   }
 
@@ -64,6 +68,10 @@ final class PathPlans {
     }
     if (awaitsHash(indexed)) {
       return new Plan(List.of(), false, false);
+    }
+    if (context.filter().classifyEntry(indexed) == PathFilter.Verdict.UNSELECTED
+        && !context.filter().canEvict(indexed)) {
+      return new Plan(listCopyRemovals(indexed), false, false);
     }
     Entry entry =
         context.filter().canEvict(indexed)
@@ -101,6 +109,21 @@ final class PathPlans {
       return main.base().isEmpty();
     }
     return task != null && task.change != null;
+  }
+
+  /**
+   * An unselected directory that stays can have copies at selected paths, which must not go stale.
+   */
+  private List<Operation> listCopyRemovals(Entry owner) {
+    DotSet liveDots = DotSet.ofDots(owner.getLive().stream().map(Version::dot).toList());
+    return owner.copyPaths().stream()
+        .map(index::getEntry)
+        .filter(copy ->
+            context.filter().classifyEntry(copy) == PathFilter.Verdict.SYNCED
+                && (copy.isLive()
+                    || liveDots.intersect(Objects.requireNonNull(copy.local()).base()).isEmpty()))
+        .map(copy -> new Operation(copy.path(), copy.local(), null))
+        .toList();
   }
 
   /** A deleted directory does not stay for descendants that this device does not sync. */

@@ -5,9 +5,12 @@ import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Objects;
 import no.flette.core.DotSet;
+import no.flette.core.Version;
 import no.flette.device.index.Entry;
 import no.flette.device.index.FolderIndex;
 import no.flette.device.index.LocalFile;
+import no.flette.device.index.Snapshot;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A user's choice among the versions of a conflict.
@@ -16,6 +19,30 @@ import no.flette.device.index.LocalFile;
  * @param shownDots all dots that the working copy showed then
  */
 record Resolution(LocalFile kept, DotSet shownDots) {
+
+  /**
+   * Validates the choice of {@code keepPath} against what is on the disk.
+   *
+   * @param current the entry at {@code keepPath}; null if there is none
+   * @param expected the chosen version; null if the user chose the file
+   */
+  void verifyKeptFile(
+      String path, String keepPath, @Nullable Snapshot current, @Nullable Version expected)
+      throws IOException {
+    if (current == null) {
+      throw new IOException(keepPath + " was deleted or renamed; choose another version");
+    } else if (current.isDirectory() != kept.isDirectory()) {
+      throw new IOException(keepPath + " has just been replaced; try again when that is published");
+    } else if (kept.copy() != null && !current.hasContentOf(kept.snapshot())) {
+      throw new IOException(
+          "%s was edited, which makes it an ordinary file; move it to %s to keep it"
+              .formatted(keepPath, path));
+    } else if (expected != null && !current.hasContentOf(expected.item())) {
+      throw new IOException(
+          "%s no longer has the version by %s; choose again"
+              .formatted(keepPath, expected.getSaveAuthor()));
+    }
+  }
 
   /** Validates a choice against the index. */
   static Resolution createResolution(FolderIndex index, String path, String keepPath)

@@ -35,6 +35,12 @@ final class RetentionTracker {
   /** Oldest first. The last is that of the latest check, and stands for all other dots. */
   private List<ReplacedDots> groups;
 
+  /**
+   * Without a disconnection or a suspend since the last barrier, the feeds have kept the index
+   * current.
+   */
+  private boolean needsBarrier = true;
+
   RetentionTracker(FolderContext context) {
     this.context = context;
     this.index = context.index();
@@ -52,6 +58,10 @@ final class RetentionTracker {
   boolean mayBeLastCopy(String path, LocalFile file) {
     String ownerPath = file.getOwnerPath(path);
     return !isWithinRetention(file) && !isLive(ownerPath, file) && !isShown(ownerPath, file);
+  }
+
+  void reportConnectivityChange() {
+    needsBarrier = true;
   }
 
   private boolean isWithinRetention(LocalFile file) {
@@ -89,7 +99,15 @@ final class RetentionTracker {
 
   private void schedulePoll() {
     long delayMillis = Math.clamp(getCheckIntervalMillis(), MIN_POLL_MILLIS, MAX_POLL_MILLIS);
-    context.getScheduler().scheduleTask(Duration.ofMillis(delayMillis), this::checkIfDue);
+    long dueMillis = getWallMillis() + delayMillis;
+    context
+        .getScheduler()
+        .scheduleTask(
+            Duration.ofMillis(delayMillis),
+            () -> {
+              needsBarrier |= Math.abs(getWallMillis() - dueMillis) > delayMillis;
+              checkIfDue();
+            });
   }
 
   private void checkIfDue() {
@@ -99,10 +117,13 @@ final class RetentionTracker {
       return;
     }
     List<Dot> replaced = new ArrayList<>();
+    CompletableFuture<Void> merged =
+        needsBarrier || context.log().getUnmergedRecordCount() > 0 || index.isMergingCheckpoint()
+            ? context.log().awaitBarrier()
+            : CompletableFuture.completedFuture(null);
+    needsBarrier = false;
     CompletableFuture<Void> check =
-        context
-            .log()
-            .awaitBarrier()
+        merged
             .thenCompose(_ ->
                 new IndexCursor(index, PAGE_ENTRY_COUNT)
                     .visitEntries(
@@ -110,7 +131,15 @@ final class RetentionTracker {
                         () -> index.getCount(Counter.UNSETTLED) > 0,
                         entry -> addIfReplaced(entry, replaced)))
             .thenRun(() -> recordCheck(DotSet.ofDots(replaced), next));
-    context.getScheduler().observeFuture(check, _ -> schedulePoll(), _ -> schedulePoll());
+    context
+        .getScheduler()
+        .observeFuture(
+            check,
+            _ -> schedulePoll(),
+            _ -> {
+              needsBarrier = true;
+              schedulePoll();
+            });
   }
 
   private void addIfReplaced(Entry entry, List<Dot> replaced) {

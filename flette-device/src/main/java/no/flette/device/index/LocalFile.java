@@ -22,7 +22,8 @@ import org.jspecify.annotations.Nullable;
  * @param diskName the name on disk, if it is not in NFC
  * @param isUnpublished whether the file must be published even if it does not change
  * @param removedMillis when the file was found absent, if its delete is pending; otherwise 0
- * @param chosenBase for a removed copy, the base of its owner's main file at that time
+ * @param chosenBase for a removed copy, the {@linkplain #getOwnBase own base} of its owner's main
+ *     file at that time. For a file that {@link #replacesCopies}, its base before that.
  */
 public record LocalFile(
     @Nullable Copy copy,
@@ -92,8 +93,8 @@ public record LocalFile(
       Version named =
           new Version(
               new Dot(version.dot().replicaId() + attempt, version.dot().counter()),
-              version.author(),
-              version.timeMillis(),
+              version.getSaveAuthor(),
+              version.getSaveMillis(),
               version.rank(),
               version.item(),
               version.holders());
@@ -183,7 +184,33 @@ public record LocalFile(
   /** Returns this file as the pending replacement of all of {@code newBase}. */
   public LocalFile markUnpublished(DotSet newBase) {
     return new LocalFile(
-        null, newBase, version, snapshot, diskName, true, removedMillis, chosenBase, presence);
+        null, newBase, version, snapshot, diskName, true, removedMillis, DotSet.EMPTY, presence);
+  }
+
+  /**
+   * Returns this main file as the pending replacement of a conflict copy that its user has changed.
+   */
+  public LocalFile addCopyBase(DotSet copyBase) {
+    return new LocalFile(
+        null,
+        base.computeUnion(copyBase),
+        version,
+        snapshot,
+        diskName,
+        true,
+        removedMillis,
+        isUnpublished ? chosenBase : base,
+        presence);
+  }
+
+  /** Returns whether only changes of conflict copies have made this file unpublished. */
+  public boolean replacesCopies() {
+    return copy == null && isUnpublished && !isRemoved() && !chosenBase.isEmpty();
+  }
+
+  /** Returns the base without the versions of the copies that this file replaces. */
+  public DotSet getOwnBase() {
+    return replacesCopies() ? chosenBase : base;
   }
 
   /** Returns this file after its move. A copy moves only together with its owner's directory. */

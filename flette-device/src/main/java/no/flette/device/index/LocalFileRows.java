@@ -29,6 +29,7 @@ final class LocalFileRows {
   private static final int IS_REMOVED = 1 << 7;
   private static final int IS_OUT_OF_SCOPE = 1 << 8;
   private static final int IS_UNSHARED = 1 << 9;
+  private static final int REPLACES_COPIES = 1 << 10;
 
   // The flags of a snapshot, above the index of its type.
   private static final int IS_EXECUTABLE = 1 << 2;
@@ -68,6 +69,7 @@ final class LocalFileRows {
             | (local.isRemoved() ? IS_REMOVED : 0)
             | (local.presence() == Presence.OUT_OF_SCOPE ? IS_OUT_OF_SCOPE : 0)
             | (local.presence() == Presence.UNSHARED ? IS_UNSHARED : 0)
+            | (local.replacesCopies() ? REPLACES_COPIES : 0)
             | (local.diskName() != null ? HAS_DISK_NAME : 0)
             | (copy == null ? 0 : copy.isIncoming() ? IS_COPY | IS_INCOMING : IS_COPY));
     if (!showsLiveVersion) {
@@ -85,6 +87,8 @@ final class LocalFileRows {
     }
     if (local.isRemoved()) {
       row.writeNumber(local.removedMillis());
+    }
+    if (local.isRemoved() || local.replacesCopies()) {
       row.writeBytes(WireTypes.toProto(local.chosenBase()).toByteArray());
     }
   }
@@ -114,7 +118,7 @@ final class LocalFileRows {
         (flags & HAS_DISK_NAME) != 0 ? row.readText() : null,
         (flags & IS_UNPUBLISHED) != 0,
         (flags & IS_REMOVED) != 0 ? row.readNumber() : 0,
-        (flags & IS_REMOVED) != 0
+        (flags & (IS_REMOVED | REPLACES_COPIES)) != 0
             ? WireTypes.fromProto(DotSetProto.parseFrom(row.readBytes()))
             : DotSet.EMPTY,
         (flags & IS_OUT_OF_SCOPE) != 0

@@ -9,6 +9,7 @@ import no.flette.core.Content;
 import no.flette.core.Dot;
 import no.flette.core.Hash;
 import no.flette.core.Item;
+import no.flette.core.KeptSave;
 import no.flette.core.Lineage;
 import no.flette.core.PackId;
 import no.flette.core.PackRange;
@@ -31,6 +32,9 @@ final class VersionRows {
 
   /** Precedes the kind of a version that is not the creation of a file at the row's path. */
   private static final int LINEAGE = 34;
+
+  /** Replaces {@link #LINEAGE} if a kept save follows its fields. */
+  private static final int KEPT_LINEAGE = 35;
 
   // Flags above the kind.
   private static final int IS_OWNER_ONLY = 1 << 2;
@@ -62,7 +66,7 @@ final class VersionRows {
         (permissions.isOwnerOnly() ? IS_OWNER_ONLY : 0)
             | (permissions.isReadOnly() ? IS_READ_ONLY : 0);
     if (!version.lineage().equals(Lineage.NONE) || version.homePath() != null) {
-      row.writeNumber(LINEAGE);
+      row.writeNumber(version.lineage().keptSave() == null ? LINEAGE : KEPT_LINEAGE);
       writeLineage(row, version);
     }
     switch (version.item()) {
@@ -98,11 +102,18 @@ final class VersionRows {
     long rank = timeMillis + row.readSignedNumber();
     var holders = WireTypes.toServerSet(UnsafeByteOperations.unsafeWrap(row.readBytes()));
     int kind = row.readInt();
-    if (kind != LINEAGE) {
+    if (kind != LINEAGE && kind != KEPT_LINEAGE) {
       return new Version(dot, author, timeMillis, rank, readItem(row, kind), holders);
     }
-    Lineage lineage = Lineage.of(readOptionalDot(row), readOptionalPath(row), readOptionalDot(row));
+    Dot creationDot = readOptionalDot(row);
+    String writtenPath = readOptionalPath(row);
+    Dot originalDot = readOptionalDot(row);
     String homePath = readOptionalPath(row);
+    KeptSave keptSave =
+        kind == KEPT_LINEAGE
+            ? new KeptSave(row.readText(), row.readSignedNumber(), readOptionalDot(row))
+            : null;
+    Lineage lineage = Lineage.of(creationDot, writtenPath, originalDot, keptSave);
     return new Version(
         dot, author, timeMillis, rank, readItem(row, row.readInt()), holders, lineage, homePath);
   }
@@ -112,6 +123,12 @@ final class VersionRows {
     row.writePath(version.lineage().getWrittenPath(""));
     writeOptionalDot(row, version.lineage().originalDot());
     row.writePath(Objects.requireNonNullElse(version.homePath(), ""));
+    KeptSave keptSave = version.lineage().keptSave();
+    if (keptSave != null) {
+      row.writeText(keptSave.author());
+      row.writeSignedNumber(keptSave.timeMillis());
+      writeOptionalDot(row, keptSave.replacedDot());
+    }
   }
 
   private static void writeOptionalDot(RowWriter row, @Nullable Dot dot) {

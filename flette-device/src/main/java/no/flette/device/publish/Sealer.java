@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.concurrent.TimeUnit;
 import no.flette.core.Dot;
 import no.flette.core.DotSet;
 import no.flette.core.FileState;
@@ -52,6 +53,12 @@ public final class Sealer {
   private final List<LogRecord> records = new ArrayList<>();
   private final Set<String> deletedAncestors = new LinkedHashSet<>();
   private final Set<String> redundantPaths = new HashSet<>();
+  private final Set<String> skippedPaths = new HashSet<>();
+  private final Set<String> substitutedPaths = new HashSet<>();
+
+  /** The bases of the files that replace copies, and that need no substitute. */
+  private final Map<String, DotSet> unchangedBasesByPath = new HashMap<>();
+
   private final List<Upload> uploads = new ArrayList<>();
 
   /** Seals {@code drafts} against the current knowledge of {@code index}. */
@@ -75,6 +82,7 @@ public final class Sealer {
               edit.item(),
               edit.base(),
               edit.shown(),
+              substitutedPaths.contains(path),
               chooseTime(edit.saveMillis(), edit.shown())));
     });
     edits.forEach((path, edit) -> {
@@ -108,6 +116,19 @@ public final class Sealer {
       return previous;
     } else if (draft.snapshot() == null) {
       return null;
+    } else if (previous != null && unchangedBasesByPath.containsKey(draft.path())) {
+      return previous.replacesCopies()
+              && previous.base().equals(unchangedBasesByPath.get(draft.path()))
+          ? new LocalFile(
+              null,
+              previous.getOwnBase(),
+              previous.version(),
+              draft.snapshot(),
+              draft.diskName(),
+              false)
+          : previous;
+    } else if (skippedPaths.contains(draft.path())) {
+      return previous;
     } else if (previous != null && redundantPaths.contains(draft.path())) {
       return new LocalFile(
           null,
@@ -160,6 +181,11 @@ public final class Sealer {
               Objects.requireNonNullElse(displacedBase, DotSet.EMPTY),
               findMovedVersion(draft),
               draft.saveMillis()));
+    } else if (draft.spooled() != null && isUnchangedResolution(draft, file)) {
+      // The file in the working copy is the resolution, and follows this save.
+      skippedPaths.add(draft.path());
+    } else if (file.replacesCopies() && isUnchangedResolution(draft, file)) {
+      addCopyReplacement(draft, file);
     } else if (isRepublished(draft, file)) {
       redundantPaths.add(draft.path());
     } else if (draft.isTouch() && draft.item() instanceof Item.File item) {
@@ -175,8 +201,12 @@ public final class Sealer {
       if (draft.item() == null && !needsDelete(draft.path(), file)) {
         return;
       }
-      addEdit(
-          draft.path(), new Edit(draft.item(), file.base(), file.version(), draft.saveMillis()));
+      SubstituteRules substitutes = new SubstituteRules(index);
+      DotSet base =
+          draft.item() == null
+              ? substitutes.getDeleteBase(draft.path(), file, file.base())
+              : substitutes.getEditBase(draft.path(), file);
+      addEdit(draft.path(), new Edit(draft.item(), base, file.version(), draft.saveMillis()));
     } else {
       // An edit replaces its version even if a move has shown that at another path too.
       if (!file.copy().isIncoming()
@@ -187,9 +217,49 @@ public final class Sealer {
         // too.
         LocalFile main = index.getEntry(file.copy().ownerPath()).getMain();
         DotSet base = main == null ? file.base() : file.base().computeDifference(main.base());
-        addEdit(file.copy().ownerPath(), new Edit(null, base, file.version(), draft.saveMillis()));
+        addEdit(
+            file.copy().ownerPath(),
+            new Edit(
+                null,
+                new SubstituteRules(index).getDeleteBase(file.copy().ownerPath(), file, base),
+                file.version(),
+                draft.saveMillis()));
       }
       addEdit(draft.path(), new Edit(draft.item(), DotSet.EMPTY, null, draft.saveMillis()));
+    }
+  }
+
+  /**
+   * Returns whether {@code draft} has the content that {@code file} keeps in place of other
+   * versions.
+   */
+  private static boolean isUnchangedResolution(Draft draft, LocalFile file) {
+    Version shown = file.version();
+    return file.isUnpublished()
+        && !file.isDirectory()
+        && shown != null
+        && draft.item() != null
+        && file.base().containsDot(shown.dot())
+        && file.base().countDots() > 1
+        && file.showsContentAndMode(draft.item());
+  }
+
+  private void addCopyReplacement(Draft draft, LocalFile file) {
+    SubstituteRules substitutes = new SubstituteRules(index);
+    String path = draft.path();
+    if (substitutes.needsSubstitute(path, file)) {
+      substitutedPaths.add(path);
+      addEdit(
+          path,
+          new Edit(
+              draft.item(),
+              substitutes.getEditBase(path, file),
+              file.version(),
+              draft.saveMillis()));
+    } else {
+      unchangedBasesByPath.put(path, file.base());
+      addEdit(
+          path, new Edit(null, substitutes.getLiveCopyDots(path, file), null, draft.saveMillis()));
     }
   }
 
@@ -210,13 +280,21 @@ public final class Sealer {
       return null;
     }
     for (FileState file : index.listFiles(draft.path())) {
-      if (file.listLocations().stream()
-          .anyMatch(location -> FileState.getMove(location).shownDots().containsAll(base))) {
+      Version move =
+          file.listLocations().stream()
+              .filter(location -> FileState.getMove(location).shownDots().containsAll(base))
+              .findFirst()
+              .orElse(null);
+      if (move != null) {
         DotSet.Interval only = base.getInterval(0);
+        long saveMillis =
+            item instanceof Item.File saved
+                ? Math.min(TimeUnit.NANOSECONDS.toMillis(saved.modifiedNanos()), move.timeMillis())
+                : move.timeMillis();
         return new Version(
             new Dot(only.replicaId(), only.first()),
-            "",
-            draft.saveMillis(),
+            move.author(),
+            saveMillis,
             0,
             item,
             ServerSet.EMPTY,

@@ -7,6 +7,7 @@ import java.util.Optional;
 import no.flette.core.ChunkRef;
 import no.flette.core.Content;
 import no.flette.core.Item;
+import no.flette.core.KeptSave;
 import no.flette.core.Lineage;
 import no.flette.core.PackRange;
 import no.flette.core.PathKeys;
@@ -56,6 +57,15 @@ public final class VersionCodec {
           .setOriginalReplicaId(lineage.originalDot().replicaId())
           .setOriginalCounter(lineage.originalDot().counter());
     }
+    KeptSave kept = lineage.keptSave();
+    if (kept != null) {
+      proto.setKeptAuthor(kept.author()).setKeptTimeMillis(kept.timeMillis());
+      if (kept.replacedDot() != null) {
+        proto
+            .setSubstitutedReplicaId(kept.replacedDot().replicaId())
+            .setSubstitutedCounter(kept.replacedDot().counter());
+      }
+    }
     return proto.setWrittenPath(lineage.getWrittenPath("")).build();
   }
 
@@ -103,7 +113,17 @@ public final class VersionCodec {
         proto.getWrittenPath().isEmpty() ? null : checkPath("written path", proto.getWrittenPath()),
         proto.getOriginalCounter() == 0
             ? null
-            : WireTypes.toDot(proto.getOriginalReplicaId(), proto.getOriginalCounter()));
+            : WireTypes.toDot(proto.getOriginalReplicaId(), proto.getOriginalCounter()),
+        proto.getKeptAuthor().isEmpty() ? null : decodeKeptSave(proto));
+  }
+
+  private static KeptSave decodeKeptSave(LineageProto proto) throws FormatException {
+    return new KeptSave(
+        proto.getKeptAuthor(),
+        proto.getKeptTimeMillis(),
+        proto.getSubstitutedCounter() == 0
+            ? null
+            : WireTypes.toDot(proto.getSubstitutedReplicaId(), proto.getSubstitutedCounter()));
   }
 
   public static Item fromProto(ItemProto proto) throws FormatException {

@@ -1,0 +1,97 @@
+package no.flette.device.publish;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import no.flette.core.DotSet;
+import no.flette.core.FileState;
+import no.flette.core.Version;
+import no.flette.device.index.Entry;
+import no.flette.device.index.FolderIndex;
+import no.flette.device.index.LocalFile;
+
+/**
+ * Decides about the versions that {@linkplain KeptSave stand in} for a main file. If two authors
+ * each removed only the other's version, none would remain, so the change of a conflict copy
+ * publishes the main file again. That is no edit, and must neither revive nor conflict.
+ */
+record SubstituteRules(FolderIndex index) {
+  /** Returns whether {@code file}, which {@link LocalFile#replacesCopies}, needs a substitute. */
+  boolean needsSubstitute(String path, LocalFile file) {
+    List<Version> live = listLiveVersions(path, file);
+    if (index.getEntry(path).hasGap()) {
+      return true;
+    } else if (isLive(live, file.getOwnBase())) {
+      return isLive(live, file.base().computeDifference(file.getOwnBase()));
+    }
+    // Unless a removed version is still live beside another, a colleague may have chosen otherwise.
+    long removedCount = getLiveCopyDots(path, file).countDots();
+    return !live.isEmpty() && (removedCount == 0 || removedCount == live.size());
+  }
+
+  /** Returns the live versions of the copies that {@code file} replaces. */
+  DotSet getLiveCopyDots(String path, LocalFile file) {
+    return DotSet.ofDots(listLiveVersions(path, file).stream().map(Version::dot).toList())
+        .intersect(file.base().computeDifference(file.getOwnBase()));
+  }
+
+  /**
+   * Returns the base of an edit of the main {@code file}, with the substitutes that it replaces.
+   */
+  DotSet getEditBase(String path, LocalFile file) {
+    Version shown = file.version();
+    if (shown == null || !file.base().containsDot(shown.dot())) {
+      return file.base();
+    }
+    List<Version> live = listLiveVersions(path, file);
+    DotSet ownDots = DotSet.of(shown.dot());
+    // The substitute of a rejected version stays if its author has rejected this one.
+    return addSubstitutes(file.base(), live, isLive(live, ownDots) ? file.base() : ownDots);
+  }
+
+  /**
+   * Returns the base of the delete of {@code file}, which shows a version of {@code ownerPath}. A
+   * user who leaves one version of a conflict has chosen it, and does not delete another user's
+   * choice.
+   */
+  DotSet getDeleteBase(String ownerPath, LocalFile file, DotSet base) {
+    Entry owner = index.getEntry(ownerPath);
+    LocalFile main = owner.getMain();
+    if (main == null || (owner.copyPaths().isEmpty() && !main.isUnpublished())) {
+      return base;
+    }
+    List<LocalFile> files = new ArrayList<>(List.of(main));
+    owner.copyPaths().stream()
+        .map(path -> Objects.requireNonNull(index.getEntry(path).local()))
+        .filter(LocalFile::isConflictCopy)
+        .forEach(files::add);
+    DotSet deletedDots =
+        files.stream().map(LocalFile::base).reduce(DotSet.EMPTY, DotSet::computeUnion);
+    boolean isWholeConflict =
+        (files.size() > 1 || main.isUnpublished()) && files.stream().allMatch(LocalFile::isRemoved);
+    return isWholeConflict
+        ? addSubstitutes(base, listLiveVersions(ownerPath, file), deletedDots)
+        : base;
+  }
+
+  private static DotSet addSubstitutes(DotSet base, List<Version> live, DotSet dots) {
+    return base.computeUnion(
+        DotSet.ofDots(
+            live.stream()
+                .filter(version -> version.isSubstituteFor(dots))
+                .map(Version::dot)
+                .toList()));
+  }
+
+  private static boolean isLive(List<Version> live, DotSet dots) {
+    return live.stream()
+        .anyMatch(version -> dots.containsDot(version.dot()) || version.isSubstituteFor(dots));
+  }
+
+  /** Follows a merged move that the working copy has not applied. */
+  private List<Version> listLiveVersions(String path, LocalFile file) {
+    FileState shown =
+        file.version() == null ? null : index.findFile(file.version().getFileId(path));
+    return index.getEntry(shown == null ? path : shown.getPath()).getLive();
+  }
+}
