@@ -91,6 +91,14 @@ abstract class BaseScenarioTest {
     cluster.getWorld().runFor(Duration.ofSeconds(seconds));
   }
 
+  /**
+   * A rewrite of the log of shown versions follows the start, and on a full disk it frees space.
+   */
+  final void fillDiskAfterStartup(SimulatedDevice device) {
+    runFor(1);
+    device.getDisk().setUsableBytes(0);
+  }
+
   /** Fails unless {@code condition} holds within the 60 s of P5. */
   final void waitUntil(BooleanSupplier condition) {
     assertThat(cluster.getWorld().runUntil(condition, Duration.ofSeconds(60)))

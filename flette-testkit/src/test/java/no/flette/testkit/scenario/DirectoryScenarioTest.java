@@ -114,7 +114,7 @@ class DirectoryScenarioTest extends BaseScenarioTest {
 
   @Test
   void skippedChildIsInstalledWhileTheTaskOfItsDirectoryStaysSuspended() throws IOException {
-    beta.getDisk().setUsableBytes(0);
+    fillDiskAfterStartup(beta);
     alpha.writeText("d/f", "child");
     waitUntil(() -> beta.getFolderStatus().blockedCount() == 1);
     // With 9 servers the local directory stays unpublished, which holds its install task.

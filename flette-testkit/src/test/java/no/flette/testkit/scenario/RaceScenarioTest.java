@@ -346,7 +346,7 @@ class RaceScenarioTest extends BaseScenarioTest {
   @Test
   void syncedWaitCoversDirectoryThatRecoversDuringTheWait() throws IOException {
     String deepPath = "d/".repeat(20) + "plan.dwg";
-    beta.getDisk().setUsableBytes(0);
+    fillDiskAfterStartup(beta);
     alpha.writeText(deepPath, "original");
     waitUntil(() -> beta.getFolderStatus().blockedCount() == 1);
     // The retries of this file keep the wait pending while the directory fails again.
