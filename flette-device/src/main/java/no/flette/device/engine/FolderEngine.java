@@ -5,6 +5,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
+import no.flette.core.DotSet;
 import no.flette.core.FileId;
 import no.flette.core.FileMove;
 import no.flette.core.Segment;
@@ -125,6 +126,11 @@ public final class FolderEngine {
    */
   public CompletableFuture<Void> republishMovedVersions() {
     return republisher.republishVersions();
+  }
+
+  /** Completes when the files that show {@code dots} are uploaded and acknowledged again. */
+  public CompletableFuture<Void> republishLostContent(DotSet dots) {
+    return new LostContent(state, dots).republishFiles();
   }
 
   public LocalState getLocalState(Entry entry) {
