@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import no.flette.core.PathKeys;
 import no.flette.device.disk.BootClock;
 import no.flette.device.disk.DiscardedFiles;
@@ -21,6 +22,8 @@ import no.flette.device.history.HistoryApi;
 import no.flette.device.history.MassDeletes;
 import no.flette.device.index.Counter;
 import no.flette.device.index.FolderIndex;
+import no.flette.device.index.Journal;
+import no.flette.device.index.SpooledFile;
 import no.flette.device.transfer.FolderTransfers;
 import no.flette.device.transfer.TransferProgress;
 import no.flette.device.transfer.TransferSlots;
@@ -104,7 +107,7 @@ final class Folder implements Closeable {
     return sync != null
         ? omitIdleWriteProblem(sync.getStatus())
         : new DeviceApi.FolderStatus(
-            0,
+            countStoredChanges(),
             index.getCount(Counter.UNSETTLED),
             index.getCount(Counter.CONFLICTS),
             0,
@@ -114,6 +117,20 @@ final class Folder implements Closeable {
             0,
             List.of(),
             List.of());
+  }
+
+  /** Returns a lower bound of the queue, because the working copy cannot be scanned. */
+  private long countStoredChanges() {
+    Journal journal = index.getJournal();
+    long pathCount =
+        Stream.concat(
+                journal.listSpooled().stream().map(SpooledFile::path),
+                journal.listCommits().stream().flatMap(commit -> commit.paths().stream()))
+            .distinct()
+            .count();
+    return Math.max(
+        pathCount,
+        Math.max(index.getCount(Counter.UNPUBLISHED), index.getCount(Counter.UNPUBLISHED_MOVES)));
   }
 
   /** Throws with the reason if the folder is not running. */

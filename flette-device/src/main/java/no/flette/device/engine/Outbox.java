@@ -103,8 +103,9 @@ final class Outbox {
     return Optional.ofNullable(lastFailure);
   }
 
+  /** A lack of servers is reported by the log, and only while it lasts. */
   void setLastFailure(IOException error) {
-    lastFailure = Errors.describeError(error);
+    lastFailure = context.log().findWriteProblem().isPresent() ? null : Errors.describeError(error);
   }
 
   /** Stores a commit in the current transaction, and sends it once that is durable. */
