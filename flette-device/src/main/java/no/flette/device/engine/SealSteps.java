@@ -3,12 +3,14 @@ package no.flette.device.engine;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import no.flette.core.CommittedSegment;
+import no.flette.core.Segment;
 import no.flette.core.SegmentMerge;
 import no.flette.device.filter.PathFilter;
 import no.flette.device.index.FolderIndex;
@@ -66,8 +68,11 @@ final class SealSteps {
   }
 
   private CompletableFuture<Void> sealSegment(Lane lane, List<Draft> drafts) {
-    drafts.forEach(draft -> SaveTrace.SEALED.recordStage(context, draft.path()));
     Sealer sealer = new Sealer(index, drafts, context.environment().clock().getWallMillis());
+    if (sealer.getRecords().size() > Segment.MAX_RECORD_COUNT && drafts.size() > 1) {
+      return sealHalves(lane, drafts);
+    }
+    drafts.forEach(draft -> SaveTrace.SEALED.recordStage(context, draft.path()));
     if (sealer.getRecords().isEmpty()) {
       drafts.forEach(draft -> recordChange(draft, sealer.createRow(draft, null)));
       state.spool().deleteFiles(listSpooled(drafts));
@@ -97,6 +102,27 @@ final class SealSteps {
               done.complete(null);
             });
     return done;
+  }
+
+  /**
+   * A change has a record for each of the equal versions that its file shows. Deletes go last, so
+   * that none precedes the other half of its rename.
+   */
+  private CompletableFuture<Void> sealHalves(Lane lane, List<Draft> drafts) {
+    List<Draft> ordered =
+        drafts.stream().sorted(Comparator.comparing(draft -> draft.item() == null)).toList();
+    int middleIndex = ordered.size() / 2;
+    return sealSegment(lane, ordered.subList(0, middleIndex))
+        .thenCompose(
+            _ -> sealAfterCheckpointMerge(lane, ordered.subList(middleIndex, ordered.size())));
+  }
+
+  private CompletableFuture<Void> sealAfterCheckpointMerge(Lane lane, List<Draft> drafts) {
+    return index.isMergingCheckpoint()
+        ? index
+            .awaitCheckpointMerge()
+            .thenComposeAsync(_ -> sealAfterCheckpointMerge(lane, drafts), context.getScheduler())
+        : sealSegment(lane, drafts);
   }
 
   /** Binds the dots: the commit, the merge and the new bases become durable in one transaction. */
