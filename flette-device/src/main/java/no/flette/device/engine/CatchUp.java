@@ -15,8 +15,12 @@ final class CatchUp {
   /** A barrier needs more servers than a write does. */
   private static final Duration TIMEOUT = Duration.ofSeconds(10);
 
+  /** Bounds the delay of a new file behind a long backlog or a server that does not answer. */
+  private static final Duration REACHABLE_LOGS_TIMEOUT = Duration.ofSeconds(30);
+
   private final FolderContext context;
   private @Nullable CompletableFuture<Void> merged;
+  private CompletableFuture<Void> reachableLogsMerged = CompletableFuture.completedFuture(null);
 
   CatchUp(FolderContext context) {
     this.context = context;
@@ -26,18 +30,32 @@ final class CatchUp {
     return merged != null && !merged.isDone();
   }
 
-  /** Starts a catch-up if the folder has just become writable, and runs {@code onDone} after it. */
+  /** Returns whether the reachable servers may have an ignore rule that is not merged yet. */
+  boolean isMergingReachableLogs() {
+    return !reachableLogsMerged.isDone();
+  }
+
+  /**
+   * Starts a catch-up if the folder has just become writable, and runs {@code onDone} after each
+   * part.
+   */
   void observeConnectivity(Runnable onDone) {
     if (context.log().findWriteProblem().isPresent()) {
       merged = null;
     } else if (merged == null) {
-      CompletableFuture<Void> done = new CompletableFuture<>();
-      merged = done;
-      Scheduler scheduler = context.getScheduler();
-      scheduler.scheduleTask(TIMEOUT, () -> done.complete(null));
-      scheduler.observeFuture(
-          context.log().awaitBarrier(), _ -> done.complete(null), _ -> done.complete(null));
-      scheduler.observeFuture(done, _ -> onDone.run());
+      merged = limitWait(context.log().awaitBarrier(), TIMEOUT, onDone);
+      reachableLogsMerged =
+          limitWait(context.log().awaitPartialBarrier(), REACHABLE_LOGS_TIMEOUT, onDone);
     }
+  }
+
+  private CompletableFuture<Void> limitWait(
+      CompletableFuture<Void> barrier, Duration timeout, Runnable onDone) {
+    CompletableFuture<Void> done = new CompletableFuture<>();
+    Scheduler scheduler = context.getScheduler();
+    scheduler.scheduleTask(timeout, () -> done.complete(null));
+    scheduler.observeFuture(barrier, _ -> done.complete(null), _ -> done.complete(null));
+    scheduler.observeFuture(done, _ -> onDone.run());
+    return done;
   }
 }

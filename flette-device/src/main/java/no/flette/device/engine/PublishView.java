@@ -16,6 +16,7 @@ import no.flette.device.index.FolderIndex;
 import no.flette.device.index.LocalFile;
 import no.flette.device.index.PathSet;
 import no.flette.device.index.SpooledFile;
+import no.flette.device.publish.Draft;
 import no.flette.device.reconcile.DiskState;
 import no.flette.device.reconcile.HeuristicDelay;
 import no.flette.device.reconcile.LocalState;
@@ -221,6 +222,23 @@ record PublishView(EngineState state, PathTask task, Entry entry) implements Pub
         || index.getMoves().rebuildLookups().listUnmatchedPaths(hash).stream()
             .anyMatch(
                 path -> state.getLocalState(index.getEntry(path)) instanceof LocalState.Unmatched);
+  }
+
+  @Override
+  public boolean isMergingReachableLogs() {
+    return state.catchUp().isMergingReachableLogs();
+  }
+
+  @Override
+  public boolean isDraftIgnored() {
+    Draft draft = task.getChange().draft;
+    LocalFile file = entry.local();
+    return draft != null
+        && draft.item() != null
+        && draft.findDisplacedBase() == null
+        && (draft.spooled() == null || file == null || file.hasUnknownBase())
+        && state.context().filter().classifyPath(task.path, draft.item() instanceof Item.Directory)
+            == PathFilter.Verdict.IGNORED;
   }
 
   @Override

@@ -109,6 +109,12 @@ public interface PublishFacts {
    */
   boolean isCatchingUp();
 
+  /** Returns whether the logs of the reachable servers are being merged after an absence. */
+  boolean isMergingReachableLogs();
+
+  /** Returns whether a rule now covers the stored content, which a read would then not upload. */
+  boolean isDraftIgnored();
+
   /** Returns whether a rebuild holds back a new file that may be this removed one. */
   boolean isHoldingNewFiles();
 

@@ -74,6 +74,15 @@ final class PublishRules {
   }
 
   static Step decideStored(PublishFacts facts) {
+    // The rules may have changed during the upload.
+    if (facts.isDraftIgnored()) {
+      return new Step.Observe();
+    }
+    LocalFile file = facts.getLocalState().file();
+    Step rules = file == null || file.hasUnknownBase() ? decideIgnoreRules(facts) : null;
+    if (rules != null) {
+      return rules;
+    }
     // Other devices would flag a new file against the one that has moved away (P2), and would take
     // their delete of an edit at the new path for one that is concurrent with the move.
     if (facts.hasUnpublishedMove()) {
@@ -212,7 +221,10 @@ final class PublishRules {
       return new Step.Wait(WaitCondition.IGNORE_RULES)
           .withBlockage(facts.getPath(), problem.get(), BlockedPath.Kind.UNSAVED);
     }
-    return facts.isAwaitingIgnoreRules() ? new Step.Wait(WaitCondition.IGNORE_RULES) : null;
+    if (facts.isAwaitingIgnoreRules()) {
+      return new Step.Wait(WaitCondition.IGNORE_RULES);
+    }
+    return facts.isMergingReachableLogs() ? new Step.Wait(WaitCondition.CATCH_UP) : null;
   }
 
   /** What was never published is forgotten. The rows of children need one for their directory. */

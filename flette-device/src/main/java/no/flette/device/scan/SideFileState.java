@@ -64,6 +64,7 @@ public final class SideFileState {
                         && activeNames.stream()
                             .anyMatch(lockName -> IgnoreRules.isLockFor(lockName, name)))
                 .map(name -> PathKeys.joinPath(directory, PathKeys.normalizePath(name)))
+                .filter(path -> filter.classifyPath(path, false) != PathFilter.Verdict.IGNORED)
                 .toList();
     List<String> oldPaths =
         openPaths.isEmpty()

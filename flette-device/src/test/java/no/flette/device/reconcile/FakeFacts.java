@@ -102,6 +102,16 @@ final class FakeFacts implements PublishFacts, InstallFacts {
   }
 
   @Override
+  public boolean isMergingReachableLogs() {
+    return false;
+  }
+
+  @Override
+  public boolean isDraftIgnored() {
+    return false;
+  }
+
+  @Override
   public boolean isCatchingUp() {
     return isCatchingUp;
   }
