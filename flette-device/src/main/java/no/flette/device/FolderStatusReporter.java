@@ -79,7 +79,7 @@ final class FolderStatusReporter {
             + context.log().getUnmergedRecordCount()
             + merger.getRemainingEntryCount(),
         index.getCount(Counter.CONFLICTS),
-        blockedCount,
+        blockedCount + filterLoader.getWithheldPaths().size(),
         index.getCount(Counter.FILES),
         problems,
         blocked,
@@ -100,7 +100,8 @@ final class FolderStatusReporter {
 
   private Stream<BlockedPath> streamBlocked() {
     return Stream.concat(
-        scanner.getDetector().getProblems().streamBlocked(), engine.streamBlocked());
+        Stream.concat(scanner.getDetector().getProblems().streamBlocked(), engine.streamBlocked()),
+        UncoveredPaths.streamBlocked(context.filterLoader()));
   }
 
   private Optional<String> findLostCommitProblem() {

@@ -34,6 +34,7 @@ final class FolderSync implements Closeable {
   private final IndexRebuild rebuild;
   private final LogReceiver receiver;
   private final FolderWaits waits;
+  private final UncoveredPaths uncoveredPaths;
   private final FolderStatusReporter statusReporter;
 
   /** Completes once every file that predates the index is matched, queued or reported. */
@@ -48,6 +49,7 @@ final class FolderSync implements Closeable {
     Rebuild rebuildState = Rebuild.loadState(context.index(), context.environment().clock());
     this.context = context;
     this.scans = new ScanQueue(context);
+    this.uncoveredPaths = new UncoveredPaths(context, scans);
     this.engine =
         new FolderEngine(context, scans, rebuildState, search, uploadSlots, downloadSlots);
     this.monitor = new ChangeMonitor(context, engine, scans);
@@ -78,6 +80,7 @@ final class FolderSync implements Closeable {
     engine.resumeWork();
     context.log().startMaintenance(new IndexSource());
     scans.scanAll();
+    uncoveredPaths.startTracking(monitor.getScanner().awaitFirstScan());
     engine.getForgottenMoves().startTracking();
     context.writeAccess().startTracking(context.generations(), monitor::flushEvents);
     engine.getBlockedTargets().startTracking(scans, monitor::flushEvents);
@@ -144,7 +147,8 @@ final class FolderSync implements Closeable {
         .toList();
   }
 
-  CompletableFuture<Void> releaseWithheldFiles(boolean isPublished) {
+  CompletableFuture<Void> releaseWithheldFiles(boolean isPublished) throws IOException {
+    uncoveredPaths.releasePaths(isPublished);
     return engine.getCommands().releaseWithheldFiles(listWithheldPaths(), isPublished);
   }
 

@@ -101,6 +101,7 @@ final class RowMover {
         .forEach(path -> state.table().requestRead(path, Lane.INTERACTIVE, Generations.OLDEST));
     state.retainedFiles().movePaths(request::mapPath);
     state.outbox().addMovedPaths(request::mapPath);
+    state.context().filterLoader().followRename(sourcePath, request::mapPath);
     // The copies beside a file follow it. Those of a directory are unrelated files, which stay.
     DotSet shownDots = Objects.requireNonNull(root.local()).base();
     for (String path : request.isDirectory() ? List.<String>of() : root.copyPaths()) {

@@ -6,11 +6,15 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.NavigableSet;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.function.UnaryOperator;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import no.flette.core.DotSet;
+import no.flette.core.Item;
 import no.flette.core.MoveRules;
 import no.flette.core.PathKeys;
 import no.flette.core.Version;
@@ -40,6 +44,7 @@ public final class FilterLoader {
   private final SelectionSetting setting;
   private final SelectionMatcher matcher;
   private final IgnoreFileVersions versions;
+  private final EndedRules endedRules;
 
   private PathFilter filter;
 
@@ -47,10 +52,13 @@ public final class FilterLoader {
   private Selection formerPaths = Selection.ALL;
 
   private Consumer<Boolean> onChange = _ -> {};
+  private Runnable onRulesEnded = () -> {};
   private Entry loadedEntry = Entry.ofEmpty(IGNORE_FILE_PATH);
 
   /** The file on disk and, while that is invalid, its last valid content. */
   private List<IgnoreFile> diskFiles = List.of();
+
+  private long diskModifiedNanos;
 
   /** The versions that {@code diskFiles} show or replace. */
   private DotSet diskBase = DotSet.EMPTY;
@@ -72,6 +80,7 @@ public final class FilterLoader {
     this.setting = setting;
     index.getMoves().vacatedPaths().setObserver(this::followMove);
     this.matcher = new SelectionMatcher(index);
+    this.endedRules = new EndedRules(index);
     this.versions =
         new IgnoreFileVersions(scheduler, fileSystem, index, content, this::reloadRules);
     this.filter = new PathFilter(setting.getSelection(), false, List.of(), true);
@@ -88,6 +97,46 @@ public final class FilterLoader {
   public void startLoading(Consumer<Boolean> listener) {
     reloadRules();
     onChange = listener;
+  }
+
+  /** {@code listener} runs when ended rules need the scan that {@link #beginScan} announces. */
+  public void setEndedRulesListener(Runnable listener) {
+    onRulesEnded = listener;
+  }
+
+  /** Returns whether ended rules await a scan of the folder, and if so takes that as begun. */
+  public boolean beginScan() {
+    return endedRules.beginScan();
+  }
+
+  /** Lifts the rules that had ended before {@link #beginScan}, except from the withheld paths. */
+  public void endScan() {
+    endedRules.endScan();
+    reloadRules();
+  }
+
+  /** Reports an ignored entry that has content which the grid lacks. */
+  public void observeIgnoredPath(String path, boolean isDirectory) {
+    endedRules.observeIgnoredPath(path, isDirectory);
+  }
+
+  /** Returns the formerly ignored paths that stay on this device until their user releases them. */
+  public NavigableSet<String> getWithheldPaths() {
+    return endedRules.getWithheldPaths();
+  }
+
+  public void releasePaths(List<String> paths) {
+    if (!paths.isEmpty()) {
+      endedRules.removePaths(paths);
+      reloadRules();
+    }
+  }
+
+  /** Keeps the withheld paths below {@code directory} withheld after its user has renamed it. */
+  public void followRename(String directory, UnaryOperator<String> mapPath) {
+    if (endedRules.movePaths(directory, mapPath)) {
+      reloadRules();
+    }
   }
 
   /** Reloads the rules if the index row of the ignore file has changed. */
@@ -194,6 +243,8 @@ public final class FilterLoader {
   private PathFilter buildFilter(boolean areIncludesMatched) {
     versions.retainVersions(loadedEntry.getLive());
     List<IgnoreFile> files = new ArrayList<>(diskFiles);
+    List<EndedRules.Source> sources = new ArrayList<>();
+    diskFiles.forEach(file -> sources.add(new EndedRules.Source(file, diskModifiedNanos)));
     boolean isAwaitingRules = false;
     for (Version version : loadedEntry.getLive()) {
       if (diskBase.containsDot(version.dot())) {
@@ -202,7 +253,10 @@ public final class FilterLoader {
       IgnoreFile file = versions.loadVersion(loadedEntry, version);
       if (file == null) {
         isAwaitingRules = true;
-      } else if (file.problem() == null || diskFiles.contains(file)) {
+        continue;
+      }
+      sources.add(new EndedRules.Source(file, getModifiedNanos(version)));
+      if (file.problem() == null || diskFiles.contains(file)) {
         files.add(file);
       } else {
         files.add(
@@ -210,8 +264,29 @@ public final class FilterLoader {
                 file.rules(), "in the version by " + version.author() + ", " + file.problem()));
       }
     }
+    if (loadedEntry.isConflict()) {
+      endedRules.observeConflict(
+          loadedEntry.getLive().stream()
+              .map(FilterLoader::getModifiedNanos)
+              .collect(Collectors.toSet()));
+    }
+    // No rule has ended while a version is unknown or unreadable.
+    if (!isAwaitingRules
+        && files.stream().noneMatch(file -> file.problem() != null && file.rules().isEmpty())
+        && endedRules.updateSources(sources)) {
+      onRulesEnded.run();
+    }
+    endedRules.streamRetainedFiles().forEach(files::add);
     return new PathFilter(
-        setting.getSelection().addPaths(formerPaths), areIncludesMatched, files, isAwaitingRules);
+        setting.getSelection().addPaths(formerPaths),
+        areIncludesMatched,
+        files,
+        isAwaitingRules,
+        endedRules.getWithheldPaths());
+  }
+
+  private static long getModifiedNanos(Version version) {
+    return version.item() instanceof Item.File file ? file.modifiedNanos() : 0;
   }
 
   /** Updates {@code diskFiles}. Returns false if the file is being saved or cannot be read. */
@@ -232,6 +307,7 @@ public final class FilterLoader {
             stat.type() == FileStat.Type.FILE && fileSystem.isOpenForWriting(IGNORE_FILE_PATH);
         if (!isOpen || diskFiles.isEmpty()) {
           setDiskFile(IgnoreFile.parseRules(FileOperations.readAll(fileSystem, IGNORE_FILE_PATH)));
+          diskModifiedNanos = stat.modifiedNanos();
         }
         return !isOpen;
       }

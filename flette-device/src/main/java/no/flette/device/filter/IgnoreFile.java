@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * One version of a {@code .fletteignore} file: gitignore syntax, without regard to letter case.
  *
- * @param rules those of the valid lines, in order of precedence: the last line first
+ * @param rules those of the lines that have a meaning, in order of precedence: the last line first
  * @param problem the first fault in the file
  */
 record IgnoreFile(List<Rule> rules, @Nullable String problem) {
@@ -37,6 +37,24 @@ record IgnoreFile(List<Rule> rules, @Nullable String problem) {
       String exampleName = PathKeys.getName(pattern.replaceFirst("/$", "")).replace('*', 'x');
       return IgnoreRules.classifyName(exampleName, isDirectory) == tier;
     }
+  }
+
+  /** Reverses {@link #formatPatterns}. */
+  static IgnoreFile ofPatterns(List<String> patterns) {
+    List<Rule> rules = new ArrayList<>();
+    for (String text : patterns) {
+      try {
+        rules.add(IgnoreSyntax.compileRule(text.substring(1), text.startsWith("!")));
+      } catch (IOException e) {
+        return new IgnoreFile(
+            List.copyOf(rules), "the stored rule '" + text + "' " + e.getMessage());
+      }
+    }
+    return new IgnoreFile(List.copyOf(rules), null);
+  }
+
+  List<String> formatPatterns() {
+    return rules.stream().map(rule -> (rule.isNegation() ? "!" : "+") + rule.pattern()).toList();
   }
 
   static IgnoreFile ofProblem(String problem) {
@@ -63,6 +81,7 @@ record IgnoreFile(List<Rule> rules, @Nullable String problem) {
           rules.add(IgnoreSyntax.parseRule(line));
         } catch (IOException e) {
           problem = "line " + (index + 1) + " " + e.getMessage();
+          IgnoreSyntax.parseLiteralRule(line).ifPresent(rules::add);
         }
       }
     }

@@ -3,8 +3,10 @@ package no.flette.device.filter;
 import java.io.IOException;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Optional;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import no.flette.core.PathKeys;
 import org.eclipse.jgit.ignore.FastIgnoreRule;
 
@@ -78,15 +80,50 @@ final class IgnoreSyntax {
     }
     checkWildcards(pattern);
     checkCharacterClasses(unescaped);
-    // Paths are matched in lower case.
-    String glob = pattern.replace("[:upper:]", "[:lower:]");
-    return new IgnoreFile.Rule(pattern, compileRule(isNegation ? "!" + glob : glob));
+    return compileRule(pattern, isNegation);
   }
 
-  private static FastIgnoreRule compileRule(String text) throws IOException {
+  /**
+   * Returns a rule that covers at least what gitignore syntax makes of a refused {@code line}. Its
+   * author may have meant that, and release 0.1.0 applied it, so its paths must stay ignored.
+   */
+  static Optional<IgnoreFile.Rule> parseLiteralRule(String line) {
+    String pattern = line.strip();
+    if (pattern.startsWith("!")
+        || countWildcards(pattern.replace("**", "*")) > MAX_WILDCARDS_PER_RULE) {
+      return Optional.empty();
+    }
+    String widened =
+        Arrays.stream(pattern.split("/", -1))
+            .map(IgnoreSyntax::mergeWildcards)
+            .collect(Collectors.joining("/"));
+    try {
+      checkNameLengths(widened);
+      return Optional.of(compileRule(widened, false));
+    } catch (IOException _) {
+      return Optional.empty();
+    }
+  }
+
+  /** Joins the first wildcards of {@code name} until it can be matched in bounded time. */
+  private static String mergeWildcards(String name) {
+    String merged = name;
+    while (hasExcessiveBacktracking(merged)) {
+      merged = merged.replaceFirst("\\*[^*]*+\\*", "*");
+    }
+    return merged;
+  }
+
+  private static boolean hasExcessiveBacktracking(String name) {
+    return countWildcards(name) - (name.endsWith("*") ? 1 : 0) > MAX_BACKTRACKING_WILDCARDS;
+  }
+
+  static IgnoreFile.Rule compileRule(String pattern, boolean isNegation) throws IOException {
     FastIgnoreRule rule;
     try {
-      rule = new FastIgnoreRule(text);
+      // Paths are matched in lower case.
+      rule =
+          new FastIgnoreRule((isNegation ? "!" : "") + pattern.replace("[:upper:]", "[:lower:]"));
     } catch (RuntimeException e) {
       // JGit throws unchecked exceptions for some malformed bracket expressions.
       throw new IOException("is not a valid pattern", e);
@@ -94,7 +131,7 @@ final class IgnoreSyntax {
     if (rule.isEmpty()) {
       throw new IOException("is not a valid pattern");
     }
-    return rule;
+    return new IgnoreFile.Rule(pattern, rule);
   }
 
   /** The recursion depth of a match grows with the length of a bracket expression. */
@@ -121,9 +158,7 @@ final class IgnoreSyntax {
     if (countWildcards(pattern.replace("**", "*")) > MAX_WILDCARDS_PER_RULE) {
       throw new IOException("has more than " + MAX_WILDCARDS_PER_RULE + " wildcards");
     }
-    if (Arrays.stream(pattern.split("/", -1))
-        .anyMatch(name ->
-            countWildcards(name) - (name.endsWith("*") ? 1 : 0) > MAX_BACKTRACKING_WILDCARDS)) {
+    if (Arrays.stream(pattern.split("/", -1)).anyMatch(IgnoreSyntax::hasExcessiveBacktracking)) {
       throw new IOException(
           "has more than " + MAX_BACKTRACKING_WILDCARDS + " wildcards before the end of one name");
     }

@@ -46,6 +46,9 @@ public final class PathFilter {
   private final List<IgnoreFile> ignoreFiles;
   private final boolean isAwaitingRules;
 
+  /** Treated as ignored: see {@link EndedRules}. */
+  private final Set<String> withheldPaths;
+
   /** Scans and installs go directory by directory, so one cached check serves most paths. */
   private volatile DirectoryVerdict cachedDirectory = new DirectoryVerdict("", false);
 
@@ -54,6 +57,16 @@ public final class PathFilter {
       boolean areIncludesMatched,
       List<IgnoreFile> ignoreFiles,
       boolean isAwaitingRules) {
+    this(selection, areIncludesMatched, ignoreFiles, isAwaitingRules, Set.of());
+  }
+
+  PathFilter(
+      Selection selection,
+      boolean areIncludesMatched,
+      List<IgnoreFile> ignoreFiles,
+      boolean isAwaitingRules,
+      Set<String> withheldPaths) {
+    this.withheldPaths = Set.copyOf(withheldPaths);
     this.selection = selection;
     this.areIncludesMatched = areIncludesMatched;
     this.ignoreFiles = ignoreFiles.stream().distinct().toList();
@@ -61,17 +74,20 @@ public final class PathFilter {
   }
 
   public PathFilter withSelection(Selection changed) {
-    return new PathFilter(changed, areIncludesMatched, ignoreFiles, isAwaitingRules);
+    return new PathFilter(changed, areIncludesMatched, ignoreFiles, isAwaitingRules, withheldPaths);
   }
 
   /** Returns the filter without a selection that these versions of the ignore file define. */
   public static PathFilter parseIgnoreFiles(List<byte[]> contents) {
-    return new PathFilter(
-        Selection.ALL, true, contents.stream().map(IgnoreFile::parseRules).toList(), false);
+    return ofIgnoreFiles(contents.stream().map(IgnoreFile::parseRules).toList());
+  }
+
+  static PathFilter ofIgnoreFiles(List<IgnoreFile> files) {
+    return new PathFilter(Selection.ALL, true, files, false);
   }
 
   public boolean hasOnlyDefaults() {
-    return ignoreFiles.isEmpty() && selection.isAll();
+    return ignoreFiles.isEmpty() && withheldPaths.isEmpty() && selection.isAll();
   }
 
   public Verdict classifyPath(String path, boolean isDirectory) {
@@ -168,6 +184,7 @@ public final class PathFilter {
   boolean hasRulesOf(PathFilter other) {
     return areIncludesMatched == other.areIncludesMatched
         && selection.equals(other.selection)
+        && withheldPaths.equals(other.withheldPaths)
         && Set.copyOf(ignoreFiles).equals(Set.copyOf(other.ignoreFiles));
   }
 
@@ -189,7 +206,7 @@ public final class PathFilter {
   }
 
   private boolean matchesRules(String path, boolean isDirectory) {
-    if (path.equals(PathKeys.METADATA_DIRECTORY)) {
+    if (path.equals(PathKeys.METADATA_DIRECTORY) || withheldPaths.contains(path)) {
       return true;
     }
     Tier tier = IgnoreRules.classifyName(PathKeys.getName(path), isDirectory);

@@ -135,6 +135,14 @@ public final class FolderIndex implements FolderState, Closeable {
     return deleteTable;
   }
 
+  public IgnoreTable getIgnoreTable() {
+    return new IgnoreTable(store, transactions);
+  }
+
+  public RestrictedDirectories getRestrictedDirectories() {
+    return new RestrictedDirectories(store);
+  }
+
   public Journal getJournal() {
     return journal;
   }
@@ -318,6 +326,7 @@ public final class FolderIndex implements FolderState, Closeable {
     }
     putEntry(entry, changed, _ -> {});
     unmatchedCopies.updatePath(entry, changed);
+    getRestrictedDirectories().updatePath(entry, changed);
     digests.replaceLocal(path, entry.local(), local);
     localObserver.accept(entry, changed);
     if (entry.isLocalDirectory() && !changed.isLocalDirectory()) {
@@ -354,7 +363,7 @@ public final class FolderIndex implements FolderState, Closeable {
     digests.flushDeltas();
     entries.clearCache();
     Stream.of(Table.values())
-        .filter(table -> table != Table.OUTBOX)
+        .filter(table -> table != Table.OUTBOX && table != Table.IGNORE_STATE)
         .forEach(table -> table.clearRows(store));
     stagedCheckpoint.endMerge();
     unmatchedCopies.clearCopies();

@@ -46,6 +46,8 @@ enum Table {
   LOADED_DOCUMENTS('L'),
   BLOCKED_ENTRIES('z'),
   RESTORE('B'),
+  IGNORE_STATE('W'),
+  RESTRICTED_DIRECTORIES('G'),
   UNREAD_ROOTS('u');
 
   private static final int DELETE_PAGE_ROW_COUNT = 4096;

@@ -191,6 +191,12 @@ public final class ChangeDetector {
       engine.reportIgnored(path);
     }
     if (isIgnored
+        && (local == null
+            || (!isDirectory
+                && (local.isUnpublished() || !local.snapshot().hasSizeAndTimeOf(child.stat()))))) {
+      context.filterLoader().observeIgnoredPath(path, isDirectory);
+    }
+    if (isIgnored
         && !engine.hasChange(path)
         && (local == null || !(local.isDirectory() || local.isUnpublished()))) {
       return;

@@ -95,6 +95,19 @@ class PathFilterTest {
     assertThat(filter.classifyPath("Salary-11.xlsx", false)).isEqualTo(Verdict.SYNCED);
   }
 
+  @ParameterizedTest
+  @CsvSource({
+    "Option #B/, Option #B/fees.xlsx",
+    "*-*-*-*.pdf, A-1-2-3.pdf",
+    "Hus “B” 2/, Hus “B” 2/a"
+  })
+  void refusedRuleStillCoversItsLiteralMatches(String rule, String path) {
+    PathFilter filter = createFilter(rule);
+    assertThat(filter.getProblem()).isPresent();
+    assertThat(filter.classifyPath(path, false)).isEqualTo(Verdict.IGNORED);
+    assertThat(filter.classifyPath("Option A/fees.pdf", false)).isEqualTo(Verdict.SYNCED);
+  }
+
   @Test
   void reportsBracketExpressionThatWouldOverflowTheStack() {
     PathFilter filter = createFilter("[" + "a-cøæ".repeat(6000) + "]*");

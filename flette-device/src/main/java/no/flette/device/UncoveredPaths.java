@@ -1,0 +1,151 @@
+package no.flette.device;
+
+import java.io.IOException;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.NotDirectoryException;
+import java.time.Duration;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import no.flette.core.PathKeys;
+import no.flette.device.filter.FilterLoader;
+import no.flette.device.work.BlockedPath;
+import no.flette.device.work.FolderContext;
+import no.flette.device.work.Generations;
+import no.flette.device.work.ScanQueue;
+import no.flette.platform.Lane;
+
+/** Finds the paths that ended ignore rules have uncovered, and forgets those that are deleted. */
+final class UncoveredPaths {
+  private static final String REASON =
+      "the path was ignored until a rename, a restore or the absence of .fletteignore ended its rule; ignore it again, or publish it with 'flette folder withheld'";
+
+  /** A path is forgotten if two polls find it absent, which outlasts a save and a rename. */
+  private static final Duration POLL_INTERVAL = Duration.ofSeconds(10);
+
+  private static final int MAX_POLLED_PATH_COUNT = 1024;
+  private static final List<Generations.Kind> DELAYED_KINDS =
+      List.of(Generations.Kind.PUBLICATION, Generations.Kind.INSTALLATION);
+
+  private final FolderContext context;
+  private final FilterLoader loader;
+  private final ScanQueue scans;
+  private boolean isScanning;
+  private boolean isPolling;
+
+  UncoveredPaths(FolderContext context, ScanQueue scans) {
+    this.context = context;
+    this.loader = context.filterLoader();
+    this.scans = scans;
+  }
+
+  static Stream<BlockedPath> streamBlocked(FilterLoader loader) {
+    return loader.getWithheldPaths().stream()
+        .map(path -> new BlockedPath(path, REASON, BlockedPath.Kind.WITHHELD));
+  }
+
+  /** Only after {@code firstScan} does an absent path show that it was not renamed. */
+  void startTracking(CompletableFuture<Void> firstScan) {
+    loader.setEndedRulesListener(this::startScan);
+    startScan();
+    isPolling = true;
+    context.getScheduler().observeFuture(firstScan, _ -> schedulePoll("", List.of()));
+  }
+
+  /** Publishes the withheld paths. They were kept private on purpose, so none is discarded. */
+  void releasePaths(boolean isPublished) throws IOException {
+    List<String> paths = List.copyOf(loader.getWithheldPaths());
+    if (isPublished) {
+      loader.releasePaths(paths);
+    } else if (!paths.isEmpty()) {
+      throw new IOException(
+          "nothing was discarded, because %d withheld path(s), such as '%s', were ignored before; ignore them again, move them or delete them first"
+              .formatted(paths.size(), paths.getFirst()));
+    }
+  }
+
+  private void startScan() {
+    if (isScanning || !loader.beginScan()) {
+      return;
+    }
+    isScanning = true;
+    Generations generations = context.generations();
+    DELAYED_KINDS.forEach(kind -> generations.addWork(kind, Generations.OLDEST));
+    scans.scanTree("", Lane.BULK, Generations.OLDEST);
+    context
+        .getScheduler()
+        .observeFuture(
+            generations.awaitWork(Generations.Kind.DETECTION),
+            _ -> {
+              loader.endScan();
+              isScanning = false;
+              startScan();
+              DELAYED_KINDS.forEach(kind -> generations.removeWork(kind, Generations.OLDEST));
+              if (!isPolling) {
+                schedulePoll("", List.of());
+              }
+            });
+  }
+
+  private void schedulePoll(String afterPath, List<String> absentPaths) {
+    isPolling = !loader.getWithheldPaths().isEmpty();
+    if (isPolling) {
+      context.getScheduler().scheduleTask(POLL_INTERVAL, () -> pollPaths(afterPath, absentPaths));
+    }
+  }
+
+  private void pollPaths(String afterPath, List<String> absentPaths) {
+    List<String> page =
+        loader.getWithheldPaths().tailSet(afterPath, false).stream()
+            .limit(MAX_POLLED_PATH_COUNT)
+            .toList();
+    Map<String, List<String>> pathsByDirectory =
+        Stream.concat(absentPaths.stream(), page.stream())
+            .distinct()
+            .collect(
+                Collectors.groupingBy(
+                    path -> context.index().getDiskPath(PathKeys.getParent(path)),
+                    LinkedHashMap::new,
+                    Collectors.toList()));
+    String cursor = page.size() < MAX_POLLED_PATH_COUNT ? "" : page.getLast();
+    context
+        .getScheduler()
+        .observeFuture(
+            context.getScheduler().offloadWork(Lane.BULK, () -> findAbsentPaths(pathsByDirectory)),
+            absent -> {
+              loader.releasePaths(absentPaths.stream().filter(absent::contains).toList());
+              schedulePoll(cursor, page.stream().filter(absent::contains).toList());
+            },
+            _ -> schedulePoll(cursor, List.of()));
+  }
+
+  /** Blocking. Uses listings, because the names on disk need not be in NFC. */
+  private Set<String> findAbsentPaths(Map<String, List<String>> pathsByDirectory)
+      throws IOException {
+    Set<String> absentPaths = new HashSet<>();
+    context.workingCopy().verifyRoot();
+    for (Map.Entry<String, List<String>> directory : pathsByDirectory.entrySet()) {
+      Set<String> names = listNames(directory.getKey());
+      directory.getValue().stream()
+          .filter(path -> !names.contains(PathKeys.getName(path)))
+          .forEach(absentPaths::add);
+    }
+    context.workingCopy().verifyRoot();
+    return absentPaths;
+  }
+
+  private Set<String> listNames(String diskDirectory) throws IOException {
+    try {
+      return context.getFileSystem().listNames(diskDirectory).stream()
+          .map(PathKeys::normalizePath)
+          .collect(Collectors.toSet());
+    } catch (NoSuchFileException | NotDirectoryException _) {
+      return Set.of();
+    }
+  }
+}

@@ -1,0 +1,229 @@
+package no.flette.device.filter;
+
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.NavigableSet;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
+import no.flette.core.FileId;
+import no.flette.core.FileState;
+import no.flette.core.MoveRules;
+import no.flette.core.PathKeys;
+import no.flette.device.index.FolderIndex;
+import no.flette.device.index.IgnoreTable;
+
+/**
+ * Keeps ignored files on their device if their rule ends without an edit that uncovers them. The
+ * ended rules stay in force until a scan has found the paths that only they cover. Those paths are
+ * then withheld: they count as ignored until their user releases them.
+ */
+final class EndedRules {
+  private static final int PAGE_SIZE = 1024;
+
+  private enum State {
+    CURRENT(0),
+    /** The ignore file was deleted, or replaced by an older one. */
+    LOST(1),
+    /** Replaced by an edit, whose author may not know of files that a rename has left behind. */
+    EDITED(2);
+
+    /** Part of the index's format. */
+    final int code;
+
+    State(int code) {
+      this.code = code;
+    }
+  }
+
+  /** One version of the ignore file, with the modification time that every device shows for it. */
+  record Source(IgnoreFile file, long modifiedNanos) {}
+
+  private record Ended(IgnoreFile file, State state) {}
+
+  private final FolderIndex index;
+  private final IgnoreTable table;
+  private final NavigableMap<String, Boolean> isDirectoryByPath;
+  private final List<Ended> ended = new ArrayList<>();
+  private List<Source> sources = new ArrayList<>();
+
+  /** The modification times of the versions of the ignore file in its last conflict. */
+  private Set<Long> conflictTimesNanos = Set.of();
+
+  /** How many of {@code ended} precede the running scan. */
+  private int scannedCount;
+
+  EndedRules(FolderIndex index) {
+    this.index = index;
+    this.table = index.getIgnoreTable();
+    this.isDirectoryByPath = new TreeMap<>(table.listPaths());
+    for (IgnoreTable.StoredRules stored : table.listRules()) {
+      IgnoreFile file = IgnoreFile.ofPatterns(stored.patterns());
+      if (stored.state() == State.CURRENT.code) {
+        sources.add(new Source(file, stored.modifiedNanos()));
+      } else {
+        ended.add(new Ended(file, stored.state() == State.EDITED.code ? State.EDITED : State.LOST));
+      }
+    }
+  }
+
+  /** Returns the rules that stay in force whatever the ignore file has now. */
+  Stream<IgnoreFile> streamRetainedFiles() {
+    return Stream.concat(sources.stream().map(Source::file), ended.stream().map(Ended::file));
+  }
+
+  NavigableSet<String> getWithheldPaths() {
+    return Collections.unmodifiableNavigableSet(isDirectoryByPath.navigableKeySet());
+  }
+
+  void observeConflict(Set<Long> modifiedTimesNanos) {
+    conflictTimesNanos = modifiedTimesNanos;
+  }
+
+  /** Takes all versions of the ignore file that apply now. Returns whether a scan is needed. */
+  boolean updateSources(List<Source> versions) {
+    List<Source> current =
+        versions.stream()
+            .map(source ->
+                new Source(new IgnoreFile(source.file().rules(), null), source.modifiedNanos()))
+            .distinct()
+            .toList();
+    if (current.equals(sources)) {
+      return false;
+    }
+    int previousCount = ended.size();
+    for (Source previous : sources) {
+      if (!previous.file().rules().isEmpty()
+          && current.stream().noneMatch(source -> source.file().equals(previous.file()))) {
+        if (current.stream().noneMatch(source -> isEditOf(source, previous))) {
+          ended.add(new Ended(previous.file(), State.LOST));
+        } else if (hasVacatedDirectory()) {
+          ended.add(new Ended(previous.file(), State.EDITED));
+        }
+      }
+    }
+    sources = current;
+    storeRules();
+    PathFilter filter = createCurrentFilter();
+    removePaths(
+        isDirectoryByPath.entrySet().stream()
+            .filter(path -> filter.isIgnoredExplicitly(path.getKey(), path.getValue()))
+            .map(Map.Entry::getKey)
+            .toList());
+    return ended.size() > previousCount;
+  }
+
+  /** Returns false if no rule awaits a scan. */
+  boolean beginScan() {
+    scannedCount = ended.size();
+    return scannedCount > 0;
+  }
+
+  void endScan() {
+    ended.subList(0, scannedCount).clear();
+    scannedCount = 0;
+    storeRules();
+  }
+
+  /** Withholds the ignored and unpublished {@code path} if only ended rules cover it. */
+  void observeIgnoredPath(String path, boolean isDirectory) {
+    if (ended.isEmpty()
+        || PathKeys.findAncestor(path, isDirectoryByPath::containsKey) != null
+        || isIgnored(createCurrentFilter(), path, isDirectory)) {
+      return;
+    }
+    List<IgnoreFile> lostFiles =
+        ended.stream().filter(rules -> rules.state() == State.LOST).map(Ended::file).toList();
+    if (isIgnored(PathFilter.ofIgnoreFiles(lostFiles), path, isDirectory)
+        || isLeftBehind(path, isDirectory)) {
+      putPath(path, isDirectory);
+    }
+  }
+
+  /** Gives the withheld paths below {@code directory} new names. Returns whether there are any. */
+  boolean movePaths(String directory, UnaryOperator<String> mapPath) {
+    // '0' follows '/'.
+    Map<String, Boolean> moved =
+        new TreeMap<>(isDirectoryByPath.subMap(directory + '/', directory + '0'));
+    removePaths(List.copyOf(moved.keySet()));
+    moved.forEach((path, isDirectory) -> putPath(mapPath.apply(path), isDirectory));
+    return !moved.isEmpty();
+  }
+
+  void removePaths(List<String> paths) {
+    for (String path : paths) {
+      isDirectoryByPath.remove(path);
+      table.removePath(path);
+    }
+  }
+
+  private void putPath(String path, boolean isDirectory) {
+    isDirectoryByPath.put(path, isDirectory);
+    table.putPath(path, isDirectory);
+  }
+
+  /** A restore keeps the modification time of its version, and so does a conflict's resolution. */
+  private boolean isEditOf(Source successor, Source previous) {
+    return successor.modifiedNanos() >= previous.modifiedNanos()
+        || (conflictTimesNanos.contains(successor.modifiedNanos())
+            && conflictTimesNanos.contains(previous.modifiedNanos()));
+  }
+
+  /** Returns whether a renamed directory may have left ignored entries at its old path. */
+  private boolean hasVacatedDirectory() {
+    List<String> paths = List.of("");
+    do {
+      paths = index.getMoves().vacatedPaths().listPaths(paths.getLast(), PAGE_SIZE);
+      if (paths.stream().anyMatch(index::isLocalDirectory)) {
+        return true;
+      }
+    } while (!paths.isEmpty());
+    return false;
+  }
+
+  /** A directory whose name is in use again counts only if a rule has followed its rename. */
+  private boolean isLeftBehind(String path, boolean isDirectory) {
+    for (String ancestor = PathKeys.getParent(path);
+        !ancestor.isEmpty();
+        ancestor = PathKeys.getParent(ancestor)) {
+      FileId id = index.getMoves().vacatedPaths().findDirectory(ancestor);
+      FileState renamed = id == null ? null : index.findFile(id);
+      if (renamed != null
+          && (!MoveRules.hasDirectory(index, ancestor)
+              || isIgnored(
+                  createCurrentFilter(),
+                  PathKeys.replacePrefix(path, ancestor, renamed.getPath()),
+                  isDirectory))) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private static boolean isIgnored(PathFilter filter, String path, boolean isDirectory) {
+    return filter.classifyPath(path, isDirectory) == PathFilter.Verdict.IGNORED;
+  }
+
+  private PathFilter createCurrentFilter() {
+    return PathFilter.ofIgnoreFiles(sources.stream().map(Source::file).toList());
+  }
+
+  private void storeRules() {
+    table.putRules(
+        Stream.concat(
+                sources.stream()
+                    .map(source ->
+                        formatRules(source.file(), State.CURRENT, source.modifiedNanos())),
+                ended.stream().map(rules -> formatRules(rules.file(), rules.state(), 0)))
+            .toList());
+  }
+
+  private static IgnoreTable.StoredRules formatRules(
+      IgnoreFile file, State state, long modifiedNanos) {
+    return new IgnoreTable.StoredRules(state.code, modifiedNanos, file.formatPatterns());
+  }
+}

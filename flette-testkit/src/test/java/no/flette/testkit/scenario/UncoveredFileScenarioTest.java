@@ -1,0 +1,165 @@
+package no.flette.testkit.scenario;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.util.List;
+import no.flette.device.DeviceApi;
+import no.flette.device.history.HistoryApi;
+import no.flette.testkit.simulator.SimulatedCluster;
+import no.flette.testkit.simulator.SimulatedDevice;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** Ignored files whose rule ends without an edit that removes it. */
+class UncoveredFileScenarioTest extends BaseHistoryScenarioTest {
+  private static final String IGNORE_FILE = ".fletteignore";
+  private static final String RULES = "Office/Private/\n";
+  private static final String DIRECTORY = "Office/Private";
+  private static final String PATH = DIRECTORY + "/salaries.xlsx";
+  private static final String SECRET = "salaries";
+
+  private HistoryApi.Time timeBeforeRule;
+
+  @BeforeEach
+  void createIgnoredFile() throws IOException {
+    alpha.writeText("Office/plan.dwg", "plan");
+    alpha.writeText(IGNORE_FILE, "*.bak\n");
+    timeBeforeRule = markTime();
+    writeAndSync(alpha, IGNORE_FILE, RULES);
+    writeAndSync(beta, PATH, SECRET);
+    runFor(5);
+  }
+
+  @Test
+  void editThatRemovesTheRulePublishes() throws IOException {
+    writeAndSync(alpha, IGNORE_FILE, "*.bak\n");
+
+    assertPublished(PATH);
+  }
+
+  @Test
+  void deleteOfTheIgnoreFileWithholdsUntilTheRelease() throws IOException {
+    deleteIgnoreFile(alpha);
+    beta.restartProcess();
+    writeAndSync(beta, PATH, SECRET);
+    writeAndSync(beta, DIRECTORY + "/bonus.xlsx", SECRET);
+    assertWithheld(DIRECTORY);
+
+    releaseFiles(true);
+
+    assertPublished(PATH);
+  }
+
+  @Test
+  void deleteWhileTheDeviceIsStoppedWithholds() throws IOException {
+    beta.getNode().crashNode();
+    beta.getDisk().deleteFile(IGNORE_FILE);
+    beta.startProcess();
+
+    assertWithheld(DIRECTORY);
+  }
+
+  @Test
+  void fileThatIsCreatedAfterTheDeleteIsPublished() throws IOException {
+    deleteIgnoreFile(alpha);
+
+    gamma.writeText(DIRECTORY + "/public.txt", "public");
+
+    syncAfterDelay();
+    assertThat(alpha.readAllTexts()).containsValue("public").doesNotContainValue(SECRET);
+  }
+
+  @Test
+  void returnOfTheRuleEndsTheReport() throws IOException {
+    alpha.getDisk().deleteFile(IGNORE_FILE);
+    runFor(3);
+    alpha.writeText(IGNORE_FILE, RULES + "*.bak\n");
+
+    assertWithheld();
+  }
+
+  @Test
+  void restoreOfAnOlderIgnoreFileWithholds() throws IOException {
+    restorePath(alpha, "", timeBeforeRule);
+
+    assertThat(alpha.readText(IGNORE_FILE)).isEqualTo("*.bak\n");
+    assertWithheld(DIRECTORY);
+  }
+
+  @Test
+  void editOfAFileThatWasSyncedBeforeItsRuleIsWithheld() throws IOException {
+    writeAndSync(alpha, IGNORE_FILE, RULES + "plan.dwg\n");
+    writeAndSync(beta, "Office/plan.dwg", SECRET);
+
+    deleteIgnoreFile(alpha);
+
+    assertWithheld(DIRECTORY, "Office/plan.dwg");
+  }
+
+  @Test
+  void fileThatAColleaguesRenameLeftBehindIsWithheld() throws IOException {
+    writeAndSync(alpha, IGNORE_FILE, RULES + "Admin/Private/\n");
+    alpha.getDisk().renamePath("Office", "Admin");
+    syncAfterDelay();
+
+    alpha.writeText(IGNORE_FILE, "Admin/Private/\n");
+
+    assertWithheld(DIRECTORY);
+  }
+
+  @Test
+  void withheldPathFollowsALocalRenameOfItsParent() throws IOException {
+    deleteIgnoreFile(alpha);
+
+    beta.getDisk().renamePath("Office", "Admin");
+
+    assertWithheld("Admin/Private");
+  }
+
+  @Test
+  void deletedPathIsNoLongerWithheld() throws IOException {
+    deleteIgnoreFile(alpha);
+
+    beta.getDisk().deleteRecursively(DIRECTORY);
+    syncAfterDelay();
+
+    assertThat(beta.getProgram().listWithheldPaths(SimulatedCluster.FOLDER)).isEmpty();
+  }
+
+  @Test
+  void discardDeletesNoUncoveredFile() throws IOException {
+    deleteIgnoreFile(alpha);
+
+    assertThatThrownBy(() -> releaseFiles(false)).hasMessageContaining(DIRECTORY);
+
+    assertWithheld(DIRECTORY);
+  }
+
+  private void deleteIgnoreFile(SimulatedDevice device) throws IOException {
+    device.getDisk().deleteFile(IGNORE_FILE);
+    syncAfterDelay();
+  }
+
+  private void releaseFiles(boolean isPublished) throws IOException {
+    DeviceApi device = beta.getProgram();
+    beta.awaitResult(() -> device.releaseWithheldFiles(SimulatedCluster.FOLDER, isPublished));
+  }
+
+  private void assertPublished(String path) throws IOException {
+    syncAfterDelay();
+    assertThat(alpha.readAllTexts()).containsEntry(path, SECRET);
+    assertThat(beta.getFolderStatus().blocked()).isEmpty();
+  }
+
+  private void assertWithheld(String... paths) throws IOException {
+    syncAfterDelay();
+    assertThat(alpha.readAllTexts()).doesNotContainValue(SECRET);
+    assertThat(alpha.getFolderStatus().fileCount()).isEqualTo(alpha.readAllTexts().size());
+    assertThat(beta.readAllTexts()).containsValue(SECRET);
+    assertThat(beta.getProgram().listWithheldPaths(SimulatedCluster.FOLDER))
+        .isEqualTo(List.of(paths));
+    assertThat(beta.getFolderStatus().blockedCount()).isEqualTo(paths.length);
+  }
+}
