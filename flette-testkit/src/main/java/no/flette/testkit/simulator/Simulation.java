@@ -312,6 +312,7 @@ public final class Simulation {
     if (context.ignoreActions.deleteOwnFiles()) {
       throw new Violation(Invariant.P2_REPLACED, "a deleted ignore file keeps returning");
     }
+    context.workstations.forEach(Workstation::publishUncoveredFiles);
     Workstation first = context.workstations.getFirst();
     Set<String> expected = first.checks.checkConverged();
     for (Workstation workstation : context.workstations.subList(1, context.workstations.size())) {

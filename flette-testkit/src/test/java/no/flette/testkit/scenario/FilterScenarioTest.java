@@ -115,7 +115,7 @@ class FilterScenarioTest extends BaseScenarioTest {
     writeAndSync(beta, "keep.log", "kept");
     assertThat(gamma.readAllTexts()).containsKey("keep.log").doesNotContainValue("ignored");
     assertThat(beta.getFolderStatus().blockedCount()).isZero();
-    alpha.getDisk().deleteFile(".fletteignore");
+    alpha.writeText(".fletteignore", "");
     cluster.awaitSynced();
     cluster.awaitSynced();
     assertThat(gamma.readAllTexts()).containsKeys("Q/a.log", "Q/M\u00e5l/x");
