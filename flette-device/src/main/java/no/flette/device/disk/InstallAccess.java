@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import no.flette.core.PathKeys;
 import no.flette.core.Permissions;
 import no.flette.device.index.LocalFile;
@@ -18,10 +19,27 @@ import org.jspecify.annotations.Nullable;
  */
 public final class InstallAccess {
   private final FileSystem fileSystem;
+  private final Map<String, Predecessor> predecessorsByPath;
+  private final Set<String> restrictedPaths;
   private final Map<String, Boolean> inheritanceByDirectory = new HashMap<>();
 
-  public InstallAccess(FileSystem fileSystem) {
+  /** The entry that a new one replaces under another name. */
+  public record Predecessor(String diskPath, LocalFile file) {}
+
+  /**
+   * Creates an instance. All paths are those on disk.
+   *
+   * @param predecessorsByPath by the path of each new entry
+   * @param restrictedPaths the directories without a version that are owner-only because their
+   *     deleted predecessor was
+   */
+  public InstallAccess(
+      FileSystem fileSystem,
+      Map<String, Predecessor> predecessorsByPath,
+      Set<String> restrictedPaths) {
+    this.restrictedPaths = restrictedPaths;
     this.fileSystem = fileSystem;
+    this.predecessorsByPath = predecessorsByPath;
   }
 
   /** Prepares the staged entry that is about to take the place of {@code previous}. */
@@ -33,10 +51,14 @@ public final class InstallAccess {
       return;
     }
     Permissions permissions = getShownPermissions(next);
+    Predecessor renamed = predecessorsByPath.get(diskPath);
+    if (renamed != null && fileSystem.statPath(renamed.diskPath()) != null) {
+      fileSystem.inheritAccess(
+          stagedPath, renamed.diskPath(), keepRestrictions(permissions, renamed.file()));
+      return;
+    }
     if (previous != null) {
-      permissions =
-          permissions.keepLocalRestrictions(
-              previous.snapshot().stat().permissions(), getShownPermissions(previous));
+      permissions = keepRestrictions(permissions, previous);
     } else if (next.copy() == null
         && next.snapshot().isFile()
         && next.snapshot().stat().permissions().equals(permissions)
@@ -62,9 +84,15 @@ public final class InstallAccess {
     if (stat == null || stat.type() != FileStat.Type.DIRECTORY) {
       return next.snapshot();
     }
+    Permissions implied = Permissions.of(false, restrictedPaths.contains(diskPath), false);
     Permissions expected =
-        stat.permissions().applyChange(getShownPermissions(previous), getShownPermissions(next));
-    if (next.version() != null && !expected.equals(stat.permissions())) {
+        stat.permissions()
+            .applyChange(
+                previous != null && previous.version() == null
+                    ? implied
+                    : getShownPermissions(previous),
+                next.version() == null ? implied : getShownPermissions(next));
+    if ((previous == null || next.version() != null) && !expected.equals(stat.permissions())) {
       fileSystem.setPermissions(diskPath, expected);
       fileSystem.syncPaths(List.of(diskPath));
       stat = fileSystem.statPath(diskPath);
@@ -79,6 +107,11 @@ public final class InstallAccess {
       inheritanceByDirectory.put(directory, hasAccess);
     }
     return hasAccess;
+  }
+
+  private static Permissions keepRestrictions(Permissions permissions, LocalFile replaced) {
+    return permissions.keepLocalRestrictions(
+        replaced.snapshot().stat().permissions(), getShownPermissions(replaced));
   }
 
   private static Permissions getShownPermissions(@Nullable LocalFile local) {

@@ -69,9 +69,14 @@ record MoveView(EngineState state, FolderIndex index, PathTask task, Entry entry
         : getOutgoing(copy, file.getPath());
   }
 
-  /** A moved file stays until its new path shows it, unless it obstructs another version (P3). */
+  /**
+   * A moved file stays until its new path shows it, unless it obstructs another version (P3). A
+   * moved directory stays until a new one has taken its access rights.
+   */
   private Move getOutgoing(LocalFile file, @Nullable String targetPath) {
-    if (targetPath == null || targetPath.equals(task.path) || file.isDirectory()) {
+    if (targetPath == null
+        || targetPath.equals(task.path)
+        || (file.isDirectory() && index.getEntry(targetPath).local() != null)) {
       return new Move.None();
     }
     PathTask target = state.table().findTask(targetPath);

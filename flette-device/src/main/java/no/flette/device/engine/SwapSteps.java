@@ -7,14 +7,18 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
 import no.flette.core.Permissions;
+import no.flette.device.disk.InstallAccess;
 import no.flette.device.disk.PrivateArea;
 import no.flette.device.filter.PathFilter;
 import no.flette.device.index.Entry;
 import no.flette.device.index.FolderIndex;
 import no.flette.device.index.Intent;
 import no.flette.device.index.LocalFile;
+import no.flette.device.index.MergedMoves;
 import no.flette.device.index.Snapshot;
 import no.flette.device.install.SwapExecutor;
 import no.flette.device.reconcile.Operation;
@@ -125,6 +129,13 @@ final class SwapSteps {
                     index.getDiskPath(copy.path()), isPromoted ? file.snapshot() : null));
       }
     }
+    Map<String, InstallAccess.Predecessor> predecessors = findPredecessors(swaps);
+    Set<String> restrictedPaths =
+        intents.stream()
+            .filter(intent -> intent.next() != null && intent.next().isDirectory())
+            .filter(intent -> index.getRestrictedDirectories().containsPath(intent.path()))
+            .map(Intent::diskPath)
+            .collect(Collectors.toSet());
     PathFilter filter = context.filter();
     return context
         .retryOnWorker(
@@ -132,10 +143,35 @@ final class SwapSteps {
             retryCount ->
                 () -> {
                   intents.forEach(intent -> documents.watchDocument(intent.diskPath()));
-                  return new SwapExecutor(context.workingCopy(), filter, context.lockNames())
+                  return new SwapExecutor(
+                          context.workingCopy(),
+                          filter,
+                          context.lockNames(),
+                          new InstallAccess(context.getFileSystem(), predecessors, restrictedPaths))
                       .executeIntents(intents, conflictCopies, attempt + retryCount > 0);
                 })
         .thenCompose(results -> recordResults(lane, swaps, results, attempt));
+  }
+
+  /** A renamed directory is created anew, and a renamed file may be copied. */
+  private Map<String, InstallAccess.Predecessor> findPredecessors(List<Swap> swaps) {
+    Map<String, InstallAccess.Predecessor> predecessors = new HashMap<>();
+    for (Swap swap : swaps) {
+      Intent intent = swap.intent();
+      if (intent.previous() == null && intent.next() != null) {
+        String movedPath = new MergedMoves(index).findSource(index.getEntry(intent.path()));
+        String sourcePath = movedPath != null ? movedPath : swap.task().install.contentSourcePath;
+        LocalFile source = sourcePath == null ? null : index.getEntry(sourcePath).getMain();
+        if (sourcePath != null
+            && source != null
+            && source.isDirectory() == intent.next().isDirectory()) {
+          predecessors.put(
+              intent.diskPath(),
+              new InstallAccess.Predecessor(index.getDiskPath(sourcePath), source));
+        }
+      }
+    }
+    return predecessors;
   }
 
   private CompletableFuture<Void> recordResults(

@@ -71,11 +71,12 @@ public final class SwapExecutor {
   private final InstallAccess access;
   private final Set<String> directoriesToSync = new LinkedHashSet<>();
 
-  public SwapExecutor(WorkingCopy workingCopy, PathFilter filter, LockNames lockNames) {
+  public SwapExecutor(
+      WorkingCopy workingCopy, PathFilter filter, LockNames lockNames, InstallAccess access) {
     this.filter = filter;
     this.workingCopy = workingCopy;
     this.fileSystem = workingCopy.fileSystem();
-    this.access = new InstallAccess(fileSystem);
+    this.access = access;
     this.openDocuments = new OpenDocuments(fileSystem, filter, lockNames);
   }
 

@@ -97,9 +97,10 @@ public interface FileSystem {
   void setPermissions(String path, Permissions permissions) throws IOException;
 
   /**
-   * Gives the staged entry {@code source} the group, mode and access control list of the file at
-   * {@code target}, or else those that an entry created there would inherit, adjusted to {@code
-   * permissions}. A change of the entry's {@link FileStat#permissions} is durable on return.
+   * Gives the staged entry {@code source} the group, mode and access control lists of the entry of
+   * its type at {@code target}, or else those that an entry created there would inherit, adjusted
+   * to {@code permissions}. A change of the entry's {@link FileStat#permissions} is durable on
+   * return.
    */
   void inheritAccess(String source, String target, Permissions permissions) throws IOException;
 

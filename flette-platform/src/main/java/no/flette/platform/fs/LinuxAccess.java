@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import no.flette.core.PathKeys;
@@ -98,17 +99,22 @@ final class LinuxAccess {
             entry.number(), buffers.secondPath.putString(name), data.address(), acl.length));
   }
 
-  /** Copies the group, the list and, with the privilege to, the owner. Returns the mode. */
+  /** Copies the group, the lists and, with the privilege to, the owner. Returns the mode. */
   private static int inheritFromFile(Descriptor entry, Statx staged, Statx old, String oldPath)
       throws IOException {
-    byte[] acl = readAcl(oldPath, ACCESS_ACL);
-    if (acl != null) {
-      writeAcl(entry, ACCESS_ACL, acl);
+    for (String name :
+        old.getType() == FileStat.Type.DIRECTORY
+            ? List.of(ACCESS_ACL, DEFAULT_ACL)
+            : List.of(ACCESS_ACL)) {
+      byte[] acl = readAcl(oldPath, name);
+      if (acl != null) {
+        writeAcl(entry, name, acl);
+      }
     }
     if (old.userId() != staged.userId()) {
       Syscall.FCHOWN.invoke(entry.number(), old.userId(), UNCHANGED_ID);
     }
-    return inheritGroup(entry, staged, old.groupId(), PosixModes.removeSpecialBits(old.mode()));
+    return inheritGroup(entry, staged, old.groupId(), PosixModes.getInheritedMode(old.mode()));
   }
 
   /** Applies the default list and the setgid group of {@code parent}. Returns the mode. */

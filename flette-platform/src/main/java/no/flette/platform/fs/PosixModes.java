@@ -51,18 +51,20 @@ final class PosixModes {
   }
 
   /**
-   * Returns whether a new entry takes its access rights from the old one. An owner-only file has
+   * Returns whether a new entry takes its access rights from the old one. An owner-only entry has
    * none for other users to pass on.
    */
   static boolean inheritsFromFile(int newMode, int oldMode, Permissions permissions) {
-    return getType(newMode) == FileStat.Type.FILE
-        && getType(oldMode) == FileStat.Type.FILE
+    return getType(newMode) == getType(oldMode)
         && (permissions.isOwnerOnly() || !getPermissions(oldMode).isOwnerOnly());
   }
 
-  /** Removes setuid, setgid and sticky, which must not pass to content from another machine. */
-  static int removeSpecialBits(int mode) {
-    return mode & ~07000;
+  /**
+   * Returns the mode that an entry passes to its successor. Setuid and setgid must not pass to file
+   * content from another machine, and a new directory must let its owner fill it.
+   */
+  static int getInheritedMode(int mode) {
+    return getType(mode) == FileStat.Type.DIRECTORY ? mode | 0700 : mode & ~07000;
   }
 
   /** Leaves the group the rights of other users, for an entry that did not get its proper group. */

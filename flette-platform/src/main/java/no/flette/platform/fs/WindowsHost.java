@@ -68,7 +68,8 @@ final class WindowsHost implements NioHost {
 
   @Override
   public void inheritAccess(Path source, Path target, Permissions permissions) throws IOException {
-    if (isFile(source) && Files.exists(target, NOFOLLOW_LINKS) && isFile(target)) {
+    if (Files.exists(target, NOFOLLOW_LINKS)
+        && (isFile(source) ? isFile(target) : Files.isDirectory(target, NOFOLLOW_LINKS))) {
       WindowsAcl.copyFromFile(target, source);
     } else {
       WindowsAcl.inheritFromDirectory(target.resolveSibling(""), source);

@@ -70,6 +70,15 @@ class LinuxAccessTest {
   }
 
   @Test
+  void successorOfADirectoryKeepsTheGroupModeAndAcls() throws IOException {
+    writeAcl("team", LinuxAccess.ACCESS_ACL, 5);
+    setGroupAndMode("team", 03750);
+    fileSystem.createDirectory("staged-directory");
+    fileSystem.inheritAccess("staged-directory", "team", Permissions.DEFAULT);
+    assertThat(readAccess("staged-directory")).isEqualTo(readAccess("team"));
+  }
+
+  @Test
   void privateDirectoryPassesNothingOn() throws IOException {
     fileSystem.makePrivate("team");
     Files.createFile(root.resolve("team/file"));

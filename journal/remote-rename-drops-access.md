@@ -1,0 +1,9 @@
+# A colleague's rename dropped a directory's access rights
+
+An independent tester (a model) gave a directory mode 2750, a group and an ACL. After a colleague's rename it was 0755, because a receiver
+creates a new directory and moves the files into it. A renamed file that is copied lost its rights in the same way.
+
+The new entry now takes the mode, group and ACLs of the old one, and the old directory stays until then. A directory that is renamed
+to the name of another that still exists on the device takes over that one's rights.
+
+Tests: `LinuxAccessTest.successorOfADirectoryKeepsTheGroupModeAndAcls`, and the script `remote_rename_drops_directory_access`.
