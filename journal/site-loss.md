@@ -49,7 +49,4 @@ One run of 30 server processes and 3 devices, with `repair_after` 15 s and a ret
 `SiteScenarioTest` lets the majority delete and collect a version whose chunks an edit at the cut-off site reuses. The edit survives,
 also if its writer moves to the majority and loses its index there.
 
-## Open
-
-A device that carries merged commits from the cut-off site to the majority finds them on no server, and writes a checkpoint that
-has their versions. Their content is unreadable there until the site returns. The device could upload it again.
+A device that carries merged commits from the cut-off site to the majority [uploads their content again](save-on-removed-servers.md).

@@ -5,6 +5,7 @@ import java.io.IOException;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import no.flette.core.DotSet;
 import no.flette.device.engine.ChangeDiscarder;
 import no.flette.device.engine.DisplacedFileRecovery;
 import no.flette.device.engine.EngineStatus;
@@ -182,6 +183,11 @@ final class FolderSync implements Closeable {
     @Override
     public CompletableFuture<Void> awaitCommits() {
       return context.generations().awaitWork(Generations.Kind.ACKNOWLEDGEMENT);
+    }
+
+    @Override
+    public CompletableFuture<Void> republishVersions(DotSet dots) {
+      return engine.republishLostContent(dots);
     }
 
     @Override

@@ -34,6 +34,12 @@ public interface CheckpointSource {
   /** Completes when every segment that this device has sealed so far is acknowledged. */
   CompletableFuture<Void> awaitCommits();
 
+  /**
+   * Publishes the live versions {@code dots} again, as far as this device has their content.
+   * Completes when the replacements are acknowledged.
+   */
+  CompletableFuture<Void> republishVersions(DotSet dots);
+
   /** Reports that the state contradicts the servers' log, so it must be rebuilt. */
   void reportDamage(String reason);
 }

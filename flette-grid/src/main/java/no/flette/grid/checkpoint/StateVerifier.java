@@ -40,8 +40,11 @@ public final class StateVerifier {
     this.lossFinder = lossFinder;
   }
 
-  /** Checks the current state of {@code source}, and reports a mismatch to it as damage. */
-  public CompletableFuture<Void> verifyIndex(CheckpointSource source) {
+  /**
+   * Checks the current state of {@code source}, and reports a mismatch to it as damage. Returns its
+   * live versions whose segments the servers have lost.
+   */
+  public CompletableFuture<List<Version>> verifyIndex(CheckpointSource source) {
     CheckpointSource.View view;
     try {
       view = source.openView();
@@ -62,13 +65,16 @@ public final class StateVerifier {
 
   /** Checks the pages of {@code checkpoint} as the servers store them. Reads no index. */
   CompletableFuture<Void> verifyCheckpoint(ParsedCheckpoint checkpoint) {
-    return verifyState(checkpoint.vector(), openEntries(checkpoint));
+    return verifyState(checkpoint.vector(), openEntries(checkpoint)).thenAccept(_ -> {});
   }
 
-  private CompletableFuture<Void> verifyState(DotSet vector, EntryStream actual) {
+  private CompletableFuture<List<Version>> verifyState(DotSet vector, EntryStream actual) {
     return checkpoints
         .listTrusted()
-        .thenCompose(trusted -> new Comparison(vector, trusted, actual).startComparison());
+        .thenCompose(trusted -> {
+          Comparison comparison = new Comparison(vector, trusted, actual);
+          return comparison.startComparison().thenApply(_ -> comparison.lostVersions);
+        });
   }
 
   private EntryStream openEntries(ParsedCheckpoint checkpoint) {
@@ -103,6 +109,7 @@ public final class StateVerifier {
     private final DotSet vector;
     private final List<ParsedCheckpoint> predecessors;
     private final EntryStream actual;
+    private final List<Version> lostVersions = new ArrayList<>();
     private LostSegments lost = LostSegments.NONE;
     private boolean hasReadRows;
 
@@ -151,6 +158,9 @@ public final class StateVerifier {
       hasReadRows = true;
       try {
         for (EntryJoin.Row row : rows) {
+          row.right().live().stream()
+              .filter(version -> lost.dots().containsDot(version.dot()))
+              .forEach(lostVersions::add);
           if (!row.left().equals(row.right())
               && !lost.mayChangePath(row.path(), transfer.getKeys())) {
             throw new StateMismatchException(describeMismatch(row.path(), row.left(), row.right()));

@@ -19,6 +19,7 @@ import no.flette.grid.checkpoint.CheckpointSource;
 import no.flette.grid.checkpoint.CheckpointUpload;
 import no.flette.grid.checkpoint.CheckpointWriter;
 import no.flette.grid.checkpoint.StateVerifier;
+import no.flette.grid.checkpoint.UnreadableVersions;
 import no.flette.grid.content.Upload;
 import no.flette.grid.format.ParsedCheckpoint;
 import no.flette.grid.format.SignedCommit;
@@ -139,7 +140,10 @@ final class GridFolderLog implements FolderLog, ServerPool.Listener {
         new UpgradeCheck(
                 environment.scheduler(),
                 getReader().listener().getCommitStore(),
-                () -> awaitBarrier().thenCompose(_ -> verifier.verifyIndex(source)))
+                () ->
+                    awaitBarrier()
+                        .thenCompose(_ -> verifier.verifyIndex(source))
+                        .thenAccept(_ -> {}))
             .startCheck(knowledge.get());
     checkpointWriter =
         new CheckpointWriter(
@@ -149,7 +153,11 @@ final class GridFolderLog implements FolderLog, ServerPool.Listener {
             knowledge,
             // The source has one view at a time.
             () -> upgradeCheck.thenCompose(_ -> awaitBarrier()),
-            () -> verifier.verifyIndex(source),
+            () ->
+                verifier
+                    .verifyIndex(source)
+                    .thenCompose(new UnreadableVersions(pool, permissions.getFolderId())::findDots)
+                    .thenCompose(source::republishVersions),
             () ->
                 new CheckpointUpload(pool, identity, permissions, transfer, verifier, source)
                     .startUpload());

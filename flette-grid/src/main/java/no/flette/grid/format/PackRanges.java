@@ -2,6 +2,7 @@ package no.flette.grid.format;
 
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import no.flette.core.PackRange;
@@ -83,6 +84,20 @@ public final class PackRanges {
       }
     }
     return batches;
+  }
+
+  /** Returns the parts of {@code ranges} that fewer than {@code minCount} servers hold. */
+  public static List<PackRange> findRareRanges(
+      List<PackRange> ranges, List<List<PackRange>> heldRangesByServer, int minCount) {
+    // Element i has the ranges of which at most i servers have a share.
+    List<List<PackRange>> rare = new ArrayList<>(Collections.nCopies(minCount, ranges));
+    for (List<PackRange> held : heldRangesByServer) {
+      for (int count = rare.size() - 1; count >= 0; count--) {
+        List<PackRange> promoted = count == 0 ? held : subtractRanges(held, rare.get(count - 1));
+        rare.set(count, subtractRanges(rare.get(count), promoted));
+      }
+    }
+    return rare.getLast();
   }
 
   public static long sumLengths(Collection<PackRange> ranges) {

@@ -1,8 +1,6 @@
 package no.flette.grid.inspect;
 
 import java.io.UncheckedIOException;
-import java.util.ArrayList;
-import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import no.flette.core.PackRange;
@@ -37,17 +35,8 @@ final class ContentPresence {
   /** Returns the parts of {@code ranges} that fewer than {@code minCount} answers hold. */
   static List<PackRange> findRareRanges(
       List<PackRange> ranges, List<InspectionLinks.Answer> answers, int minCount) {
-    // Element i has the ranges of which at most i servers have a share.
-    List<List<PackRange>> rare = new ArrayList<>(Collections.nCopies(minCount, ranges));
-    for (InspectionLinks.Answer answer : answers) {
-      List<PackRange> held = listHeldRanges(ranges, answer);
-      for (int count = rare.size() - 1; count >= 0; count--) {
-        List<PackRange> promoted =
-            count == 0 ? held : PackRanges.subtractRanges(held, rare.get(count - 1));
-        rare.set(count, PackRanges.subtractRanges(rare.get(count), promoted));
-      }
-    }
-    return rare.getLast();
+    return PackRanges.findRareRanges(
+        ranges, answers.stream().map(answer -> listHeldRanges(ranges, answer)).toList(), minCount);
   }
 
   /** Returns all of {@code ranges} if {@code answer} is a failure. */

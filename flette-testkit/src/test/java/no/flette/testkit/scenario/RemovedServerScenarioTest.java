@@ -1,0 +1,155 @@
+package no.flette.testkit.scenario;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import no.flette.server.config.ServerConfig;
+import no.flette.testkit.simulator.SimulatedCluster;
+import no.flette.testkit.simulator.SimulatedDevice;
+import no.flette.testkit.simulator.SimulatedHost;
+import no.flette.testkit.simulator.SimulatedServer;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A branch has servers 0 to 9, and the office has the other 11. */
+class RemovedServerScenarioTest {
+  private static final int BRANCH_SERVER_COUNT = 10;
+
+  private SimulatedCluster cluster;
+  private SimulatedDevice laptop;
+  private SimulatedDevice desktop;
+  private SimulatedDevice colleague;
+
+  @BeforeEach
+  void startCluster() throws IOException {
+    cluster = new SimulatedCluster(1, 21, 3);
+    cluster
+        .getServers()
+        .forEach(server ->
+            server.setConfig(ServerConfig.DEFAULT.withRepairAfter(Duration.ofSeconds(30))));
+    cluster.startAll();
+    laptop = cluster.getDevice(0);
+    desktop = cluster.getDevice(1);
+    colleague = cluster.getDevice(2);
+    cluster.awaitSynced();
+    listBranchServers().forEach(server -> server.setIsolated(true));
+    cluster.getWorld().runFor(Duration.ofSeconds(40));
+    desktop.writeText("plan", "version 1");
+    desktop.awaitAcknowledged();
+    laptop.awaitSynced();
+    colleague.awaitSynced();
+    colleague.getNode().crashNode();
+  }
+
+  @Test
+  void removedServersThatReachAMemberAcknowledgeNothing() throws IOException {
+    laptop.setIsolated(true);
+    removeBranchServers();
+    listBranchServers().forEach(server -> server.setIsolated(false));
+    cluster.getWorld().runFor(Duration.ofSeconds(20));
+    laptop.writeText("plan", "version 2");
+    laptop.setIsolated(false);
+    listOfficeServers().forEach(server -> partitionNodes(laptop, server));
+    cluster.getWorld().runFor(Duration.ofSeconds(30));
+    assertThat(laptop.getFolderStatus().queuedCount()).isPositive();
+
+    cluster.getWorld().getNetwork().healPartitions();
+    laptop.awaitAcknowledged();
+    desktop.awaitSynced();
+    assertThat(desktop.readText("plan")).isEqualTo("version 2");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void saveThatOnlyTheBranchHoldsIsUploadedAgain(boolean isRemoved) throws IOException {
+    saveInBranch(isRemoved);
+    moveToOffice();
+
+    assertThat(desktop.readAllTexts())
+        .isEqualTo(Map.of("plan", "version 2", "survey", "survey"))
+        .isEqualTo(laptop.readAllTexts());
+  }
+
+  @Test
+  void conflictingSaveThatOnlyTheBranchHoldsIsUploadedAgain() throws IOException {
+    saveInBranch(true);
+    desktop.writeText("plan", "office version");
+    desktop.awaitAcknowledged();
+    moveToOffice();
+
+    for (SimulatedDevice device : List.of(laptop, desktop)) {
+      assertThat(device.readAllTexts().values())
+          .containsExactlyInAnyOrder("version 2", "office version", "survey");
+    }
+  }
+
+  @Test
+  void conflictCopyThatOnlyTheBranchHoldsIsUploadedAgain() throws IOException {
+    saveInBranch(true);
+    listOfficeServers().forEach(server -> partitionNodes(colleague, server));
+    colleague.writeText("plan", "version of the colleague");
+    colleague.startProcess();
+    colleague.awaitAcknowledged();
+    cluster.getWorld().runFor(Duration.ofSeconds(10));
+    colleague.getNode().crashNode();
+    moveToOffice();
+
+    for (SimulatedDevice device : List.of(laptop, desktop)) {
+      assertThat(device.readAllTexts().values())
+          .containsExactlyInAnyOrder("version 2", "version of the colleague", "survey");
+    }
+  }
+
+  private void saveInBranch(boolean isRemoved) throws IOException {
+    cluster.getWorld().getNetwork().healPartitions();
+    for (SimulatedServer branchServer : listBranchServers()) {
+      partitionNodes(desktop, branchServer);
+      listOfficeServers().forEach(server -> partitionNodes(branchServer, server));
+    }
+    listOfficeServers().forEach(server -> partitionNodes(laptop, server));
+    if (isRemoved) {
+      removeBranchServers();
+    }
+    laptop.writeText("plan", "version 2");
+    laptop.writeText("survey", "survey");
+    laptop.awaitAcknowledged();
+  }
+
+  private void moveToOffice() throws IOException {
+    listBranchServers().forEach(server -> server.getNode().crashNode());
+    cluster.getWorld().getNetwork().healPartitions();
+    cluster.getWorld().runFor(Duration.ofSeconds(90));
+    laptop.awaitSynced();
+    desktop.awaitSynced();
+  }
+
+  private void removeBranchServers() throws IOException {
+    desktop.awaitResult(() ->
+        cluster
+            .changeMembership(
+                desktop,
+                edit -> {
+                  for (int number = 0; number < BRANCH_SERVER_COUNT; number++) {
+                    edit.removeServer(number);
+                  }
+                })
+            .thenApply(_ -> true));
+  }
+
+  private List<SimulatedServer> listBranchServers() {
+    return cluster.getServers().subList(0, BRANCH_SERVER_COUNT);
+  }
+
+  private List<SimulatedServer> listOfficeServers() {
+    return cluster.getServers().subList(BRANCH_SERVER_COUNT, cluster.getServers().size());
+  }
+
+  private void partitionNodes(SimulatedHost<?> first, SimulatedHost<?> second) {
+    cluster.getWorld().getNetwork().partitionNodes(first.getNode(), second.getNode());
+  }
+}
