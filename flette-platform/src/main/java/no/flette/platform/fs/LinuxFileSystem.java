@@ -130,17 +130,19 @@ final class LinuxFileSystem implements FileSystem {
 
   @Override
   public void createDirectory(String path) throws IOException {
-    callInParent(path, (directory, name) -> Syscall.MKDIRAT.invoke(directory, name, 0777));
+    changeEntry(path, (directory, name) -> Syscall.MKDIRAT.invoke(directory, name, 0777));
   }
 
   @Override
   public void renamePath(String source, String target) throws IOException {
-    LinuxRenames.renameEntry(root, source, target);
+    LinuxWriteAccess.runChange(
+        root, List.of(source, target), () -> LinuxRenames.renameEntry(root, source, target));
   }
 
   @Override
   public void replaceFile(String source, String target, String displaced) throws IOException {
-    LinuxRenames.replaceEntry(root, source, target, displaced);
+    LinuxWriteAccess.runChange(
+        root, List.of(target), () -> LinuxRenames.replaceEntry(root, source, target, displaced));
   }
 
   @Override
@@ -172,12 +174,12 @@ final class LinuxFileSystem implements FileSystem {
 
   @Override
   public void deleteFile(String path) throws IOException {
-    callInParent(path, (directory, name) -> Syscall.UNLINKAT.invoke(directory, name, 0));
+    changeEntry(path, (directory, name) -> Syscall.UNLINKAT.invoke(directory, name, 0));
   }
 
   @Override
   public void deleteDirectory(String path) throws IOException {
-    callInParent(path, (directory, name) -> Syscall.UNLINKAT.invoke(directory, name, AT_REMOVEDIR));
+    changeEntry(path, (directory, name) -> Syscall.UNLINKAT.invoke(directory, name, AT_REMOVEDIR));
   }
 
   @Override
@@ -281,6 +283,10 @@ final class LinuxFileSystem implements FileSystem {
     } catch (IOException _) {
       return new DirectoryEntry(new String(encodedName, UTF_8), null);
     }
+  }
+
+  private void changeEntry(String path, EntryCall call) throws IOException {
+    LinuxWriteAccess.runChange(root, List.of(path), () -> callInParent(path, call));
   }
 
   private long callInParent(String path, EntryCall call) throws IOException {
