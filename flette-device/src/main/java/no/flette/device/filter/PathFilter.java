@@ -136,18 +136,25 @@ public final class PathFilter {
 
   /**
    * Returns whether a default rule makes the entry at {@code path} count as absent. One that was
-   * synced before the rule applied keeps its index row, as under a rule of the ignore file.
+   * synced before the rule applied keeps its index row, as under a rule of the ignore file. An
+   * entry that is ignored only for its type also hides no delete of one of the other type.
    *
    * @param stat null if the entry is unreadable
    */
   public boolean isOmitted(
       String path, @Nullable FileStat stat, Supplier<@Nullable LocalFile> findIndexed) {
     boolean isDirectory = stat != null && stat.type() == FileStat.Type.DIRECTORY;
-    if (!isIgnoredByDefault(path, isDirectory)) {
+    boolean isIgnoredByDefault = isIgnoredByDefault(path, isDirectory);
+    if (!isIgnoredByDefault
+        && (ignoreFiles.isEmpty()
+            || !matchesRules(path, isDirectory)
+            || matchesRules(path, !isDirectory))) {
       return false;
     }
     LocalFile indexed = findIndexed.get();
-    return indexed == null || (stat != null && indexed.isDirectory() != isDirectory);
+    return indexed == null
+        ? isIgnoredByDefault
+        : stat != null && indexed.isDirectory() != isDirectory;
   }
 
   public boolean isLockFile(String path) {

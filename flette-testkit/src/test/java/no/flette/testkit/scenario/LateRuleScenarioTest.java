@@ -70,4 +70,17 @@ class LateRuleScenarioTest extends BaseScenarioTest {
         .extracting(DeviceApi.OpenDocument::path)
         .containsExactly("plan.dwg");
   }
+
+  @Test
+  void deleteOfAFileIsPublishedIfAnIgnoredDirectoryTakesItsName() throws IOException {
+    alpha.writeText(IGNORE_FILE, "cache/\n");
+    writeAndSync(alpha, "cache", "file");
+
+    alpha.getDisk().deleteFile("cache");
+    alpha.writeText("cache/tile", "tile");
+
+    syncAfterDelay();
+    assertThat(beta.listEntries()).containsOnlyKeys(IGNORE_FILE);
+    assertThat(alpha.readText("cache/tile")).isEqualTo("tile");
+  }
 }
