@@ -85,8 +85,7 @@ public final class ChangeDetector {
 
   /** Queues the indexed children of a directory that is gone. Needs no disk access. */
   void compareMissingTree(Request request) {
-    problems.forgetDirectory(request.path());
-    sideFileState.updateDirectory(context.filter(), request.path(), List.of());
+    forgetDirectory(request.path());
     classifier.addTree(request.path(), context.getMonotonicNanos());
     for (Entry child : index.listChildren(request.path())) {
       if (child.local() != null) {
@@ -96,6 +95,12 @@ public final class ChangeDetector {
     compareUnindexedChanges(request, _ -> true);
   }
 
+  /** Drops what the listings of a directory that is gone have shown. */
+  void forgetDirectory(String directory) {
+    problems.forgetDirectory(directory);
+    sideFileState.updateDirectory(context.filter(), directory, List.of());
+  }
+
   private void comparePath(Request request, @Nullable FileStat stat, Lane lane) {
     String path = request.path();
     long generation = request.generation();
@@ -103,7 +108,7 @@ public final class ChangeDetector {
       return;
     }
     if (stat == null || stat.type() != FileStat.Type.DIRECTORY) {
-      problems.forgetDirectory(path);
+      forgetDirectory(path);
     }
     String parent = PathKeys.getParent(path);
     if (!index.isLocalDirectory(parent)) {

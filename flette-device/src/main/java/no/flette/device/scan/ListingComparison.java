@@ -151,7 +151,7 @@ final class ListingComparison {
       if (index.isLocalDirectory(request.path())) {
         step.run();
       } else {
-        detector.getProblems().forgetDirectory(request.path());
+        detector.forgetDirectory(request.path());
         scans.scanPath(request.path(), Lane.BULK, request.generation());
       }
     });
