@@ -12,8 +12,9 @@ import picocli.CommandLine.Parameters;
 @Command(
     name = "withheld",
     description = {
-      "List, publish or discard the files that a join has withheld.",
-      "They are older than the folder's history, so colleagues may have deleted or replaced them."
+      "List, publish or discard the files that this device has withheld.",
+      "They predate a join and the folder's history, so colleagues may have deleted or replaced them,",
+      "or they were ignored until their rule ended without an edit. The latter are never discarded."
     })
 @SuppressWarnings("NullAway.Init") // picocli sets the fields.
 final class WithheldCommand extends HomeCommand {
