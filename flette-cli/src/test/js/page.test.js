@@ -263,6 +263,20 @@ test("a warning names the file and its cause", async () => {
     .first()
     .waitFor();
   await page.getByText("Warnings (1)").waitFor();
+  await page.getByRole("heading", { name: "Some files need attention" }).waitFor();
+});
+
+test("a daemon that hangs is reported until it answers again", async () => {
+  const daemonFile = path.join(cluster, "devices", "d000", "run", "daemon.json");
+  const processId = JSON.parse(fs.readFileSync(daemonFile, "utf8")).process_id;
+  process.kill(processId, "SIGSTOP");
+  try {
+    await page.getByText("Flette does not answer").waitFor();
+    assert.equal(await page.getByText("Up to date").count(), 0);
+  } finally {
+    process.kill(processId, "SIGCONT");
+  }
+  await page.getByText("Warnings (1)").waitFor();
 });
 
 test("withheld files are explained and can be published", async () => {
@@ -463,6 +477,45 @@ test("an undo leaves out a file that was deleted 10 s earlier", async () => {
   await otherPage.close();
   assert.equal(fs.readdirSync(getPath("d001", "Foto")).length, 149);
   assert.ok(!fs.existsSync(getPath("d001", "Foto/100.jpg")));
+});
+
+test("an undo is refused if its notice has grown since the dialog opened", async () => {
+  // This gap separates the deletes from those of the earlier tests.
+  await setTimeout(31_000);
+  const directories = ["Utkast/x", "Utkast/y", "Skisser"];
+  for (const directory of directories) {
+    Array.from({ length: 60 }, (_, index) => `${directory}/${index}.dwg`).forEach((name) =>
+      writeFile("d001", name, name),
+    );
+  }
+  syncDevices();
+  await openTab("Overview");
+  // Both deletes are made at once, and the page sees only the first until its dialog is open.
+  await page.route("**/status?", async (route) => {
+    const json = await (await route.fetch()).json();
+    json.mass_deletes.forEach((/** @type {object} */ notice) =>
+      Object.assign(notice, { directory: "Utkast", delete_count: 120 }),
+    );
+    await route.fulfill({ json });
+  });
+  await page.route("**/mass-deletes/preview?*", (route) =>
+    route.fulfill({
+      json: {
+        file_count: 120,
+        trees: ["x", "y"].map((name) => ({ name, is_directory: true, file_count: 60 })),
+      },
+    }),
+  );
+  ["Utkast", "Skisser"].forEach((name) => fs.rmSync(getPath("d001", name), { recursive: true }));
+  syncDevices();
+  await page.getByRole("button", { name: "Undo delete" }).click();
+  await page.getByLabel("y", { exact: true }).uncheck();
+  await page.getByRole("button", { name: "Restore 60 files" }).click();
+  await page.getByText("more files were deleted meanwhile").waitFor();
+  assert.ok(!fs.existsSync(getPath("d000", "Utkast")));
+  await page.unrouteAll({ behavior: "wait" });
+  await page.getByRole("main").getByRole("button", { name: "Dismiss" }).click();
+  await page.getByRole("button", { name: "Undo delete" }).waitFor({ state: "detached" });
 });
 
 test("a search finds existing and deleted files, and leads to a restore", async () => {

@@ -13,6 +13,7 @@ import { createServersView } from "./servers.js";
 /** @import { Status, View } from "./api.js" */
 
 const POLL_INTERVAL_MILLIS = 1000;
+const POLL_TIMEOUT_MILLIS = 15_000;
 const TITLES_BY_TAB = {
   overview: "Overview",
   conflicts: "Conflicts",
@@ -109,10 +110,23 @@ async function runView(signal) {
   main.focus({ preventScroll: true });
   scrollTo(0, 0);
   while (!signal.aborted) {
-    /** @type {Status} */
-    const status = await sendRequest("GET", "status", {}, signal);
-    renderHeader(status, tab);
-    await view.update(status);
+    const timer = setTimeout(
+      () =>
+        signal.aborted ||
+        setChildren(main, createNotice("error", "Flette does not answer on this computer.")),
+      POLL_TIMEOUT_MILLIS,
+    );
+    try {
+      /** @type {Status} */
+      const status = await sendRequest("GET", "status", {}, signal);
+      renderHeader(status, tab);
+      await view.update(status);
+    } finally {
+      clearTimeout(timer);
+    }
+    if (!signal.aborted && !view.element.isConnected) {
+      setChildren(main, view.element);
+    }
     // A hidden tab gets no animation frames, and so causes no work in the daemon.
     await new Promise((resolve) =>
       setTimeout(() => requestAnimationFrame(resolve), POLL_INTERVAL_MILLIS),

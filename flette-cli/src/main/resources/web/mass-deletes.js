@@ -20,7 +20,11 @@ export function createMassDeleteNotices() {
 
 /** @param {MassDelete} massDelete */
 function createMassDeleteNotice({ folder, directory, device, delete_count, restore_time_millis }) {
-  const parameters = { folder, time_millis: String(restore_time_millis) };
+  const parameters = {
+    folder,
+    time_millis: String(restore_time_millis),
+    delete_count: String(delete_count),
+  };
   return createNotice(
     "warning",
     createElement(

@@ -92,7 +92,9 @@ function isSyncing(folder) {
 
 /** @param {FolderStatus} folder */
 function needsAttention(folder) {
-  return folder.conflict_count + folder.blocked_count + folder.problems.length > 0;
+  return (
+    folder.conflict_count + folder.blocked_count + folder.warning_count + folder.problems.length > 0
+  );
 }
 
 /** @param {Status} status @param {FolderStatus} folder */

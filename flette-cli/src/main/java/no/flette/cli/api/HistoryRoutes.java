@@ -106,7 +106,10 @@ final class HistoryRoutes {
   private HistoryApi.UndoPreview previewUndo(ApiRequest request) throws IOException {
     String folder = request.getParameter("folder");
     long timeMillis = request.getNumber("time_millis");
-    return loop.runAsyncOperation(() -> device.getHistory(folder).previewUndo(timeMillis));
+    return loop.runAsyncOperation(() -> {
+      requireUnchangedNotice(request);
+      return device.getHistory(folder).previewUndo(timeMillis);
+    });
   }
 
   private RestoreStatus startUndo(ApiRequest request) throws IOException {
@@ -114,8 +117,25 @@ final class HistoryRoutes {
     long timeMillis = request.getNumber("time_millis");
     Set<String> omittedNames =
         Set.copyOf(List.of(request.findParameter("omit").orElse("").split("/", -1)));
-    return loop.runOperation(
-        () -> getOnlineHistory(folder).startUndo(timeMillis, omittedNames).getStatus());
+    return loop.runOperation(() -> {
+      requireUnchangedNotice(request);
+      return getOnlineHistory(folder).startUndo(timeMillis, omittedNames).getStatus();
+    });
+  }
+
+  /** A notice keeps its time while it grows, and its directory may then change. */
+  private void requireUnchangedNotice(ApiRequest request) throws IOException {
+    if (request.findParameter("delete_count").isEmpty()) {
+      return;
+    }
+    for (HistoryApi.MassDelete notice : device.listMassDeletes()) {
+      if (notice.folder().equals(request.getParameter("folder"))
+          && notice.restoreTimeMillis() == request.getNumber("time_millis")
+          && notice.deleteCount() != request.getNumber("delete_count")) {
+        throw new IOException(
+            "more files were deleted meanwhile; nothing was restored, so choose again");
+      }
+    }
   }
 
   private ApiMessages.Empty dismissMassDelete(ApiRequest request) throws IOException {

@@ -7,7 +7,6 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.stream.Collectors;
-import no.flette.cli.home.DeviceSettings;
 import no.flette.cli.setup.FolderJoiner;
 import no.flette.cli.setup.JoinComparison;
 import picocli.CommandLine.Command;
@@ -107,7 +106,8 @@ final class FolderCommand {
           .previewJoin(
               folderName,
               directory,
-              DeviceSettings.parseSelection(includedPaths, excludedPaths),
+              includedPaths,
+              excludedPaths,
               (path, verdict) -> {
                 countsByLabel.merge(getLabel(verdict), 1L, Long::sum);
                 if (verdict != JoinComparison.Verdict.SAME) {

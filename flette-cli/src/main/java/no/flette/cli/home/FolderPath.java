@@ -74,6 +74,10 @@ public record FolderPath(String folder, String path) {
       // Corrects the letter case of the last component.
       realPath = realPath.toRealPath(LinkOption.NOFOLLOW_LINKS);
     }
+    if (roots.values().stream().noneMatch(realPath::startsWith)) {
+      // A link outside the folders may be a root.
+      realPath = FileSystems.canonicalizePath(candidate);
+    }
     for (Map.Entry<String, Path> root : roots.entrySet()) {
       if (realPath.startsWith(root.getValue())) {
         StringJoiner path = new StringJoiner("/");

@@ -86,12 +86,17 @@ public record FolderJoiner(Home home) {
       new DeviceClient(home).reloadSettings();
       deleteIndex(folderId);
       RootMarker.removeMarkers(FileSystems.openRoot(root), folderId);
-      DeviceSettings.writeFolder(home, name, root, includedPaths, excludedPaths);
+      DeviceSettings.writeFolder(
+          home,
+          name,
+          root,
+          SelectionEditor.relativizePaths(root, includedPaths),
+          SelectionEditor.relativizePaths(root, excludedPaths));
     } else if (!joinedRoot.equals(root)) {
       throw new IOException(
           "folder '%s' is already joined at %s; leave it first".formatted(name, joinedRoot));
     } else if (!includedPaths.isEmpty() || !excludedPaths.isEmpty()) {
-      Selection selection = DeviceSettings.parseSelection(includedPaths, excludedPaths);
+      Selection selection = SelectionEditor.parseArguments(root, includedPaths, excludedPaths);
       var _ = DeviceSettings.changeSelection(home, name, _ -> selection);
     }
     new DeviceClient(home).reloadSettings();
@@ -101,7 +106,8 @@ public record FolderJoiner(Home home) {
   public void previewJoin(
       String folderName,
       Path directory,
-      Selection selection,
+      List<String> includedPaths,
+      List<String> excludedPaths,
       BiConsumer<String, JoinComparison.Verdict> consumer)
       throws IOException {
     String name = DeviceSettings.normalizeFolderName(folderName);
@@ -113,7 +119,10 @@ public record FolderJoiner(Home home) {
     try (GridConnection connection = new GridConnection(home)) {
       connection.exchangeStatements(Map.of());
       new JoinPreview(connection, folderId)
-          .compareDirectory(FileSystems.openRoot(root), selection, consumer);
+          .compareDirectory(
+              FileSystems.openRoot(root),
+              SelectionEditor.parseArguments(root, includedPaths, excludedPaths),
+              consumer);
     }
   }
 

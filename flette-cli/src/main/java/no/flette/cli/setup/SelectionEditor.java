@@ -1,14 +1,16 @@
 package no.flette.cli.setup;
 
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.UnaryOperator;
 import no.flette.cli.api.DeviceClient;
 import no.flette.cli.home.DeviceSettings;
 import no.flette.cli.home.Home;
-import no.flette.cli.home.SelectionText;
 import no.flette.device.filter.Selection;
+import no.flette.platform.fs.FileSystems;
 
 /** Changes the selection of a joined folder, whether or not the device's daemon runs. */
 public record SelectionEditor(Home home, String folderName, Path root, Selection selection) {
@@ -27,12 +29,14 @@ public record SelectionEditor(Home home, String folderName, Path root, Selection
 
   public Selection addPaths(List<String> includedPaths, List<String> excludedPaths)
       throws IOException {
+    Selection added = parseArguments(root, includedPaths, excludedPaths);
     return changeSelection(
-        current -> current.withPaths(parsePaths(includedPaths), parsePaths(excludedPaths)));
+        current -> current.withPaths(added.getIncludedPaths(), added.getExcludedPaths()));
   }
 
   public Selection removePaths(List<String> paths) throws IOException {
-    return changeSelection(current -> current.withoutPaths(parsePaths(paths)));
+    List<String> removed = parseArguments(root, paths, List.of()).getIncludedPaths();
+    return changeSelection(current -> current.withoutPaths(removed));
   }
 
   public Selection clearSelection() throws IOException {
@@ -52,12 +56,29 @@ public record SelectionEditor(Home home, String folderName, Path root, Selection
     return changed;
   }
 
-  /** Each argument is relative to the root, or an absolute path in the working copy. */
-  private List<String> parsePaths(List<String> arguments) {
-    return arguments.stream()
-        .map(Path::of)
-        .map(path -> path.startsWith(root) ? root.relativize(path) : path.normalize())
-        .flatMap(path -> SelectionText.parsePaths(path.toString()).stream())
-        .toList();
+  /** Each argument is relative to {@code root}, or an absolute path in that working copy. */
+  static List<String> relativizePaths(Path root, List<String> arguments) throws IOException {
+    List<String> paths = new ArrayList<>();
+    for (String argument : arguments) {
+      Path path = Path.of(argument).normalize();
+      Path realPath =
+          path.isAbsolute() && !path.startsWith(root) ? FileSystems.canonicalizePath(path) : path;
+      // A leading slash may also stand for the root, as in an ignore rule.
+      if (!realPath.startsWith(root)
+          && path.isAbsolute()
+          && Files.exists(path)
+          && !Files.exists(root.resolve(path.getRoot().relativize(path)))) {
+        throw new IOException("'%s' is outside the folder's root %s".formatted(argument, root));
+      }
+      paths.add((realPath.startsWith(root) ? root.relativize(realPath) : path).toString());
+    }
+    return paths;
+  }
+
+  /** Returns the selection that the arguments of a command name. */
+  static Selection parseArguments(Path root, List<String> includedPaths, List<String> excludedPaths)
+      throws IOException {
+    return DeviceSettings.parseSelection(
+        relativizePaths(root, includedPaths), relativizePaths(root, excludedPaths));
   }
 }

@@ -18,6 +18,7 @@ import no.flette.grid.history.PointInTime;
  * @param directory the deepest path that contains or equals all deleted paths
  * @param dots empty in a notice of release 0.1.0, which covers its whole time range
  * @param isClosed whether its notice has ended
+ * @param arrivalMillis when this device merged the last delete; 0 in a replay of the log
  */
 record DeleteGroup(
     String device,
@@ -26,7 +27,8 @@ record DeleteGroup(
     long firstMillis,
     long lastMillis,
     DotSet dots,
-    boolean isClosed) {
+    boolean isClosed,
+    long arrivalMillis) {
   static final long MAX_GAP_MILLIS = 5_000;
 
   /** A large delete can stall for this long, as on a slow disk or at a confirmation dialog. */
@@ -35,7 +37,7 @@ record DeleteGroup(
   private static final int MIN_LARGE_FILE_COUNT = 10;
 
   /** Groups {@code deletes}, which are by one device and sorted by time. */
-  static DeleteGroup ofDeletes(List<DeletedPath> deletes) {
+  static DeleteGroup ofDeletes(List<DeletedPath> deletes, long arrivalMillis) {
     return new DeleteGroup(
         deletes.getFirst().device(),
         deletes.stream().map(DeletedPath::path).reduce(DeleteGroup::findCommonPath).orElseThrow(),
@@ -43,7 +45,8 @@ record DeleteGroup(
         deletes.getFirst().timeMillis(),
         deletes.getLast().timeMillis(),
         DotSet.ofDots(deletes.stream().map(DeletedPath::dot).toList()),
-        false);
+        false,
+        arrivalMillis);
   }
 
   static DeleteGroup fromProto(DeleteBurstProto proto) throws FormatException {
@@ -54,7 +57,8 @@ record DeleteGroup(
         proto.getFirstMillis(),
         proto.getLastMillis(),
         WireTypes.fromProto(proto.getDots()),
-        proto.getIsClosed());
+        proto.getIsClosed(),
+        proto.getArrivalMillis());
   }
 
   DeleteBurstProto toProto() {
@@ -66,6 +70,7 @@ record DeleteGroup(
         .setLastMillis(lastMillis)
         .setDots(WireTypes.toProto(dots))
         .setIsClosed(isClosed)
+        .setArrivalMillis(arrivalMillis)
         .build();
   }
 
@@ -84,10 +89,12 @@ record DeleteGroup(
    * Returns the deletes that an undo reverts, unless they are in a child with {@code omittedNames}.
    */
   PointInTime.DeleteBurst selectDeletes(Set<String> omittedNames) {
-    return change ->
-        containsDelete(change.author(), change.dot(), change.timeMillis())
-            && (change.getPath().equals(directory)
-                || !omittedNames.contains(getChildName(change.getPath())));
+    return new PointInTime.DeleteBurst(
+        dots,
+        change ->
+            containsDelete(change.author(), change.dot(), change.timeMillis())
+                && (change.getPath().equals(directory)
+                    || !omittedNames.contains(getChildName(change.getPath()))));
   }
 
   boolean containsDelete(String author, Dot dot, long timeMillis) {
@@ -137,11 +144,13 @@ record DeleteGroup(
         Math.min(firstMillis, other.firstMillis),
         Math.max(lastMillis, other.lastMillis),
         dots.computeUnion(other.dots),
-        false);
+        false,
+        Math.max(arrivalMillis, other.arrivalMillis));
   }
 
   DeleteGroup markClosed() {
-    return new DeleteGroup(device, directory, fileCount, firstMillis, lastMillis, dots, true);
+    return new DeleteGroup(
+        device, directory, fileCount, firstMillis, lastMillis, dots, true, arrivalMillis);
   }
 
   private static String findCommonPath(String left, String right) {

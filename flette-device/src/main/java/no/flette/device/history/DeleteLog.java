@@ -3,7 +3,7 @@ package no.flette.device.history;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Consumer;
+import java.util.function.ObjLongConsumer;
 import java.util.function.Supplier;
 import no.flette.core.CommittedSegment;
 import no.flette.core.DotSet;
@@ -24,7 +24,7 @@ public final class DeleteLog {
   private final DeleteTable table;
   private final Supplier<LogSearch> openSearch;
   private final Supplier<Duration> getRetention;
-  private Consumer<List<DeletedPath>> observer = _ -> {};
+  private ObjLongConsumer<List<DeletedPath>> observer = (_, _) -> {};
   private CompletableFuture<List<String>> backfill = CompletableFuture.completedFuture(List.of());
   private long prunedMillis;
 
@@ -88,16 +88,21 @@ public final class DeleteLog {
     return backfill.copy();
   }
 
-  /** Reports the deletes of each later segment that has any. */
-  void setObserver(Consumer<List<DeletedPath>> newObserver) {
+  /** Reports the deletes of each later segment that has any, with the time of their arrival. */
+  void setObserver(ObjLongConsumer<List<DeletedPath>> newObserver) {
     observer = newObserver;
   }
 
   void addSegment(CommittedSegment committed) {
     List<DeletedPath> deletes = SegmentDeletes.listDeletes(committed, index);
     if (!deletes.isEmpty()) {
-      table.addDeletes(deletes);
-      observer.accept(deletes);
+      // The retention of deletes that were queued offline starts at their publication.
+      boolean isReplay =
+          index.getKnowledge().containsDot(committed.segment().firstDot())
+              || deletes.stream().allMatch(delete -> index.getEntry(delete.path()).local() == null);
+      long arrivalMillis = isReplay ? 0 : environment.clock().getWallMillis();
+      table.addDeletes(deletes, arrivalMillis);
+      observer.accept(deletes, arrivalMillis);
       if (getOldestMillis() - prunedMillis > getRetention.get().toMillis() / PRUNES_PER_RETENTION) {
         prunedMillis = getOldestMillis();
         environment.scheduler().observeFuture(table.removeDeletesBefore(prunedMillis), _ -> {});

@@ -172,7 +172,9 @@ public final class FolderHistory implements HistoryApi {
 
     if (output == null) {
       run = addRestore(workingCopy, source, remover == null ? _ -> {} : remover::keepPath, guard);
-      isReady = awaitWorkingCopy(run, dot != null || context.index().getEntry(path).hasLiveFile());
+      isReady =
+          awaitWorkingCopy(run, dot != null || context.index().getEntry(path).hasLiveFile())
+              .thenCompose(_ -> guard.readDeletedAncestors(search, path));
     } else {
       OutputDestination outputDestination = new OutputDestination(context, path, output);
       run = addRestore(outputDestination, source, _ -> {}, guard);

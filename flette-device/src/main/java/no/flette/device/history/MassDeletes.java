@@ -158,7 +158,7 @@ public final class MassDeletes {
     }
   }
 
-  private void addDeletes(List<DeletedPath> deletes) {
+  private void addDeletes(List<DeletedPath> deletes, long arrivalMillis) {
     List<DeleteGroup> groups =
         streamGroups().filter(group -> group.device().equals(deletes.getFirst().device())).toList();
     List<DeletedPath> added =
@@ -174,7 +174,7 @@ public final class MassDeletes {
       if (endIndex == added.size()
           || added.get(endIndex).timeMillis() - added.get(endIndex - 1).timeMillis()
               > DeleteGroup.MAX_GAP_MILLIS) {
-        addGroup(DeleteGroup.ofDeletes(added.subList(startIndex, endIndex)));
+        addGroup(DeleteGroup.ofDeletes(added.subList(startIndex, endIndex), arrivalMillis));
         startIndex = endIndex;
       }
     }
@@ -202,7 +202,15 @@ public final class MassDeletes {
     scheduleReview();
     environment
         .scheduler()
-        .observeFuture(index.awaitCheckpointMerge(), _ -> reviewAfterCheckpoints());
+        .observeFuture(
+            index.awaitCheckpointMerge(),
+            _ -> {
+              // A new device had none of the files, so their deletes are no news to it.
+              if (!index.getDeleteTable().getUnreadDots().containsAll(index.getKnowledge())) {
+                environment.scheduler().observeFuture(deleteLog.readSkippedSegments(), _ -> {});
+              }
+              reviewAfterCheckpoints();
+            });
   }
 
   private void scheduleReview() {
@@ -267,7 +275,7 @@ public final class MassDeletes {
   }
 
   private boolean isExpired(DeleteGroup group) {
-    return group.firstMillis()
+    return Math.max(group.firstMillis(), group.arrivalMillis())
         < Math.max(
             deleteLog.getOldestMillis(),
             environment.clock().getWallMillis() - MAX_NOTICE_AGE.toMillis());

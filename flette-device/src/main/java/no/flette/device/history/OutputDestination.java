@@ -13,6 +13,7 @@ import java.util.concurrent.CompletionException;
 import no.flette.core.Content;
 import no.flette.core.Item;
 import no.flette.core.PathKeys;
+import no.flette.core.Permissions;
 import no.flette.core.Version;
 import no.flette.device.disk.OpenFiles;
 import no.flette.device.index.Entry;
@@ -138,7 +139,7 @@ final class OutputDestination implements Destination {
         List.of(download),
         OpenFiles.useFile(
             context.getScheduler(),
-            () -> fileSystem.openFile(download.temporaryPath(), FileSystem.OpenMode.CREATE_NEW),
+            () -> createFile(download),
             file ->
                 context
                     .content()
@@ -176,8 +177,7 @@ final class OutputDestination implements Destination {
     Map<Integer, IOException> errorsByIndex = new TreeMap<>();
     for (int index = 0; index < batch.size(); index++) {
       Download download = batch.get(index);
-      try (FileHandle file =
-          fileSystem.openFile(download.temporaryPath(), FileSystem.OpenMode.CREATE_NEW)) {
+      try (FileHandle file = createFile(download)) {
         file.writeBytes(0, ByteBuffer.wrap(contents.get(index).join()));
         setAttributes(download, file);
       } catch (IOException | CompletionException error) {
@@ -202,6 +202,21 @@ final class OutputDestination implements Destination {
             })
             .thenRun(() -> batch.forEach(download -> download.result().complete(null))),
         error -> batch.forEach(download -> download.result().completeExceptionally(error)));
+  }
+
+  /** An owner-only file is restricted before it has content. */
+  private FileHandle createFile(Download download) throws IOException {
+    FileHandle file = fileSystem.openFile(download.temporaryPath(), FileSystem.OpenMode.CREATE_NEW);
+    try {
+      if (download.getItem().permissions().isOwnerOnly()) {
+        file.setAttributes(
+            download.getItem().modifiedNanos(), Permissions.of(Permissions.OWNER_ONLY));
+      }
+      return file;
+    } catch (IOException error) {
+      file.close();
+      throw error;
+    }
   }
 
   private static void setAttributes(Download download, FileHandle file) throws IOException {

@@ -4,17 +4,23 @@ import java.io.IOException;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import no.flette.core.DotSet;
 import no.flette.core.FileId;
+import no.flette.core.MoveRules;
+import no.flette.core.PathKeys;
 import no.flette.core.Version;
 import no.flette.device.index.Entry;
 import no.flette.device.index.LocalFile;
 import no.flette.device.work.FolderContext;
 import no.flette.grid.history.FileLifetimes;
+import no.flette.grid.history.FileScope;
+import no.flette.grid.history.LogSearch;
 import org.jspecify.annotations.Nullable;
 
-/** Decides which files of the working copy one restore may replace or remove. */
+/** Keeps one restore from replacing, removing or exposing what it was not asked to. */
 final class RestoreGuard {
   private final FolderContext context;
   private final boolean removesNewPaths;
@@ -24,12 +30,14 @@ final class RestoreGuard {
   /** The files that existed at the restored time and that the restore writes nowhere. */
   private final Map<FileId, String> formerPathsByKeptFile = new HashMap<>();
 
+  private final FileLifetimes ancestors;
   private @Nullable FileLifetimes lifetimes;
 
   /** Create it when the restore is requested. */
   RestoreGuard(FolderContext context, boolean removesNewPaths) {
     this.context = context;
     this.removesNewPaths = removesNewPaths;
+    ancestors = new FileLifetimes(context.index(), Long.MAX_VALUE);
     requestKnowledge = context.index().getKnowledge();
     requestMillis = context.environment().clock().getWallMillis();
   }
@@ -37,6 +45,27 @@ final class RestoreGuard {
   /** Sets what the log says about the deleted files that are restored next. */
   void setLifetimes(@Nullable FileLifetimes newLifetimes) {
     lifetimes = newLifetimes;
+  }
+
+  /** Reads the history of the deleted directories above {@code path}, if there are any. */
+  CompletableFuture<Void> readDeletedAncestors(LogSearch search, String path) {
+    String deletedRoot = path;
+    while (!deletedRoot.isEmpty()
+        && !MoveRules.hasDirectory(context.index(), PathKeys.getParent(deletedRoot))) {
+      deletedRoot = PathKeys.getParent(deletedRoot);
+    }
+    return deletedRoot.equals(path)
+        ? CompletableFuture.completedFuture(null)
+        : ancestors.readChanges(search, new FileScope(deletedRoot));
+  }
+
+  /** Returns the last version of the deleted directory at {@code path}, if that was owner-only. */
+  @Nullable Version findRestrictedDirectory(String path) {
+    return ancestors
+        .findDirectoryVersion(path)
+        .or(() -> lifetimes == null ? Optional.empty() : lifetimes.findDirectoryVersion(path))
+        .filter(version -> version.item().permissions().isOwnerOnly())
+        .orElse(null);
   }
 
   /** Protects the file {@code id}, which does not get its {@code formerPath} back. */

@@ -231,7 +231,7 @@ final class RestoreRun implements HistoryApi.Restore {
       RestorePlanner.Step allowed =
           new RestorePlanner.Step(step.path(), step.version(), step.mayReplace() && !isMissingOnly);
       isChanged =
-          ensureDirectory(PathKeys.getParent(step.path()), null)
+          ensureParent(step.path())
               .thenCompose(_ -> writeFile(allowed))
               .thenCombine(isChanged, Boolean::logicalOr);
     }
@@ -253,13 +253,18 @@ final class RestoreRun implements HistoryApi.Restore {
         : null;
   }
 
+  private CompletableFuture<Boolean> ensureParent(String path) {
+    String parent = PathKeys.getParent(path);
+    return ensureDirectory(parent, guard.findRestrictedDirectory(parent));
+  }
+
   private CompletableFuture<Boolean> ensureDirectory(String path, @Nullable Version version) {
     CompletableFuture<Boolean> created =
         path.isEmpty() ? completedFuture(false) : directoriesByPath.get(path);
     if (created == null) {
       targetListener.accept(path);
       created =
-          ensureDirectory(PathKeys.getParent(path), null)
+          ensureParent(path)
               .thenCompose(_ -> destination.createDirectory(path, version, getLane()));
       directoriesByPath.put(path, created);
     }

@@ -31,10 +31,14 @@ public final class DeleteTable {
     this.transactions = transactions;
   }
 
-  /** Stores the deletes of one segment, of which there is at least one. */
-  public void addDeletes(List<DeletedPath> deletes) {
+  /**
+   * Stores the deletes of one segment, of which there is at least one. Their row expires no earlier
+   * than a delete at {@code arrivalMillis}.
+   */
+  public void addDeletes(List<DeletedPath> deletes, long arrivalMillis) {
     DeletedPath first = deletes.getFirst();
-    long lastMillis = deletes.stream().mapToLong(DeletedPath::timeMillis).max().orElseThrow();
+    long lastMillis =
+        deletes.stream().mapToLong(DeletedPath::timeMillis).reduce(arrivalMillis, Math::max);
     RowWriter row = new RowWriter();
     row.writeText(first.device());
     VersionRows.writeDot(row, first.dot());

@@ -5,6 +5,8 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
@@ -35,6 +37,8 @@ public final class FileLifetimes {
   private final Map<FileId, Creation> creationsByFile = new HashMap<>();
   private final Map<FileId, Delete> deletesByFile = new HashMap<>();
   private final Map<String, Set<Long>> deleteRanksByHome = new HashMap<>();
+
+  private final Map<FileId, Version> newestVersionsByDirectory = new HashMap<>();
 
   /** The directories and moved entries that came to each path, by rank. */
   private final Map<String, NavigableMap<Long, FileId>> arrivalsByPath = new HashMap<>();
@@ -72,6 +76,12 @@ public final class FileLifetimes {
         addChange(PathChange.ofRecord(committed, index));
       }
     }
+  }
+
+  /** Returns the newest version of the directory that was last at {@code path}. */
+  public Optional<Version> findDirectoryVersion(String path) {
+    return Optional.ofNullable(findDirectory(path, Long.MAX_VALUE))
+        .map(newestVersionsByDirectory::get);
   }
 
   /** Returns the path at which {@code id} was deleted, or else {@code formerPath}. */
@@ -159,11 +169,21 @@ public final class FileLifetimes {
           hashesByDeletedFile.computeIfAbsent(id, _ -> new HashSet<>()).add(file.content().hash());
         }
       }
-      case Item.Directory _, Item.Location _ ->
-          arrivalsByPath
-              .computeIfAbsent(change.getPath(), _ -> new TreeMap<>())
-              .put(change.rank(), id);
+      case Item.Directory _ -> {
+        newestVersionsByDirectory.merge(
+            id,
+            Objects.requireNonNull(change.toVersion()),
+            (first, second) -> first.rank() > second.rank() ? first : second);
+        addArrival(change);
+      }
+      case Item.Location _ -> addArrival(change);
       case Item.Symlink _, Item.ModifiedTime _ -> {}
     }
+  }
+
+  private void addArrival(PathChange change) {
+    arrivalsByPath
+        .computeIfAbsent(change.getPath(), _ -> new TreeMap<>())
+        .put(change.rank(), change.getFileId());
   }
 }

@@ -14,6 +14,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 import no.flette.core.CheckpointEntry;
 import no.flette.core.CommittedSegment;
 import no.flette.core.Dot;
@@ -52,10 +53,12 @@ public final class PointInTime implements LogSearch.Visitor {
       @Nullable String nextPath,
       List<String> problems) {}
 
-  /** Deletes that follow the selected time. */
-  public interface DeleteBurst {
-    boolean containsDelete(PathChange delete);
-  }
+  /**
+   * Deletes that follow the selected time.
+   *
+   * @param dots a superset of their dots; empty if unknown
+   */
+  public record DeleteBurst(DotSet dots, Predicate<PathChange> isUndone) {}
 
   private final RetainedHistory history;
   private final long baseTimeMillis;
@@ -189,11 +192,19 @@ public final class PointInTime implements LogSearch.Visitor {
     return history.readSegments(committed -> {
       for (int index = 0; index < committed.segment().records().size(); index++) {
         PathChange change = PathChange.ofRecord(committed, index);
-        if (committed.segment().records().get(index).isDelete() && burst.containsDelete(change)) {
+        if (committed.segment().records().get(index).isDelete() && burst.isUndone().test(change)) {
           undeletedFiles.add(change.getFileId());
         }
       }
     });
+  }
+
+  /** Deletes that were queued offline can be later in the log than their times say. */
+  private boolean isBurstRetained() {
+    return undoneBurst != null
+        && !undoneBurst.dots().isEmpty()
+        && history.getBases().stream()
+            .allMatch(base -> base.vector().intersect(undoneBurst.dots()).isEmpty());
   }
 
   private boolean isRead(String homePath) {
@@ -255,7 +266,7 @@ public final class PointInTime implements LogSearch.Visitor {
               .count();
       if (listingCountByDot.merge(version.dot(), 1, Integer::sum) == expectedCount) {
         listingCountByDot.remove(version.dot());
-        if (timeMillis >= Math.min(version.timeMillis(), baseTimeMillis)) {
+        if (isBurstRetained() || timeMillis >= Math.min(version.timeMillis(), baseTimeMillis)) {
           addCandidate(PathChange.ofVersion(entry.path(), version));
         }
       }
@@ -291,7 +302,7 @@ public final class PointInTime implements LogSearch.Visitor {
       }
     }
     List<String> problems = new ArrayList<>(history.listProblems());
-    if (timeMillis < baseTimeMillis) {
+    if (timeMillis < baseTimeMillis && !isBurstRetained()) {
       problems.addFirst("changes before " + Instant.ofEpochMilli(baseTimeMillis) + " have expired");
     }
     return new Page(versionsByPath, outsidePathsByFile, nextPath, problems);

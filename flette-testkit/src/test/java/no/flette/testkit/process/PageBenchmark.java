@@ -129,7 +129,7 @@ public final class PageBenchmark {
           loop.runAsyncOperation(() -> {
             List<DeletedPath> deletes = SegmentDeletes.listDeletes(segment, index);
             if (!deletes.isEmpty()) {
-              index.getDeleteTable().addDeletes(deletes);
+              index.getDeleteTable().addDeletes(deletes, 0);
             }
             index.mergeSegment(segment, _ -> {});
             return index.getTransactions().syncStore(Lane.BULK);

@@ -10,6 +10,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import no.flette.core.IgnoreRules;
+import no.flette.core.Permissions;
 import no.flette.device.history.HistoryApi;
 import no.flette.device.history.HistoryApi.HistoryEntry;
 import no.flette.device.history.HistoryApi.RestoreStatus;
@@ -140,6 +141,23 @@ class RestoreIdentityScenarioTest extends BaseHistoryScenarioTest {
     HistoryEntry oldest = listVersions(gamma, "draft/a").getLast();
     assertThat(restorePath(gamma, oldest.currentPath(), toSource(oldest)).error()).isNull();
     assertEverywhere(Map.of("final/a", "a", "final/b", "b"));
+  }
+
+  @Test
+  void recreatesAnOwnerOnlyParentAsOwnerOnly() throws IOException {
+    alpha.getDisk().createDirectory("payroll");
+    alpha.getDisk().setPermissions("payroll", Permissions.of(Permissions.OWNER_ONLY));
+    writeAndSync(alpha, "payroll/2027/salaries", "salaries");
+    HistoryEntry version = listVersions(gamma, "payroll/2027/salaries").getFirst();
+    alpha.getDisk().deleteRecursively("payroll");
+    waitAndSync();
+
+    restorePath(gamma, version.path(), toSource(version));
+
+    assertEverywhere(Map.of(version.path(), "salaries"));
+    for (SimulatedDevice device : cluster.getDevices()) {
+      assertThat(device.listEntries().get("payroll").permissions().isOwnerOnly()).isTrue();
+    }
   }
 
   @Test

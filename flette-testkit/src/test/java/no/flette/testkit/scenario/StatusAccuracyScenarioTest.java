@@ -1,0 +1,100 @@
+package no.flette.testkit.scenario;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.time.Duration;
+import java.util.Set;
+import no.flette.device.history.HistoryApi;
+import no.flette.simulation.FileSystemProfile;
+import no.flette.testkit.simulator.SimulatedCluster;
+import org.junit.jupiter.api.Test;
+
+/** The status reports what is so, also after an absence. */
+class StatusAccuracyScenarioTest extends BaseHistoryScenarioTest {
+  private static final int FILE_COUNT = 120;
+
+  @Test
+  void reportsNoFailureWhileAResumedUploadRuns() throws IOException {
+    cluster.getWorld().getNetwork().limitUplink(alpha.getNode(), 1_000_000);
+    alpha.getDisk().writeFile("model", createRandomBytes(12_000_000, 1));
+    runFor(10);
+    setPaused(alpha, true);
+    runFor(5);
+    setPaused(alpha, false);
+    runFor(8);
+
+    assertThat(alpha.getFolderStatus().queuedCount()).isOne();
+    assertThat(alpha.getFolderStatus().problems()).isEmpty();
+  }
+
+  @Test
+  void countsAQueuedSaveWhileTheRootIsMissing() throws IOException {
+    writeAndSync(alpha, "plan", "first");
+    setPaused(alpha, true);
+    alpha.writeText("plan", "offline");
+    runFor(10);
+    alpha.getNode().crashNode();
+    var _ = alpha.getDisk().detachRoot();
+    alpha.restartProcess();
+    runFor(10);
+
+    assertThat(alpha.getFolderStatus().queuedCount()).isOne();
+  }
+
+  @Test
+  void undoesAMassDeleteThatWasQueuedForLongerThanTheRetention() throws IOException {
+    createSheets(Duration.ofSeconds(60));
+    setPaused(alpha, true);
+    alpha.getDisk().deleteRecursively("sheets");
+    writeAndAcknowledgeTick(30);
+    runFor(200);
+    setPaused(alpha, false);
+    cluster.awaitSynced();
+    runFor(5);
+
+    assertThat(beta.getProgram().listMassDeletes()).hasSize(1);
+    long timeMillis = beta.getProgram().listMassDeletes().getFirst().restoreTimeMillis();
+    HistoryApi.RestoreStatus status =
+        beta.awaitResult(() -> getHistory(beta).startUndo(timeMillis, Set.of()).awaitCompletion());
+    assertThat(status.error()).isNull();
+    assertThat(beta.readAllTexts()).hasSize(FILE_COUNT + 1);
+  }
+
+  @Test
+  void showsAMassDeleteThatArrivesInACheckpoint() throws IOException {
+    createSheets(SimulatedCluster.DEFAULT_RETENTION);
+    gamma.getNode().crashNode();
+    alpha.getDisk().deleteRecursively("sheets");
+    alpha.awaitAcknowledged();
+    for (int round = 0; round < 12; round++) {
+      for (int index = 0; index < 1000; index++) {
+        alpha.writeText("other/" + index, "round " + round);
+      }
+      alpha.awaitAcknowledged();
+    }
+    runFor(7200);
+    gamma.restartProcess();
+    cluster.awaitSynced();
+    runFor(10);
+
+    assertThat(gamma.getProgram().listMassDeletes())
+        .extracting(HistoryApi.MassDelete::directory)
+        .containsExactly("sheets");
+  }
+
+  private void createSheets(Duration retention) throws IOException {
+    startCluster(new SimulatedCluster(1, SERVER_COUNT, 3, retention), FileSystemProfile.LINUX);
+    for (int index = 0; index < FILE_COUNT; index++) {
+      alpha.writeText("sheets/" + index, "sheet " + index);
+    }
+    cluster.awaitSynced();
+  }
+
+  /** Makes the next base checkpoint later than the deletes. */
+  private void writeAndAcknowledgeTick(int delaySeconds) throws IOException {
+    runFor(delaySeconds);
+    beta.writeText("tick", "tick");
+    beta.awaitAcknowledged();
+  }
+}
