@@ -8,7 +8,8 @@ import org.jspecify.annotations.Nullable;
  * @param creationDot null if the record creates the file
  * @param writtenPath the file's path on the writer; null if that is the home path
  * @param originalDot set if the record publishes this deleted version again, unchanged
- * @param keptSave set if the record publishes any version of a file or link again, unchanged
+ * @param keptSave set if the record publishes any version of a file or link again, unchanged, or
+ *     deletes a conflict copy beside it
  */
 public record Lineage(
     @Nullable Dot creationDot,

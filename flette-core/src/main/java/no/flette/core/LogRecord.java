@@ -48,6 +48,15 @@ public record LogRecord(
         isCollection);
   }
 
+  /** Returns this delete of a conflict copy, marked as a choice of the version {@code kept}. */
+  public LogRecord markChoiceOf(Version kept) {
+    KeptSave save = new KeptSave(kept.getSaveAuthor(), kept.getSaveMillis(), null);
+    Lineage marked =
+        Lineage.of(lineage.creationDot(), lineage.writtenPath(), lineage.originalDot(), save);
+    return new LogRecord(
+        path, item, timeMillis, rank, survivors, extraContext, marked, colocated, isCollection);
+  }
+
   /** Returns the file's path on the writer, after this record. */
   public String getWrittenPath() {
     return lineage.getWrittenPath(path);

@@ -22,6 +22,8 @@ final class CatchUp {
   private @Nullable CompletableFuture<Void> merged;
   private CompletableFuture<Void> reachableLogsMerged = CompletableFuture.completedFuture(null);
 
+  private long startMillis;
+
   CatchUp(FolderContext context) {
     this.context = context;
   }
@@ -35,6 +37,11 @@ final class CatchUp {
     return !reachableLogsMerged.isDone();
   }
 
+  /** Returns whether a save at {@code saveMillis} precedes a catch-up that can still merge more. */
+  boolean isRunningSince(long saveMillis) {
+    return isRunning() && isMergingReachableLogs() && saveMillis <= startMillis;
+  }
+
   /**
    * Starts a catch-up if the folder has just become writable, and runs {@code onDone} after each
    * part.
@@ -43,6 +50,7 @@ final class CatchUp {
     if (context.log().findWriteProblem().isPresent()) {
       merged = null;
     } else if (merged == null) {
+      startMillis = context.environment().clock().getWallMillis();
       merged = limitWait(context.log().awaitBarrier(), TIMEOUT, onDone);
       reachableLogsMerged =
           limitWait(context.log().awaitPartialBarrier(), REACHABLE_LOGS_TIMEOUT, onDone);

@@ -78,6 +78,13 @@ public final class Commands {
               + PathFilter.IGNORE_FILE_PATH
               + " first");
     }
+    if (versionId != null
+        && !entry.getLive().stream()
+            .map(Version::dot)
+            .allMatch(resolution.shownDots()::containsDot)) {
+      throw new IOException(
+          "a version of " + path + " is not downloaded yet; try again when it is");
+    }
     String diskPath = context.index().getDiskPath(keepPath);
     Snapshot indexed = resolution.kept().snapshot();
     boolean needsHash = expected != null || resolution.kept().copy() != null;

@@ -85,9 +85,12 @@ record EngineState(
    */
   LocalFile markRemoved(LocalFile file) {
     LocalFile main =
-        file.copy() == null ? null : context.index().getEntry(file.copy().ownerPath()).getMain();
+        file.copy() == null
+            ? null
+            : context.index().getEntry(new CopyOwners(this).findOwnerPath(file)).getMain();
     return file.markRemoved(
-        context.environment().clock().getWallMillis(), main == null ? DotSet.EMPTY : main.base());
+        context.environment().clock().getWallMillis(),
+        main == null ? DotSet.EMPTY : main.getOwnBase());
   }
 
   void requestIfUnsettled(String path, Lane lane) {

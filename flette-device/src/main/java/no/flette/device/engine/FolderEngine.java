@@ -186,8 +186,7 @@ public final class FolderEngine {
     }
 
     renames.observeChange(task, entry, stat);
-    // The removal of a copy that is found only after this save would publish the save again.
-    entry.copyPaths().forEach(path -> state.scans().scanPath(path, lane, generation));
+
     if (stat == null || (stat.type() == FileStat.Type.DIRECTORY) != entry.isLocalDirectory()) {
       change.endBackoff(nowNanos);
     }

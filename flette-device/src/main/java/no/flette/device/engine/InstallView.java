@@ -237,7 +237,9 @@ final class InstallView implements InstallFacts {
   /** The main file stays while the user's change of a conflict copy is pending. */
   private Optional<String> findChangedConflictCopy(Operation.Target target) {
     for (String path :
-        target.copy() != null || target.isUnpublished() ? List.<String>of() : entry.copyPaths()) {
+        target.copy() != null || target.isUnpublished()
+            ? List.<String>of()
+            : new CopyOwners(state).listCopyPaths(entry)) {
       PathTask copy = table.findTask(path);
       LocalFile file = Objects.requireNonNull(index.getEntry(path).local());
       if (copy != null

@@ -84,12 +84,7 @@ final class PublishSteps {
   }
 
   void resolveForCopy(PathTask task) {
-    LocalFile copy = getRow(task.path);
-    String ownerPath = Objects.requireNonNull(copy.copy()).ownerPath();
-    LocalFile main = getRow(ownerPath);
-    table.setRow(
-        table.requestRead(ownerPath, task.lane, task.getChange().generation),
-        main.markUnpublished(main.base().computeUnion(copy.base())));
+    new CopyOwners(state).replaceCopy(task);
     updateRow(task, null);
   }
 

@@ -96,6 +96,12 @@ record PublishView(EngineState state, PathTask task, Entry entry) implements Pub
   public PathFilter.Verdict getVerdict() {
     PathFilter filter = state.context().filter();
     return switch (getDiskState()) {
+      // Until its content changes, a copy belongs to its owner.
+      case DiskState.Present present
+          when entry.local() != null
+              && entry.local().copy() != null
+              && present.isUnchanged(entry.local()) ->
+          filter.classifyEntry(entry);
       case DiskState.Present present -> filter.classifyPath(task.path, present.isDirectory());
       case DiskState.Spooled _ -> filter.classifyPath(task.path, false);
       default -> filter.classifyEntry(entry);
@@ -239,6 +245,12 @@ record PublishView(EngineState state, PathTask task, Entry entry) implements Pub
         && (draft.spooled() == null || file == null || file.hasUnknownBase())
         && state.context().filter().classifyPath(task.path, draft.item() instanceof Item.Directory)
             == PathFilter.Verdict.IGNORED;
+  }
+
+  @Override
+  public boolean precedesCatchUp() {
+    Draft draft = task.getChange().draft;
+    return draft != null && state.catchUp().isRunningSince(draft.saveMillis());
   }
 
   @Override
@@ -406,29 +418,7 @@ record PublishView(EngineState state, PathTask task, Entry entry) implements Pub
 
   @Override
   public Owner getOwner() {
-    String ownerPath =
-        Objects.requireNonNull(Objects.requireNonNull(entry.local()).copy()).ownerPath();
-    PathTask ownerTask = state.table().findTask(ownerPath);
-    if (ownerTask != null
-        && (ownerTask.status != PathTask.Status.IDLE
-            || (ownerTask.change != null && ownerTask.change.draft != null))) {
-      return Owner.CHANGING;
-    }
-    Entry owner = state.context().index().getEntry(ownerPath);
-    LocalFile main = owner.getMain();
-    return main != null
-            && !main.isDirectory()
-            && !main.isRemoved()
-            && entry.local().chosenBase().equals(main.base())
-            && !(state.getLocalState(owner) instanceof LocalState.Unmatched)
-            && !main.base().containsAll(entry.local().base())
-            && (showsLiveVersion(entry.local(), owner) || !showsLiveVersion(main, owner))
-        ? Owner.OTHER_VERSION
-        : Owner.NO_OTHER_VERSION;
-  }
-
-  private static boolean showsLiveVersion(LocalFile file, Entry owner) {
-    return owner.getLive().stream().anyMatch(version -> file.base().containsDot(version.dot()));
+    return new CopyOwners(state).classifyOwner(Objects.requireNonNull(entry.local()));
   }
 
   @Override

@@ -66,6 +66,10 @@ final class ReadSteps {
           return Collections.nCopies(tasks.size(), new DiskState.RootMissing());
         })
         .thenCompose(results -> probeMoveTargets(requests).thenApply(_ -> results))
+        .thenCompose(results ->
+            new CopyOwners(state)
+                .markAbsentCopies(priority.getLane(), tasks)
+                .thenApply(_ -> results))
         .thenAccept(results -> {
           // Every rule that was saved before these files applies to them.
           context.filterLoader().verifyRules();

@@ -12,7 +12,6 @@ import java.util.function.Supplier;
 import no.flette.core.CommittedSegment;
 import no.flette.core.Segment;
 import no.flette.core.SegmentMerge;
-import no.flette.device.filter.PathFilter;
 import no.flette.device.index.FolderIndex;
 import no.flette.device.index.LocalFile;
 import no.flette.device.index.LocalFile.Presence;
@@ -50,6 +49,7 @@ final class SealSteps {
   void addChange(PathTask task) {
     List<Draft> unit = new ArrayList<>(2);
     for (PathTask member : state.getRenamePairs().takePair(task)) {
+      new CopyOwners(state).replaceChangedCopy(member);
       table.endWait(member);
       table.startStep(member, PathTask.Status.RUNNING);
       unit.add(Objects.requireNonNull(member.getChange().draft));
@@ -166,7 +166,7 @@ final class SealSteps {
     } else if (draft.snapshot() != null) {
       state.spool().discardCopy(task.path, draft.snapshot());
     }
-    markVanishedCopies(task.path);
+
     table.setRow(
         task,
         spooled != null && spooled.displacedBase() == null && file != null
@@ -179,22 +179,6 @@ final class SealSteps {
       table.requireChange(task, generation);
     }
     table.finishStep(task);
-  }
-
-  /** A copy that vanished before a save has not chosen that save, however late its scan is. */
-  private void markVanishedCopies(String ownerPath) {
-    for (String path : index.getEntry(ownerPath).copyPaths()) {
-      PathTask copy = table.findTask(path);
-      LocalFile row = Objects.requireNonNull(index.getEntry(path).local());
-      if (copy != null
-          && copy.vanishedStat != null
-          && !row.isRemoved()
-          && row.presence() != Presence.OUT_OF_SCOPE
-          && !table.isSwapping(path)
-          && context.filter().classifyEntry(index.getEntry(path)) == PathFilter.Verdict.SYNCED) {
-        table.setRow(path, state.markRemoved(row));
-      }
-    }
   }
 
   /** A removal may have followed the spooled save, and preceded an exclusion or a grant. */

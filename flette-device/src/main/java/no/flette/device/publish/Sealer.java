@@ -59,6 +59,9 @@ public final class Sealer {
   /** The bases of the files that replace copies, and that need no substitute. */
   private final Map<String, DotSet> unchangedBasesByPath = new HashMap<>();
 
+  /** The versions that stay at the paths whose conflict copies are deleted. */
+  private final Map<String, Version> keptVersionsByPath = new HashMap<>();
+
   private final List<Upload> uploads = new ArrayList<>();
 
   /** Seals {@code drafts} against the current knowledge of {@code index}. */
@@ -76,14 +79,17 @@ public final class Sealer {
     }
     edits.forEach((path, edit) -> {
       positionsByPath.put(path, records.size());
-      records.addAll(
-          sealer.sealEdit(
+      Version kept = keptVersionsByPath.get(path);
+      sealer
+          .sealEdit(
               path,
               edit.item(),
               edit.base(),
               edit.shown(),
               substitutedPaths.contains(path),
-              chooseTime(edit.saveMillis(), edit.shown())));
+              chooseTime(edit.saveMillis(), edit.shown()))
+          .forEach(record ->
+              records.add(kept != null && record.isDelete() ? record.markChoiceOf(kept) : record));
     });
     edits.forEach((path, edit) -> {
       if (edit.item() == null) {
@@ -208,11 +214,7 @@ public final class Sealer {
               : substitutes.getEditBase(draft.path(), file);
       addEdit(draft.path(), new Edit(draft.item(), base, file.version(), draft.saveMillis()));
     } else {
-      // An edit replaces its version even if a move has shown that at another path too.
-      if (!file.copy().isIncoming()
-          && (draft.item() == null
-              ? needsDelete(file.copy().ownerPath(), file)
-              : !new MergedMoves(index).survivesDelete(file.copy().ownerPath(), file))) {
+      if (file.isConflictCopy() && needsCopyDelete(draft, file)) {
         // Changing a conflict copy deletes its sibling, unless the main file shows that sibling
         // too.
         LocalFile main = index.getEntry(file.copy().ownerPath()).getMain();
@@ -244,6 +246,24 @@ public final class Sealer {
         && file.showsContentAndMode(draft.item());
   }
 
+  /**
+   * A concurrent rename wins against the delete of a file, but not against a choice among its
+   * versions.
+   */
+  private boolean needsCopyDelete(Draft draft, LocalFile copy) {
+    String ownerPath = copy.getOwnerPath(draft.path());
+    MergedMoves moves = new MergedMoves(index);
+    // An edit replaces its version even if a move has shown that at another path too.
+    if (draft.item() == null && moves.isDuplicate(ownerPath, copy)) {
+      return false;
+    }
+    Version kept = new SubstituteRules(index).findKeptVersion(ownerPath, copy);
+    if (kept != null) {
+      keptVersionsByPath.put(ownerPath, kept);
+    }
+    return kept != null || !moves.survivesDelete(ownerPath, copy);
+  }
+
   private void addCopyReplacement(Draft draft, LocalFile file) {
     SubstituteRules substitutes = new SubstituteRules(index);
     String path = draft.path();
@@ -258,6 +278,7 @@ public final class Sealer {
               draft.saveMillis()));
     } else {
       unchangedBasesByPath.put(path, file.base());
+      keptVersionsByPath.put(path, Objects.requireNonNull(file.version()));
       addEdit(
           path, new Edit(null, substitutes.getLiveCopyDots(path, file), null, draft.saveMillis()));
     }

@@ -9,6 +9,7 @@ import no.flette.core.Version;
 import no.flette.device.index.Entry;
 import no.flette.device.index.FolderIndex;
 import no.flette.device.index.LocalFile;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Decides about the versions that {@linkplain KeptSave stand in} for a main file. If two authors
@@ -74,6 +75,16 @@ record SubstituteRules(FolderIndex index) {
         : base;
   }
 
+  /**
+   * Returns the version of the main file that stays beside {@code copy}, at its old or its new
+   * path.
+   */
+  @Nullable Version findKeptVersion(String ownerPath, LocalFile copy) {
+    LocalFile main = index.getEntry(ownerPath).getMain();
+    main = main != null ? main : index.getEntry(findCurrentPath(ownerPath, copy)).getMain();
+    return main == null || main.isRemoved() ? null : main.version();
+  }
+
   private static DotSet addSubstitutes(DotSet base, List<Version> live, DotSet dots) {
     return base.computeUnion(
         DotSet.ofDots(
@@ -88,10 +99,14 @@ record SubstituteRules(FolderIndex index) {
         .anyMatch(version -> dots.containsDot(version.dot()) || version.isSubstituteFor(dots));
   }
 
-  /** Follows a merged move that the working copy has not applied. */
   private List<Version> listLiveVersions(String path, LocalFile file) {
+    return index.getEntry(findCurrentPath(path, file)).getLive();
+  }
+
+  /** Follows a merged move that the working copy has not applied. */
+  private String findCurrentPath(String path, LocalFile file) {
     FileState shown =
         file.version() == null ? null : index.findFile(file.version().getFileId(path));
-    return index.getEntry(shown == null ? path : shown.getPath()).getLive();
+    return shown == null ? path : shown.getPath();
   }
 }

@@ -51,7 +51,7 @@ public sealed interface DiskState {
     }
 
     /** Returns whether there is nothing to publish relative to {@code file}. */
-    boolean isUnchanged(LocalFile file) {
+    public boolean isUnchanged(LocalFile file) {
       if (file.isUnpublished() || hash == null || !file.snapshot().hasContentOf(toSnapshot())) {
         return false;
       }

@@ -109,6 +109,11 @@ public interface PublishFacts {
    */
   boolean isCatchingUp();
 
+  /**
+   * Returns whether the stored change was made in an absence whose reachable logs are being merged.
+   */
+  boolean precedesCatchUp();
+
   /** Returns whether the logs of the reachable servers are being merged after an absence. */
   boolean isMergingReachableLogs();
 

@@ -94,6 +94,13 @@ final class PublishRules {
       return new Step.Wait(
           WaitCondition.NEW_NAME, List.of(target.get()), DeleteRules.RENAME_POLL_INTERVAL, null);
     }
+    // The log may have a republication of the base, or show that the file needs no substitute.
+    if (file != null
+        && (file.replacesCopies()
+            ? facts.isCatchingUp()
+            : !file.base().isEmpty() && facts.precedesCatchUp())) {
+      return new Step.Wait(WaitCondition.CATCH_UP);
+    }
     PublishFacts.Partner partner = facts.findPartner();
     return partner == null || partner.isStored()
         ? new Step.Seal()

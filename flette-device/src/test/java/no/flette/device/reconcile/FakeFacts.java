@@ -112,6 +112,11 @@ final class FakeFacts implements PublishFacts, InstallFacts {
   }
 
   @Override
+  public boolean precedesCatchUp() {
+    return isCatchingUp();
+  }
+
+  @Override
   public boolean isCatchingUp() {
     return isCatchingUp;
   }

@@ -85,14 +85,18 @@ public final class DeletedVersions implements LogSearch.Visitor {
     }
   }
 
-  /** A resolution edits one of the files at a path, and deletes the others. */
+  /**
+   * A resolution edits one of the files at a path, and deletes the others. The delete of a conflict
+   * copy is one too.
+   */
   private static boolean isResolution(LogRecord delete, List<LogRecord> records) {
-    return records.stream()
-        .anyMatch(record ->
-            record.item() != null
-                && record.usesContext()
-                && record.lineage().creationDot() != null
-                && record.getWrittenPath().equals(delete.getWrittenPath()));
+    return delete.lineage().keptSave() != null
+        || records.stream()
+            .anyMatch(record ->
+                record.item() != null
+                    && record.usesContext()
+                    && record.lineage().creationDot() != null
+                    && record.getWrittenPath().equals(delete.getWrittenPath()));
   }
 
   private CompletableFuture<List<Version>> readVersions() {

@@ -1,0 +1,178 @@
+package no.flette.device.engine;
+
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+import no.flette.core.DotSet;
+import no.flette.core.FileState;
+import no.flette.core.PathKeys;
+import no.flette.device.index.Entry;
+import no.flette.device.index.FolderIndex;
+import no.flette.device.index.LocalFile;
+import no.flette.device.index.MergedMoves;
+import no.flette.device.publish.Draft;
+import no.flette.device.reconcile.DeleteRules;
+import no.flette.device.reconcile.LocalState;
+import no.flette.device.reconcile.PublishFacts;
+import no.flette.device.work.FolderContext;
+import no.flette.platform.Lane;
+import no.flette.platform.fs.FileSystem;
+
+/** Lets the main file of a conflict decide what a user's change of one of its copies means. */
+record CopyOwners(EngineState state) {
+  private record Probe(String path, String diskPath, LocalFile row) {}
+
+  /**
+   * Returns the path of the main file beside {@code copy}, which may have been renamed without it.
+   */
+  String findOwnerPath(LocalFile copy) {
+    FolderIndex index = state.context().index();
+    String ownerPath = Objects.requireNonNull(copy.copy()).ownerPath();
+    FileState file =
+        copy.version() == null ? null : index.findFile(copy.version().getFileId(ownerPath));
+    return file != null
+            && index.getEntry(file.getPath()).getMain() != null
+            && !file.getPath().equals(new MergedMoves(index).findTarget(ownerPath))
+        ? file.getPath()
+        : ownerPath;
+  }
+
+  /**
+   * Returns the copies of {@code entry}, and those that its rename has left at its former paths.
+   */
+  List<String> listCopyPaths(Entry entry) {
+    FolderIndex index = state.context().index();
+    return Stream.concat(
+            entry.copyPaths().stream(),
+            entry.placement().sourcePaths().stream()
+                .flatMap(source -> index.getEntry(source).copyPaths().stream())
+                .filter(path -> findOwnerPath(getRow(path)).equals(entry.path())))
+        .toList();
+  }
+
+  PublishFacts.Owner classifyOwner(LocalFile copy) {
+    String ownerPath = findOwnerPath(copy);
+    PathTask task = state.table().findTask(ownerPath);
+    if (task != null
+        && (task.status != PathTask.Status.IDLE
+            || state.suspensions().containsPath(ownerPath)
+            || (task.change != null && task.change.draft != null))) {
+      return PublishFacts.Owner.CHANGING;
+    }
+    return canReplaceCopy(ownerPath, copy)
+        ? PublishFacts.Owner.OTHER_VERSION
+        : PublishFacts.Owner.NO_OTHER_VERSION;
+  }
+
+  /** Makes the main file the successor of the version of the copy at the path of {@code task}. */
+  void replaceCopy(PathTask task) {
+    LocalFile copy = getRow(task.path);
+    String ownerPath = findOwnerPath(copy);
+    PathTask owner = state.table().requestRead(ownerPath, task.lane, task.getChange().generation);
+    state.table().setRow(owner, getRow(ownerPath).addCopyBase(copy.base()));
+  }
+
+  /**
+   * Does so for an edited or renamed copy, whose new file is about to be sealed. A save of the main
+   * file keeps a version under its name by itself.
+   */
+  void replaceChangedCopy(PathTask task) {
+    LocalFile copy = state.context().index().getEntry(task.path).local();
+    PathTask partner = task.getChange().partner;
+    if (copy == null || !copy.isConflictCopy()) {
+      return;
+    }
+    Draft draft = Objects.requireNonNull(task.getChange().draft);
+    String ownerPath = findOwnerPath(copy);
+    PathTask owner = state.table().findTask(ownerPath);
+    boolean isOwnerChanging =
+        state.table().isSwapping(ownerPath)
+            || state.suspensions().containsPath(ownerPath)
+            || state.spool().findOldest(ownerPath) != null
+            || (owner != null && owner.change != null && owner.change.isModified);
+    if ((draft.item() != null || partner != null)
+        && draft.findDisplacedBase() == null
+        && !isOwnerChanging
+        && canReplaceCopy(ownerPath, copy)
+        && !getRow(ownerPath).isWithheld()) {
+      replaceCopy(task);
+    }
+  }
+
+  /**
+   * Marks the vanished copies of the files that {@code tasks} have read. A copy that vanished
+   * before a save has not chosen that save, however late its scan is.
+   */
+  CompletableFuture<Void> markAbsentCopies(Lane lane, List<PathTask> tasks) {
+    FolderContext context = state.context();
+    FolderIndex index = context.index();
+    List<Probe> probes =
+        tasks.stream()
+            .flatMap(task -> index.getEntry(task.path).copyPaths().stream())
+            .map(path -> new Probe(path, index.getDiskPath(path), getRow(path)))
+            .filter(this::canMarkRemoved)
+            .toList();
+    if (probes.isEmpty()) {
+      return CompletableFuture.completedFuture(null);
+    }
+    return FolderContext.recoverFromFailure(
+        context
+            .getScheduler()
+            .offloadWork(lane, () -> listAbsentCopies(probes))
+            .thenAccept(absent ->
+                absent.stream()
+                    .filter(this::canMarkRemoved)
+                    .forEach(probe -> {
+                      state.table().setRow(probe.path(), state.markRemoved(probe.row()));
+                      state.scans().scanPath(probe.path(), lane, context.getGeneration());
+                    })),
+        _ ->
+            probes.forEach(
+                probe -> state.scans().scanPath(probe.path(), lane, context.getGeneration())));
+  }
+
+  private List<Probe> listAbsentCopies(List<Probe> probes) throws IOException {
+    FileSystem fileSystem = state.context().getFileSystem();
+    List<Probe> absent = new ArrayList<>();
+    for (Probe probe : probes) {
+      if (fileSystem.statPath(probe.diskPath()) == null
+          && fileSystem.statPath(PathKeys.getParent(probe.diskPath())) != null) {
+        absent.add(probe);
+      }
+    }
+    state.context().workingCopy().verifyRoot();
+    return absent;
+  }
+
+  private boolean canMarkRemoved(Probe probe) {
+    Entry entry = state.context().index().getEntry(probe.path());
+    return probe.row().equals(entry.local())
+        && probe.row().isConflictCopy()
+        && !state.table().isSwapping(probe.path())
+        && !state.suspensions().containsPath(probe.path())
+        && DeleteRules.needsRemovalMark(probe.row(), state.context().filter().classifyEntry(entry));
+  }
+
+  private boolean canReplaceCopy(String ownerPath, LocalFile copy) {
+    Entry owner = state.context().index().getEntry(ownerPath);
+    LocalFile main = owner.getMain();
+    return main != null
+        && !main.isDirectory()
+        && !main.isRemoved()
+        && (!copy.isRemoved() || copy.chosenBase().equals(main.getOwnBase()))
+        && !(state.getLocalState(owner) instanceof LocalState.Unmatched)
+        && !main.base().containsAll(copy.base())
+        && (showsLiveVersion(copy.base(), owner) || !showsLiveVersion(main.getOwnBase(), owner));
+  }
+
+  private static boolean showsLiveVersion(DotSet base, Entry owner) {
+    return owner.getLive().stream().anyMatch(version -> base.containsDot(version.dot()));
+  }
+
+  private LocalFile getRow(String path) {
+    return Objects.requireNonNull(state.context().index().getEntry(path).local());
+  }
+}

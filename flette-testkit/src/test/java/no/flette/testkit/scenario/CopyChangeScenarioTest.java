@@ -1,0 +1,168 @@
+package no.flette.testkit.scenario;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import no.flette.simulation.SimulatedDisk;
+import no.flette.testkit.simulator.SimulatedDevice;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Deletes, edits and renames of conflict copies, against concurrent changes of their owner. */
+class CopyChangeScenarioTest extends BaseHistoryScenarioTest {
+  private static final String PATH = "plan.dwg";
+
+  @BeforeEach
+  void createSettledConflict() throws IOException {
+    createConflict(PATH);
+    runFor(5);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"-500, false", "0, false", "500, false", "1100, false", "500, true"})
+  void copyDeleteBesideARenameStillConflictsWithTheOppositeChoice(
+      int delayMillis, boolean isStopped) throws IOException {
+    setPaused(alpha, true);
+    beta.getDisk().deleteFile(findPath(beta, "from alpha"));
+    if (isStopped) {
+      setPaused(alpha, false);
+      alpha.getNode().crashNode();
+    }
+    if (delayMillis < 0) {
+      alpha.getDisk().deleteFile(findPath(alpha, "from beta"));
+      cluster.getWorld().runFor(Duration.ofMillis(-delayMillis));
+    }
+    alpha.getDisk().renamePath(PATH, "final.dwg");
+    if (delayMillis >= 0) {
+      cluster.getWorld().runFor(Duration.ofMillis(delayMillis));
+      alpha.getDisk().deleteFile(findPath(alpha, "from beta"));
+    }
+    runFor(5);
+    cluster.startAll();
+    setPaused(alpha, false);
+    syncAfterDelay();
+
+    assertConflictEverywhere("final.dwg", "from alpha", "from beta");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"false, false", "false, true", "true, false", "true, true"})
+  void mainNameKeepsAVersionIfBothAuthorsChangeTheirCopies(boolean isRename, boolean isOffline)
+      throws IOException {
+    setPaused(beta, isOffline);
+    for (SimulatedDevice device : List.of(alpha, beta)) {
+      String copyPath = findPath(device, device.equals(alpha) ? "from beta" : "from alpha");
+      if (isRename) {
+        device.getDisk().renamePath(copyPath, device.getDeviceName() + ".dwg");
+      } else {
+        device.writeText(copyPath, "edit by " + device.getDeviceName());
+      }
+    }
+    runFor(5);
+    setPaused(beta, false);
+
+    assertThat(
+            cluster
+                .getWorld()
+                .runUntil(() -> !gamma.listEntries().containsKey(PATH), Duration.ofSeconds(20)))
+        .isFalse();
+    cluster.awaitSynced();
+    assertThat(alpha.listEntries()).containsKey(PATH);
+    assertThat(beta.listEntries()).containsKey(PATH);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void copyDeleteDoesNotReviveAFileThatAColleagueDeleted(boolean isCopyDeleteFirst)
+      throws IOException {
+    runConcurrently(
+        isCopyDeleteFirst,
+        () -> {
+          for (String path : gamma.readAllTexts().keySet()) {
+            gamma.getDisk().deleteFile(path);
+          }
+        });
+
+    assertEverywhere(Map.of());
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void copyDeleteDoesNotConflictWithAnEditOfTheKeptVersion(boolean isCopyDeleteFirst)
+      throws IOException {
+    runConcurrently(isCopyDeleteFirst, () -> gamma.writeText(PATH, "from gamma"));
+
+    assertEverywhere(Map.of(PATH, "from gamma"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void keptVersionSurvivesADeleteThatKeepsTheOtherVersion(boolean isCopyDeleteFirst)
+      throws IOException {
+    String keptText = gamma.readText(PATH);
+
+    runConcurrently(isCopyDeleteFirst, () -> gamma.getDisk().deleteFile(PATH));
+
+    assertEverywhere(Map.of(PATH, keptText));
+  }
+
+  @Test
+  void touchedCopyWithAnIgnoredNameIsRemoved() throws IOException {
+    writeAndSync(alpha, ".fletteignore", "*.conflict-*\n");
+    String copyPath = findPath(beta, "from alpha");
+    beta.writeText(copyPath, "from alpha");
+    runFor(2);
+
+    resolveConflict(alpha, PATH, PATH);
+
+    assertEverywhere(Map.of(".fletteignore", "*.conflict-*\n", PATH, "from alpha"));
+  }
+
+  @Test
+  void copyDeleteKeepsTheTimeOfTheMainFilesSave() throws IOException {
+    long savedMillis = findVersionTime(alpha);
+
+    setPaused(beta, true);
+    beta.writeText(PATH, "beta again");
+    alpha.getDisk().deleteFile(findPath(alpha, "from beta"));
+    runFor(5);
+    setPaused(beta, false);
+    cluster.awaitSynced();
+
+    assertThat(findVersionTime(alpha)).isEqualTo(savedMillis);
+  }
+
+  /** Runs {@code action} on {@code gamma} while the author of its main file deletes the copy. */
+  private void runConcurrently(boolean isCopyDeleteFirst, SimulatedDisk.Action action)
+      throws IOException {
+    SimulatedDevice keeper = gamma.readText(PATH).equals("from alpha") ? alpha : beta;
+    setPaused(keeper, true);
+    setPaused(gamma, true);
+    keeper
+        .getDisk()
+        .deleteFile(findPath(keeper, keeper.equals(alpha) ? "from beta" : "from alpha"));
+    action.run();
+    runFor(5);
+    keeper.restartProcess();
+    for (SimulatedDevice device :
+        isCopyDeleteFirst ? List.of(keeper, gamma) : List.of(gamma, keeper)) {
+      setPaused(device, false);
+      runFor(10);
+    }
+    syncAfterDelay();
+  }
+
+  private long findVersionTime(SimulatedDevice author) {
+    return gamma.listConflicts().getFirst().versions().stream()
+        .filter(version -> version.device().equals(author.getDeviceName()))
+        .findFirst()
+        .orElseThrow()
+        .timeMillis();
+  }
+}
