@@ -199,6 +199,7 @@ public final class CheckpointMerger {
       entries = entries.subList(entryIndex, entries.size());
       remainingEntryCount -= entryIndex;
       if (!hasPage() && hasAllRows) {
+        index.getMoves().vacatedPaths().restrictToOwnEntries();
         index.finishCheckpointMerge();
         LoggerFactory.getLogger(CheckpointMerger.class)
             .info(

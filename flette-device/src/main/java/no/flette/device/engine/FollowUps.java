@@ -9,6 +9,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import no.flette.core.Dot;
 import no.flette.core.FileMove;
 import no.flette.core.FileState;
 import no.flette.core.Item;
@@ -16,11 +17,13 @@ import no.flette.core.LogRecord;
 import no.flette.core.MoveRules;
 import no.flette.core.PathKeys;
 import no.flette.core.Segment;
+import no.flette.core.Version;
 import no.flette.device.index.Counter;
 import no.flette.device.index.Entry;
 import no.flette.device.index.FolderIndex;
 import no.flette.device.index.LocalFile;
 import no.flette.device.index.PathSet;
+import no.flette.device.index.VacatedPaths;
 import no.flette.device.work.FolderContext;
 import no.flette.platform.AsyncLoop;
 import no.flette.platform.Futures;
@@ -55,6 +58,7 @@ final class FollowUps {
   private Map<String, Long> deadlinesNanos = Map.of();
 
   private boolean isRunning;
+  private boolean hasPendingDeadline;
   private boolean isRequested;
 
   FollowUps(FolderContext context, MovePublisher publisher, Republisher republisher) {
@@ -66,6 +70,7 @@ final class FollowUps {
 
   /** Postpones the follow-ups in the directories that {@code segment} moves files out of. */
   void observeSegment(Segment segment) {
+    segment.records().forEach(this::forgetReusedPath);
     for (LogRecord record : deadlinesNanos.isEmpty() ? List.<LogRecord>of() : segment.records()) {
       String directory =
           record.item() instanceof Item.Location move
@@ -74,6 +79,16 @@ final class FollowUps {
       if (directory != null) {
         deadlinesNanos.put(directory, chooseDeadline(context));
       }
+    }
+  }
+
+  /** A directory whose delete overtakes its creation is never live, but has used its path. */
+  private void forgetReusedPath(LogRecord record) {
+    Dot creationDot = record.lineage().creationDot();
+    if (record.item() == null
+        && creationDot != null
+        && !index.getKnowledge().containsDot(creationDot)) {
+      index.getMoves().vacatedPaths().removePath(record.getWrittenPath());
     }
   }
 
@@ -90,6 +105,7 @@ final class FollowUps {
     isRequested = index.getMetadata().isRebuilding() || index.isMergingCheckpoint();
     Map<String, Long> previous = deadlinesNanos;
     deadlinesNanos = new LinkedHashMap<>();
+    hasPendingDeadline = false;
     if (isRequested || context.log().findWriteProblem().isPresent()) {
       finishCheck();
       return;
@@ -118,7 +134,7 @@ final class FollowUps {
 
   private void finishCheck() {
     isRunning = false;
-    if (isRequested || !deadlinesNanos.isEmpty()) {
+    if (isRequested || hasPendingDeadline) {
       requestCheck();
     }
   }
@@ -135,11 +151,13 @@ final class FollowUps {
 
   /** The rest of a rename, or a new directory with the old name, may be in the unmerged backlog. */
   private CompletableFuture<Void> moveDueEntries() {
+    Predicate<Long> isDue =
+        nanos ->
+            nanos <= context.getMonotonicNanos() && context.log().getUnmergedRecordCount() == 0;
+    hasPendingDeadline = !deadlinesNanos.values().stream().allMatch(isDue);
     return Futures.awaitAll(
         deadlinesNanos.entrySet().stream()
-            .filter(deadline ->
-                deadline.getValue() <= context.getMonotonicNanos()
-                    && context.log().getUnmergedRecordCount() == 0)
+            .filter(deadline -> isDue.test(deadline.getValue()))
             .map(deadline ->
                 visitPages(
                     context,
@@ -157,10 +175,35 @@ final class FollowUps {
   private void moveEntry(String path) {
     FileMove move = index.getEntry(path).hasGap() ? null : planFollowUp(path);
     for (FileState file : index.listFiles(path)) {
-      if (move != null && !file.isOrphan()) {
+      if (move != null
+          && !file.isOrphan()
+          && isLeftBehind(file, PathKeys.getAncestor(path, move.depth()))) {
         publisher.addMove(file.id(), move, context.getGeneration());
       }
     }
+  }
+
+  /** Returns whether {@code file} was in the directory that moved away from {@code vacatedPath}. */
+  private boolean isLeftBehind(FileState file, String vacatedPath) {
+    VacatedPaths.Vacancy vacancy =
+        Objects.requireNonNull(index.getMoves().vacatedPaths().findVacancy(vacatedPath));
+    Version location = file.findLocation();
+    if (location != null
+        && FileState.getMove(location).depth() == 0
+        && Objects.requireNonNull(index.findFile(vacancy.directoryId())).listLocations().stream()
+            .anyMatch(rename ->
+                FileState.getMove(rename).sourcePath().equals(vacatedPath)
+                    && rename.author().equals(location.author())
+                    && rename.timeMillis() <= location.timeMillis())) {
+      return false; // The renamer has moved it into a new directory that is still unpublished.
+    }
+    return switch (vacancy.scope()) {
+      case ALL_ENTRIES -> true;
+      case OWN_ENTRIES ->
+          file.versions().stream()
+              .anyMatch(version -> version.author().equals(context.deviceName()));
+      case NO_ENTRIES -> false;
+    };
   }
 
   private @Nullable FileMove planFollowUp(String path) {

@@ -157,6 +157,13 @@ final class MovePublisher {
             .filter(file -> file.findUnpublishedLocation() != null)
             .limit(MAX_PATH_COUNT)
             .toList();
+    ReusedDirectories directories = new ReusedDirectories(state, index);
+    if (files.stream().map(FileState::getPath).anyMatch(directories::awaitsAncestor)) {
+      context
+          .getScheduler()
+          .scheduleTask(ReusedDirectories.POLL_INTERVAL, () -> finishSegment(List.of()));
+      return CompletableFuture.completedFuture(null);
+    }
     remainingGeneration = files.size() < MAX_PATH_COUNT ? Generations.NONE : generation;
     RecordSealer sealer = new RecordSealer(index);
     List<LogRecord> records = new ArrayList<>();

@@ -62,6 +62,10 @@ final class RenameDetector {
     final boolean isDirectory;
     final Suspensions.Suspension suspension;
     List<RenameProbe.Source> sources;
+
+    /** What the scan found at the target; null for a move of the previous run. */
+    @Nullable FileStat targetStat;
+
     boolean hasSettled;
     boolean isTargetAbsent;
     int failureCount;
@@ -162,7 +166,11 @@ final class RenameDetector {
       List<String> sourcePaths = candidates.listMoveSources(target);
       if (!change.probedSourcePaths.containsAll(sourcePaths)) {
         if (startRename(
-            target.path, change.diskName, candidates.describeSources(sourcePaths), generation)) {
+            target.path,
+            change.newFileStat,
+            change.diskName,
+            candidates.describeSources(sourcePaths),
+            generation)) {
           change.probedSourcePaths = sourcePaths;
         }
       }
@@ -174,6 +182,7 @@ final class RenameDetector {
     return !rejectedDirectories.remove(path)
         && startRename(
             path,
+            stat,
             diskName,
             state.renameCandidates().listDirectorySources(path, stat, context.getMonotonicNanos()),
             generation);
@@ -181,6 +190,7 @@ final class RenameDetector {
 
   private boolean startRename(
       String targetPath,
+      @Nullable FileStat targetStat,
       @Nullable String diskName,
       List<RenameProbe.Source> candidates,
       long generation) {
@@ -196,6 +206,7 @@ final class RenameDetector {
       return false;
     }
     Rename rename = new Rename(targetPath, diskName, sources, generation);
+    rename.targetStat = targetStat;
     if (rename.isDirectory && sources.getFirst().stat().inode() == 0) {
       // Only its children identify the directory, and a step may be about to index them.
       awaitIdlePaths(
@@ -295,18 +306,27 @@ final class RenameDetector {
       rename.hasSettled = true;
       context.getScheduler().scheduleTask(DeleteRules.SETTLE_DELAY, () -> probes.addValue(rename));
     } else {
-      awaitIdlePaths(
-          rename,
-          () -> {
-            if (index.getEntry(source.path()).getMain() != null
-                && index.isLocalDirectory(source.path()) == rename.isDirectory
-                && index.getEntry(rename.targetPath).local() == null
-                && index.isLocalDirectory(PathKeys.getParent(rename.targetPath))) {
-              moveRows(rename);
-            } else {
-              rejectRename(rename);
-            }
-          });
+      awaitIdlePaths(rename, () -> acceptRename(rename));
+    }
+  }
+
+  private void acceptRename(Rename rename) {
+    String sourcePath = rename.sources.getFirst().path();
+    if (index.getEntry(sourcePath).getMain() == null
+        || index.isLocalDirectory(sourcePath) != rename.isDirectory
+        || index.getEntry(rename.targetPath).local() != null
+        || !index.isLocalDirectory(PathKeys.getParent(rename.targetPath))) {
+      rejectRename(rename);
+    } else if (rename.targetStat == null
+        || new ReusedDirectories(state, index)
+            .tryClaimAncestors(
+                rename.targetPath, rename.targetStat, rename.suspension.generation)) {
+      moveRows(rename);
+    } else {
+      context
+          .getScheduler()
+          .scheduleTask(
+              BUSY_POLL_INTERVAL, () -> awaitIdlePaths(rename, () -> acceptRename(rename)));
     }
   }
 

@@ -223,7 +223,7 @@ public final class RestoreDetector {
     return match == null ? null : match.file();
   }
 
-  private void addUsedDirectories(String path) {
+  void addUsedDirectories(String path) {
     if (usedDirectories.size() > MAX_USED_DIRECTORY_COUNT) {
       usedDirectories.clear();
     }

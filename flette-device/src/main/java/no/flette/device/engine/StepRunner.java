@@ -241,7 +241,14 @@ final class StepRunner {
       case Step.CopyDelayedSave(DiskState.Present content) ->
           publications.copyDelayedSave(task, content);
       case Step.Upload _ -> publications.addUpload(task);
-      case Step.Seal _ -> seals.addChange(task);
+      case Step.Seal _ -> {
+        Step.Wait wait = new ReusedDirectories(state, context.index()).prepareSeal(task);
+        if (wait == null) {
+          seals.addChange(task);
+        } else {
+          startWait(task, wait);
+        }
+      }
       case Step.Match match -> probes.verifyMatch(task, match);
       case Step.ProbeName _ -> probes.probeName(task);
       case Step.ProbeHold _ -> probes.probeHold(task);

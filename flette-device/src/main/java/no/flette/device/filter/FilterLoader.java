@@ -14,6 +14,7 @@ import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import no.flette.core.DotSet;
+import no.flette.core.FileState;
 import no.flette.core.Item;
 import no.flette.core.MoveRules;
 import no.flette.core.PathKeys;
@@ -43,6 +44,7 @@ public final class FilterLoader {
   private final FolderIndex index;
   private final SelectionSetting setting;
   private final SelectionMatcher matcher;
+  private final SelectionMoves selectionMoves;
   private final IgnoreFileVersions versions;
   private final EndedRules endedRules;
 
@@ -80,6 +82,7 @@ public final class FilterLoader {
     this.setting = setting;
     index.getMoves().vacatedPaths().setObserver(this::followMove);
     this.matcher = new SelectionMatcher(index);
+    this.selectionMoves = new SelectionMoves(scheduler, index);
     this.endedRules = new EndedRules(index);
     this.versions =
         new IgnoreFileVersions(scheduler, fileSystem, index, content, this::reloadRules);
@@ -229,9 +232,9 @@ public final class FilterLoader {
   }
 
   /** Runs during a merge, and changes the filter before any task sees the new path. */
-  private void followMove(String source, String target) {
+  private void followMove(String source, FileState directory) {
     Selection previous = setting.getSelection();
-    Selection moved = previous.followMove(source, target);
+    Selection moved = selectionMoves.addMove(previous, source, directory);
     if (!moved.equals(previous)) {
       setting.setSelection(moved);
       formerPaths = formerPaths.addPaths(previous);

@@ -1,5 +1,6 @@
 package no.flette.device.filter;
 
+import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
@@ -133,15 +134,23 @@ public final class Selection {
         : others.withPaths(List.of(directory), List.of());
   }
 
-  /** Returns this selection after the directory {@code source} has moved to {@code target}. */
-  Selection followMove(String source, String target) {
+  /** A directory's path in a selection, and its present one. */
+  record Move(String source, String target) {}
+
+  /** Returns this selection after simultaneous moves. A path follows its nearest moved ancestor. */
+  Selection followMoves(Collection<Move> moves) {
     UnaryOperator<String> follow =
         path -> {
-          String ancestor =
-              PathKeys.getAncestor(path, PathKeys.countLevels(path) - PathKeys.countLevels(source));
-          return foldPath(ancestor).equals(foldPath(source))
-              ? PathKeys.replacePrefix(path, ancestor, target)
-              : path;
+          for (String ancestor = path;
+              !ancestor.isEmpty();
+              ancestor = PathKeys.getParent(ancestor)) {
+            for (Move move : moves) {
+              if (foldPath(ancestor).equals(foldPath(move.source()))) {
+                return PathKeys.replacePrefix(path, ancestor, move.target());
+              }
+            }
+          }
+          return path;
         };
     return new Selection(
         includedPaths.stream().map(follow).toList(), excludedPaths.stream().map(follow).toList());

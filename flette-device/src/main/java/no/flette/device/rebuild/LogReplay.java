@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.stream.Stream;
 import no.flette.core.DotSet;
+import no.flette.core.FileState;
 import no.flette.core.PathState;
 import no.flette.core.Segment;
 import no.flette.core.Version;
@@ -26,6 +27,7 @@ public final class LogReplay {
   private final FolderIndex index;
   private final long minTimeMillis;
   private DotSet newDots = DotSet.EMPTY;
+  private DotSet lastLiveDots = DotSet.EMPTY;
   private DotSet hiddenDots = DotSet.EMPTY;
   private long visibleAfterMillis = Long.MAX_VALUE;
   private boolean isFinished;
@@ -45,6 +47,7 @@ public final class LogReplay {
 
   /** Reports a segment before its merge. The time excludes an old commit that is sent again. */
   public void addSegment(Segment segment, boolean isLive) {
+    lastLiveDots = isLive ? segment.getDots() : DotSet.EMPTY;
     if (!isFinished
         && ((isLive && segment.records().getFirst().timeMillis() >= minTimeMillis)
             || !newDots.computeDifference(segment.context()).equals(newDots))) {
@@ -58,6 +61,16 @@ public final class LogReplay {
    */
   public void showVersionsAfter(long timeMillis) {
     visibleAfterMillis = timeMillis;
+  }
+
+  /**
+   * Returns whether {@code version}, which is being merged, may be older than the index. An empty
+   * working copy ends its rebuild before the log is merged, so this outlasts the replay.
+   */
+  boolean predatesIndex(Version version) {
+    return version.timeMillis() < index.getMetadata().getRebuildStartMillis()
+        && !lastLiveDots.containsDot(version.dot())
+        && !version.dot().equals(FileState.UNPUBLISHED_DOT);
   }
 
   public boolean isHidingVersions() {

@@ -1,6 +1,7 @@
 package no.flette.device.rebuild;
 
 import no.flette.device.index.FolderIndex;
+import no.flette.device.index.VacatedPaths;
 import no.flette.platform.Clock;
 
 /** The state of the rebuild of one folder's index, which is also how existing files join. */
@@ -8,10 +9,19 @@ public record Rebuild(
     RebuildScope scope, LogReplay replay, FileMatcher matcher, HashingOrder hashing) {
   public static Rebuild loadState(FolderIndex index, Clock clock) {
     LogReplay replay = new LogReplay(index, clock);
+    FileMatcher matcher = new FileMatcher(index, replay);
+    index
+        .getMoves()
+        .vacatedPaths()
+        .setMergeState(
+            new VacatedPaths.MergeState(
+                clock::getWallMillis,
+                index::isMergingCheckpoint,
+                replay::predatesIndex,
+                (path, dot) ->
+                    index.getMetadata().isRootIntact()
+                        && matcher.getShownVersions().wasShowing(path, dot)));
     return new Rebuild(
-        new RebuildScope(index),
-        replay,
-        new FileMatcher(index, replay),
-        new HashingOrder(index, replay, clock));
+        new RebuildScope(index), replay, matcher, new HashingOrder(index, replay, clock));
   }
 }

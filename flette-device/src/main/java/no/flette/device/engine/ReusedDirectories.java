@@ -1,0 +1,151 @@
+package no.flette.device.engine;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
+import no.flette.core.FileState;
+import no.flette.core.MoveRules;
+import no.flette.core.PathKeys;
+import no.flette.device.index.Entry;
+import no.flette.device.index.FolderIndex;
+import no.flette.device.index.LocalFile;
+import no.flette.device.index.VacatedPaths;
+import no.flette.device.publish.Draft;
+import no.flette.device.reconcile.HeuristicDelay;
+import no.flette.device.reconcile.RebuildPhase;
+import no.flette.device.reconcile.Step;
+import no.flette.device.reconcile.WaitCondition;
+import no.flette.platform.Lane;
+import no.flette.platform.fs.FileStat;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Keeps the {@link FollowUps} of all devices away from the new entries that must stay at a vacated
+ * path. Only the author knows which those are, so it publishes a directory there before the entry.
+ */
+record ReusedDirectories(EngineState state, FolderIndex index) {
+  static final Duration POLL_INTERVAL = Duration.ofMillis(100);
+
+  /** An entry that changed no later than this after the merge of a rename is concurrent with it. */
+  private static final long MAX_CONCURRENT_MILLIS = 1000;
+
+  /** Returns the wait of a stored change, and of its rename's other half, for a directory. */
+  Step.@Nullable Wait prepareSeal(PathTask task) {
+    if (state
+            .context()
+            .getElapsed(task.getChange().getStateStartNanos())
+            .compareTo(HeuristicDelay.MAX_DELAY)
+        >= 0) {
+      return null;
+    }
+    return Stream.concat(Stream.of(task), Stream.ofNullable(task.getChange().partner))
+            .allMatch(this::tryPrepareDraft)
+        ? null
+        : new Step.Wait(WaitCondition.SETTLING, POLL_INTERVAL);
+  }
+
+  private boolean tryPrepareDraft(PathTask task) {
+    Draft draft = Objects.requireNonNull(task.getChange().draft);
+    LocalFile row = index.getEntry(task.path).local();
+    return draft.snapshot() == null
+        || draft.findDisplacedBase() != null
+        || (row != null && !row.hasUnknownBase())
+        || (tryClaimAncestors(task.path, draft.snapshot().stat(), task.getChange().generation)
+            && !awaitsAncestor(task.path));
+  }
+
+  /**
+   * Makes the ancestors of the new entry {@code path} new directories, unless it is to follow their
+   * rename. Returns false if a step in progress owns the row of one.
+   */
+  boolean tryClaimAncestors(String path, FileStat stat, long generation) {
+    List<String> ancestors = listVersionlessAncestors(path);
+    if (ancestors.stream().noneMatch(ancestor -> isReused(ancestor, stat))) {
+      return true;
+    }
+    boolean isIdle = true;
+    for (String ancestor : ancestors) {
+      LocalFile row = index.getEntry(ancestor).getMain();
+      PathTask task = state.table().findTask(ancestor);
+      if (row == null || !row.isDirectory() || row.isRemoved() || row.hasUnknownBase()) {
+        continue;
+      }
+      if (task != null && (task.status != PathTask.Status.IDLE || task.change != null)) {
+        isIdle = false;
+      } else {
+        state
+            .table()
+            .setRow(
+                state.table().requestRead(ancestor, Lane.INTERACTIVE, generation),
+                LocalFile.ofUnpublished(row.snapshot(), row.diskName()));
+      }
+    }
+    return isIdle;
+  }
+
+  /** Returns whether a new directory above {@code path} is about to be published first. */
+  boolean awaitsAncestor(String path) {
+    List<String> ancestors = listVersionlessAncestors(path);
+    if (ancestors.stream()
+        .map(index.getMoves().vacatedPaths()::findDirectory)
+        .allMatch(Objects::isNull)) {
+      return false;
+    }
+    boolean isPending = false;
+    for (String ancestor : ancestors) {
+      Entry entry = index.getEntry(ancestor);
+      PathTask task = state.table().findTask(ancestor);
+      if (task != null
+          && task.change != null
+          && entry.isLocalDirectory()
+          && Objects.requireNonNull(entry.local()).hasUnknownBase()) {
+        // The directory may itself wait for the moves.
+        if (task.isStalled() || new PublishView(state, task, entry).hasUnpublishedMove()) {
+          return false;
+        }
+        isPending = true;
+      }
+    }
+    if (isPending) {
+      state.restoreDetector().addUsedDirectories(path);
+    }
+    return isPending;
+  }
+
+  /** Returns whether the author of {@code stat} saw the rename, or used another directory. */
+  private boolean isReused(String path, FileStat stat) {
+    VacatedPaths.Vacancy vacancy = index.getMoves().vacatedPaths().findVacancy(path);
+    FileState moved = vacancy == null ? null : index.findFile(vacancy.directoryId());
+    LocalFile row = index.getEntry(path).getMain();
+    if (vacancy == null
+        || moved == null
+        || row == null
+        || state.rebuild().scope().getPhase(path) != RebuildPhase.DONE) {
+      return false;
+    }
+    if (row.version() != null) {
+      FileState shown = index.findFile(row.version().getFileId(path));
+      if (shown == null || !shown.getPath().equals(moved.getPath())) {
+        return true;
+      }
+    }
+    return TimeUnit.NANOSECONDS.toMillis(stat.getLastChangeNanos())
+            > vacancy.mergeMillis() + MAX_CONCURRENT_MILLIS
+        && (index.isLocalDirectory(moved.getPath())
+            || !state.plans().needsTask(index.getEntry(moved.getPath())));
+  }
+
+  /** Returns the ancestors below the nearest live directory, which a follow-up would look up. */
+  private List<String> listVersionlessAncestors(String path) {
+    List<String> ancestors = new ArrayList<>();
+    for (String ancestor = PathKeys.getParent(path);
+        !MoveRules.hasDirectory(index, ancestor);
+        ancestor = PathKeys.getParent(ancestor)) {
+      ancestors.add(ancestor);
+    }
+    return ancestors;
+  }
+}
