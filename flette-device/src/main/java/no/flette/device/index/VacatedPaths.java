@@ -28,7 +28,7 @@ import org.jspecify.annotations.Nullable;
 public final class VacatedPaths {
   /**
    * The entries at a vacated path that are known to have been in its directory. A checkpoint or a
-   * replayed log can hide that another directory had the path later. Stored by ordinal.
+   * replayed log can hide that another directory had the path later. Stored by name.
    */
   public enum Scope {
     ALL_ENTRIES,
@@ -94,7 +94,7 @@ public final class VacatedPaths {
     return RowCodec.parseRow(() -> {
       FileId id = new FileId(row.readPath(), VersionRows.readDot(row));
       return row.hasRemaining()
-          ? new Vacancy(id, row.readSignedNumber(), Scope.values()[row.readInt()])
+          ? new Vacancy(id, row.readSignedNumber(), Scope.valueOf(row.readText()))
           : new Vacancy(id, 0, Scope.ALL_ENTRIES);
     });
   }
@@ -200,7 +200,7 @@ public final class VacatedPaths {
     row.writePath(vacancy.directoryId().homePath());
     VersionRows.writeDot(row, vacancy.directoryId().creationDot());
     row.writeSignedNumber(vacancy.mergeMillis());
-    row.writeNumber(vacancy.scope().ordinal());
+    row.writeText(vacancy.scope().name());
     store.putValue(Table.VACATED_PATHS.getKey(path), row.toBytes());
   }
 
