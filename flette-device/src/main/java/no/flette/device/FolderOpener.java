@@ -180,7 +180,9 @@ final class FolderOpener {
     }
     // A restored file is no successor of a spooled save, so each becomes a concurrent version.
     return evidence.isOlderThan(metadata)
-        ? files.stream().map(file -> file.withDisplacedBase(DotSet.EMPTY)).toList()
+        ? files.stream()
+            .map(file -> file.removal() != null ? file : file.withDisplacedBase(DotSet.EMPTY))
+            .toList()
         : List.of();
   }
 

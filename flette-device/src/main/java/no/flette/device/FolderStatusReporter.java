@@ -78,7 +78,7 @@ final class FolderStatusReporter {
         engine.getInstallCount()
             + context.log().getUnmergedRecordCount()
             + merger.getRemainingEntryCount(),
-        index.getCount(Counter.CONFLICTS),
+        index.getCount(Counter.CONFLICTS) - engine.listResolvedConflicts().size(),
         blockedCount + filterLoader.getWithheldPaths().size(),
         index.getCount(Counter.FILES),
         problems,

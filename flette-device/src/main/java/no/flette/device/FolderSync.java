@@ -4,6 +4,7 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import no.flette.core.DotSet;
 import no.flette.device.engine.ChangeDiscarder;
@@ -100,6 +101,10 @@ final class FolderSync implements Closeable {
 
   boolean isQueued(String path) {
     return engine.getStatus().isQueued(path);
+  }
+
+  Set<String> listResolvedConflicts() {
+    return engine.getStatus().listResolvedConflicts();
   }
 
   PathFilter getFilter() {

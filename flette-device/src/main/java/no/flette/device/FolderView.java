@@ -85,8 +85,13 @@ public final class FolderView {
   /** Returns the conflicts that follow {@code afterPath}, which is empty for the first page. */
   public Page<Conflict> listConflicts(String afterPath) {
     List<String> paths = index.listConflictPaths(afterPath, PAGE_ROW_COUNT + 1);
+    Set<String> resolved = sync == null ? Set.of() : sync.listResolvedConflicts();
     return new Page<>(
-        paths.stream().limit(PAGE_ROW_COUNT).map(this::describeConflict).toList(),
+        paths.stream()
+            .limit(PAGE_ROW_COUNT)
+            .filter(path -> !resolved.contains(path))
+            .map(this::describeConflict)
+            .toList(),
         findNextCursor(paths, path -> path));
   }
 

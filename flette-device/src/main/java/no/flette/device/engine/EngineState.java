@@ -45,6 +45,10 @@ record EngineState(
     return new RenamePairs(table, context.index(), renameCandidates);
   }
 
+  QueuedDeletes getQueuedDeletes() {
+    return new QueuedDeletes(context, table, spool);
+  }
+
   LocalState getLocalState(Entry entry) {
     LocalFile file = entry.local();
     String versionPath =
@@ -66,6 +70,7 @@ record EngineState(
       task.saveReadNanos = null;
     }
     task.change = null;
+    spool.setProblem(task.path, null);
     if (spool.findOldest(task.path) != null) {
       table
           .requireChange(task, generation)

@@ -4,9 +4,12 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import no.flette.device.filter.PathWarning;
 import no.flette.device.index.Counter;
+import no.flette.device.index.Entry;
 import no.flette.device.publish.Activity;
 import no.flette.device.work.BlockedPath;
 
@@ -47,6 +50,19 @@ public final class EngineStatus {
   /** Returns the warning about files that the device has moved to {@code .flette/discarded}. */
   public Optional<PathWarning> findDiscardWarning() {
     return state.automaticBackups().findWarning();
+  }
+
+  /**
+   * Returns the paths whose conflict in the index is only one with a file that the user has
+   * deleted.
+   */
+  public Set<String> listResolvedConflicts() {
+    return state.spool().listRemovalPaths().stream()
+        .map(state.context().index()::getEntry)
+        .filter(entry ->
+            entry.isConflict() && !state.getQueuedDeletes().hideVersions(entry).isConflict())
+        .map(Entry::path)
+        .collect(Collectors.toSet());
   }
 
   public int getBlockedCount() {

@@ -174,6 +174,12 @@ public final class FolderEngine {
       change.isRemovedWhileGridFull = change.isGridFull;
       change.setHint(new DiskState.Absent(), nowNanos);
     } else {
+      if (state.getQueuedDeletes().separateEntry(task, stat, diskName)) {
+        entry = index.getEntry(task.path);
+        if (entry.isLocalDirectory()) {
+          state.scans().scanNewTree(task.path, task.lane, generation);
+        }
+      }
       change.size = stat.size();
       change.diskName = diskName;
       change.hasUnreadSave |= task.wait != null;

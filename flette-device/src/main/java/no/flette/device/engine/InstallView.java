@@ -165,8 +165,10 @@ final class InstallView implements InstallFacts {
         !state.isUsableDirectory(path);
         path = PathKeys.getParent(path)) {
       PathTask ancestor = table.findTask(path);
-      if (state.context().filter().classifyEntry(index.getEntry(path))
-          != PathFilter.Verdict.SYNCED) {
+      PathFilter filter = state.context().filter();
+      // An ignored path has an operation only if a file has moved there.
+      if (filter.classifyEntry(index.getEntry(path)) != PathFilter.Verdict.SYNCED
+          && filter.classifyEntry(entry) != PathFilter.Verdict.IGNORED) {
         return new Parent.Filtered();
       } else if (ancestor != null && ancestor.isStalled()) {
         return new Parent.Blocked(path);

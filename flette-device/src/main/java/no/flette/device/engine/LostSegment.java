@@ -83,7 +83,11 @@ record LostSegment(
 
     boolean isInMain = main != null && !main.base().computeDifference(dots).equals(main.base());
     republishMoves(path);
-    if (hasLostVersion(path) && spool.requeueCommitted(commit, path, isInMain ? null : dots)) {
+    boolean isQueuedDelete =
+        spool.listCommitted(commit).stream()
+            .anyMatch(file -> file.isDelete() && file.path().equals(path));
+    if ((isQueuedDelete || hasLostVersion(path))
+        && spool.requeueCommitted(commit, path, isInMain ? null : dots)) {
       requestRead(path);
     } else {
       spool.deleteFiles(

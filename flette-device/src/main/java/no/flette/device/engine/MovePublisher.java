@@ -1,5 +1,6 @@
 package no.flette.device.engine;
 
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -38,6 +39,7 @@ import no.flette.platform.Lane;
  */
 final class MovePublisher {
   private static final int MAX_PATH_COUNT = 1024;
+  private static final Duration HELD_MOVE_POLL_INTERVAL = Duration.ofMillis(250);
 
   private final EngineState state;
   private final FolderContext context;
@@ -131,6 +133,19 @@ final class MovePublisher {
     List<RenameProbe.Descendant> removed = new ArrayList<>();
     for (String path : index.listPaths(PathSet.UNPUBLISHED_MOVES, "", MAX_PATH_COUNT)) {
       LocalFile main = index.getEntry(path).getMain();
+      for (FileState file : index.listFiles(path)) {
+        if (hasConcurrentMove(file)) {
+          // A file outside the selection is gone if its renamed directory is.
+          int depth =
+              main != null
+                  ? 0
+                  : FileState.getMove(Objects.requireNonNull(file.findUnpublishedLocation()))
+                      .depth();
+          removed.add(
+              new RenameProbe.Descendant(
+                  path, index.getDiskPath(PathKeys.getAncestor(path, depth)), ""));
+        }
+      }
       if (main != null && main.isRemoved()) {
         index.listFiles(path).stream()
             .map(FileState::findUnpublishedLocation)
@@ -150,11 +165,40 @@ final class MovePublisher {
         .offloadWork(lane, () -> RenameProbe.listAbsentPaths(context.workingCopy(), removed));
   }
 
+  /**
+   * Returns whether a user's unpublished move of {@code file} competes with one that the user has
+   * not seen. The move of an ancestor does not.
+   */
+  private static boolean hasConcurrentMove(FileState file) {
+    Version location = file.findUnpublishedLocation();
+    FileState published = file.findPublishedState();
+    return location != null
+        && published != null
+        && !FileState.getMove(location).shownDots().isEmpty()
+        && published.listUnappliedLocations(FileState.getMove(location).sourcePath()).stream()
+            .anyMatch(other ->
+                !other.author().equals(location.author())
+                    && FileState.getMove(other).depth() <= FileState.getMove(location).depth());
+  }
+
+  /** A rename and a later delete must not replace a concurrent rename. */
+  private boolean isWithdrawnMove(FileState file, Set<String> deletedPaths) {
+    if (state.getQueuedDeletes().withdrawDelete(file)) {
+      return true;
+    }
+    // A delete that has not settled is compared with the concurrent move later.
+    LocalFile main = index.getEntry(file.getPath()).getMain();
+    return hasConcurrentMove(file)
+        && deletedPaths.contains(file.getPath())
+        && (main == null || !main.isDeleteSettled());
+  }
+
   private CompletableFuture<Void> sealSegment(Lane lane, Set<String> deletedPaths) {
     List<FileState> files =
         index.listPaths(PathSet.UNPUBLISHED_MOVES, "", MAX_PATH_COUNT).stream()
             .flatMap(path -> index.listFiles(path).stream())
-            .filter(file -> file.findUnpublishedLocation() != null)
+            .filter(file ->
+                file.findUnpublishedLocation() != null && !state.getQueuedDeletes().holdsMove(file))
             .limit(MAX_PATH_COUNT)
             .toList();
     ReusedDirectories directories = new ReusedDirectories(state, index);
@@ -168,7 +212,7 @@ final class MovePublisher {
     RecordSealer sealer = new RecordSealer(index);
     List<LogRecord> records = new ArrayList<>();
     files.stream()
-        .filter(file -> !forgottenMoves.isPublished(file))
+        .filter(file -> !forgottenMoves.isPublished(file) && !isWithdrawnMove(file, deletedPaths))
         .forEach(file ->
             sealer
                 .sealUnpublishedMove(file, getDroppedDots(file, deletedPaths))
@@ -180,7 +224,10 @@ final class MovePublisher {
       }
     }
     orphanIds.clear();
-    if (records.isEmpty()) {
+    if (records.isEmpty() && files.isEmpty() && index.getCount(Counter.UNPUBLISHED_MOVES) > 0) {
+      context.getScheduler().scheduleTask(HELD_MOVE_POLL_INTERVAL, () -> finishSegment(files));
+      return CompletableFuture.completedFuture(null);
+    } else if (records.isEmpty()) {
       finishSegment(files);
       return CompletableFuture.completedFuture(null);
     }
@@ -211,7 +258,10 @@ final class MovePublisher {
   private DotSet getDroppedDots(FileState file, Set<String> deletedPaths) {
     Entry entry = index.getEntry(file.getPath());
     LocalFile main = entry.getMain();
-    if (main == null || main.version() == null) {
+    LocalFile removed = state.getQueuedDeletes().findRemovedFile(entry.path(), file);
+    if (removed != null) {
+      return removed.base();
+    } else if (main == null || main.version() == null) {
       return DotSet.EMPTY;
     } else if ((main.isRemoved() && deletedPaths.contains(entry.path()))
         || context.filter().classifyEntry(entry) == PathFilter.Verdict.IGNORED) {

@@ -6,12 +6,14 @@ import java.util.Map;
 import java.util.Objects;
 import no.flette.core.DotSet;
 import no.flette.core.Hash;
+import no.flette.core.PathKeys;
 import no.flette.core.PathState;
 import no.flette.core.Version;
 import no.flette.device.filter.PathFilter;
 import no.flette.device.index.Entry;
 import no.flette.device.index.FolderIndex;
 import no.flette.device.index.LocalFile;
+import no.flette.device.index.MergedMoves;
 import no.flette.device.publish.Spool;
 import no.flette.device.rebuild.Rebuild;
 import no.flette.device.reconcile.Operation;
@@ -29,6 +31,7 @@ final class PathPlans {
   private final PathTable table;
   private final Spool spool;
   private final Rebuild rebuild;
+  private final QueuedDeletes queuedDeletes;
 
   PathPlans(FolderContext context, PathTable table, Spool spool, Rebuild rebuild) {
     this.context = context;
@@ -36,6 +39,7 @@ final class PathPlans {
     this.table = table;
     this.spool = spool;
     this.rebuild = rebuild;
+    this.queuedDeletes = new QueuedDeletes(context, table, spool);
   }
 
   /** Returns whether the working copy may differ from what this device is to show. */
@@ -43,7 +47,7 @@ final class PathPlans {
     if (rebuild.matcher().wasCurrent(indexed)) {
       return false;
     }
-    Entry entry = hideFilteredChildren(indexed);
+    Entry entry = hideFilteredChildren(queuedDeletes.hideVersions(indexed));
     if (entry.isSettled()) {
       return entry.local() != null && context.filter().canEvict(entry);
     }
@@ -54,7 +58,7 @@ final class PathPlans {
               && (entry.local() != null
                   || rebuild.replay().hideVersions(entry).isLive()
                   || !entry.copyPaths().isEmpty());
-      case IGNORED -> false;
+      case IGNORED -> awaitsMovedFile(entry);
       case UNSELECTED ->
           context.filter().canEvict(entry)
               ? entry.local() != null || !entry.copyPaths().isEmpty()
@@ -76,7 +80,9 @@ final class PathPlans {
     Entry entry =
         context.filter().canEvict(indexed)
             ? new Entry(indexed.path(), PathState.EMPTY, 0, indexed.local(), indexed.copyPaths())
-            : rebuild.replay().hideVersions(hideFilteredChildren(indexed));
+            : rebuild
+                .replay()
+                .hideVersions(hideFilteredChildren(queuedDeletes.hideVersions(indexed)));
     Map<String, LocalFile> copies = new LinkedHashMap<>();
     entry
         .copyPaths()
@@ -124,6 +130,23 @@ final class PathPlans {
                     || liveDots.intersect(Objects.requireNonNull(copy.local()).base()).isEmpty()))
         .map(copy -> new Operation(copy.path(), copy.local(), null))
         .toList();
+  }
+
+  /**
+   * Returns whether the ignored {@code entry} is the new path of a file in the working copy, or a
+   * missing directory above one. That file follows its move, as it did on the disk of the mover.
+   * Otherwise it would be in no working copy.
+   */
+  private boolean awaitsMovedFile(Entry entry) {
+    if (entry.childCount() > 0) {
+      return entry.local() == null
+          && table.listDependents(entry.path()).stream()
+              .anyMatch(child -> PathKeys.getParent(child.path).equals(entry.path()));
+    }
+    String sourcePath = new MergedMoves(index).findSource(entry);
+    return sourcePath != null
+        && !index.isLocalDirectory(sourcePath)
+        && context.filter().classifyEntry(index.getEntry(sourcePath)) == PathFilter.Verdict.SYNCED;
   }
 
   /** A deleted directory does not stay for descendants that this device does not sync. */

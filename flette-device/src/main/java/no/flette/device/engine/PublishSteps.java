@@ -67,7 +67,7 @@ final class PublishSteps {
     long generation = task.getChange().generation;
     table.setRow(task, file);
     state.endChange(task);
-    state.spool().setProblem(task.path, null);
+
     PublishView facts = new PublishView(state, task, index.getEntry(task.path));
     if (isNewRow
         && facts.getLocalState() instanceof LocalState.Unmatched(LocalFile unmatched)
@@ -116,19 +116,29 @@ final class PublishSteps {
     DiskState.Present content =
         switch (change.getState()) {
           case DiskState.Present present -> present;
-          case DiskState.Spooled(_, DiskState.Present present) -> present;
+          case DiskState.Spooled oldest -> oldest.content();
           default -> null;
         };
-    LocalFile file = index.getEntry(task.path).local();
-    LocalFile predecessor = change.renamedFrom == null ? file : change.renamedFrom.file();
+    boolean isRemoved = spooled != null && spooled.removal() != null;
+    LocalFile file =
+        spooled != null && isRemoved ? spooled.getRemovedFile() : index.getEntry(task.path).local();
+    if (content == null
+        && spooled == null
+        && file != null
+        && file.isRemoved()
+        && file.copy() == null
+        && !file.isDeleteSettled()) {
+      // The upload can fail after the path was used again.
+      index.setLocal(task.path, file.withDeletedLevels(1));
+    }
+    LocalFile predecessor =
+        change.renamedFrom == null || isRemoved ? file : change.renamedFrom.file();
     String diskPath =
         spooled != null ? spooled.spoolPath() : index.getDiskPath(task.path, change.diskName);
     FileStat stat =
-        spooled != null ? spooled.snapshot().stat() : content == null ? null : content.stat();
+        content == null ? null : spooled != null ? spooled.snapshot().stat() : content.stat();
 
-    if (content != null
-        && !content.isDirectory()
-        && (spooled == null || spooled.displacedBase() == null)) {
+    if (content != null && !content.isDirectory() && (spooled == null || spooled.isPredecessor())) {
       spoolSteps.monitorUpload(task, spooled != null);
     }
     sources.add(

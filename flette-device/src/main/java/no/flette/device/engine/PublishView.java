@@ -125,7 +125,8 @@ record PublishView(EngineState state, PathTask task, Entry entry) implements Pub
 
   @Override
   public boolean isSpooledBaseKnown() {
-    return !(hasSpooledPredecessor() && getLocalState() instanceof LocalState.Unmatched);
+    return hasSpooledDelete()
+        || !(hasSpooledPredecessor() && getLocalState() instanceof LocalState.Unmatched);
   }
 
   @Override
@@ -136,9 +137,12 @@ record PublishView(EngineState state, PathTask task, Entry entry) implements Pub
   /** A restore tool gives its files a new change time, but their old modification time. */
   @Override
   public boolean postdatesRebuild(FileStat stat) {
+    long writeMillis =
+        TimeUnit.NANOSECONDS.toMillis(Math.min(stat.modifiedNanos(), stat.getLastChangeNanos()));
+    // A time in the future is from before a step of the clock.
     return stat.type() == FileStat.Type.FILE
-        && TimeUnit.NANOSECONDS.toMillis(Math.min(stat.modifiedNanos(), stat.getLastChangeNanos()))
-            > state.context().index().getMetadata().getRebuildStartMillis();
+        && writeMillis > state.context().index().getMetadata().getRebuildStartMillis()
+        && writeMillis <= state.context().environment().clock().getWallMillis();
   }
 
   @Override
@@ -151,7 +155,7 @@ record PublishView(EngineState state, PathTask task, Entry entry) implements Pub
   @Override
   public boolean hasObstructingSave() {
     SpooledFile oldest = state.spool().findOldest(task.path);
-    if (oldest == null || !hasSpooledPredecessor() || !task.getChange().isGridFull) {
+    if (oldest == null || !oldest.isPredecessor() || !task.getChange().isGridFull) {
       return false;
     }
     return getDiskState() instanceof DiskState.Present present
@@ -161,8 +165,24 @@ record PublishView(EngineState state, PathTask task, Entry entry) implements Pub
 
   @Override
   public boolean hasSpooledPredecessor() {
-    SpooledFile spooled = state.spool().findOldest(task.path);
-    return spooled != null && spooled.displacedBase() == null;
+    SpooledFile spooled = state.spool().findOldestSave(task.path);
+    return spooled != null && spooled.isPredecessor();
+  }
+
+  @Override
+  public boolean hasSpooledDelete() {
+    return state.spool().findOldestRemoval(task.path) != null;
+  }
+
+  @Override
+  public Optional<String> findDeletedAncestor() {
+    return Optional.ofNullable(
+        state.getQueuedDeletes().findDeletedRoot(PathKeys.getParent(task.path)));
+  }
+
+  @Override
+  public boolean isRenamed(DiskState.Present present) {
+    return task.getChange().isRenamed(present);
   }
 
   @Override
@@ -261,6 +281,9 @@ record PublishView(EngineState state, PathTask task, Entry entry) implements Pub
   /** A large rename is searched only by home path, which bounds the cost of a save. */
   @Override
   public boolean hasUnpublishedMove() {
+    if (hasSpooledDelete()) {
+      return state.getQueuedDeletes().awaitsMove(task.path);
+    }
     FolderIndex index = state.context().index();
     long moveCount = index.getCount(Counter.UNPUBLISHED_MOVES);
     if (moveCount == 0 || entry.hasUnpublishedMove()) {
@@ -321,6 +344,19 @@ record PublishView(EngineState state, PathTask task, Entry entry) implements Pub
 
   @Override
   public @Nullable Partner findSuccessor() {
+    if (getDiskState() instanceof DiskState.Spooled(SpooledFile removed, _)) {
+      // A new file that waits for a delete in the spool, directly or through a move, may wait for
+      // this one.
+      return state.renameCandidates().listTargets(task.path, removed.snapshot().stat()).stream()
+          .filter(target ->
+              state.getQueuedDeletes().findDeletedRoot(target.path) == null
+                  && !new PublishView(state, target, state.context().index().getEntry(target.path))
+                      .hasUnpublishedMove()
+                  && !awaitsDelete(target, task.path))
+          .map(target -> new Partner(target.path, false, target.isExempt))
+          .findFirst()
+          .orElse(null);
+    }
     for (PathTask target : state.renameCandidates().listTargets(entry)) {
       if (!awaitsDelete(target, task.path)) {
         return new Partner(target.path, false, target.isExempt);

@@ -9,6 +9,7 @@ import no.flette.core.Content;
 import no.flette.device.filter.PathFilter;
 import no.flette.device.index.Entry;
 import no.flette.device.index.FolderIndex;
+import no.flette.device.index.LocalFile;
 import no.flette.device.index.SpooledFile;
 import no.flette.device.publish.CaptureReader;
 import no.flette.device.reconcile.DeleteRules;
@@ -92,6 +93,7 @@ final class ReadSteps {
     LocalChange change = task.getChange();
     Entry entry = index.getEntry(task.path);
     PublishFacts facts = new PublishView(state, task, entry);
+    state.getQueuedDeletes().separateFromMove(task.path);
     SpooledFile spooled =
         facts.hasSpooledSave()
                 && facts.canWrite()
@@ -112,6 +114,7 @@ final class ReadSteps {
     boolean needsHash =
         facts.getLocalState() instanceof LocalState.Unscanned
             && task.changeEndNanos == null
+            && !(change.getState() instanceof DiskState.Absent)
             && !facts.hasSpooledPredecessor();
     if (spooled != null && facts.isSpooledBaseKnown() && !needsHash) {
       return new Read(
@@ -169,15 +172,25 @@ final class ReadSteps {
           ? checkSpooled(read.spooled(), result)
           : result;
     }
+    if (result instanceof DiskState.Present present
+        && state.getQueuedDeletes().separateEntry(read.task(), present.stat(), change.diskName)) {
+      state.scans().scanPath(read.task().path, read.task().lane, change.generation);
+      return new DiskState.Suspected();
+    }
     return Objects.equals(index.getEntry(read.task().path).local(), read.request().local())
         ? result
         : new DiskState.Suspected();
   }
 
   private DiskState checkSpooled(SpooledFile spooled, DiskState result) {
+    if (spooled.removal() != null && state.catchUp().isRunning()) {
+      return new DiskState.Unsettled(RestoreDetector.LOG_POLL_INTERVAL);
+    } else if (spooled.isDelete()) {
+      return new DiskState.Spooled(spooled, null);
+    }
     if (state.restoreDetector().awaitsLog(spooled.snapshot().stat(), state.catchUp())) {
       return new DiskState.Unsettled(RestoreDetector.LOG_POLL_INTERVAL);
-    } else if (state.restoreDetector().isPublished(spooled)) {
+    } else if (state.restoreDetector().isPublished(spooled) || repeatsRow(spooled)) {
       state.spool().discardFile(spooled);
       return new DiskState.Suspected();
     }
@@ -192,5 +205,14 @@ final class ReadSteps {
             "the spooled copy {} of {} is missing or damaged", spooled.spoolPath(), spooled.path());
     state.spool().discardFile(spooled);
     return new DiskState.Suspected();
+  }
+
+  /** A rebuild can match a file with a version after it was spooled. */
+  private boolean repeatsRow(SpooledFile spooled) {
+    LocalFile file = index.getEntry(spooled.path()).local();
+    return spooled.isPredecessor()
+        && file != null
+        && file.isPublished()
+        && file.snapshot().hasContentOf(spooled.snapshot());
   }
 }

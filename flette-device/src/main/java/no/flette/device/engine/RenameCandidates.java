@@ -183,13 +183,18 @@ final class RenameCandidates {
   /** Returns the new files that the former file of {@code entry} may have become, likewise. */
   List<PathTask> listTargets(Entry entry) {
     FileStat stat = findFormerStat(entry);
-    return stat == null || entry.isLocalDirectory()
+    return stat == null || entry.isLocalDirectory() ? List.of() : listTargets(entry.path(), stat);
+  }
+
+  /** The same for a file that had {@code stat} at {@code path}. */
+  List<PathTask> listTargets(String path, FileStat stat) {
+    return stat.type() == FileStat.Type.DIRECTORY
         ? List.of()
         : streamMatches(targets, stat)
             .filter(task -> !(task.getChange().getState() instanceof DiskState.Absent))
             .filter(
                 task -> !isReusedInode(stat, Objects.requireNonNull(task.getChange().newFileStat)))
-            .sorted(Comparator.comparing(task -> task.path, orderByLikelihood(entry.path())))
+            .sorted(Comparator.comparing(task -> task.path, orderByLikelihood(path)))
             .toList();
   }
 

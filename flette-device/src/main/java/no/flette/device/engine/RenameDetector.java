@@ -22,6 +22,7 @@ import no.flette.device.index.FolderIndex;
 import no.flette.device.index.LocalFile;
 import no.flette.device.index.MoveJournal;
 import no.flette.device.index.Snapshot;
+import no.flette.device.index.SpooledFile;
 import no.flette.device.install.OpenDocuments;
 import no.flette.device.publish.RenameProbe;
 import no.flette.device.reconcile.DeleteRules;
@@ -314,8 +315,11 @@ final class RenameDetector {
     String sourcePath = rename.sources.getFirst().path();
     if (index.getEntry(sourcePath).getMain() == null
         || index.isLocalDirectory(sourcePath) != rename.isDirectory
-        || index.getEntry(rename.targetPath).local() != null
-        || !index.isLocalDirectory(PathKeys.getParent(rename.targetPath))) {
+        || !index.isLocalDirectory(PathKeys.getParent(rename.targetPath))
+        || replacesSpooledFile(rename.sources.getFirst(), rename.targetPath)
+        || (index.getEntry(rename.targetPath).local() != null
+            && !(rename.isDirectory
+                && state.getQueuedDeletes().vacateDirectory(rename.targetPath)))) {
       rejectRename(rename);
     } else if (rename.targetStat == null
         || new ReusedDirectories(state, index)
@@ -330,12 +334,25 @@ final class RenameDetector {
     }
   }
 
+  /**
+   * A name that an unpublished file had is not new. The renamed file itself may be spooled already.
+   */
+  private boolean replacesSpooledFile(RenameProbe.Source source, String targetPath) {
+    return state.spool().listPredecessors(targetPath).stream()
+        .limit(1)
+        .map(SpooledFile::snapshot)
+        .anyMatch(save ->
+            save.stat().inode() != source.stat().inode()
+                || (save.stat().inode() == 0 && !save.hasSizeAndTimeOf(source.stat())));
+  }
+
   /** The next scan must index the target as a new entry, or it would propose the rename forever. */
   private void rejectRename(Rename rename) {
     SaveTrace.recordStep(context, rename.targetPath, "no rename among " + rename.suspension.roots);
+    LocalFile target = index.getEntry(rename.targetPath).local();
     if (rename.isDirectory
         && !rename.isTargetAbsent
-        && index.getEntry(rename.targetPath).local() == null) {
+        && (target == null || target.isFinallyRemoved())) {
       rejectedDirectories.add(rename.targetPath);
     }
     resumePaths(rename);

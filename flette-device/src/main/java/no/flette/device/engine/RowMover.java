@@ -145,7 +145,8 @@ final class RowMover {
         publisher.requestInstall(entry.path(), request.generation());
       } else if (!targetPath.equals(entry.path())) {
         int depth = PathKeys.countLevels(entry.path()) - rootLevel;
-        DotSet shownDots = getShownDots(entry.path(), targetPath);
+        DotSet shownDots =
+            getShownDots(entry.path(), targetPath).computeUnion(getUnselectedDots(entry));
         moveEntry(
             index.getEntry(entry.path()),
             new FileMove(entry.path(), targetPath, depth, shownDots),
@@ -180,7 +181,9 @@ final class RowMover {
     Set<FileId> ids = new RecordSealer(index).listBaseIds(entry.path(), movedDots, shown);
     for (FileState other : index.listFiles(entry.path())) {
       // A synced file that the user has not seen is concurrent with the rename: see FollowUps.
-      if (!other.isOrphan() && (!isSynced || (other.isDirectory() && entry.isLocalDirectory()))) {
+      if (!other.isOrphan()
+          && state.getQueuedDeletes().findRemovedFile(entry.path(), other) == null
+          && (!isSynced || (other.isDirectory() && entry.isLocalDirectory()))) {
         ids.add(other.id());
       }
     }
@@ -190,7 +193,11 @@ final class RowMover {
     }
     if (file != null) {
       index.setLocal(entry.path(), null);
-      index.setLocal(targetPath, file.changePath(entry.path(), targetPath));
+      // A file that was absent only from its old path is no settled delete at the new one.
+      index.setLocal(
+          targetPath,
+          (file.deletedLevels() == 1 ? file.withDeletedLevels(0) : file)
+              .changePath(entry.path(), targetPath));
       state.loadedDocuments().followRename(move, file);
     }
     ids.forEach(id -> publisher.addMove(id, move, generation));
@@ -201,6 +208,19 @@ final class RowMover {
           moved == null || moved.copy() == null ? targetPath : moved.copy().ownerPath(),
           generation);
     }
+  }
+
+  /**
+   * The user has moved these versions too, so they survive a concurrent delete of the directory.
+   */
+  private DotSet getUnselectedDots(Entry entry) {
+    return entry.local() == null
+            && state.context().filter().classifyEntry(entry) == PathFilter.Verdict.UNSELECTED
+        ? DotSet.ofDots(
+            state.getQueuedDeletes().hideVersions(entry).getLive().stream()
+                .map(Version::dot)
+                .toList())
+        : DotSet.EMPTY;
   }
 
   /** Includes the copies, whose rows may already belong to {@code targetPath}. */

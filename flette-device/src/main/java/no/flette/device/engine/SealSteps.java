@@ -157,6 +157,17 @@ final class SealSteps {
     PathTask task = getTask(draft);
     long generation = task.getChange().generation;
     SpooledFile spooled = draft.spooled();
+    if (spooled != null && spooled.removal() != null) {
+      state.spool().removeFromQueue(spooled);
+      if (file != null) {
+        state.getQueuedDeletes().recordSave(spooled, file);
+      }
+      String diskName = task.getChange().diskName;
+      state.endChange(task);
+      table.requireChange(task, generation).diskName = diskName;
+      table.finishStep(task);
+      return;
+    }
     if (draft.snapshot() != null && draft.findDisplacedBase() == null) {
       state.scanIndexedState(task, index.getEntry(task.path).local(), draft.snapshot());
     }
@@ -174,7 +185,7 @@ final class SealSteps {
             : file);
     state.restoreDetector().observeEdit(task.path);
     state.endChange(task);
-    state.spool().setProblem(task.path, null);
+
     if (spooled != null || draft.isOutdated() || (file != null && file.isUnpublished())) {
       table.requireChange(task, generation);
     }

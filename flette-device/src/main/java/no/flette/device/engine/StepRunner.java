@@ -240,6 +240,7 @@ final class StepRunner {
           new ChangeDiscarder(state).discardOldestSave(task);
       case Step.CopyDelayedSave(DiskState.Present content) ->
           publications.copyDelayedSave(task, content);
+      case Step.SettleDelete _ -> state.getQueuedDeletes().settleDelete(task);
       case Step.Upload _ -> publications.addUpload(task);
       case Step.Seal _ -> {
         Step.Wait wait = new ReusedDirectories(state, context.index()).prepareSeal(task);

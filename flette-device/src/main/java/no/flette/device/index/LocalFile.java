@@ -24,6 +24,9 @@ import org.jspecify.annotations.Nullable;
  * @param removedMillis when the file was found absent, if its delete is pending; otherwise 0
  * @param chosenBase for a removed copy, the {@linkplain #getOwnBase own base} of its owner's main
  *     file at that time. For a file that {@link #replacesCopies}, its base before that.
+ * @param deletedLevels 0 until a queued delete has settled, after which an entry at the path is a
+ *     new file. Then 1, plus the number of ancestors that were deleted with it and have been
+ *     created again.
  */
 public record LocalFile(
     @Nullable Copy copy,
@@ -34,7 +37,8 @@ public record LocalFile(
     boolean isUnpublished,
     long removedMillis,
     DotSet chosenBase,
-    Presence presence) {
+    Presence presence,
+    int deletedLevels) {
   public LocalFile(
       @Nullable Copy copy,
       DotSet base,
@@ -43,7 +47,16 @@ public record LocalFile(
       @Nullable String diskName,
       boolean isUnpublished) {
     this(
-        copy, base, version, snapshot, diskName, isUnpublished, 0, DotSet.EMPTY, Presence.IN_SCOPE);
+        copy,
+        base,
+        version,
+        snapshot,
+        diskName,
+        isUnpublished,
+        0,
+        DotSet.EMPTY,
+        Presence.IN_SCOPE,
+        0);
   }
 
   /** How the file was last known to be present, which decides what its absence means (I10). */
@@ -165,7 +178,8 @@ public record LocalFile(
         isUnpublished,
         removedMillis,
         chosenBase,
-        presence);
+        presence,
+        deletedLevels);
   }
 
   public LocalFile withDiskName(@Nullable String newDiskName) {
@@ -178,13 +192,23 @@ public record LocalFile(
         isUnpublished,
         removedMillis,
         chosenBase,
-        presence);
+        presence,
+        deletedLevels);
   }
 
   /** Returns this file as the pending replacement of all of {@code newBase}. */
   public LocalFile markUnpublished(DotSet newBase) {
     return new LocalFile(
-        null, newBase, version, snapshot, diskName, true, removedMillis, DotSet.EMPTY, presence);
+        null,
+        newBase,
+        version,
+        snapshot,
+        diskName,
+        true,
+        removedMillis,
+        DotSet.EMPTY,
+        presence,
+        deletedLevels);
   }
 
   /**
@@ -200,7 +224,8 @@ public record LocalFile(
         true,
         removedMillis,
         isUnpublished ? chosenBase : base,
-        presence);
+        presence,
+        deletedLevels);
   }
 
   /** Returns whether only changes of conflict copies have made this file unpublished. */
@@ -229,7 +254,8 @@ public record LocalFile(
         isUnpublished,
         removedMillis,
         chosenBase,
-        presence);
+        presence,
+        deletedLevels);
   }
 
   public boolean isRemoved() {
@@ -244,13 +270,47 @@ public record LocalFile(
     return withAbsence(Math.max(1, wallMillis), ownerBase, presence);
   }
 
+  public boolean isDeleteSettled() {
+    return deletedLevels > 0;
+  }
+
+  /**
+   * Returns whether an entry at the path is a new one. What was never published needs no delete.
+   */
+  public boolean isFinallyRemoved() {
+    return isDeleteSettled() || (isRemoved() && base.isEmpty());
+  }
+
+  public LocalFile withDeletedLevels(int levels) {
+    return new LocalFile(
+        copy,
+        base,
+        version,
+        snapshot,
+        diskName,
+        isUnpublished,
+        removedMillis,
+        chosenBase,
+        presence,
+        levels);
+  }
+
   public LocalFile withPresence(Presence newPresence) {
     return withAbsence(removedMillis, chosenBase, newPresence);
   }
 
   private LocalFile withAbsence(long wallMillis, DotSet ownerBase, Presence newPresence) {
     return new LocalFile(
-        copy, base, version, snapshot, diskName, isUnpublished, wallMillis, ownerBase, newPresence);
+        copy,
+        base,
+        version,
+        snapshot,
+        diskName,
+        isUnpublished,
+        wallMillis,
+        ownerBase,
+        newPresence,
+        deletedLevels);
   }
 
   public LocalFile markPresent() {

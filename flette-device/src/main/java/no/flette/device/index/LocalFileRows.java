@@ -29,6 +29,7 @@ final class LocalFileRows {
   private static final int IS_REMOVED = 1 << 7;
   private static final int IS_OUT_OF_SCOPE = 1 << 8;
   private static final int IS_UNSHARED = 1 << 9;
+  private static final int IS_DELETE_SETTLED = 1 << 11;
   private static final int REPLACES_COPIES = 1 << 10;
 
   // The flags of a snapshot, above the index of its type.
@@ -67,6 +68,7 @@ final class LocalFileRows {
             | (showsLiveVersion ? SHOWS_LIVE_VERSION : version != null ? HAS_VERSION : 0)
             | (local.isUnpublished() ? IS_UNPUBLISHED : 0)
             | (local.isRemoved() ? IS_REMOVED : 0)
+            | (local.isDeleteSettled() ? IS_DELETE_SETTLED : 0)
             | (local.presence() == Presence.OUT_OF_SCOPE ? IS_OUT_OF_SCOPE : 0)
             | (local.presence() == Presence.UNSHARED ? IS_UNSHARED : 0)
             | (local.replacesCopies() ? REPLACES_COPIES : 0)
@@ -90,6 +92,9 @@ final class LocalFileRows {
     }
     if (local.isRemoved() || local.replacesCopies()) {
       row.writeBytes(WireTypes.toProto(local.chosenBase()).toByteArray());
+    }
+    if (local.isDeleteSettled()) {
+      row.writeNumber(local.deletedLevels());
     }
   }
 
@@ -123,7 +128,8 @@ final class LocalFileRows {
             : DotSet.EMPTY,
         (flags & IS_OUT_OF_SCOPE) != 0
             ? Presence.OUT_OF_SCOPE
-            : (flags & IS_UNSHARED) != 0 ? Presence.UNSHARED : Presence.IN_SCOPE);
+            : (flags & IS_UNSHARED) != 0 ? Presence.UNSHARED : Presence.IN_SCOPE,
+        (flags & IS_DELETE_SETTLED) != 0 ? row.readInt() : 0);
   }
 
   /** Stores the size, the modification time and the hash relative to those of {@code version}. */

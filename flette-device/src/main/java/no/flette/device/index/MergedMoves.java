@@ -5,7 +5,9 @@ import java.util.stream.Stream;
 import no.flette.core.DotSet;
 import no.flette.core.FileId;
 import no.flette.core.FileState;
+import no.flette.core.Item;
 import no.flette.core.MoveRules;
+import no.flette.core.PathKeys;
 import no.flette.core.Version;
 import org.jspecify.annotations.Nullable;
 
@@ -73,7 +75,10 @@ public record MergedMoves(FolderIndex index) {
     return file != null
         && !file.getPath().equals(path)
         && MoveRules.survivesLocalDelete(
-            file, path, removed.base(), root -> root.equals(path) || isRemoved(root));
+            file,
+            path,
+            removed.base(),
+            root -> root.equals(path) || isDeletedWith(root, path, removed));
   }
 
   /**
@@ -93,9 +98,32 @@ public record MergedMoves(FolderIndex index) {
         : null;
   }
 
-  private boolean isRemoved(String path) {
-    LocalFile file = index.getEntry(path).local();
-    return file == null || file.isRemoved();
+  /**
+   * Like {@link #survivesDelete}, for a file that was deleted after its unpublished move. The
+   * merged moves are concurrent with both, so they refer to the ancestors that it had before.
+   */
+  public boolean survivesMoveAndDelete(FileState file, LocalFile removed) {
+    Item.Location move = FileState.getMove(Objects.requireNonNull(file.findUnpublishedLocation()));
+    String source = move.sourcePath();
+    return MoveRules.survivesLocalDelete(
+        Objects.requireNonNull(file.findPublishedState()),
+        source,
+        removed.base(),
+        root -> {
+          int distance = PathKeys.countLevels(source) - PathKeys.countLevels(root);
+          return distance > move.depth()
+              ? index.getEntry(root).isRemoved()
+              : distance == 0
+                  || isDeletedWith(
+                      PathKeys.getAncestor(file.getPath(), distance), file.getPath(), removed);
+        });
+  }
+
+  /** A settled delete may lack the row of {@code ancestor} because that was renamed afterwards. */
+  private boolean isDeletedWith(String ancestor, String path, LocalFile removed) {
+    LocalFile file = index.getEntry(ancestor).local();
+    return PathKeys.countLevels(path) - PathKeys.countLevels(ancestor) < removed.deletedLevels()
+        || (file == null ? !removed.isDeleteSettled() : file.isRemoved());
   }
 
   private @Nullable FileId findShownId(String path) {

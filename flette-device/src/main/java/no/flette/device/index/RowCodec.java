@@ -35,6 +35,8 @@ final class RowCodec {
 
   // The optional flags of a spooled file.
   private static final int IS_IMPORT = 1;
+  private static final int HAS_REMOVAL = 1 << 1;
+  private static final int IS_DELETE = 1 << 2;
 
   private RowCodec() {}
 
@@ -134,22 +136,39 @@ final class RowCodec {
     if (file.displacedBase() != null) {
       row.writeBytes(WireTypes.toProto(file.displacedBase()).toByteArray());
     }
-    if (file.isImport()) {
-      row.writeNumber(IS_IMPORT);
+    SpooledFile.Removal removal = file.removal();
+    int flags =
+        (file.isImport() ? IS_IMPORT : 0)
+            | (removal != null ? HAS_REMOVAL : 0)
+            | (file.isDelete() ? IS_DELETE : 0);
+    if (flags != 0) {
+      row.writeNumber(flags);
+    }
+    if (removal != null) {
+      LocalFileRows.writeLocal(row, removal.file(), List.of());
     }
     return row.toBytes();
   }
 
   static SpooledFile decodeSpooled(long sequence, byte[] bytes) throws IOException {
     RowReader row = new RowReader(bytes);
+    String path = row.readText();
+    String spoolPath = row.readText();
+    Snapshot snapshot = LocalFileRows.readSnapshot(row, null);
+    String diskName = toNullIfEmpty(row.readText());
+    DotSet displacedBase =
+        row.readNumber() == 0 ? null : WireTypes.fromProto(DotSetProto.parseFrom(row.readBytes()));
+    int flags = row.hasRemaining() ? row.readInt() : 0;
+    LocalFile removed = (flags & HAS_REMOVAL) != 0 ? LocalFileRows.readLocal(row, List.of()) : null;
     return new SpooledFile(
         sequence,
-        row.readText(),
-        row.readText(),
-        LocalFileRows.readSnapshot(row, null),
-        toNullIfEmpty(row.readText()),
-        row.readNumber() == 0 ? null : WireTypes.fromProto(DotSetProto.parseFrom(row.readBytes())),
-        row.hasRemaining() && (row.readInt() & IS_IMPORT) != 0);
+        path,
+        spoolPath,
+        snapshot,
+        diskName,
+        displacedBase,
+        (flags & IS_IMPORT) != 0,
+        removed == null ? null : new SpooledFile.Removal(removed, (flags & IS_DELETE) != 0));
   }
 
   static byte[] encodeRetained(RetainedFile file) {

@@ -1,5 +1,6 @@
 package no.flette.device.index;
 
+import java.util.Objects;
 import no.flette.core.DotSet;
 import no.flette.core.PathKeys;
 import org.jspecify.annotations.Nullable;
@@ -11,6 +12,7 @@ import org.jspecify.annotations.Nullable;
  * @param displacedBase null for a save made offline, whose base is that of the working copy's file;
  *     otherwise the base of an edit that an install displaced
  * @param isImport whether the copy counts against the budget of imports
+ * @param removal set if the file has been deleted since, and no longer has a row
  */
 public record SpooledFile(
     long sequence,
@@ -19,7 +21,8 @@ public record SpooledFile(
     Snapshot snapshot,
     @Nullable String diskName,
     @Nullable DotSet displacedBase,
-    boolean isImport) {
+    boolean isImport,
+    @Nullable Removal removal) {
   public SpooledFile(
       long sequence,
       String path,
@@ -27,7 +30,7 @@ public record SpooledFile(
       Snapshot snapshot,
       @Nullable String diskName,
       @Nullable DotSet displacedBase) {
-    this(sequence, path, spoolPath, snapshot, diskName, displacedBase, false);
+    this(sequence, path, spoolPath, snapshot, diskName, displacedBase, false, null);
   }
 
   /** Returns this save after a rename of its file or of an ancestor. */
@@ -40,10 +43,39 @@ public record SpooledFile(
         snapshot,
         hasSameName ? diskName : null,
         displacedBase,
-        isImport);
+        isImport,
+        removal);
   }
 
   public SpooledFile withDisplacedBase(@Nullable DotSet base) {
-    return new SpooledFile(sequence, path, spoolPath, snapshot, diskName, base, isImport);
+    return new SpooledFile(sequence, path, spoolPath, snapshot, diskName, base, isImport, removal);
+  }
+
+  /**
+   * The saves of a removed file are followed by its delete, which has no copy on disk.
+   *
+   * @param file replaces the row as the base of the oldest of them
+   */
+  public record Removal(LocalFile file, boolean isDelete) {}
+
+  public SpooledFile withRemoval(@Nullable Removal newRemoval) {
+    return new SpooledFile(
+        sequence, path, spoolPath, snapshot, diskName, displacedBase, isImport, newRemoval);
+  }
+
+  public boolean isDelete() {
+    return removal != null && removal.isDelete();
+  }
+
+  /**
+   * Returns whether the path's row is the base of this save, and the working copy has its
+   * successor.
+   */
+  public boolean isPredecessor() {
+    return displacedBase == null && removal == null;
+  }
+
+  public LocalFile getRemovedFile() {
+    return Objects.requireNonNull(removal).file();
   }
 }

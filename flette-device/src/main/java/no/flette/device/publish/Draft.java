@@ -3,6 +3,7 @@ package no.flette.device.publish;
 import no.flette.core.DotSet;
 import no.flette.core.Item;
 import no.flette.core.ServerSet;
+import no.flette.device.index.LocalFile;
 import no.flette.device.index.Snapshot;
 import no.flette.device.index.SpooledFile;
 import no.flette.grid.content.Upload;
@@ -31,6 +32,11 @@ public record Draft(
   /** Returns the base of a save that an install displaced; null for any other change. */
   public @Nullable DotSet findDisplacedBase() {
     return spooled == null ? null : spooled.displacedBase();
+  }
+
+  /** Returns the base of a save or delete of a file that no longer has a row. */
+  public @Nullable LocalFile findRemovedFile() {
+    return spooled == null || spooled.removal() == null ? null : spooled.getRemovedFile();
   }
 
   /** Returns the size of the content that is only in memory until its segment is prepared. */

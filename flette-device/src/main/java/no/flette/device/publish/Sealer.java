@@ -117,7 +117,7 @@ public final class Sealer {
    * @param merge that of the committed segment; null if there were no records
    */
   public @Nullable LocalFile createRow(Draft draft, @Nullable SegmentMerge merge) {
-    LocalFile previous = index.getEntry(draft.path()).local();
+    LocalFile previous = findBase(draft);
     if (draft.findDisplacedBase() != null) {
       return previous;
     } else if (draft.snapshot() == null) {
@@ -177,7 +177,7 @@ public final class Sealer {
 
   /** The base is what the working copy showed at the path, never what the index merely knows. */
   private void addDraft(Draft draft) {
-    LocalFile file = index.getEntry(draft.path()).local();
+    LocalFile file = findBase(draft);
     DotSet displacedBase = draft.findDisplacedBase();
     if (displacedBase != null || file == null) {
       addEdit(
@@ -409,5 +409,10 @@ public final class Sealer {
   private long chooseTime(long saveMillis, @Nullable Version shown) {
     long timeMillis = shown == null ? saveMillis : Math.max(saveMillis, shown.timeMillis());
     return wallMillis - timeMillis < MAX_PROMPT_DELAY_MILLIS ? wallMillis : timeMillis;
+  }
+
+  private @Nullable LocalFile findBase(Draft draft) {
+    LocalFile removed = draft.findRemovedFile();
+    return removed != null ? removed : index.getEntry(draft.path()).local();
   }
 }

@@ -3,6 +3,7 @@ package no.flette.device.publish;
 import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -34,6 +35,7 @@ import no.flette.device.work.FolderContext;
 import no.flette.grid.Priority;
 import no.flette.platform.Errors;
 import no.flette.platform.Futures;
+import no.flette.platform.Lane;
 import no.flette.platform.fs.FileStat;
 import no.flette.platform.fs.FileSystem;
 import no.flette.platform.fs.NoSpaceException;
@@ -55,6 +57,9 @@ public final class Spool {
 
   /** By path, why its newest save has no copy. */
   private final SequencedMap<String, String> problemsByPath = new LinkedHashMap<>();
+
+  /** By path, the saves and deletes of removed files. They precede the path's other saves. */
+  private final Map<String, Deque<SpooledFile>> removalsByPath = new LinkedHashMap<>();
 
   private final SpoolBudget saveBudget = new SpoolBudget(false);
   private final SpoolBudget importBudget = new SpoolBudget(true);
@@ -89,11 +94,77 @@ public final class Spool {
     addFile(new SpooledFile(nextSequence, path, spoolPath, snapshot, null, base));
   }
 
-  /** Gives the saves their paths after a rename. */
+  /**
+   * Queues the delete of {@code removed} after its saves, so that they no longer depend on the row
+   * of {@code path}.
+   */
+  public void addRemoval(String path, LocalFile removed) {
+    Snapshot last = removed.snapshot();
+    for (SpooledFile save : listPredecessors(path)) {
+      dequeueFile(save);
+      context.index().getJournal().removeSpooled(save);
+      // A save that has moved here can be older than the delete of the path's previous file.
+      SpooledFile detached =
+          new SpooledFile(
+              nextSequence++,
+              path,
+              save.spoolPath(),
+              save.snapshot(),
+              save.diskName(),
+              null,
+              save.isImport(),
+              new SpooledFile.Removal(removed, false));
+      removalsByPath.computeIfAbsent(path, _ -> new ArrayDeque<>()).addLast(detached);
+      context.index().getJournal().putSpooled(detached);
+      last = save.snapshot();
+    }
+    String unusedPath =
+        context.privateArea().allocatePath(context.privateArea().chooseDirectory(Lane.INTERACTIVE));
+    addFile(
+        new SpooledFile(
+            nextSequence,
+            path,
+            unusedPath,
+            last,
+            null,
+            null,
+            false,
+            new SpooledFile.Removal(removed, true)));
+  }
+
+  /** Returns the saves and deletes of the removed files of {@code path}, oldest first. */
+  public List<SpooledFile> listRemovals(String path) {
+    Deque<SpooledFile> files = removalsByPath.get(path);
+    return files == null ? List.of() : List.copyOf(files);
+  }
+
+  public Set<String> listRemovalPaths() {
+    return Collections.unmodifiableSet(removalsByPath.keySet());
+  }
+
+  /** Replaces the base in the queued {@code entry} of a removed file. */
+  public void setRemovedFile(SpooledFile entry, LocalFile file) {
+    SpooledFile updated = entry.withRemoval(new SpooledFile.Removal(file, entry.isDelete()));
+    removalsByPath.computeIfPresent(
+        entry.path(),
+        (_, files) ->
+            files.stream()
+                .map(other -> other.sequence() == entry.sequence() ? updated : other)
+                .collect(Collectors.toCollection(ArrayDeque::new)));
+    context.index().getJournal().putSpooled(updated);
+  }
+
+  /** Returns the saves whose base is the row of {@code path}, oldest first. */
+  public List<SpooledFile> listPredecessors(String path) {
+    Deque<SpooledFile> files = filesByPath.get(path);
+    return files == null ? List.of() : files.stream().filter(SpooledFile::isPredecessor).toList();
+  }
+
+  /** Gives the saves their paths after a rename. A file that was removed before it stays. */
   public void movePaths(UnaryOperator<String> mapPath) {
     UnaryOperator<SpooledFile> move =
         file -> {
-          String path = mapPath.apply(file.path());
+          String path = file.removal() != null ? file.path() : mapPath.apply(file.path());
           if (path.equals(file.path())) {
             return file;
           }
@@ -138,7 +209,8 @@ public final class Spool {
 
   /** Returns the paths that have a queued or a delayed save. */
   public List<String> listPaths() {
-    return Stream.concat(filesByPath.keySet().stream(), delayedFiles.keySet().stream())
+    return Stream.of(removalsByPath.keySet(), filesByPath.keySet(), delayedFiles.keySet())
+        .flatMap(Set::stream)
         .distinct()
         .toList();
   }
@@ -152,15 +224,39 @@ public final class Spool {
   }
 
   public @Nullable SpooledFile findOldest(String path) {
+    SpooledFile removal = findOldestRemoval(path);
+    return removal != null ? removal : findOldestSave(path);
+  }
+
+  public @Nullable SpooledFile findOldestRemoval(String path) {
+    Deque<SpooledFile> files = removalsByPath.get(path);
+    return files == null ? null : files.getFirst();
+  }
+
+  /** Omits the removed files. */
+  public @Nullable SpooledFile findOldestSave(String path) {
     Deque<SpooledFile> files = filesByPath.get(path);
     return files == null ? null : files.getFirst();
   }
 
   /** Ends the publication of {@code file}, which stays on disk until {@link #deleteFiles}. */
   public void removeFromQueue(SpooledFile file) {
-    filesByPath.computeIfPresent(
-        file.path(), (_, files) -> files.remove(file) && files.isEmpty() ? null : files);
+    dequeueFile(file);
     addCommitted(file);
+  }
+
+  private void dequeueFile(SpooledFile file) {
+    getQueues(file)
+        .computeIfPresent(
+            file.path(),
+            (_, files) ->
+                files.removeIf(other -> other.sequence() == file.sequence()) && files.isEmpty()
+                    ? null
+                    : files);
+  }
+
+  private Map<String, Deque<SpooledFile>> getQueues(SpooledFile file) {
+    return file.removal() != null ? removalsByPath : filesByPath;
   }
 
   public List<SpooledFile> listCommitted(OutboxCommit commit) {
@@ -182,9 +278,20 @@ public final class Spool {
   public boolean requeueCommitted(OutboxCommit commit, String path, @Nullable DotSet base) {
     for (SpooledFile lost : listCommitted(commit)) {
       if (lost.path().equals(path)) {
-        SpooledFile file = lost.withDisplacedBase(base);
+        // The next entry of a removed file has the lost version as its base.
+        SpooledFile next =
+            lost.removal() == null || lost.isDelete() ? null : findOldestRemoval(path);
+        SpooledFile file =
+            lost.isDelete()
+                ? lost
+                : next != null
+                    ? lost.withRemoval(
+                        new SpooledFile.Removal(
+                            next.getRemovedFile().markUnpublished(next.getRemovedFile().base()),
+                            false))
+                    : lost.withRemoval(null).withDisplacedBase(base);
         removeCommitted(lost);
-        filesByPath.computeIfAbsent(path, _ -> new ArrayDeque<>()).addFirst(file);
+        getQueues(file).computeIfAbsent(path, _ -> new ArrayDeque<>()).addFirst(file);
         context.index().getJournal().putSpooled(file);
         return true;
       }
@@ -200,7 +307,9 @@ public final class Spool {
   public void deleteFiles(List<SpooledFile> files) {
     for (SpooledFile file : files) {
       removeCommitted(file);
-      getBudget(file.isImport()).removeFile(file.snapshot().stat().size());
+      if (!file.isDelete()) {
+        getBudget(file.isImport()).removeFile(file.snapshot().stat().size());
+      }
       context.index().getJournal().removeSpooled(file);
     }
     context.discardAfterSync(
@@ -213,9 +322,7 @@ public final class Spool {
   /** Drops the oldest save of {@code path} if it is a copy of {@code committed}. */
   public void discardCopy(String path, Snapshot committed) {
     SpooledFile oldest = findOldest(path);
-    if (oldest != null
-        && oldest.displacedBase() == null
-        && oldest.snapshot().hasContentOf(committed)) {
+    if (oldest != null && oldest.isPredecessor() && oldest.snapshot().hasContentOf(committed)) {
       discardFile(oldest);
     }
   }
@@ -251,7 +358,8 @@ public final class Spool {
               file.snapshot(),
               file.diskName(),
               null,
-              file.isImport()));
+              file.isImport(),
+              null));
     }
   }
 
@@ -337,7 +445,8 @@ public final class Spool {
               && isNeeded.getAsBoolean()
               && !isRedundant(path, snapshot.stat(), snapshot.hash())) {
             onCopied.accept(
-                new SpooledFile(nextSequence, path, spoolPath, snapshot, diskName, null, isImport));
+                new SpooledFile(
+                    nextSequence, path, spoolPath, snapshot, diskName, null, isImport, null));
           } else {
             context.discardFiles(List.of(spoolPath));
           }
@@ -410,9 +519,11 @@ public final class Spool {
   }
 
   private void addToMemory(SpooledFile file) {
-    filesByPath.computeIfAbsent(file.path(), _ -> new ArrayDeque<>()).addLast(file);
+    getQueues(file).computeIfAbsent(file.path(), _ -> new ArrayDeque<>()).addLast(file);
     nextSequence = file.sequence() + 1;
-    getBudget(file.isImport()).addFile(file.snapshot().stat().size());
+    if (!file.isDelete()) {
+      getBudget(file.isImport()).addFile(file.snapshot().stat().size());
+    }
   }
 
   private SpoolBudget getBudget(boolean isImport) {

@@ -305,7 +305,15 @@ public final class UploadBatch {
       boolean isOutdated) {
     if (read == null) {
       return new Draft(
-          source.path(), null, null, null, null, null, source.saveMillis(), false, false);
+          source.path(),
+          null,
+          null,
+          null,
+          null,
+          source.spooled(),
+          source.saveMillis(),
+          false,
+          false);
     }
     FileStat stat = source.spooled() == null ? read.stat() : source.spooled().snapshot().stat();
     Item item = createItem(source, stat, content);

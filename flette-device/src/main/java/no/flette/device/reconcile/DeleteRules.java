@@ -2,6 +2,7 @@ package no.flette.device.reconcile;
 
 import java.time.Duration;
 import java.util.List;
+import java.util.Objects;
 import no.flette.device.filter.PathFilter;
 import no.flette.device.index.LocalFile;
 import no.flette.device.index.LocalFile.Presence;
@@ -33,11 +34,14 @@ public final class DeleteRules {
 
   static Step decideStep(PublishFacts facts) {
     LocalFile file = facts.getLocalState().file();
-    if (file == null) {
-      return facts.isFresh() ? new Step.UpdateRow(null) : new Step.Observe();
-    }
-    if (needsRemovalMark(file, facts.getVerdict())) {
+    if (file != null && needsRemovalMark(file, facts.getVerdict())) {
       return new Step.MarkRemoved();
+    } else if (!facts.canWrite() && hasUnsettledDelete(facts, file)) {
+      return decideSettlement(facts, file);
+    } else if (facts.hasSpooledDelete()) {
+      return PublishRules.decideQueued(facts);
+    } else if (file == null) {
+      return facts.isFresh() ? new Step.UpdateRow(null) : new Step.Observe();
     }
     // The row is the base of the spooled save.
     if (facts.hasSpooledPredecessor() && facts.isSpooledBaseKnown() && !isWithdrawnEdit(facts)) {
@@ -61,6 +65,35 @@ public final class DeleteRules {
       return new Step.WithdrawSpooled();
     }
     return isDelete ? decidePublication(facts, file) : new Step.UpdateRow(null);
+  }
+
+  private static boolean hasUnsettledDelete(PublishFacts facts, @Nullable LocalFile file) {
+    return file == null
+        ? facts.hasSpooledPredecessor()
+        : file.isRemoved()
+            && !file.isDeleteSettled()
+            && file.copy() == null
+            && isUserDelete(facts, file);
+  }
+
+  /**
+   * A queued delete settles when a writable device would publish it, apart from its other paths.
+   */
+  private static Step decideSettlement(PublishFacts facts, @Nullable LocalFile file) {
+    Duration settleDelay = SETTLE_DELAY.minus(facts.getDiskStateAge());
+    if (settleDelay.isPositive()) {
+      return new Step.Wait(WaitCondition.SETTLING, settleDelay);
+    }
+    Step evidence = file == null ? null : decideEvidence(facts);
+    return evidence != null
+        ? evidence
+        : facts.isFresh() ? new Step.SettleDelete() : new Step.Observe();
+  }
+
+  /** Decides for a settled delete whose path has been used again. */
+  static Step decideSpooledDelete(PublishFacts facts) {
+    return Objects.requireNonNullElseGet(
+        decideSuccessor(facts, facts.findSuccessor()), Step.Upload::new);
   }
 
   /**
@@ -111,18 +144,29 @@ public final class DeleteRules {
   private static @Nullable Step decideDestination(PublishFacts facts) {
     PublishFacts.Partner partner = facts.findPartner();
     partner = partner != null ? partner : facts.findSuccessor();
+    Step successor = decideSuccessor(facts, partner);
+    if (partner != null || successor != null) {
+      return successor;
+    }
+    return facts.isCatchingUp() ? new Step.Wait(WaitCondition.CATCH_UP) : decideEvidence(facts);
+  }
+
+  /** Waits for the new name of the file. */
+  private static @Nullable Step decideSuccessor(
+      PublishFacts facts, PublishFacts.@Nullable Partner partner) {
     if (partner != null) {
       Step.Wait wait = new Step.Wait(WaitCondition.RENAME_PARTNER, List.of(partner.path()));
       return partner.isStored()
           ? null
           : partner.isBlocked() ? reportTarget(facts, wait, partner.path()) : wait;
     }
-    if (facts.isSuccessorUnacknowledged()) {
-      return new Step.Wait(WaitCondition.UPLOAD_RETRY, RENAME_POLL_INTERVAL);
-    }
-    if (facts.isCatchingUp()) {
-      return new Step.Wait(WaitCondition.CATCH_UP);
-    }
+    return facts.isSuccessorUnacknowledged()
+        ? new Step.Wait(WaitCondition.UPLOAD_RETRY, RENAME_POLL_INTERVAL)
+        : null;
+  }
+
+  /** Waits until the working copy shows that the absence is a delete. */
+  private static @Nullable Step decideEvidence(PublishFacts facts) {
     if (facts.isHoldingNewFiles()) {
       return new Step.Wait(WaitCondition.HISTORY_SEARCH, SCAN_POLL_INTERVAL);
     }

@@ -61,8 +61,11 @@ public sealed interface DiskState {
     }
   }
 
-  /** The oldest spooled save of the path, which is published before the working copy's file. */
-  record Spooled(SpooledFile file, Present content) implements DiskState {}
+  /**
+   * The oldest spooled save of the path, which is published before the working copy's file. A
+   * delete has no content.
+   */
+  record Spooled(SpooledFile file, @Nullable Present content) implements DiskState {}
 
   /** The save that was read is in the spool, as far as the spool's budget allows. */
   record Queued() implements DiskState {}

@@ -82,6 +82,15 @@ public interface PublishFacts {
    */
   boolean hasObstructingSave();
 
+  /** Returns whether the spool has the delete of a former file at the path. */
+  boolean hasSpooledDelete();
+
+  /** Returns an ancestor that has such a delete. */
+  Optional<String> findDeletedAncestor();
+
+  /** Returns whether {@code present} is the unchanged file that another path had. */
+  boolean isRenamed(DiskState.Present present);
+
   /** Returns whether a spooled save is the base of the working copy's file. */
   boolean hasSpooledPredecessor();
 

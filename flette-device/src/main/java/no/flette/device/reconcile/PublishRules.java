@@ -47,11 +47,14 @@ final class PublishRules {
   }
 
   static Step decideSpooled(PublishFacts facts, SpooledFile spooled) {
-    LocalFile file = facts.getLocalState().file();
+    LocalFile file =
+        spooled.removal() != null ? spooled.getRemovedFile() : facts.getLocalState().file();
     if (spooled.displacedBase() != null) {
       return new Step.Upload();
+    } else if (spooled.isDelete()) {
+      return DeleteRules.decideSpooledDelete(facts);
     }
-    Step children = DeleteRules.decideChildren(facts, file);
+    Step children = spooled.isPredecessor() ? DeleteRules.decideChildren(facts, file) : null;
     if (children != null) {
       return children;
     } else if (file != null && !file.hasUnknownBase()) {
@@ -74,6 +77,12 @@ final class PublishRules {
   }
 
   static Step decideStored(PublishFacts facts) {
+    // The delete of a directory precedes its children's, and that of a file the directory that
+    // replaces it.
+    Optional<String> ancestor = facts.findDeletedAncestor();
+    if (ancestor.isPresent()) {
+      return new Step.Wait(WaitCondition.RENAME_PARTNER, List.of(ancestor.get()));
+    }
     // The rules may have changed during the upload.
     if (facts.isDraftIgnored()) {
       return new Step.Observe();
@@ -142,6 +151,14 @@ final class PublishRules {
     if (facts.getVerdict() == PathFilter.Verdict.IGNORED) {
       return new Step.UpdateRow(file == null ? null : getIgnoredRow(facts, file));
     }
+    if (file != null
+        && file.isPublished()
+        && file.copy() == null
+        && facts.isRenamed(present)
+        && (present.hash() == null || present.hash().equals(file.snapshot().hash()))) {
+      // The source is deleted, so a concurrent delete of this version would remove the last copy.
+      return new Step.Republish();
+    }
     if (file != null && present.isUnchanged(file)) {
       return new Step.UpdateRow(
           file.withSnapshot(present.toSnapshot()).withDiskName(facts.getDiskName()).markPresent());
@@ -165,7 +182,7 @@ final class PublishRules {
           : new Step.Wait(WaitCondition.HISTORY_SEARCH);
     }
     if (present.isDirectory()
-        && !facts.hasSpooledSave()
+        && !facts.hasSpooledPredecessor()
         && (file == null || (!file.isDirectory() && file.copy() == null))) {
       // Only an indexed directory is scanned, and it may contain the new name of a deleted file.
       LocalFile directory = LocalFile.ofUnpublished(present.toSnapshot(), facts.getDiskName());

@@ -57,6 +57,9 @@ public sealed interface Step {
   /** Records that the file vanished, so that the delete survives a change of the selection. */
   record MarkRemoved() implements Step {}
 
+  /** Records that a queued delete is final, so that a later entry at its path is a new file. */
+  record SettleDelete() implements Step {}
+
   /** Makes the main file of a removed conflict copy the successor of both their versions. */
   record Resolve() implements Step {}
 

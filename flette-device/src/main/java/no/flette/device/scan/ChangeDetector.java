@@ -207,7 +207,7 @@ public final class ChangeDetector {
       return;
     }
     if (isDirectory) {
-      if (local == null
+      if ((local == null || (local.isDirectory() && local.isFinallyRemoved()))
           && !isIgnored
           && engine.claimDirectory(path, child.stat(), child.diskName(), generation)) {
         return;

@@ -217,6 +217,21 @@ final class FakeFacts implements PublishFacts, InstallFacts {
   }
 
   @Override
+  public boolean hasSpooledDelete() {
+    return false;
+  }
+
+  @Override
+  public Optional<String> findDeletedAncestor() {
+    return Optional.empty();
+  }
+
+  @Override
+  public boolean isRenamed(DiskState.Present present) {
+    return partner != null;
+  }
+
+  @Override
   public boolean hasSpooledPredecessor() {
     return hasSpooledSave;
   }

@@ -95,7 +95,9 @@ class ReconcilerTest {
           removed absent young | Wait SETTLING
           removed absent stale | Observe
           removed absent | Upload
-          removed absent offline | Wait WRITABLE_FOLDER
+          removed absent offline | SettleDelete
+          removed absent offline burst | Wait SETTLING
+          removed settled absent offline | Wait WRITABLE_FOLDER
           removed absent catching-up | Wait CATCH_UP
           removed absent holding-new-files | Wait HISTORY_SEARCH
           removed absent suspended | Wait SUSPENSION
@@ -117,7 +119,8 @@ class ReconcilerTest {
           removed absent blocked-target | Wait MOVE_TARGET UNSAVED
           removed absent no-access | UpdateRow null
           removed absent no-access has-spool offline | WithdrawSpooled
-          removed absent has-spool offline | Wait WRITABLE_FOLDER
+          removed absent has-spool offline | SettleDelete
+          removed absent has-spool         | Observe
           removed absent unselected | Upload
           absent unselected | UpdateRow null
           removed absent ignored | UpdateRow null
@@ -245,6 +248,7 @@ class ReconcilerTest {
       case "unknown-base" -> facts.file = LocalFile.ofUnpublished(FILE.snapshot(), null);
       case "withheld" -> facts.file = FILE.withoutVersion();
       case "removed" -> facts.file = facts.file.markRemoved(1);
+      case "settled" -> facts.file = facts.file.withDeletedLevels(1);
       case "unacknowledged" -> facts.isUnacknowledged = true;
       case "hashing" -> facts.phase = RebuildPhase.HASHING;
       case "searching" -> facts.phase = RebuildPhase.SEARCHING;

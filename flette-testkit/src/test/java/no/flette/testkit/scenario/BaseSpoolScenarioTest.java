@@ -15,6 +15,14 @@ abstract class BaseSpoolScenarioTest extends BaseHistoryScenarioTest {
 
   static final List<String> SAVES = List.of("save 1", "save 2", "save 3");
 
+  /** Which of the two devices are offline, and the order of their reconnection. */
+  enum Schedule {
+    ALPHA_OFFLINE,
+    BETA_OFFLINE,
+    ALPHA_RETURNS_FIRST,
+    BETA_RETURNS_FIRST
+  }
+
   /** Saves each of {@code texts} at {@code path}, and lets each save settle. */
   final void saveTexts(SimulatedDevice device, String path, List<String> texts) throws IOException {
     for (String text : texts) {
@@ -32,5 +40,19 @@ abstract class BaseSpoolScenarioTest extends BaseHistoryScenarioTest {
       }
     }
     return texts;
+  }
+
+  final void disconnectDevices(Schedule schedule) throws IOException {
+    runFor(SETTLE_SECONDS);
+    setPaused(alpha, schedule != Schedule.BETA_OFFLINE);
+    setPaused(beta, schedule != Schedule.ALPHA_OFFLINE);
+  }
+
+  final void reconnectDevices(Schedule schedule) throws IOException {
+    setPaused(schedule == Schedule.ALPHA_RETURNS_FIRST ? alpha : beta, false);
+    runFor(30);
+    setPaused(alpha, false);
+    setPaused(beta, false);
+    syncAfterDelay();
   }
 }
