@@ -1,5 +1,6 @@
 package no.flette.testkit.scenario;
 
+import no.flette.simulation.DelayRange;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
@@ -43,10 +44,12 @@ class FollowUpScenarioTest extends BaseScenarioTest {
     renameAndSettle(alpha, "Current", "Archive");
     alpha.getDisk().createDirectory("Current");
     renameAndSettle(alpha, "Inbox/plan", "Current/plan");
-    alpha.getDisk().makeUnreadable("Current");
+    alpha.getNode().setWorkDelay(DelayRange.of(Duration.ofSeconds(1), Duration.ofSeconds(1)));
     setPaused(alpha, false);
+    waitUntil(() -> beta.listEntries().containsKey("Archive"));
+    alpha.getNode().crashNode();
     runFor(40);
-    alpha.getDisk().makeAllReadable();
+    alpha.startProcess();
     syncAfterDelay();
     assertEverywhere(Map.of("Archive/plan", "old", "Current/plan", "new"));
   }
