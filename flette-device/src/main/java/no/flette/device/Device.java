@@ -36,6 +36,7 @@ import no.flette.platform.fs.FileSystem;
 import no.flette.platform.net.Network;
 import no.flette.platform.store.KeyValueStore;
 import no.flette.platform.store.StoreDamagedException;
+import org.jspecify.annotations.Nullable;
 
 /** A device: the folders it syncs and its connection to the grid. Confined to its event loop. */
 public final class Device implements DeviceApi, Closeable {
@@ -214,14 +215,16 @@ public final class Device implements DeviceApi, Closeable {
   }
 
   @Override
-  public CompletableFuture<Void> resolveConflict(String folderName, String path, String keepFile) {
+  public CompletableFuture<Void> resolveConflict(
+      String folderName, String path, String keepFile, @Nullable String versionId) {
     try {
       Folder folder = folders.getOpenFolder(folderName);
       Optional<String> problem = folders.findWriteProblem(folderName);
       if (problem.isPresent()) {
         throw new IOException(problem.get());
       }
-      return folder.resolveConflict(PathKeys.normalizePath(path), PathKeys.normalizePath(keepFile));
+      return folder.resolveConflict(
+          PathKeys.normalizePath(path), PathKeys.normalizePath(keepFile), versionId);
     } catch (IOException e) {
       return CompletableFuture.failedFuture(e);
     }

@@ -11,6 +11,7 @@ import no.flette.device.filter.PathWarning;
 import no.flette.device.history.HistoryApi;
 import no.flette.device.transfer.TransferProgress;
 import no.flette.device.work.BlockedPath;
+import org.jspecify.annotations.Nullable;
 
 /** The operations of a running device. Call on its event loop; futures complete there. */
 public interface DeviceApi {
@@ -137,7 +138,16 @@ public interface DeviceApi {
    * path} shown in the working copy. Both paths are relative to the folder root. Completes when the
    * change is durably queued; fails with an {@link IOException} that names the cause of a refusal.
    */
-  CompletableFuture<Void> resolveConflict(String folder, String path, String keepFile);
+  default CompletableFuture<Void> resolveConflict(String folder, String path, String keepFile) {
+    return resolveConflict(folder, path, keepFile, null);
+  }
+
+  /**
+   * The same, but refuses unless {@code keepFile} still has the version {@code versionId}, if that
+   * is set.
+   */
+  CompletableFuture<Void> resolveConflict(
+      String folder, String path, String keepFile, @Nullable String versionId);
 
   /** Discards the changes at and below {@code path}. Throws unless the folder is read-only here. */
   CompletableFuture<ChangeDiscarder.Result> discardChanges(String folder, String path)

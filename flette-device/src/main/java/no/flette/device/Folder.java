@@ -160,14 +160,15 @@ final class Folder implements Closeable {
     return new FolderView(access.name(), index, massDeletes.getDeleteLog(), sync);
   }
 
-  CompletableFuture<Void> resolveConflict(String path, String keepPath) throws IOException {
+  CompletableFuture<Void> resolveConflict(String path, String keepPath, @Nullable String versionId)
+      throws IOException {
     for (String argument : List.of(path, keepPath)) {
       Optional<String> pathProblem = PathKeys.findProblem(argument);
       if (pathProblem.isPresent()) {
         throw new IOException("invalid path '" + argument + "': " + pathProblem.get());
       }
     }
-    return getSync().resolveConflict(path, keepPath);
+    return getSync().resolveConflict(path, keepPath, versionId);
   }
 
   @Override

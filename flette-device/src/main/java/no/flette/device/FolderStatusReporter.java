@@ -78,7 +78,9 @@ final class FolderStatusReporter {
         engine.getInstallCount()
             + context.log().getUnmergedRecordCount()
             + merger.getRemainingEntryCount(),
-        index.getCount(Counter.CONFLICTS) - engine.listResolvedConflicts().size(),
+        index.getCount(Counter.CONFLICTS)
+            - engine.listResolvedConflicts().size()
+            + engine.getQueuedConflicts().listPaths().size(),
         blockedCount + filterLoader.getWithheldPaths().size(),
         index.getCount(Counter.FILES),
         problems,

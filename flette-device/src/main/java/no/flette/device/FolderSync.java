@@ -11,6 +11,7 @@ import no.flette.device.engine.ChangeDiscarder;
 import no.flette.device.engine.DisplacedFileRecovery;
 import no.flette.device.engine.EngineStatus;
 import no.flette.device.engine.FolderEngine;
+import no.flette.device.engine.QueuedConflicts;
 import no.flette.device.engine.Restorations;
 import no.flette.device.filter.PathFilter;
 import no.flette.device.publish.Activity;
@@ -26,6 +27,7 @@ import no.flette.device.work.ScanQueue;
 import no.flette.grid.checkpoint.CheckpointSource;
 import no.flette.grid.history.LogSearch;
 import no.flette.platform.Lane;
+import org.jspecify.annotations.Nullable;
 
 /** One running folder: connects its scanner, its log and its engine. */
 final class FolderSync implements Closeable {
@@ -99,6 +101,10 @@ final class FolderSync implements Closeable {
     return engine.getStatus().getActivity();
   }
 
+  QueuedConflicts getQueuedConflicts() {
+    return engine.getStatus().getQueuedConflicts();
+  }
+
   boolean isQueued(String path) {
     return engine.getStatus().isQueued(path);
   }
@@ -123,8 +129,9 @@ final class FolderSync implements Closeable {
     return engine.getCommands().createRestorations();
   }
 
-  CompletableFuture<Void> resolveConflict(String path, String keepPath) throws IOException {
-    return engine.getCommands().resolveConflict(path, keepPath);
+  CompletableFuture<Void> resolveConflict(String path, String keepPath, @Nullable String versionId)
+      throws IOException {
+    return engine.getCommands().resolveConflict(path, keepPath, versionId);
   }
 
   CompletableFuture<ChangeDiscarder.Result> discardChanges(String path) {

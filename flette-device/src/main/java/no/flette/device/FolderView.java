@@ -1,6 +1,8 @@
 package no.flette.device;
 
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -84,7 +86,16 @@ public final class FolderView {
 
   /** Returns the conflicts that follow {@code afterPath}, which is empty for the first page. */
   public Page<Conflict> listConflicts(String afterPath) {
-    List<String> paths = index.listConflictPaths(afterPath, PAGE_ROW_COUNT + 1);
+    Comparator<String> keyOrder =
+        Comparator.comparing(
+            path -> path.getBytes(StandardCharsets.UTF_8), Arrays::compareUnsigned);
+    List<String> paths =
+        Stream.concat(
+                index.listConflictPaths(afterPath, PAGE_ROW_COUNT + 1).stream(),
+                listQueuedConflicts().stream()
+                    .filter(path -> keyOrder.compare(path, afterPath) > 0))
+            .sorted(keyOrder)
+            .toList();
     Set<String> resolved = sync == null ? Set.of() : sync.listResolvedConflicts();
     return new Page<>(
         paths.stream()
@@ -198,15 +209,22 @@ public final class FolderView {
     Entry entry = index.getEntry(path);
     return new FileVersions(
         entry.getLive().stream().map(version -> version.dot().toString()).toList(),
-        entry.isConflict(),
+        entry.isConflict() || findQueuedSave(path) != null,
         sync != null && sync.isQueued(path));
   }
 
-  /** Returns the live versions of {@code path}, and the file that shows each. */
+  /**
+   * Returns the live versions of {@code path} and the file that shows each. A queued save is listed
+   * in place of its base.
+   */
   public Conflict describeConflict(String path) {
     Entry entry = index.getEntry(path);
     List<ConflictVersion> versions = new ArrayList<>();
+    ConflictVersion queued = findQueuedSave(path);
     for (Version version : entry.getLive()) {
+      if (queued != null && isShownAt(path, version)) {
+        continue;
+      }
       String file =
           Stream.concat(Stream.of(path), entry.copyPaths().stream())
               .filter(candidate -> isShownAt(candidate, version))
@@ -223,7 +241,18 @@ public final class FolderView {
               version.item().getFileSize(),
               file));
     }
+    if (queued != null) {
+      versions.add(queued);
+    }
     return new Conflict(folderName, path, versions);
+  }
+
+  private List<String> listQueuedConflicts() {
+    return sync == null ? List.of() : sync.getQueuedConflicts().listPaths();
+  }
+
+  private @Nullable ConflictVersion findQueuedSave(String path) {
+    return sync == null ? null : sync.getQueuedConflicts().findSave(path);
   }
 
   /** Parses a name of the catalog, or a cursor. */

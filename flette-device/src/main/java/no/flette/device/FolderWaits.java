@@ -7,6 +7,7 @@ import static no.flette.platform.Futures.composeCancellable;
 
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import no.flette.device.engine.FolderEngine;
 import no.flette.device.scan.ChangeMonitor;
 import no.flette.device.work.BlockedPath;
@@ -38,7 +39,7 @@ record FolderWaits(
     return requireNone(status.listBlocked(BlockedPath.Kind.NO_SPACE));
   }
 
-  /** Like {@link #awaitSynced}, but returns the blocked local changes instead of failing. */
+  /** Like {@link #awaitSynced}, but returns the blocked paths instead of failing. */
   CompletableFuture<List<BlockedPath>> awaitUnblockedSynced() {
     CompletableFuture<List<BlockedPath>> unsaved = awaitUnblockedChanges();
     CompletableFuture<Void> acknowledged =
@@ -48,10 +49,14 @@ record FolderWaits(
     return composeCancellable(
         composeCancellable(
             Futures.awaitAll(List.of(barrier, acknowledged)), _ -> engine.republishMovedVersions()),
-        _ -> {
+        missing -> {
           context.filterLoader().retryRules();
           engine.retryInstalls();
-          return composeCancellable(context.generations().awaitWork(INSTALLATION), _ -> unsaved);
+          return composeCancellable(
+              context.generations().awaitWork(INSTALLATION),
+              _ ->
+                  unsaved.thenApply(
+                      paths -> Stream.concat(paths.stream(), missing.stream()).toList()));
         });
   }
 

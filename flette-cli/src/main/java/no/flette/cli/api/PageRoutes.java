@@ -117,7 +117,7 @@ public final class PageRoutes {
               .findFirst()
               .orElseThrow(() ->
                   new IOException("the versions of %s have changed; choose again".formatted(path)));
-      return device.resolveConflict(folder, path, kept.file());
+      return device.resolveConflict(folder, path, kept.file(), kept.version());
     });
     return new Empty();
   }

@@ -57,8 +57,9 @@ public final class Commands {
   public CompletableFuture<Void> resolveConflict(
       String path, String keepPath, @Nullable String versionId) throws IOException {
     Entry entry = context.index().getEntry(path);
+    boolean isQueuedSave = versionId != null && QueuedConflicts.isQueuedId(versionId);
     Version expected =
-        versionId == null
+        versionId == null || isQueuedSave
             ? null
             : entry.getLive().stream()
                 .filter(version -> version.dot().toString().equals(versionId))
@@ -94,7 +95,10 @@ public final class Commands {
         .thenCompose(current -> {
           try {
             Resolution latest = Resolution.createResolution(context.index(), path, keepPath);
-            if (!resolution.shownDots().equals(latest.shownDots())) {
+            if (!resolution.shownDots().equals(latest.shownDots())
+                || (isQueuedSave
+                    && current.isPresent()
+                    && !QueuedConflicts.formatId(current.get().stat()).equals(versionId))) {
               throw new IOException(path + " changed; list the conflict again");
             }
             latest.verifyKeptFile(path, keepPath, current.orElse(null), expected);
@@ -103,10 +107,6 @@ public final class Commands {
             return CompletableFuture.failedFuture(e);
           }
         });
-  }
-
-  public CompletableFuture<Void> resolveConflict(String path, String keepPath) throws IOException {
-    return resolveConflict(path, keepPath, null);
   }
 
   /** Blocking. The index can be behind the disk, by any time while nothing is published. */

@@ -39,6 +39,7 @@ record EngineState(
     RetainedFiles retainedFiles,
     RetentionTracker retentionTracker,
     AutomaticBackups automaticBackups,
+    QueuedConflicts queuedConflicts,
     LoadedDocuments loadedDocuments,
     Rebuild rebuild) {
   RenamePairs getRenamePairs() {

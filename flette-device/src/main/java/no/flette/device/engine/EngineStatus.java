@@ -65,6 +65,10 @@ public final class EngineStatus {
         .collect(Collectors.toSet());
   }
 
+  public QueuedConflicts getQueuedConflicts() {
+    return state.queuedConflicts();
+  }
+
   public int getBlockedCount() {
     return table.getBlockedTasks().size();
   }

@@ -22,6 +22,7 @@ import no.flette.device.reconcile.Step;
 import no.flette.device.reconcile.WaitCondition;
 import no.flette.device.recovery.ForgottenMoves;
 import no.flette.device.transfer.TransferSlots;
+import no.flette.device.work.BlockedPath;
 import no.flette.device.work.FolderContext;
 import no.flette.device.work.Generations;
 import no.flette.device.work.SaveTrace;
@@ -121,11 +122,9 @@ public final class FolderEngine {
     return state.retainedFiles().queueSaves();
   }
 
-  /**
-   * Completes when the merged moves have their versions, as far as this device can achieve that.
-   */
-  public CompletableFuture<Void> republishMovedVersions() {
-    return republisher.republishVersions();
+  /** Completes when the merged moves have their versions, or else with the paths that lack one. */
+  public CompletableFuture<List<BlockedPath>> republishMovedVersions() {
+    return republisher.awaitRepublication();
   }
 
   /** Completes when the files that show {@code dots} are uploaded and acknowledged again. */

@@ -35,6 +35,7 @@ final class LocalChange {
   boolean isModified;
 
   @Nullable Hash modifiedHash;
+  @Nullable FileStat modifiedStat;
 
   /** What the file was under another name. */
   RenameCandidates.@Nullable Source renamedFrom;
@@ -134,6 +135,7 @@ final class LocalChange {
       size = 0;
       isModified = false;
       modifiedHash = null;
+      modifiedStat = null;
     }
     isUploading &= newState instanceof DiskState.Stored;
     draft = null;
@@ -189,6 +191,7 @@ final class LocalChange {
     if (state instanceof DiskState.Present present) {
       isModified = true;
       modifiedHash = present.hash();
+      modifiedStat = present.stat();
     }
     if (state instanceof DiskState.Present || state instanceof DiskState.Spooled) {
       state = new DiskState.Suspected();

@@ -5,6 +5,8 @@ import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import no.flette.core.DotSet;
 import no.flette.core.FileId;
@@ -14,10 +16,12 @@ import no.flette.core.MoveRules;
 import no.flette.core.RecordSealer;
 import no.flette.core.Segment;
 import no.flette.core.Version;
+import no.flette.device.filter.PathFilter;
 import no.flette.device.index.FolderIndex;
 import no.flette.device.index.LocalFile;
 import no.flette.device.index.MergedMoves;
 import no.flette.device.index.PathSet;
+import no.flette.device.work.BlockedPath;
 import no.flette.device.work.FolderContext;
 import no.flette.grid.history.DeletedVersions;
 import no.flette.grid.history.LogSearch;
@@ -31,6 +35,10 @@ import no.flette.platform.AsyncLoop;
 final class Republisher {
   private static final Duration POLL_INTERVAL = Duration.ofMillis(250);
   private static final Duration RETRY_DELAY = Duration.ofSeconds(15);
+
+  /** How long a wait gives other devices to publish what this one cannot. */
+  private static final Duration WAIT_TIMEOUT = Duration.ofSeconds(30);
+
   private static final int MAX_SEARCHED_FILE_COUNT = 16_384;
 
   private final FolderContext context;
@@ -50,8 +58,46 @@ final class Republisher {
     this.publisher = publisher;
   }
 
+  /**
+   * Completes when no moved version is missing, or else after a timeout with the selected paths
+   * that lack one.
+   */
+  CompletableFuture<List<BlockedPath>> awaitRepublication() {
+    return pollMissingPaths(context.getMonotonicNanos());
+  }
+
+  private CompletableFuture<List<BlockedPath>> pollMissingPaths(long startNanos) {
+    return republishVersions()
+        .thenCompose(_ -> listMissingDots(MAX_SEARCHED_FILE_COUNT))
+        .thenCompose(missing -> {
+          List<BlockedPath> blocked = describeMissingFiles(missing.keySet());
+          return blocked.isEmpty() || context.hasElapsed(startNanos, WAIT_TIMEOUT)
+              ? CompletableFuture.completedFuture(blocked)
+              : awaitPollInterval().thenCompose(_ -> pollMissingPaths(startNanos));
+        });
+  }
+
+  private List<BlockedPath> describeMissingFiles(Set<FileId> ids) {
+    String reason =
+        "it was renamed and concurrently deleted, and no device has published it again: "
+            + context.log().findWriteProblem().orElse("its history is unreadable");
+    return ids.stream()
+        .map(index::findFile)
+        .filter(Objects::nonNull)
+        .map(FileState::getPath)
+        .filter(path -> context.filter().classifyPath(path, false) == PathFilter.Verdict.SYNCED)
+        .map(path -> new BlockedPath(path, reason, BlockedPath.Kind.NOTICE))
+        .toList();
+  }
+
+  private CompletableFuture<Boolean> awaitPollInterval() {
+    CompletableFuture<Boolean> elapsed = new CompletableFuture<>();
+    context.getScheduler().scheduleTask(POLL_INTERVAL, () -> elapsed.complete(true));
+    return elapsed;
+  }
+
   /** Completes when no moved version is missing, or this device cannot publish it now. */
-  CompletableFuture<Void> republishVersions() {
+  private CompletableFuture<Void> republishVersions() {
     if (run.isDone()) {
       deadlineNanos = FollowUps.chooseDeadline(context);
       run =
@@ -83,9 +129,7 @@ final class Republisher {
             return CompletableFuture.completedFuture(false);
           } else if (context.getMonotonicNanos() < deadlineNanos
               && missing.keySet().stream().noneMatch(this::isOwnTask)) {
-            CompletableFuture<Boolean> elapsed = new CompletableFuture<>();
-            context.getScheduler().scheduleTask(POLL_INTERVAL, () -> elapsed.complete(true));
-            return elapsed;
+            return awaitPollInterval();
           }
           return context
               .log()

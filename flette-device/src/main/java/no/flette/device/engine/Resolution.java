@@ -55,8 +55,10 @@ record Resolution(LocalFile kept, DotSet shownDots) {
     for (String copyPath : entry.copyPaths()) {
       shown.put(copyPath, Objects.requireNonNull(index.getEntry(copyPath).local()));
     }
-    if (entry.copyPaths().isEmpty() || entry.getMain() == null) {
+    if (entry.copyPaths().isEmpty()) {
       throw new IOException("the working copy shows no conflict at " + path);
+    } else if (entry.getMain() == null) {
+      throw new IOException(path + " is not published or not downloaded yet; try again when it is");
     }
     LocalFile kept = shown.get(keepPath);
     if (kept == null) {

@@ -80,6 +80,7 @@ final class StepRunner {
             new RetainedFiles(context, table, spool, automaticBackups),
             new RetentionTracker(context),
             automaticBackups,
+            new QueuedConflicts(context, table),
             new LoadedDocuments(context, table),
             rebuild);
     this.sweep = new IndexSweep(state);
@@ -152,6 +153,7 @@ final class StepRunner {
     task.isReady = false;
     Entry entry = context.index().getEntry(task.path);
     Commands.endIfObsolete(state, task, entry);
+    state.queuedConflicts().observeTask(task, entry);
     InstallView install = new InstallView(state, task, entry);
     Outcome failure = task.install.failure;
     if (failure != null && failure.isHold() && !failure.isHoldOf(install.getPlan())) {

@@ -40,10 +40,12 @@ final class InstallRules {
       return facts.isRequired() ? new Step.Wait(WaitCondition.HISTORY_SEARCH) : new Step.Done();
     }
     Outcome failure = facts.findFailure();
-    if (failure != null && failure.isHoldOf(facts.getPlan())) {
+    Operation operation = facts.findOperation();
+    if (failure != null
+        && failure.isHoldOf(facts.getPlan())
+        && (operation == null || !operation.isRebase())) {
       return facts.isFailureFresh() ? decideRetry(facts, failure) : new Step.ProbeHold();
     }
-    Operation operation = facts.findOperation();
     if (operation == null && facts.getLocalState() instanceof LocalState.Withheld) {
       return new Step.Wait(WaitCondition.USER_DECISION)
           .withBlockage(facts.getPath(), WITHHELD_REASON, BlockedPath.Kind.WITHHELD);

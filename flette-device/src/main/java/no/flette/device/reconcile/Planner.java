@@ -124,8 +124,19 @@ public final class Planner {
     desiredCopies.forEach(
         (path, target) -> addOperation(operations, input, path, input.copies().get(path), target));
     // A path that is occupied by another path's copy waits until that copy has moved.
-    if (input.hold() == HoldReason.NONE && (entry.local() == null || entry.getMain() != null)) {
-      addOperation(operations, input, entry.path(), entry.getMain(), getMainTarget(projection));
+    LocalFile main = entry.getMain();
+    Target mainTarget = getMainTarget(projection);
+    // An open document that already has the bytes of a version replaces that with its next save.
+    boolean isHeldRebase =
+        input.hold() == HoldReason.IN_USE
+            && main != null
+            && main.isPublished()
+            && !main.isDirectory()
+            && mainTarget != null
+            && mainTarget.isShownBy(main);
+    if (isHeldRebase
+        || (input.hold() == HoldReason.NONE && (entry.local() == null || main != null))) {
+      addOperation(operations, input, entry.path(), main, mainTarget);
     }
     input
         .copies()

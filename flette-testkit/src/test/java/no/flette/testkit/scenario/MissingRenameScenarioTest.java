@@ -1,0 +1,98 @@
+package no.flette.testkit.scenario;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.util.List;
+import java.util.Map;
+import no.flette.testkit.simulator.SimulatedDevice;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A rename meets a concurrent delete, so that a version is published again. */
+class MissingRenameScenarioTest extends BaseScenarioTest {
+  @Test
+  void syncedWaitNamesARenamedFileThatNoDeviceCanPublishAgain() throws IOException {
+    writeAndSync(alpha, "plan.dwg", "text");
+    runFor(3);
+    setPaused(alpha, true);
+    alpha.getDisk().renamePath("plan.dwg", "site.dwg");
+    beta.getDisk().deleteFile("plan.dwg");
+    runFor(5);
+    // Only the publication of the file reads it, so the move is published alone.
+    alpha.getDisk().makeUnreadable("site.dwg");
+    setPaused(alpha, false);
+    runFor(3);
+    alpha.getNode().crashNode();
+    cluster.getServers().subList(9, SERVER_COUNT).forEach(server -> server.getNode().crashNode());
+    runFor(5);
+
+    assertThat(gamma.readAllTexts()).isEmpty();
+    assertThatThrownBy(gamma::awaitSynced).hasMessageContaining("'site.dwg': it was renamed");
+
+    cluster.startServers();
+    runFor(20);
+    gamma.awaitSynced();
+    assertThat(gamma.readAllTexts()).isEqualTo(Map.of("site.dwg", "text"));
+  }
+
+  @Test
+  void editReplacesAVersionThatARenameHasRepublished() throws IOException {
+    writeAndSync(alpha, "plan.dwg", "version 1");
+    runFor(3);
+    for (SimulatedDevice device : cluster.getDevices()) {
+      setPaused(device, true);
+    }
+    alpha.getDisk().renamePath("plan.dwg", "site.dwg");
+    beta.getDisk().deleteFile("plan.dwg");
+    gamma.writeText("plan.dwg", "version 2");
+    runFor(4);
+    for (SimulatedDevice device : List.of(beta, alpha, gamma)) {
+      setPaused(device, false);
+      device.awaitSynced();
+    }
+    syncAfterDelay();
+
+    assertEverywhere(Map.of("site.dwg", "version 2"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void copyThatIsDeletedBeforeASaveStaysDeletedAfterARename(boolean isRenameFirst)
+      throws IOException {
+    createConflict("plan.dwg");
+    deleteCopyDuringRename(isRenameFirst);
+    assertEverywhere(Map.of("site.dwg", "later save"));
+  }
+
+  @Test
+  void copyOfAConcurrentCreationStaysDeletedAfterARename() throws IOException {
+    setPaused(beta, true);
+    beta.writeText("plan.dwg", "from beta");
+    alpha.writeText("plan.dwg", "from alpha");
+    runFor(3);
+    setPaused(beta, false);
+    cluster.awaitSynced();
+    deleteCopyDuringRename(false);
+    assertThat(beta.readAllTexts())
+        .as("the deleted copy has returned")
+        .isEqualTo(Map.of("site.dwg", "later save"));
+  }
+
+  /** {@code beta} saves the main file so soon after the copy's delete that they are two records. */
+  private void deleteCopyDuringRename(boolean isRenameFirst) throws IOException {
+    runFor(3);
+    setPaused(alpha, true);
+    alpha.getDisk().renamePath("plan.dwg", "site.dwg");
+    runFor(3);
+    beta.getDisk().deleteFile(findPath(beta, "from alpha"));
+    beta.writeText("plan.dwg", "later save");
+    if (!isRenameFirst) {
+      runFor(5);
+    }
+    setPaused(alpha, false);
+    syncAfterDelay();
+  }
+}
