@@ -575,6 +575,22 @@ test("a conflict in an excluded directory is resolved by the page and by a comma
   assert.ok(!fs.existsSync(getPath("d000", "Arkiv")));
 });
 
+test("a conflict that a colleague renames is shown at its new path", async () => {
+  createConflicts("Skisse.dwg");
+  await openTab("Conflicts");
+  const keepButton = page.getByRole("button", { name: "from d001" });
+  await keepButton.waitFor();
+  fs.renameSync(getPath("d001", "Skisse.dwg"), getPath("d001", "Utkast.dwg"));
+  syncDevices();
+  await page.getByText("The list has changed").waitFor();
+  await keepButton.click();
+  await page.getByText("The file was renamed; choose again").waitFor();
+  await keepButton.click();
+  await page.getByText("Kept", { exact: true }).waitFor();
+  syncDevices();
+  DEVICES.forEach((device) => assert.equal(readFile(device, "Utkast.dwg"), "d001"));
+});
+
 test("a large transfer shows its progress, rate and time left", async () => {
   const configFile = path.join(cluster, "devices", "d000", "device.conf");
   const config = fs.readFileSync(configFile, "utf8");

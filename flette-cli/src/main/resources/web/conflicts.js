@@ -45,18 +45,25 @@ export function createConflictsView(selectedFolder, after, deviceName) {
         });
       } catch (error) {
         /** @type {Conflict} */
-        const current = await sendRequest("GET", "folder/conflict", { folder: name, path });
-        const isChanged = JSON.stringify(current) !== JSON.stringify(conflict);
-        const isResolved =
+        const atPath = await sendRequest("GET", "folder/conflict", { folder: name, path });
+        const isChanged = JSON.stringify(atPath) !== JSON.stringify(conflict);
+        const hasLeftPath =
           isChanged &&
           !(await sendRequest("GET", "folder/versions", { folder: name, path })).is_conflict;
+        const renamed = hasLeftPath ? await findRenamedConflict(conflict) : undefined;
+        const current = renamed ?? atPath;
+        const isResolved = hasLeftPath && renamed === undefined;
         const updated = createCard(isResolved ? { ...current, versions: [] } : current);
         updated.append(
           isResolved
             ? createNotice("ok", "This conflict is already resolved.")
             : createNotice(
                 "warning",
-                isChanged ? "The versions have changed; choose again." : formatError(error),
+                renamed !== undefined
+                  ? "The file was renamed; choose again."
+                  : isChanged
+                    ? "The versions have changed; choose again."
+                    : formatError(error),
               ),
         );
         card.replaceWith(updated);
@@ -135,6 +142,30 @@ export function createConflictsView(selectedFolder, after, deviceName) {
       ]);
     },
   };
+}
+
+/**
+ * Returns the listed conflict that has one of the versions of `conflict`, which a rename preserves.
+ *
+ * @param {Conflict} conflict
+ * @returns {Promise<Conflict | undefined>}
+ */
+async function findRenamedConflict({ folder, versions }) {
+  const versionIds = new Set(versions.map(({ version }) => version));
+  /** @type {string | undefined} */
+  let after = "";
+  while (after !== undefined) {
+    /** @type {Page<Conflict>} */
+    const page = await sendRequest("GET", "folder/conflicts", { folder, after });
+    const match = page.items.find((other) =>
+      other.versions.some(({ version }) => versionIds.has(version)),
+    );
+    if (match !== undefined) {
+      return match;
+    }
+    after = page.next_cursor ?? undefined;
+  }
+  return undefined;
 }
 
 /**

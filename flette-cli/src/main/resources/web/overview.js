@@ -262,7 +262,9 @@ function createFolderState(name, folder, badge, peakCount) {
           "div",
           {},
           "Withheld files are only on this computer. Either they are older than the folder's history, so a colleague may have deleted or replaced them, or they were ignored until a rule in .fletteignore went missing.",
-          createHint("Delete the ones that nobody needs and move private ones away, then publish the rest."),
+          createHint(
+            "Delete the ones that nobody needs and move private ones away, then publish the rest.",
+          ),
         ),
         createButton("Publish withheld files", () =>
           sendRequest("POST", "withheld/publish", { folder: name }),
