@@ -29,6 +29,7 @@ const STATES = /** @type {const} */ ({
   DRAINING: ["neutral", "Draining"],
   DRAINED: ["neutral", "Drained"],
   FULL: ["warning", "Full"],
+  FAILING: ["error", "Failing"],
   UNREACHABLE: ["error", "Offline"],
 });
 

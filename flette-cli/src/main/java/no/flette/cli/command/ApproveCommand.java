@@ -9,6 +9,9 @@ import java.util.stream.Collectors;
 import no.flette.cli.setup.AdminSession;
 import no.flette.cli.setup.GridEditor;
 import no.flette.cli.setup.SetupFiles;
+import no.flette.grid.placement.Placement;
+import no.flette.grid.placement.QuorumRule;
+import no.flette.grid.rpc.ProtocolVersion;
 import no.flette.grid.trust.EnrollmentRequest;
 import no.flette.grid.trust.EnrollmentRequests;
 import no.flette.grid.trust.Membership;
@@ -61,10 +64,20 @@ final class ApproveCommand extends AdminChangeCommand {
               + " shares. Drain a server that still works instead.")
   @Nullable Integer replacedNumber;
 
+  @Option(
+      names = "--force",
+      description =
+          "Add servers although too many others are unreachable. If those are running, a device"
+              + " that reaches only them reports 'synced' without the newest saves.")
+  boolean isForced;
+
   @Override
   void editGrid(GridEditor editor, AdminSession session) throws IOException {
     List<EnrollmentRequest> requests = readRequests(session.getMembership());
     if (replacedNumber == null) {
+      if (!isForced) {
+        checkServersCanBeAdded(session, requests);
+      }
       editor.approveRequests(requests);
     } else if (requests.size() == 1
         && requests.getFirst() instanceof EnrollmentRequest.ForServer server) {
@@ -84,10 +97,41 @@ final class ApproveCommand extends AdminChangeCommand {
     }
   }
 
+  /** Servers that do not learn of a new one must be too few to complete a barrier by themselves. */
+  private static void checkServersCanBeAdded(AdminSession session, List<EnrollmentRequest> requests)
+      throws IOException {
+    Membership membership = session.getPublishedMembership();
+    int serverCount = membership.listServers().size();
+    int unreachableCount = session.getLastExchange().failures().size();
+    boolean addsServer =
+        requests.stream()
+            .anyMatch(request ->
+                request instanceof EnrollmentRequest.ForServer server
+                    && !membership.wasEnrolled(server.identity().fingerprint()));
+    if (addsServer
+        && serverCount >= Placement.HOLDER_COUNT
+        && !membership.listDevices().isEmpty()
+        && !session.isDisconnected()
+        && unreachableCount >= QuorumRule.getBarrierCount(serverCount)) {
+      throw new IOException(
+          "%d of %d servers are unreachable, and their devices would miss the saves on a new server; reconnect them, use --replace for a lost one, or add --force if they are stopped"
+              .formatted(unreachableCount, serverCount));
+    }
+  }
+
   /** A mistyped number would discard the shares of a working server. */
   private static void checkServerIsLost(AdminSession session, int number, EnrollmentRequest request)
       throws IOException {
-    for (ServerInfo server : session.getLastExchange().reachedServers()) {
+    List<ServerInfo> runningServers = new ArrayList<>(session.getLastExchange().reachedServers());
+    session
+        .getLastExchange()
+        .failures()
+        .forEach((server, message) -> {
+          if (ProtocolVersion.isMismatchMessage(message)) {
+            runningServers.add(server);
+          }
+        });
+    for (ServerInfo server : runningServers) {
       if (server.number() == number
           && !server.fingerprint().equals(request.identity().fingerprint())) {
         throw new IOException(

@@ -84,13 +84,14 @@ final class GridText {
           .formatted(server.number(), server.address(), state, server.failure());
     }
     return ROW_FORMAT.formatted(
-        server.number(),
-        server.address(),
-        state,
-        formatBytes(server.shareBytes()),
-        formatBytes(server.usableBytes()),
-        server.commitCount(),
-        server.pendingRepairCount());
+            server.number(),
+            server.address(),
+            state,
+            formatBytes(server.shareBytes()),
+            formatBytes(server.usableBytes()),
+            server.commitCount(),
+            server.pendingRepairCount())
+        + (server.failure().isEmpty() ? "" : "  (%s)".formatted(server.failure()));
   }
 
   private static String formatProblem(VerifyReport.Problem problem) {

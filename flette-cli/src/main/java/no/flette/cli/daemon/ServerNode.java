@@ -7,6 +7,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import no.flette.cli.home.Home;
+import no.flette.cli.home.HomeReserve;
 import no.flette.cli.home.ServerSettings;
 import no.flette.cli.monitor.Monitor;
 import no.flette.cli.monitor.NodeReports;
@@ -28,6 +29,7 @@ public record ServerNode(Home home, ServerSettings settings) implements Node {
   @Override
   public Running startNode(Context context) throws IOException {
     Files.createDirectories(home.getDataDirectory());
+    HomeReserve.releaseDataReserve(home);
     StorageServer server =
         StorageServer.startServer(
             context.environment(),
@@ -37,6 +39,7 @@ public record ServerNode(Home home, ServerSettings settings) implements Node {
             FileSystems.openRoot(home.getDataDirectory()),
             context.trackStores().apply(SqliteStore.createFactory(home.getDataDirectory())),
             ServerConfig.DEFAULT.withRepairAfter(settings.repairAfter()));
+    HomeReserve.fillDataReserve(home);
     Monitor monitor =
         new Monitor(
             context.loop(),

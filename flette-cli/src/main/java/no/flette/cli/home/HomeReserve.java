@@ -8,7 +8,7 @@ import java.util.concurrent.ThreadLocalRandom;
 import no.flette.platform.Workers;
 import org.slf4j.LoggerFactory;
 
-/** A file in a device's home whose space lets the daemon and its commands write on a full disk. */
+/** A file in a home whose space lets the daemon and its commands write on a full disk. */
 public final class HomeReserve {
   private static final int FULL_BYTES = 4 << 20;
 
@@ -20,14 +20,14 @@ public final class HomeReserve {
   /** Creates or completes the reserve, unless the disk is full. */
   public static void fillReserve(Home home) throws IOException {
     if (getSize(home) < FULL_BYTES && !DiskSpace.isDiskFull(home)) {
-      writeReserve(home, FULL_BYTES);
+      writeReserve(getFile(home), FULL_BYTES);
     }
   }
 
   /** Gives most of the reserve to the indexes, which need space before they can evict files. */
   public static void releaseForIndexes(Home home) throws IOException {
     if (getSize(home) > CONTROL_BYTES && DiskSpace.isDiskFull(home)) {
-      writeReserve(home, CONTROL_BYTES);
+      writeReserve(getFile(home), CONTROL_BYTES);
     }
   }
 
@@ -42,14 +42,38 @@ public final class HomeReserve {
     try {
       writes.run();
     } finally {
-      writeReserve(home, size);
+      writeReserve(getFile(home), size);
     }
   }
 
-  private static void writeReserve(Home home, int size) {
+  /** Frees the reserve in a server's data directory if opening the index may need its space. */
+  public static void releaseDataReserve(Home home) throws IOException {
+    if (getUsableDataBytes(home) < FULL_BYTES) {
+      Files.deleteIfExists(getDataFile(home));
+    }
+  }
+
+  /** Completes the reserve in a server's data directory, from at most half of the free space. */
+  public static void fillDataReserve(Home home) throws IOException {
+    long size = getDataFile(home).toFile().length();
+    if (size < FULL_BYTES) {
+      writeReserve(
+          getDataFile(home), (int) Math.min(FULL_BYTES, size + getUsableDataBytes(home) / 2));
+    }
+  }
+
+  private static long getUsableDataBytes(Home home) throws IOException {
+    return Files.getFileStore(home.getDataDirectory()).getUsableSpace();
+  }
+
+  private static Path getDataFile(Home home) {
+    return home.getDataDirectory().resolve("reserve");
+  }
+
+  private static void writeReserve(Path file, int size) {
     // Zeros would occupy no space on a file system that compresses.
     byte[] block = new byte[64 << 10];
-    try (OutputStream output = Files.newOutputStream(getFile(home))) {
+    try (OutputStream output = Files.newOutputStream(file)) {
       for (int offset = 0; offset < size; offset += block.length) {
         ThreadLocalRandom.current().nextBytes(block);
         output.write(block);

@@ -92,6 +92,9 @@ public final class NodeReports {
     } else if (status.getIsRecovering()) {
       report.addProblem("the server is catching up with its peers");
     }
+    if (!status.getFailure().isEmpty()) {
+      report.addProblem(status.getFailure());
+    }
     if (status.getIsFull()) {
       report.addProblem("the disk is full");
     }

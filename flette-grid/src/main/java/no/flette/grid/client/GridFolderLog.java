@@ -24,6 +24,7 @@ import no.flette.grid.content.Upload;
 import no.flette.grid.format.ParsedCheckpoint;
 import no.flette.grid.format.SignedCommit;
 import no.flette.grid.log.FolderLog;
+import no.flette.grid.log.SegmentLostException;
 import no.flette.grid.pool.GridServer;
 import no.flette.grid.pool.ServerPool;
 import no.flette.grid.proto.Notification;
@@ -42,6 +43,7 @@ import no.flette.grid.writer.AbandonedSegments;
 import no.flette.grid.writer.CommitPublisher;
 import no.flette.grid.writer.SegmentWriter;
 import no.flette.platform.Environment;
+import no.flette.platform.Errors;
 import no.flette.platform.Lane;
 import no.flette.platform.Scheduler;
 import org.jspecify.annotations.Nullable;
@@ -64,6 +66,7 @@ final class GridFolderLog implements FolderLog, ServerPool.Listener {
   private final Identity identity;
   private final CheckpointCatalog catalog;
   private final BaseCheckpoints baseCheckpoints;
+  private DotSet lostSegmentDots = DotSet.EMPTY;
   private @Nullable Reader reader;
   private @Nullable CheckpointWriter checkpointWriter;
   private @Nullable LostCommitRepair lostCommitRepair;
@@ -173,7 +176,7 @@ final class GridFolderLog implements FolderLog, ServerPool.Listener {
             getReader().barriers(),
             getReader().listener().getCommitStore(),
             commitBarrier,
-            checkpointWriter::notifyLostDots);
+            this::reportLostDots);
     lostCommitRepair.requestCheck();
     new AbandonedSegments(
             pool,
@@ -227,7 +230,11 @@ final class GridFolderLog implements FolderLog, ServerPool.Listener {
   @Override
   public CompletableFuture<Void> publishCommit(ByteString commit) {
     notifyCheckpointWriter();
-    return publisher.publishCommit(commit);
+    return publisher
+        .publishCommit(commit)
+        .whenComplete((_, error) ->
+            Errors.findCause(error, SegmentLostException.class)
+                .ifPresent(lost -> reportLostSegment(lost.getDots())));
   }
 
   @Override
@@ -294,6 +301,21 @@ final class GridFolderLog implements FolderLog, ServerPool.Listener {
   private void saveOwnCommit(SignedCommit commit) {
     if (reader != null) {
       reader.listener().getCommitStore().saveCommit(commit.firstDot(), commit.encodeSummary());
+    }
+  }
+
+  /** Servers may announce its commit, and readers wait for that until a checkpoint covers it. */
+  private void reportLostSegment(DotSet dots) {
+    lostSegmentDots = lostSegmentDots.computeUnion(dots);
+    reportLostDots(DotSet.EMPTY);
+  }
+
+  private void reportLostDots(DotSet lostCommitDots) {
+    lostSegmentDots = lostSegmentDots.computeDifference(catalog.getCoveredDots());
+    if (checkpointWriter != null) {
+      checkpointWriter.notifyLostDots(
+          lostCommitDots.computeUnion(
+              lostSegmentDots.intersect(getReader().listener().getKnowledge())));
     }
   }
 

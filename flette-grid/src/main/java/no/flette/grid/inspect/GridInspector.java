@@ -227,7 +227,10 @@ public final class GridInspector {
     int pendingRepairCount =
         Math.max(
             status.getPendingRepairCount(),
-            Collections.disjoint(status.getUnreadServersList(), reachableServers) ? 0 : 1);
+            status.getFailure().isEmpty()
+                    && Collections.disjoint(status.getUnreadServersList(), reachableServers)
+                ? 0
+                : 1);
     return new GridStatus.Server(
         server.number(),
         server.address(),
@@ -237,7 +240,7 @@ public final class GridInspector {
         status.getCommitCount(),
         pendingRepairCount,
         replacedServers,
-        answer.failure());
+        answer.isFailure() ? answer.failure() : status.getFailure());
   }
 
   private static State getState(ServerInfo server, ServerStatus status, int pendingRepairCount) {
@@ -246,6 +249,9 @@ public final class GridInspector {
     }
     if (server.isDraining()) {
       return State.DRAINING;
+    }
+    if (!status.getFailure().isEmpty()) {
+      return State.FAILING;
     }
     if (status.getIsFull()) {
       return State.FULL;

@@ -19,6 +19,8 @@ public record GridStatus(int minShareCount, List<Server> servers) {
   public enum State {
     UNREACHABLE,
     RECOVERING,
+    /** Answers, but its disk or its network keeps it from doing its part. */
+    FAILING,
     FULL,
     REPAIRING,
     DRAINING,
@@ -33,7 +35,7 @@ public record GridStatus(int minShareCount, List<Server> servers) {
    * @param pendingRepairCount incomplete segments and damaged extents, capped at 1,000
    * @param replacedServers the missing or draining servers whose segments this one has taken its
    *     part of
-   * @param failure why the server is unreachable; otherwise empty
+   * @param failure why the server is unreachable or cannot do its part; otherwise empty
    */
   public record Server(
       int number,
@@ -70,7 +72,10 @@ public record GridStatus(int minShareCount, List<Server> servers) {
     // A full or draining server keeps its shares, but substitutes for no other.
     long writableCount =
         reachable.stream()
-            .filter(server -> server.state() != State.FULL && server.isActiveIn(membership))
+            .filter(server ->
+                server.state() != State.FULL
+                    && server.failure().isEmpty()
+                    && server.isActiveIn(membership))
             .count();
     int listedCount =
         Placement.HOLDER_COUNT

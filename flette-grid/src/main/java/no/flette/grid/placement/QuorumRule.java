@@ -2,6 +2,7 @@ package no.flette.grid.placement;
 
 import java.util.Map;
 import no.flette.core.ServerSet;
+import no.flette.grid.coding.ReedSolomon;
 
 /**
  * Decides whether some of {@code servers} together have every acknowledged commit. Such a commit is
@@ -18,6 +19,21 @@ public record QuorumRule(ServerSet servers) {
 
   public boolean hasQuorum(Map<Integer, ServerSet> answers) {
     return answers.size() >= getSufficientCount(servers.numbers().size())
+        || areOthersWrittenOff(answers);
+  }
+
+  /**
+   * Returns how many answers complete a barrier without any write-off. Fewer than 3 never do, so 1
+   * or 2 servers that are cut off need not learn of a new server before it takes writes.
+   */
+  public static int getBarrierCount(int serverCount) {
+    return Math.max(ReedSolomon.FRAGMENT_COUNT, getSufficientCount(serverCount));
+  }
+
+  /** {@code reportedServerCount} is the largest size of the grid that an answer has named. */
+  public boolean hasBarrierQuorum(Map<Integer, ServerSet> answers, int reportedServerCount) {
+    return answers.size()
+            >= getBarrierCount(Math.max(servers.numbers().size(), reportedServerCount))
         || areOthersWrittenOff(answers);
   }
 

@@ -2,15 +2,21 @@ package no.flette.grid.pool;
 
 import java.io.IOException;
 import java.util.ArrayDeque;
+import java.util.List;
 import java.util.Optional;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
+import java.util.stream.Stream;
+import no.flette.grid.format.FormatException;
+import no.flette.grid.format.PackRanges;
+import no.flette.grid.format.WireTypes;
 import no.flette.grid.proto.Failure;
 import no.flette.grid.proto.Notification;
 import no.flette.grid.proto.Ping;
 import no.flette.grid.proto.Request;
 import no.flette.grid.proto.Response;
+import no.flette.grid.proto.Share;
 import no.flette.grid.rpc.RemoteException;
 import no.flette.grid.rpc.RpcChannel;
 import no.flette.grid.rpc.ServerLink;
@@ -120,8 +126,15 @@ public final class GridServer implements TransferScheduler.Destination {
 
   /** A response completes the result in the task that received it, and a failure in a new task. */
   public CompletableFuture<Response> sendRequest(Lane lane, Request request) {
+    boolean mayEndRefusals = health.hasRefusedShares() && hasDataShares(request);
     return getLink(lane)
         .sendRequest(request)
+        .thenApply(response -> {
+          if (mayEndRefusals) {
+            health.recordStoredShares();
+          }
+          return response;
+        })
         .exceptionallyComposeAsync(
             error -> {
               if (RemoteException.hasCode(
@@ -183,6 +196,21 @@ public final class GridServer implements TransferScheduler.Destination {
   @Override
   public String toString() {
     return "server " + number;
+  }
+
+  /** Deletes and checkpoints use the reserve, so they say nothing about the space for a save. */
+  private static boolean hasDataShares(Request request) {
+    try {
+      return !PackRanges.isForReclamation(
+          WireTypes.fromRangeProtos(
+              Stream.of(
+                      request.getPutShares().getSharesList(), request.getPrepare().getSharesList())
+                  .flatMap(List::stream)
+                  .map(Share::getRange)
+                  .toList()));
+    } catch (FormatException e) {
+      throw new IllegalArgumentException("the request has a malformed range", e);
+    }
   }
 
   private long countReceivedBytes() {

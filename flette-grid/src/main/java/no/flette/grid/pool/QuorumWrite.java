@@ -12,6 +12,8 @@ import java.util.function.Supplier;
 import no.flette.core.ServerSet;
 import no.flette.grid.placement.Sites;
 import no.flette.grid.pool.AttemptGroup.Attempt;
+import no.flette.grid.proto.Failure;
+import no.flette.grid.rpc.RemoteException;
 import no.flette.platform.Lane;
 import no.flette.platform.Scheduler;
 import org.jspecify.annotations.Nullable;
@@ -26,6 +28,11 @@ public final class QuorumWrite {
   /** The write to one server. */
   public interface Action {
     CompletableFuture<Void> writeToServer(Attempt attempt);
+
+    /** Returns whether a write to fewer than 10 servers only leaves garbage. */
+    default boolean isUselessWithoutQuorum() {
+      return true;
+    }
 
     /** Called once for each tried server that is not a holder, after its attempt has ended. */
     default void releaseServer(GridServer server, boolean hasQuorum) {}
@@ -84,7 +91,7 @@ public final class QuorumWrite {
       finishWrite(/* hasQuorum= */ true);
       return;
     }
-    planned.stream()
+    selectNextServers(planned).stream()
         .filter(number -> !triedNumbers.get(number))
         .map(pool::getServer)
         .toList()
@@ -97,6 +104,29 @@ public final class QuorumWrite {
       siteLimitTimer =
           pool.getEnvironment().scheduler().scheduleTask(SITE_LIMIT_TIMEOUT, this::removeSiteLimit);
     }
+  }
+
+  /**
+   * Servers that were full go first if the write needs them. Otherwise each retry would leave
+   * another copy of its shares on all the others.
+   */
+  private List<Integer> selectNextServers(List<Integer> planned) {
+    if (!action.isUselessWithoutQuorum()) {
+      return planned;
+    }
+    if (planned.size() < HOLDER_COUNT
+        && lastFailure != null
+        && RemoteException.hasCode(lastFailure, Failure.Code.DISK_FULL)) {
+      return List.of();
+    }
+    List<Integer> fullNumbers =
+        listNumbers(
+            pool.listReachableServers().stream()
+                .filter(
+                    server -> server.getHealth().hasRefusedShares() && !holders.contains(server))
+                .toList());
+    List<Integer> refusing = planned.stream().filter(fullNumbers::contains).toList();
+    return refusing.isEmpty() ? planned : refusing;
   }
 
   /** Selects among the finished servers, then the timely ones, then those not tried yet. */

@@ -21,9 +21,11 @@ public final class ServerHealth {
   private long lastReceivedBytes;
   private int overdueRequestCount;
   private boolean isProbeOutstanding;
+  private boolean hasRefusedShares;
   private long probeDeadlineNanos = Long.MAX_VALUE;
   private long penaltyEndNanos = Long.MIN_VALUE;
   private long diskFullEndNanos = Long.MIN_VALUE;
+  private long slowDiskEndNanos = Long.MIN_VALUE;
 
   ServerHealth(LongSupplier receivedBytes) {
     this.receivedBytes = receivedBytes;
@@ -42,6 +44,18 @@ public final class ServerHealth {
 
   void recordDiskFull(long nowNanos) {
     diskFullEndNanos = nowNanos + DISK_FULL_PENALTY.toNanos();
+    hasRefusedShares = true;
+  }
+
+  void recordStoredShares() {
+    hasRefusedShares = false;
+  }
+
+  /**
+   * Returns whether the server has stored no share of a save since it last reported a full disk.
+   */
+  boolean hasRefusedShares() {
+    return hasRefusedShares;
   }
 
   /** Returns false if the previous probe is still unanswered, which makes another one redundant. */
@@ -66,18 +80,27 @@ public final class ServerHealth {
     probeDeadlineNanos = Long.MAX_VALUE;
   }
 
-  /** Returns whether the server has not answered a probe that its peers answered long before. */
+  /** Records what the answer to a probe says about the server's disk. */
+  void setDiskSlow(boolean isSlow, long nowNanos) {
+    slowDiskEndNanos = isSlow ? nowNanos + MAX_PENALTY.toNanos() : Long.MIN_VALUE;
+  }
+
+  /**
+   * Returns whether the server has not answered a probe that its peers answered long before, or has
+   * answered that its disk does not.
+   */
   public boolean isUnresponsive(long nowNanos) {
     if (nowNanos >= probeDeadlineNanos && receivedBytes.getAsLong() != lastReceivedBytes) {
       lastReceivedBytes = receivedBytes.getAsLong();
       probeDeadlineNanos = nowNanos + PROGRESS_EXTENSION.toNanos();
     }
-    return nowNanos >= probeDeadlineNanos;
+    return nowNanos >= probeDeadlineNanos || nowNanos < slowDiskEndNanos;
   }
 
   /** Returns whether the server is worth trying in place of a faster one at another site. */
   public boolean isUsableAcrossSites(long nowNanos) {
     return !isDiskFull(nowNanos)
+        && nowNanos >= slowDiskEndNanos
         && (!isUnresponsive(nowNanos)
             || nowNanos - probeDeadlineNanos < CROSS_SITE_PROBE_TIMEOUT.toNanos());
   }

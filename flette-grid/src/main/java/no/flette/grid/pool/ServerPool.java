@@ -253,8 +253,12 @@ public final class ServerPool {
             .scheduler()
             .observeFuture(
                 server.sendPing(server.chooseProbeLane()),
-                _ -> {
+                response -> {
                   server.getHealth().finishProbe();
+                  server
+                      .getHealth()
+                      .setDiskSlow(
+                          response.getIsDiskSlow(), environment.clock().getMonotonicNanos());
                   answered.add(server);
                   if (answered.size() == PROBE_SAMPLE_COUNT) {
                     limitProbes(startNanos);

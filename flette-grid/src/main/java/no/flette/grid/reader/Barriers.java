@@ -34,7 +34,7 @@ public final class Barriers {
     /** Those that have answered since the last poll. */
     private final Set<GridServer> answeredServers = new LinkedHashSet<>();
 
-    private final Map<GridServer, ServerSet> writeOffsByServer = new LinkedHashMap<>();
+    private final Map<GridServer, BarrierAnswer> answersByServer = new LinkedHashMap<>();
     private final boolean isPartial;
     private boolean isPollScheduled;
 
@@ -44,15 +44,24 @@ public final class Barriers {
 
     private boolean hasEnoughAnswers() {
       Map<Integer, ServerSet> answers = new TreeMap<>();
-      writeOffsByServer.forEach(
-          (server, writtenOff) -> answers.put(server.getNumber(), writtenOff));
+      answersByServer.forEach(
+          (server, answer) -> answers.put(server.getNumber(), answer.writtenOff()));
+      int serverCount =
+          answersByServer.values().stream().mapToInt(BarrierAnswer::serverCount).max().orElse(0);
       return !answers.isEmpty()
           && (isPartial
-              ? writeOffsByServer.keySet().containsAll(pool.listReachableServers())
-              : pool.getQuorumRule().hasQuorum(answers));
+              ? answersByServer.keySet().containsAll(pool.listReachableServers())
+              : pool.getQuorumRule().hasBarrierQuorum(answers, serverCount));
     }
 
-    /** Asks again, because the majority that has answered may have written off the others since. */
+    private boolean awaitsSubstitutes() {
+      return answersByServer.values().stream()
+          .anyMatch(answer -> answer.serverCount() > pool.getServerCount());
+    }
+
+    /**
+     * Asks again, because servers may have written off the others or replaced removed ones since.
+     */
     private void pollWriteOffs() {
       isPollScheduled = false;
       askedFeeds.removeIf(feed -> answeredServers.contains(feed.getServer()));
@@ -62,7 +71,7 @@ public final class Barriers {
 
     void advanceRound() {
       // The pool has one open GridServer per number, so these have distinct numbers.
-      writeOffsByServer.keySet().removeIf(GridServer::isClosed);
+      answersByServer.keySet().removeIf(GridServer::isClosed);
       if (hasEnoughAnswers()) {
         rounds.remove(this);
         inbox.completeWhenMerged(catalog.getCoveredDots(), isPartial, result);
@@ -70,7 +79,7 @@ public final class Barriers {
       }
       if (!isPartial
           && !isPollScheduled
-          && pool.getQuorumRule().isMajority(writeOffsByServer.size())) {
+          && (pool.getQuorumRule().isMajority(answersByServer.size()) || awaitsSubstitutes())) {
         isPollScheduled = true;
         scheduler.scheduleTask(WRITE_OFF_POLL_INTERVAL, this::pollWriteOffs);
       }
@@ -78,9 +87,9 @@ public final class Barriers {
         if (!answeredServers.contains(feed.getServer()) && askedFeeds.add(feed)) {
           scheduler.observeFuture(
               feed.awaitBarrier(isPartial),
-              writtenOff -> {
+              answer -> {
                 answeredServers.add(feed.getServer());
-                writeOffsByServer.put(feed.getServer(), writtenOff);
+                answersByServer.put(feed.getServer(), answer);
                 if (rounds.contains(this)) {
                   advanceRound();
                 }

@@ -72,18 +72,15 @@ public final class FeedSet {
       return channel.sendRequest(request.setFolderId(folderId).build());
     }
 
-    /**
-     * Completes when the feed has announced all that the server held at this call.
-     *
-     * @return the peers that the server has written off
-     */
-    CompletableFuture<ServerSet> awaitBarrier(boolean isPartial) {
+    /** Completes when the feed has announced all that the server held at this call. */
+    CompletableFuture<BarrierAnswer> awaitBarrier(boolean isPartial) {
       return sendRequest(
               Request.newBuilder().setBarrier(Barrier.newBuilder().setIsPartial(isPartial)))
           .thenCompose(response -> {
             try {
               ServerSet writtenOff = WireTypes.toServerSet(response.getWrittenOffServers());
-              return awaitAnnouncements().thenApply(_ -> writtenOff);
+              return awaitAnnouncements()
+                  .thenApply(_ -> new BarrierAnswer(writtenOff, response.getBarrierServerCount()));
             } catch (FormatException e) {
               return CompletableFuture.failedFuture(e);
             }

@@ -30,6 +30,11 @@ public final class ProtocolVersion {
         : failure;
   }
 
+  /** Returns whether {@code message} is that of a refusal by a server of another version. */
+  public static boolean isMismatchMessage(String message) {
+    return message.contains("; upgrade Flette on ");
+  }
+
   static boolean isMismatch(IOException failure) {
     return RemoteException.hasCode(failure, Failure.Code.UNSUPPORTED_VERSION);
   }

@@ -46,6 +46,11 @@ public final class RpcChannel {
 
     void onNotification(Notification notification);
 
+    /** Returns whether requests are waiting for the disk, which the answer to a Ping reports. */
+    default boolean isDiskSlow() {
+      return false;
+    }
+
     /** Called once, as the last event and in a task of its own, before pending requests fail. */
     void onClose(IOException cause);
   }

@@ -168,7 +168,10 @@ public final class RpcServer implements Closeable {
         case HELLO -> answerHello(request.getHello());
         case PING ->
             CompletableFuture.completedFuture(
-                Response.newBuilder().setWallMillis(environment.clock().getWallMillis()).build());
+                Response.newBuilder()
+                    .setWallMillis(environment.clock().getWallMillis())
+                    .setIsDiskSlow(Objects.requireNonNull(handler).isDiskSlow())
+                    .build());
         case BODY_NOT_SET ->
             RpcChannel.refuseRequest(Failure.Code.MALFORMED, "request has no body of a known type");
         default -> Objects.requireNonNull(handler).onRequest(request);

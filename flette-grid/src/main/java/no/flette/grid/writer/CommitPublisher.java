@@ -1,9 +1,11 @@
 package no.flette.grid.writer;
 
 import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
 import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.BitSet;
+import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -16,6 +18,9 @@ import no.flette.grid.pool.AttemptGroup.Attempt;
 import no.flette.grid.pool.GridServer;
 import no.flette.grid.pool.QuorumWrite;
 import no.flette.grid.pool.ServerPool;
+import no.flette.grid.proto.CheckRanges;
+import no.flette.grid.proto.Request;
+import no.flette.grid.proto.SegmentHeader;
 import no.flette.grid.transfer.ShareTransfer;
 import no.flette.platform.Futures;
 import no.flette.platform.Lane;
@@ -109,6 +114,11 @@ public final class CommitPublisher {
           }
 
           @Override
+          public boolean isUselessWithoutQuorum() {
+            return false;
+          }
+
+          @Override
           public void releaseServer(GridServer server, boolean hasQuorum) {
             // Without a quorum every prepared copy is still needed. Abort never affects a commit.
             if (hasQuorum) {
@@ -117,7 +127,11 @@ public final class CommitPublisher {
           }
         };
     scheduler.observeFuture(
-        transfer.writeQuorum(Lane.INTERACTIVE, commit.holders(), action),
+        transfer
+            .writeQuorum(Lane.INTERACTIVE, commit.holders(), action)
+            .exceptionallyCompose(error ->
+                askDrainingServers(publication.pending(), lackingServers)
+                    .thenCompose(_ -> CompletableFuture.failedFuture(error))),
         _ -> {
           onRoundEnd.run();
           if (failed.isEmpty() && activeRetryCount == 0) {
@@ -138,6 +152,39 @@ public final class CommitPublisher {
           }
           onRoundEnd.run();
         });
+  }
+
+  /** Adds those to {@code lackingServers} that lack a range. No write has asked them. */
+  private CompletableFuture<Void> askDrainingServers(PendingCommit pending, BitSet lackingServers) {
+    if (lackingServers.isEmpty()) {
+      return CompletableFuture.completedFuture(null);
+    }
+    Request request;
+    try {
+      request =
+          Request.newBuilder()
+              .setFolderId(pending.commit().folder().value())
+              .setCheckRanges(
+                  CheckRanges.newBuilder()
+                      .addAllRanges(SegmentHeader.parseFrom(pending.header()).getReferencesList()))
+              .build();
+    } catch (InvalidProtocolBufferException e) {
+      return CompletableFuture.failedFuture(e);
+    }
+    List<Integer> writableNumbers = pool.listWritableNumbers();
+    return Futures.awaitAll(
+        pool.listReachableServers().stream()
+            .filter(server -> !writableNumbers.contains(server.getNumber()))
+            .map(server ->
+                Futures.ignoreIoFailure(
+                    server
+                        .sendRequest(Lane.INTERACTIVE, request)
+                        .thenAccept(response -> {
+                          if (response.getMissingRanges().getRangesCount() > 0) {
+                            lackingServers.set(server.getNumber());
+                          }
+                        })))
+            .toList());
   }
 
   private void recordFailure(Publication publication, IOException error) {

@@ -22,6 +22,7 @@ import no.flette.server.proto.CommitRecord;
 import no.flette.server.store.CommitKey;
 import no.flette.server.store.ShareStore;
 import no.flette.server.store.StoredCommit;
+import no.flette.server.store.WritePurpose;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -123,7 +124,11 @@ public final class CommitLog {
             .setIsSubstitute(isNewPin)
             .build();
     scheduler.observeFuture(
-        store.putCommit(commit.folder(), header, record),
+        store.putCommit(
+            announcement.getIsLive() ? WritePurpose.COMPLETION : WritePurpose.COMMIT_COPY,
+            commit.folder(),
+            header,
+            record),
         _ -> finishWrite(write, null),
         failure -> finishWrite(write, failure));
     return write.result();

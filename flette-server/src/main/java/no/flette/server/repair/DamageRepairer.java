@@ -4,6 +4,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import no.flette.core.PackRange;
 import no.flette.core.ServerSet;
+import no.flette.grid.format.PackRanges;
 import no.flette.platform.Futures;
 import no.flette.platform.Lane;
 import no.flette.server.repair.TableSweep.Progress;
@@ -37,8 +38,32 @@ final class DamageRepairer {
     List<Extent> extents =
         store.getExtents().listExtents(Table.DAMAGED_EXTENT, fromKey, PARALLEL_EXTENT_COUNT);
     return CompletableFuture.allOf(
-            extents.stream().map(this::repairExtent).toArray(CompletableFuture<?>[]::new))
+            extents.stream()
+                .filter(this::isReferenced)
+                .map(this::repairExtent)
+                .toArray(CompletableFuture<?>[]::new))
         .thenApply(_ -> new Progress(extents.getLast().encodeKey(Table.DAMAGED_EXTENT), true));
+  }
+
+  /**
+   * Counts the referenced ones among the first {@code limit} damaged extents, and 1 for any more.
+   */
+  int countRepairs(int limit) {
+    List<Extent> extents =
+        store
+            .getExtents()
+            .listExtents(Table.DAMAGED_EXTENT, Table.DAMAGED_EXTENT.encodeKey(), limit);
+    return Math.max(
+        (int) extents.stream().filter(this::isReferenced).count(), extents.size() == limit ? 1 : 0);
+  }
+
+  /** No peer may have the shares of an interrupted upload, and nothing needs them. */
+  private boolean isReferenced(Extent extent) {
+    PackRange range = extent.getRange();
+    return !PackRanges.subtractRanges(
+            List.of(range),
+            store.getReferences().findUnreferencedRanges(extent.folderId(), range.packId()))
+        .isEmpty();
   }
 
   /** Reads the extent again first: after a transient failure, no peer is needed. */

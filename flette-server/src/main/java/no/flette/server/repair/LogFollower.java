@@ -3,6 +3,7 @@ package no.flette.server.repair;
 import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import no.flette.core.ServerSet;
@@ -58,6 +59,7 @@ final class LogFollower {
   private long checkpointDigest;
   private boolean isBehind;
   private boolean isRunning;
+  private boolean lacksSpace;
 
   LogFollower(
       Scheduler scheduler,
@@ -85,6 +87,22 @@ final class LogFollower {
   /** Returns whether some entries were not yet filtered with the servers that are available now. */
   boolean isRescanning() {
     return state.hasRescanCursor() || !isFilteredWith(peers.getAvailability());
+  }
+
+  boolean wasIntact() {
+    return state.getWasIntact();
+  }
+
+  /** Returns whether the last import failed because this server's disk is full. */
+  boolean lacksSpace() {
+    return lacksSpace;
+  }
+
+  /** Returns the removed servers that were still available when some entries were last filtered. */
+  List<Integer> listRemovedServers() {
+    return listFilterServers().stream()
+        .filter(number -> peers.getMembership().findServer(number).isEmpty())
+        .toList();
   }
 
   /** Starts the next step, if there is one and none is running. */
@@ -128,10 +146,20 @@ final class LogFollower {
       needsRescan |=
           number != self && getHoldingLevel(next, number) < getHoldingLevel(state, number);
     }
-    if (needsRescan && state.getCursor().getSequence() > 0) {
-      next.setRescanCursor(LogCursor.getDefaultInstance());
+    // A log that was empty may have grown unnoticed, which matters to barriers after a removal.
+    if (needsRescan && (state.getCursor().getSequence() > 0 || !listRemovedServers().isEmpty())) {
+      next.setRescanCursor(LogCursor.getDefaultInstance())
+          .setScannedServers(WireTypes.toProto(new ServerSet(listFilterServers())));
     }
     saveState(next.build());
+  }
+
+  private List<Integer> listFilterServers() {
+    ByteString servers = state.getAvailableServers().concat(state.getScannedServers());
+    return IntStream.range(0, servers.size())
+        .mapToObj(index -> Byte.toUnsignedInt(servers.byteAt(index)))
+        .distinct()
+        .toList();
   }
 
   private void readPage(boolean isRescan, Availability availability) {
@@ -178,12 +206,13 @@ final class LogFollower {
   }
 
   private void finishPage(boolean isRescan, ImportedPage imported, Availability availability) {
+    lacksSpace = false;
     LogPage page = imported.page();
     PeerCursorRow.Builder next = state.toBuilder();
     if (!isRescan) {
-      next.setCursor(page.getCursor());
+      next.setCursor(page.getCursor()).setWasIntact(state.getWasIntact() || page.getIsIntact());
     } else if (page.getIsComplete()) {
-      next.clearRescanCursor().clearHasSkippedHistory();
+      next.clearRescanCursor().clearHasSkippedHistory().clearScannedServers();
     } else {
       next.setRescanCursor(page.getCursor());
     }
@@ -251,9 +280,10 @@ final class LogFollower {
   }
 
   private void retryLater(IOException failure) {
+    lacksSpace = failure instanceof DiskFullException;
     // A peer may drop a checkpoint between listing and sending it.
     if (peers.isReachable(peer)
-        && !(failure instanceof DiskFullException)
+        && !lacksSpace
         && !RemoteException.hasCode(failure, Failure.Code.UNKNOWN_CHECKPOINT)) {
       LOGGER.warn("Importing the log of server {} failed: {}", peer, failure.toString());
     }

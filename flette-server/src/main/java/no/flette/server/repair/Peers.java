@@ -119,6 +119,10 @@ public final class Peers {
         peer.isMissing || (!peer.isPresent() && missedEarlier.numbers().contains(peer.number)));
   }
 
+  boolean hasMajority() {
+    return 2 * (listReachable().size() + 1) > peers.size() + 1;
+  }
+
   boolean isReachable(int number) {
     Peer peer = peers.get(number);
     return peer != null && peer.link.isUp();
@@ -203,7 +207,7 @@ public final class Peers {
     if (listener == null) {
       return;
     }
-    boolean hasMajority = 2 * (listReachable().size() + 1) > peers.size() + 1;
+    boolean hasMajority = hasMajority();
     for (Peer peer : peers.values()) {
       if (!hasMajority || peer.isPresent()) {
         peer.cancelTimer();

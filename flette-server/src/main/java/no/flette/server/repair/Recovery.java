@@ -8,6 +8,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import no.flette.core.ServerSet;
+import no.flette.grid.coding.ReedSolomon;
 import no.flette.grid.placement.QuorumRule;
 import no.flette.grid.proto.LogPage;
 import no.flette.platform.Scheduler;
@@ -29,6 +30,7 @@ public final class Recovery {
   private final WriteOffs writeOffs;
   private final Map<Integer, Evidence> evidence = new TreeMap<>();
   private final Map<Integer, ServerSet> writeOffsByPeer = new TreeMap<>();
+  private final Map<Integer, List<Integer>> newServersByPeer = new TreeMap<>();
   private final Set<Runnable> listeners = new LinkedHashSet<>();
   private boolean isRecovering = true;
   private boolean isConnecting = true;
@@ -110,6 +112,9 @@ public final class Recovery {
   void addEvidence(int peer, LogPage page, ServerSet writtenOff) {
     writeOffsByPeer.put(peer, writtenOff);
     Evidence previous = evidence.get(peer);
+    if (previous == null && page.getIsIntact()) {
+      newServersByPeer.put(peer, page.getNewServersList());
+    }
     boolean wasNew =
         previous != null
             ? previous.wasNew()
@@ -145,7 +150,20 @@ public final class Recovery {
     answers.put(peers.getSelfNumber(), writeOffs.getServers());
     boolean isExhaustive =
         !isConnecting && evidenceByPeer.keySet().containsAll(peers.listReachable());
-    return RecoveryRule.isCaughtUp(numbers.size(), evidenceByPeer.values(), isExhaustive)
+    return RecoveryRule.isCaughtUp(
+            numbers.size(),
+            evidenceByPeer.entrySet().stream().map(this::adjustEvidence).toList(),
+            isExhaustive)
         || (isExhaustive && new QuorumRule(new ServerSet(numbers)).areOthersWrittenOff(answers));
+  }
+
+  /** A peer that has only just joined has lost nothing, unlike a wiped one. */
+  private Evidence adjustEvidence(Map.Entry<Integer, Evidence> entry) {
+    Evidence reported = entry.getValue();
+    boolean hasJoined =
+        newServersByPeer.size() >= ReedSolomon.FRAGMENT_COUNT
+            && newServersByPeer.values().stream().allMatch(list -> list.contains(entry.getKey()));
+    return new Evidence(
+        reported.isRecovering(), reported.isIntact() || hasJoined, reported.wasNew());
   }
 }

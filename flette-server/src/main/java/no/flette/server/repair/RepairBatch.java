@@ -80,7 +80,7 @@ final class RepairBatch {
         List<PackRange> missing = store.getPins().findMissingRanges(task.key());
         WritePurpose purpose =
             task.key().kind() == SegmentKey.Kind.PAGES
-                ? WritePurpose.RECLAMATION
+                ? WritePurpose.CHECKPOINT_COPY
                 : WritePurpose.DATA.raiseFor(missing);
         rangesBySource
             .computeIfAbsent(

@@ -5,11 +5,13 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
-import java.util.stream.Stream;
+import java.util.TreeSet;
 import no.flette.core.ServerSet;
 import no.flette.grid.format.SignedCommit;
 import no.flette.grid.format.WireTypes;
+import no.flette.grid.placement.Placement;
 import no.flette.grid.proto.DiskState;
 import no.flette.grid.proto.SegmentKey;
 import no.flette.platform.Clock;
@@ -47,10 +49,12 @@ public final class RepairServices {
   private final CheckpointImporter checkpointImporter;
   private final Rebuilder rebuilder;
   private final SegmentRepairer segmentRepairer;
+  private final DamageRepairer damageRepairer;
   private final TableSweep damageSweep;
   private final Trimmer trimmer;
   private final TableSweep trimSweep;
   private final Scrubber scrubber;
+  private final FailureMonitor failureMonitor;
   private final List<Runnable> peerListeners = new ArrayList<>();
   private final Map<Integer, LogFollower> followers = new TreeMap<>();
 
@@ -78,7 +82,7 @@ public final class RepairServices {
         new RateLimiter(scheduler, clock, config.backgroundBytesPerSecond());
     RateLimiter scrubLimiter = new RateLimiter(scheduler, clock, config.backgroundBytesPerSecond());
     segmentRepairer = new SegmentRepairer(scheduler, peers, store, rebuilder, repairLimiter);
-    DamageRepairer damageRepairer = new DamageRepairer(store, rebuilder, repairLimiter);
+    damageRepairer = new DamageRepairer(store, rebuilder, repairLimiter);
     damageSweep =
         new TableSweep(
             scheduler,
@@ -93,6 +97,7 @@ public final class RepairServices {
             fromKey -> !store.getPins().listSubstitutes(fromKey, 1).isEmpty(),
             trimmer::trimSegments);
     scrubber = new Scrubber(scheduler, clock, store, scrubLimiter, config.scrubInterval());
+    failureMonitor = new FailureMonitor(scheduler, peers, store, this::updateDiskState);
     commitLog.addListener(this::handleCommit);
     checkpointLog.addListener(_ -> notifier.reportChange());
     checkpointLog.addListener(_ -> segmentRepairer.resumeRepairs());
@@ -101,6 +106,7 @@ public final class RepairServices {
   public void startServices() {
     store.setDamageListener(() -> scheduler.execute(damageSweep::requestPass));
     recovery.addListener(notifier::reportChange);
+    store.setDiskProblemListener(failureMonitor::requestCheck);
     recovery.startRecovery();
     scrubber.startScrubbing();
     store.getVerifier().startPeriodicPasses();
@@ -125,6 +131,35 @@ public final class RepairServices {
 
   public ByteString encodeWriteOffs() {
     return WireTypes.toProto(writeOffs.getServers());
+  }
+
+  /**
+   * Returns the number of members, plus the removed servers if a commit can have all its holders
+   * among those and the peers whose logs this server has not read since their removal.
+   */
+  public int countBarrierServers() {
+    List<Integer> peerNumbers = peers.listNumbers();
+    Set<Integer> removedNumbers = new TreeSet<>();
+    int unreadCount = 0;
+    for (int peer : peerNumbers) {
+      List<Integer> removed = getFollower(peer).listRemovedServers();
+      removedNumbers.addAll(removed);
+      unreadCount += removed.isEmpty() ? 0 : 1;
+    }
+    return peerNumbers.size()
+        + 1
+        + (unreadCount + removedNumbers.size() >= Placement.HOLDER_COUNT
+            ? removedNumbers.size()
+            : 0);
+  }
+
+  /** Returns the peers that this server has never seen with a completed recovery. */
+  public List<Integer> listNewServers() {
+    return peers.listNumbers().stream().filter(peer -> !getFollower(peer).wasIntact()).toList();
+  }
+
+  public FailureMonitor getFailureMonitor() {
+    return failureMonitor;
   }
 
   public LogNotifier getNotifier() {
@@ -161,12 +196,14 @@ public final class RepairServices {
     long baseCount =
         listUnpinnedBases().stream().filter(base -> !checkpointLog.wasPromoted(base)).count();
     int extentCount =
-        store.getExtents().countDamagedExtents(MAX_REPORTED_REPAIR_COUNT)
+        damageRepairer.countRepairs(MAX_REPORTED_REPAIR_COUNT)
             + store.getVerifier().countChangedVolumes();
     // Until the rescan ends, nothing shows what a server must take over from a removed one.
     int rescanCount = isRescanning() ? 1 : 0;
-    return (int)
-        Math.min(MAX_REPORTED_REPAIR_COUNT, pinCount + baseCount + extentCount + rescanCount);
+    long knownCount = pinCount + baseCount + extentCount + rescanCount;
+    // A server that cannot copy commits does not know which shares it lacks.
+    int minCount = getDiskState() == DiskState.STALLED ? 1 : 0;
+    return Math.clamp(knownCount, minCount, MAX_REPORTED_REPAIR_COUNT);
   }
 
   /** Returns the unavailable peers, once this server has queued its part of their segments. */
@@ -201,7 +238,9 @@ public final class RepairServices {
 
   private void updateDiskState() {
     DiskState state = DiskState.WRITABLE;
-    if (store.getSpaceMonitor().isFull()) {
+    if (failureMonitor.findFailure().isPresent()) {
+      state = DiskState.STALLED;
+    } else if (store.getSpaceMonitor().isFull()) {
       state = lacksListedShares() ? DiskState.STALLED : DiskState.FULL;
     }
     if (state != getDiskState()) {
@@ -214,14 +253,22 @@ public final class RepairServices {
   private boolean lacksListedShares() {
     return !recovery.isIntact()
         || recovery.hasSkippedHistory()
-        || store.getExtents().countDamagedExtents(1) > 0
+        || peers.listReachable().stream().anyMatch(peer -> getFollower(peer).lacksSpace())
+        || damageRepairer.countRepairs(MAX_REPORTED_REPAIR_COUNT) > 0
         || store
             .getRepairQueue()
             .listTasks(RepairQueue.UNRANKED, MAX_REPORTED_REPAIR_COUNT)
             .stream()
-            .filter(task -> task.key().kind() != SegmentKey.Kind.PAGES)
-            .flatMap(task -> Stream.ofNullable(store.getPins().findPin(task.key())))
-            .anyMatch(pin -> pin.holders().numbers().contains(peers.getSelfNumber()));
+            .anyMatch(this::isOwnTask);
+  }
+
+  /** Every server needs the pages of a base. */
+  private boolean isOwnTask(RepairQueue.Task task) {
+    Pin pin = store.getPins().findPin(task.key());
+    return pin != null
+        && (task.key().kind() == SegmentKey.Kind.PAGES
+            ? !store.getCheckpoints().isPageKeyAboveBase(task.key())
+            : pin.holders().numbers().contains(peers.getSelfNumber()));
   }
 
   private boolean isRescanning() {
@@ -259,6 +306,7 @@ public final class RepairServices {
       notifier.reportChange();
     }
     recovery.checkCompletion();
+    failureMonitor.requestCheck();
     followers.values().forEach(LogFollower::resumeFollowing);
     handlePinChange();
     damageSweep.requestPass();

@@ -71,6 +71,9 @@ final class InventoryService {
             LogPage.Entry.newBuilder().setKey(key.toProto()).setHolders(row.getHolders()));
       }
     }
+    if (request.getIsUnfiltered()) {
+      page.addAllNewServers(context.repairServices().listNewServers());
+    }
     boolean isComplete = rows.size() < MAX_KEY_COUNT;
     return page.setCursor(createCursor(isComplete ? commits.getHead() : rows.getLast()))
         .setIsComplete(isComplete)

@@ -1,5 +1,6 @@
 package no.flette.server.service;
 
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import no.flette.grid.format.WireTypes;
 import no.flette.grid.proto.ServerStatus;
@@ -7,6 +8,8 @@ import no.flette.grid.trust.FolderInfo;
 import no.flette.grid.trust.Membership;
 import no.flette.grid.trust.MembershipStore;
 import no.flette.platform.Clock;
+import no.flette.platform.Errors;
+import no.flette.platform.Futures;
 import no.flette.platform.Scheduler;
 import no.flette.server.feed.CheckpointLog;
 import no.flette.server.feed.CommitLog;
@@ -32,13 +35,23 @@ public record ServerContext(
    */
   public CompletableFuture<ServerStatus> readStatus() {
     return store
-        .getVerifier()
-        .startPass()
-        .thenCompose(_ -> store.getSpaceMonitor().readUsableBytes())
-        .thenApply(this::createStatus);
+        .getDiskMonitor()
+        .runRead(() ->
+            store
+                .getVerifier()
+                .startPass()
+                .thenCompose(_ -> store.getSpaceMonitor().readUsableBytes()))
+        .handle((usableBytes, error) ->
+            error == null
+                ? createStatus(usableBytes, findFailure().orElse(""))
+                : createStatus(0, Errors.describeError(Futures.requireIoException(error))));
   }
 
-  private ServerStatus createStatus(long usableBytes) {
+  private Optional<String> findFailure() {
+    return repairServices.getFailureMonitor().findFailure().or(store.getDiskMonitor()::findStall);
+  }
+
+  private ServerStatus createStatus(long usableBytes, String failure) {
     ServerStatus.Builder status = ServerStatus.newBuilder();
     Membership current = membership.getMembership();
     for (FolderInfo folder : current.listFolders()) {
@@ -56,6 +69,7 @@ public record ServerContext(
         .setReplacedServers(WireTypes.toProto(repairServices.getReplacedServers()))
         .addAllUnreadServers(repairServices.listUnreadServers())
         .setIsRemoved(repairServices.isRemoved())
+        .setFailure(failure)
         .setUsableBytes(usableBytes)
         .setIsFull(store.getSpaceMonitor().isRefusingWrites())
         .build();

@@ -32,6 +32,7 @@ import no.flette.server.feed.AnnouncerRule;
 import no.flette.server.feed.KnownDots;
 import no.flette.server.feed.Subscription;
 import no.flette.server.store.DiskFullException;
+import no.flette.server.store.DiskMonitor;
 
 /** Authorizes and dispatches the requests of one connection, and owns its feeds. */
 public final class Session implements RpcChannel.Handler {
@@ -72,6 +73,9 @@ public final class Session implements RpcChannel.Handler {
     context.membership().addListener(membershipListener);
     context.notices().addChannel(channel, subscriptions::containsKey);
     context.repairServices().getRecovery().addListener(recoveryListener);
+    if (peer instanceof ServerInfo server) {
+      context.repairServices().getFailureMonitor().addClient(channel, server.number());
+    }
   }
 
   @Override
@@ -105,7 +109,15 @@ public final class Session implements RpcChannel.Handler {
   }
 
   @Override
+  public boolean isDiskSlow() {
+    return context.store().getDiskMonitor().isSlow();
+  }
+
+  @Override
   public void onClose(IOException cause) {
+    if (peer instanceof ServerInfo) {
+      context.repairServices().getFailureMonitor().removeClient(channel);
+    }
     context.membership().removeListener(membershipListener);
     context.notices().removeChannel(channel);
     if (peer instanceof DeviceInfo device) {
@@ -168,18 +180,23 @@ public final class Session implements RpcChannel.Handler {
   private CompletableFuture<Response> dispatchRequest(FolderId folderId, Request request)
       throws IOException {
     Lane lane = Priority.fromProto(request.getPriority()).getLane();
+    DiskMonitor disk = context.store().getDiskMonitor();
     return switch (request.getBodyCase()) {
-      case PUT_SHARES -> shares.putShares(lane, folderId, request.getPutShares());
+      case PUT_SHARES ->
+          disk.trackRequest(shares.putShares(lane, folderId, request.getPutShares()));
       case GET_SHARES -> shares.getShares(lane, folderId, request.getGetShares());
       case REPLICATE -> shares.replicateRanges(lane, folderId, request.getReplicate());
-      case PREPARE -> segments.prepareSegment(folderId, request.getPrepare());
-      case PUT_COMMIT -> segments.putCommit(folderId, request.getPutCommit());
+      case PREPARE -> disk.trackRequest(segments.prepareSegment(folderId, request.getPrepare()));
+      case PUT_COMMIT -> disk.trackRequest(segments.putCommit(folderId, request.getPutCommit()));
       case ABORT -> segments.abortSegment(folderId, request.getAbort());
       case PUT_CHECKPOINT -> checkpoints.putCheckpoint(folderId, request.getPutCheckpoint());
       case BARRIER -> awaitBarrier(folderId, request.getBarrier().getIsPartial());
       case FIND_COMMITS -> CommitSearch.findCommits(context, folderId, request.getFindCommits());
       case GET_STATUS -> inventory.getStatus();
-      case CHECK_SEGMENTS -> inventory.checkSegments(request.getCheckSegments());
+      case CHECK_SEGMENTS -> {
+        disk.requireReadable();
+        yield disk.limitDuration(inventory.checkSegments(request.getCheckSegments()));
+      }
       default -> CompletableFuture.completedFuture(answerFromIndex(folderId, request));
     };
   }
@@ -237,6 +254,7 @@ public final class Session implements RpcChannel.Handler {
       Response response =
           Response.newBuilder()
               .setWrittenOffServers(context.repairServices().encodeWriteOffs())
+              .setBarrierServerCount(context.repairServices().countBarrierServers())
               .build();
       return subscription == null
           ? RpcChannel.refuseRequest(

@@ -3,6 +3,7 @@ package no.flette.server.service;
 import static no.flette.grid.format.FormatException.checkRange;
 
 import com.google.protobuf.ByteString;
+import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -60,11 +61,14 @@ final class ShareService {
       throws FormatException {
     List<PackRange> ranges = parseTransferRanges(request.getRangesList());
     return store
-        .readShares(lane, folderId, ranges)
+        .getDiskMonitor()
+        .runRead(() -> store.readShares(lane, folderId, ranges))
         .thenApply(data -> createSharesResponse(ranges, data));
   }
 
-  Response checkRanges(FolderId folderId, CheckRanges request) throws FormatException {
+  /** The sender may choose this server as a source, so a stalled one refuses. */
+  Response checkRanges(FolderId folderId, CheckRanges request) throws IOException {
+    store.getDiskMonitor().requireReadable();
     return createMissingResponse(
         store.getExtents().findMissingRanges(folderId, parseRanges(request.getRangesList())));
   }

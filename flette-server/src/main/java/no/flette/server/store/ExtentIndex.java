@@ -66,11 +66,6 @@ public final class ExtentIndex {
         .toList();
   }
 
-  public int countDamagedExtents(int limit) {
-    byte[] prefix = Table.DAMAGED_EXTENT.encodeKey();
-    return index.scanPrefix(prefix, prefix, limit).size();
-  }
-
   public long getShareBytes() {
     byte[] prefix = Table.SHARE_BYTES.encodeKey();
     return index.scanPrefix(prefix, prefix, Integer.MAX_VALUE).stream()

@@ -3,6 +3,7 @@ package no.flette.server.store;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import no.flette.platform.Lane;
 import no.flette.platform.Scheduler;
@@ -13,10 +14,12 @@ import org.slf4j.LoggerFactory;
 
 /**
  * The write queue of one lane. Everything that arrives during an fsync shares the next one. The
- * queue is bounded by its callers, which limit the bytes of their unanswered requests.
+ * queue has a limit of its own, because a write outlives the connection whose budget admitted it.
  */
 final class GroupCommit {
   private static final Logger LOGGER = LoggerFactory.getLogger(GroupCommit.class);
+
+  private static final long MAX_QUEUED_BYTES = 128 << 20;
 
   /** Adds durable records to the index. */
   interface Indexer {
@@ -39,12 +42,23 @@ final class GroupCommit {
   private final Lane lane;
   private final VolumeWriter writer;
   private final Indexer indexer;
+  private final DiskMonitor monitor;
+  private final Runnable failureListener;
   private final List<Append> appends = new ArrayList<>();
   private boolean isWriting;
-  private boolean isFailing;
+  private long queuedBytes;
+  private @Nullable IOException lastFailure;
   private boolean isClosed;
 
-  GroupCommit(Scheduler scheduler, Lane lane, VolumeWriter writer, Indexer indexer) {
+  GroupCommit(
+      Scheduler scheduler,
+      Lane lane,
+      VolumeWriter writer,
+      Indexer indexer,
+      DiskMonitor monitor,
+      Runnable failureListener) {
+    this.monitor = monitor;
+    this.failureListener = failureListener;
     this.scheduler = scheduler;
     this.lane = lane;
     this.writer = writer;
@@ -56,11 +70,23 @@ final class GroupCommit {
    * than {@code minFreeBytes}.
    */
   CompletableFuture<Void> appendEntries(long minFreeBytes, List<Entry> newEntries) {
+    if (isWriting && monitor.isWriteStalled()) {
+      return CompletableFuture.failedFuture(DiskMonitor.createStallError());
+    }
+    if (queuedBytes >= MAX_QUEUED_BYTES) {
+      return CompletableFuture.failedFuture(
+          new IOException(queuedBytes + " bytes are already waiting for the disk"));
+    }
     CompletableFuture<Void> result = new CompletableFuture<>();
-
     appends.add(new Append(Entry.sumSizes(newEntries), minFreeBytes, newEntries, result));
+    queuedBytes += appends.getLast().byteCount();
     startBatch();
     return result;
+  }
+
+  /** Returns the failure of the last batch, unless that was for lack of space. */
+  Optional<IOException> findFailure() {
+    return Optional.ofNullable(lastFailure).filter(error -> !(error instanceof DiskFullException));
   }
 
   boolean isIdle() {
@@ -82,9 +108,10 @@ final class GroupCommit {
     isWriting = true;
     List<Append> batch = List.copyOf(appends);
     appends.clear();
+    queuedBytes = 0;
     List<CompletableFuture<Void>> waiters = batch.stream().map(Append::result).toList();
     scheduler.observeFuture(
-        scheduler.offloadWork(lane, () -> writeBatch(batch)),
+        monitor.trackWrite(scheduler.offloadWork(lane, () -> writeBatch(batch))),
         outcome -> completeBatch(outcome, waiters),
         failure -> failBatch(failure, waiters));
   }
@@ -121,7 +148,7 @@ final class GroupCommit {
         return;
       }
     }
-    isFailing = false;
+    lastFailure = null;
     if (endBatch()) {
       outcome
           .refusals()
@@ -131,11 +158,12 @@ final class GroupCommit {
   }
 
   private void failBatch(IOException failure, List<CompletableFuture<Void>> batch) {
-    if (!isFailing) {
+    if (lastFailure == null) {
       LOGGER.warn("A write to the {} volume failed: {}", lane, failure.toString());
     }
-    isFailing = true;
+    lastFailure = failure;
     if (endBatch()) {
+      failureListener.run();
       batch.forEach(waiter -> waiter.completeExceptionally(failure));
     }
   }

@@ -8,7 +8,9 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import no.flette.core.Hash;
 import no.flette.core.PackRange;
 import no.flette.grid.FolderId;
@@ -51,11 +53,13 @@ public final class ShareStore implements Closeable {
   private final RecordIndexer indexer;
   private final SpaceQuota quota;
   private final SpaceMonitor spaceMonitor;
+  private final DiskMonitor diskMonitor;
   private final VolumeCompactor compactor;
   private final VolumeVerifier verifier;
   private final GroupCommit bulkQueue;
   private final GroupCommit interactiveQueue;
   private Runnable damageListener = () -> {};
+  private Runnable diskProblemListener = () -> {};
   private long unsyncedBytes;
   private int unsyncedRecordCount;
 
@@ -120,6 +124,7 @@ public final class ShareStore implements Closeable {
     this.quota =
         new SpaceQuota(index, environment.clock(), indexer.getTables().extents(), reservedBytes);
     this.spaceMonitor = new SpaceMonitor(scheduler, fileSystem, reservedBytes);
+    this.diskMonitor = new DiskMonitor(scheduler, environment.clock());
     this.compactor = new VolumeCompactor(scheduler, fileSystem, this, indexer, reservedBytes);
     this.verifier = new VolumeVerifier(scheduler, fileSystem, this, indexer);
     this.bulkQueue = createQueue(Lane.BULK, environment, serverNumber);
@@ -180,6 +185,44 @@ public final class ShareStore implements Closeable {
     return spaceMonitor;
   }
 
+  public DiskMonitor getDiskMonitor() {
+    return diskMonitor;
+  }
+
+  /** Sets the callback that runs when {@link #findDiskProblem} may have a result. */
+  public void setDiskProblemListener(Runnable listener) {
+    diskProblemListener = listener;
+    diskMonitor.setStallListener(listener);
+  }
+
+  /** Returns why the disk does not work. A full disk does. */
+  public Optional<String> findDiskProblem() {
+    return diskMonitor
+        .findStall()
+        .or(() ->
+            Stream.of(interactiveQueue, bulkQueue)
+                .filter(_ -> !spaceMonitor.isFull())
+                .flatMap(queue -> queue.findFailure().stream())
+                .map(failure -> "writing fails: " + Errors.describeError(failure))
+                .findFirst());
+  }
+
+  /** Writes to each lane whose last write failed, so that an idle disk can show that it works. */
+  public void retryFailedLanes() {
+    for (Lane lane : Lane.values()) {
+      if (getQueue(lane).isIdle() && getQueue(lane).findFailure().isPresent()) {
+        scheduler.observeFuture(startVolume(lane), _ -> {}, _ -> {});
+      }
+    }
+  }
+
+  /** Makes {@code lane} continue in a new volume. */
+  CompletableFuture<Void> startVolume(Lane lane) {
+    Entry entry =
+        new Entry(RecordMetadata.newBuilder().setStartsVolume(true).build(), ByteString.EMPTY);
+    return appendEntries(lane, WritePurpose.COMPACTION, List.of(entry));
+  }
+
   /** Sets the callback that runs after a read has found damage. */
   public void setDamageListener(Runnable listener) {
     damageListener = listener;
@@ -208,15 +251,15 @@ public final class ShareStore implements Closeable {
 
   /** Stores a commit that the caller has verified together with its {@code header}. */
   public CompletableFuture<Void> putCommit(
-      FolderId folderId, ParsedHeader header, CommitRecord record) {
+      WritePurpose purpose, FolderId folderId, ParsedHeader header, CommitRecord record) {
     return appendMetadata(
-        WritePurpose.COMPLETION.raiseFor(header.references()),
-        newMetadata(folderId).setCommit(record));
+        purpose.raiseFor(header.references()), newMetadata(folderId).setCommit(record));
   }
 
   /** Stores a checkpoint that the caller has verified, or makes a stored one a base. */
   public CompletableFuture<Void> putCheckpoint(FolderId folderId, CheckpointRecord record) {
-    return appendMetadata(WritePurpose.RECLAMATION, newMetadata(folderId).setCheckpoint(record));
+    return appendMetadata(
+        WritePurpose.CHECKPOINT_COPY, newMetadata(folderId).setCheckpoint(record));
   }
 
   /**
@@ -361,7 +404,13 @@ public final class ShareStore implements Closeable {
       throws IOException {
     VolumeWriter writer =
         new VolumeWriter(fileSystem, lane, environment.random(), serverNumber, reservedBytes);
-    return new GroupCommit(environment.scheduler(), lane, writer, batch -> indexBatch(lane, batch));
+    return new GroupCommit(
+        environment.scheduler(),
+        lane,
+        writer,
+        batch -> indexBatch(lane, batch),
+        diskMonitor,
+        () -> diskProblemListener.run());
   }
 
   private List<Entry> createShareEntries(FolderId folderId, List<ShareData> shares) {

@@ -89,9 +89,7 @@ public final class VolumeCompactor {
 
   /** Makes the lane of an active volume continue in a new one. */
   public CompletableFuture<Void> endVolume(long volumeId) {
-    Entry entry =
-        new Entry(RecordMetadata.newBuilder().setStartsVolume(true).build(), ByteString.EMPTY);
-    return store.appendEntries(Volumes.getLane(volumeId), WritePurpose.COMPACTION, List.of(entry));
+    return store.startVolume(Volumes.getLane(volumeId));
   }
 
   /** Copies the next live records. An unreadable share stays until it is repaired or collected. */

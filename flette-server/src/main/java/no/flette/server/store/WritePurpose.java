@@ -10,8 +10,14 @@ public enum WritePurpose {
   DATA(8),
   /** Commits, aborts or repairs what the server has accepted. Uses up to an eighth. */
   COMPLETION(7),
+  /** Commits from a peer, without which a server cannot recover. Uses up to three eighths. */
+  COMMIT_COPY(5),
   /** Deletes and checkpoints, without which nothing is collected. Uses up to half. */
   RECLAMATION(4),
+  /**
+   * Checkpoints that other servers have accepted, without which it cannot serve after truncation.
+   */
+  CHECKPOINT_COPY(3),
   /** Leaves an eighth for the index. */
   COMPACTION(1);
 

@@ -1,0 +1,132 @@
+package no.flette.testkit.scenario;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.SplittableRandom;
+import no.flette.simulation.DelayRange;
+import no.flette.testkit.simulator.SimulatedCluster;
+import no.flette.testkit.simulator.SimulatedDevice;
+import no.flette.testkit.simulator.SimulatedHost;
+import no.flette.testkit.simulator.SimulatedServer;
+import org.junit.jupiter.api.Test;
+
+/** Devices beside servers that answer pings and cannot serve, or that have left the grid. */
+class ServerFaultScenarioTest {
+  private SimulatedCluster cluster;
+  private SimulatedDevice writer;
+  private SimulatedDevice reader;
+
+  @Test
+  void editOfALargeFileAvoidsAStalledHolder() throws IOException {
+    startCluster(12);
+    byte[] content = new byte[2 << 20];
+    new SplittableRandom(1).nextBytes(content);
+    writer.getDisk().writeFile("model", content);
+    cluster.awaitSynced();
+    stallDisk(
+        cluster.getServers().stream()
+            .max(Comparator.comparingLong(SimulatedServer::getVolumeBytes))
+            .orElseThrow());
+
+    content[0]++;
+    writer.getDisk().writeFile("model", content);
+    cluster.getWorld().runFor(Duration.ofSeconds(40));
+
+    assertThat(reader.getDisk().readFile("model")).isEqualTo(content);
+  }
+
+  @Test
+  void readAvoidsSevenStalledServers() throws IOException {
+    startCluster(10);
+    reader.getNode().crashNode();
+    for (int index = 0; index < 10; index++) {
+      writer.writeText("plan-" + index, "text " + index);
+      writer.awaitAcknowledged();
+    }
+    cluster.getServers().subList(0, 7).forEach(ServerFaultScenarioTest::stallDisk);
+
+    reader.startProcess();
+    cluster.getWorld().runFor(Duration.ofSeconds(40));
+
+    assertThat(reader.readAllTexts()).isEqualTo(writer.readAllTexts());
+  }
+
+  @Test
+  void syncWaitAfterAForcedRemovalIncludesTheSavesOfTheRemovedServer() throws IOException {
+    startCluster(13);
+    List<SimulatedServer> branch = cluster.getServers().subList(10, 13);
+    for (SimulatedServer officeServer : cluster.getServers().subList(0, 10)) {
+      partitionNodes(reader, officeServer);
+      branch.forEach(server -> partitionNodes(server, officeServer));
+    }
+    branch.forEach(server -> partitionNodes(writer, server));
+    writer.writeText("plan", "saved in the office");
+    writer.awaitAcknowledged();
+    cluster.getServer(0).getNode().crashNode();
+    reader.awaitResult(
+        () -> cluster.changeMembership(reader, edit -> edit.removeServer(0)).thenApply(_ -> true));
+    cluster.getWorld().runFor(Duration.ofSeconds(5));
+
+    cluster
+        .getWorld()
+        .scheduleTask(Duration.ofSeconds(30), cluster.getWorld().getNetwork()::healPartitions);
+    reader.awaitSynced();
+
+    assertThat(reader.readAllTexts()).containsEntry("plan", "saved in the office");
+  }
+
+  @Test
+  void syncWaitCompletesAfterTenServersAreAddedAndOneIsDown() throws IOException {
+    startCluster(10);
+    writer.writeText("plan", "text");
+    cluster.awaitSynced();
+    cluster.getWorld().runFor(Duration.ofSeconds(5));
+    List<SimulatedServer> added = new ArrayList<>();
+    for (int index = 0; index < 10; index++) {
+      added.add(cluster.addServer(writer));
+    }
+    for (SimulatedServer server : added.subList(0, 9)) {
+      server.startProcess();
+    }
+    cluster.getWorld().runFor(Duration.ofSeconds(20));
+
+    assertThat(added.subList(0, 9)).allMatch(SimulatedServer::isReady);
+    reader.awaitSynced();
+  }
+
+  @Test
+  void retriesOnAFullGridLeaveNoFurtherGarbage() throws IOException {
+    startCluster(10);
+    cluster.getServer(0).getDisk().setUsableBytes(0);
+    byte[] content = new byte[600_000];
+    new SplittableRandom(1).nextBytes(content);
+    writer.getDisk().writeFile("model", content);
+    cluster.getWorld().runFor(Duration.ofMinutes(5));
+    assertThat(cluster.getServer(1).getVolumeBytes()).isLessThan(content.length);
+
+    cluster.getServer(0).getDisk().setUsableBytes(1L << 40);
+    cluster.awaitSynced();
+    assertThat(reader.getDisk().readFile("model")).isEqualTo(content);
+  }
+
+  private void startCluster(int serverCount) throws IOException {
+    cluster = SimulatedCluster.startCluster(1, serverCount, 2);
+    writer = cluster.getDevice(0);
+    reader = cluster.getDevice(1);
+    cluster.awaitSynced();
+  }
+
+  private static void stallDisk(SimulatedServer server) {
+    Duration delay = Duration.ofMinutes(15);
+    server.getNode().setWorkDelay(DelayRange.of(delay, delay));
+  }
+
+  private void partitionNodes(SimulatedHost<?> first, SimulatedHost<?> second) {
+    cluster.getWorld().getNetwork().partitionNodes(first.getNode(), second.getNode());
+  }
+}
