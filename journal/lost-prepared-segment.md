@@ -1,0 +1,13 @@
+# A lost prepared segment hung the readers' waits
+
+Found by an independent tester (a model).
+
+**How it showed.** The writer published the file again, but 2 holders announced the old commit, and readers waited for its segment for days.
+
+**Cause.** Only a checkpoint ends that wait, and none was due.
+
+**Fix.** A lost segment makes a checkpoint due at once. A restart of the writer in the seconds before it still leaves that to the next regular one.
+
+**Cost.** One checkpoint.
+
+**Test.** `regressions/load/lost_prepared_segment.py`.
