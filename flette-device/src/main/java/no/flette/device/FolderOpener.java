@@ -112,6 +112,7 @@ final class FolderOpener {
         index.getJournal().listDelayed().stream().map(SpooledFile::spoolPath).toList();
     if (!isKnown) {
       List<SpooledFile> saves = listUnpublishedSaves(evidence);
+      boolean isCurrentCopy = evidence.isCurrentCopyOf(metadata);
       boolean isRootIntact =
           metadata.getRootMarkers().isEmpty()
               ? evidence.markerNames().size() == 1
@@ -123,8 +124,12 @@ final class FolderOpener {
               && !metadata.getRootMarkers().isEmpty();
       long startMillis =
           isRetry ? metadata.getRebuildStartMillis() : environment.clock().getWallMillis();
+      boolean isJoin =
+          isRetry
+              ? metadata.isJoin()
+              : metadata.getRootMarkers().isEmpty() && evidence.markerNames().isEmpty();
       index.resetIndex();
-      metadata.startRebuild(isRootIntact, startMillis);
+      metadata.startRebuild(isRootIntact, isCurrentCopy, isJoin, startMillis);
       saves.forEach(index.getJournal()::putSpooled);
     }
     // A crash may leave either name on disk, so the index accepts both until the rename is durable.
@@ -163,6 +168,7 @@ final class FolderOpener {
           metadata.setRootMarkers(List.of(newName));
           metadata.setChangeCount(marker.getDurableChangeCount());
           metadata.setRootIdentity(marker.getIdentity());
+          metadata.setMarkerBirthNanos(marker.getBirthNanos());
           new MarkerRotation(scheduler, index, marker).startRotations();
           return workingCopy;
         });

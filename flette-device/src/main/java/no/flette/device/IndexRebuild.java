@@ -72,7 +72,7 @@ final class IndexRebuild {
             .openLog()
             .thenAccept(table -> {
               rebuild.matcher().setShownVersions(table);
-              if (!index.getMetadata().isRootIntact()) {
+              if (!index.getMetadata().isRootIntact() && !index.getMetadata().isJoin()) {
                 engine.getRestoreDetector().expectFiles(table);
               }
             });
@@ -175,7 +175,8 @@ final class IndexRebuild {
     }
     rebuild.scope().finishSearch(roots);
     index.getMoves().rebuildLookups().clearTables();
-    if (!rebuild.scope().hasSyncedRoots()) {
+    // An ignored path is matched when its rule ends.
+    if (rebuild.scope().isEmpty()) {
       rebuild.matcher().setShownVersions(ShownVersionTable.EMPTY);
     }
     shownLog.finishRebuild();

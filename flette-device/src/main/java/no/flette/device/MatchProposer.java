@@ -1,7 +1,9 @@
 package no.flette.device;
 
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import no.flette.core.PathKeys;
@@ -55,6 +57,7 @@ final class MatchProposer {
             hasLostChanges() ? rebuild.matcher().getShownVersions() : ShownVersionTable.EMPTY);
     // A file that was moved back to a former path would match as one that has yet to leave it.
     List<Runnable> deferredMatches = new ArrayList<>();
+    Map<String, Step.Match> unrecordedMatches = new LinkedHashMap<>();
     HistorySearch history =
         new HistorySearch(
             context,
@@ -65,7 +68,20 @@ final class MatchProposer {
                   && rebuild.matcher().getShownVersions().hasMoveRecord(index.getEntry(path))) {
                 deferredMatches.add(() -> proposeMatches(path, version));
               } else {
-                proposeMatches(path, version);
+                rebuild
+                    .matcher()
+                    .findMatches(
+                        path,
+                        version,
+                        (filePath, match) -> {
+                          if (hasLostChanges()
+                              && !match.isProven()
+                              && !match.file().isDirectory()) {
+                            unrecordedMatches.putIfAbsent(filePath, match);
+                          } else {
+                            proposeMatch(filePath, match);
+                          }
+                        });
               }
             },
             lostChanges);
@@ -76,15 +92,26 @@ final class MatchProposer {
             visitIndex(entry -> proposeMatch(entry.path(), rebuild.matcher().findMatch(entry))))
         .thenCompose(_ -> history.visitVersions())
         .thenCompose(startMillis ->
-            awaitProposals()
-                .thenCompose(_ -> recoverChanges(lostChanges))
+            proposeUnrecordedMatches(unrecordedMatches, lostChanges)
+                .thenCompose(_ -> recoverChanges(lostChanges, startMillis))
                 .thenRun(() -> deferredMatches.forEach(Runnable::run))
                 .thenCompose(_ -> awaitProposals())
                 .thenCompose(_ -> visitIndex(entry -> decideUnmatchedFile(entry, startMillis))));
   }
 
-  private CompletableFuture<Void> recoverChanges(LostChanges changes) {
-    if (!hasLostChanges()) {
+  /** A file with the content of a removed one may be that file, back under a former name. */
+  private CompletableFuture<Void> proposeUnrecordedMatches(
+      Map<String, Step.Match> matchesByPath, LostChanges changes) {
+    matchesByPath.forEach((path, match) -> {
+      if (!changes.isChangedContent(match.file().snapshot())) {
+        proposeMatch(path, match);
+      }
+    });
+    return awaitProposals();
+  }
+
+  private CompletableFuture<Void> recoverChanges(LostChanges changes, long historyStartMillis) {
+    if (!hasLostChanges() || !changes.areRecordsCurrent(historyStartMillis)) {
       return CompletableFuture.completedFuture(null);
     }
     return visitIndex(
@@ -100,7 +127,9 @@ final class MatchProposer {
           return visitIndex(entry -> {
             LocalFile removed = mayDelete ? changes.findRemovedFile(entry) : null;
             if (removed != null) {
-              engine.addRemoval(entry, removed);
+              engine.addRemoval(entry, removed, changes.findNewPath(removed));
+            } else if (mayDelete) {
+              engine.addResolution(entry, changes.findResolvedDots(entry));
             }
           });
         })

@@ -27,6 +27,7 @@ import no.flette.platform.Errors;
 import no.flette.platform.fs.FileSystem;
 import no.flette.platform.fs.FileSystems;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.LoggerFactory;
 
 /** Adds folders to a device and removes them, whether or not its daemon runs. */
 public record FolderJoiner(Home home) {
@@ -134,7 +135,8 @@ public record FolderJoiner(Home home) {
    */
   public boolean leaveFolder(String folderName, boolean isForced) throws IOException {
     String name = Names.normalizeFolderName(folderName);
-    if (!DeviceSettings.readSettings(home).rootsByFolderName().containsKey(name)) {
+    Path root = DeviceSettings.readSettings(home).rootsByFolderName().get(name);
+    if (root == null) {
       new DeviceClient(home).reloadSettings();
       return false;
     }
@@ -148,9 +150,21 @@ public record FolderJoiner(Home home) {
         MembershipStore.loadMembership(files).listFolders(Identity.loadIdentity(files))) {
       if (folder.name().equals(name)) {
         deleteIndex(folder.id());
+        removeMarkers(root, folder.id());
       }
     }
     return true;
+  }
+
+  /** A backup of the index would otherwise still describe the root, and publish its changes. */
+  private static void removeMarkers(Path root, FolderId folderId) {
+    try {
+      RootMarker.removeMarkers(FileSystems.openRoot(root), folderId);
+    } catch (IOException error) {
+      // A folder can be left because its root is gone.
+      LoggerFactory.getLogger(FolderJoiner.class)
+          .debug("cannot remove the root marker in {}", root, error);
+    }
   }
 
   private void requireAcknowledged(String folderName) throws IOException {

@@ -14,15 +14,45 @@ import org.jspecify.annotations.Nullable;
  * @param foreignNames the root markers of other folders or format versions
  * @param identity null if the identity file is missing
  * @param changeCount the value of the {@link ChangeCounter}
+ * @param markerBirthNanos the birth time of the only marker; 0 if unknown
+ * @param shownLogSize the size of the log of shown versions; the maximum if unknown
  */
 public record RootEvidence(
     List<String> markerNames,
     List<String> foreignNames,
     @Nullable RootIdentity identity,
-    long changeCount) {
+    long changeCount,
+    long markerBirthNanos,
+    long shownLogSize) {
+
   /** Returns why this working copy and an index are from different moments, if they are. */
   public Optional<String> findRestoreSign(IndexMetadata index) {
-    return findRestoreSign(index.getRootMarkers(), index.getRootIdentity(), index.getChangeCount());
+    return findRestoreSign(index.getRootMarkers(), index.getRootIdentity(), index.getChangeCount())
+        .or(() ->
+            // A tool that restores in place skips the unchanged identity file, but not the marker.
+            index.getMarkerBirthNanos() != 0 && markerBirthNanos > index.getMarkerBirthNanos()
+                ? Optional.of("the root marker is a copy")
+                : Optional.empty())
+        .or(() ->
+            Optional.of("the log of shown versions is older than the index")
+                .filter(_ -> hasOlderShownLog(index)));
+  }
+
+  /** An index of 0.1.0 has neither an identity nor a change count. */
+  private boolean hasOlderShownLog(IndexMetadata index) {
+    return index.getRootIdentity() == null
+        && !index.isRebuilding()
+        && !markerNames.isEmpty()
+        && shownLogSize < index.getShownLogSize();
+  }
+
+  /** Returns whether the working copy is a whole copy of the one that {@code index} describes. */
+  public boolean isCurrentCopyOf(IndexMetadata index) {
+    RootIdentity expectedIdentity = index.getRootIdentity();
+    return identity != null
+        && expectedIdentity != null
+        && identity.isCopyOf(expectedIdentity)
+        && findRestoreSign(index.getRootMarkers(), null, index.getChangeCount()).isEmpty();
   }
 
   /**
@@ -52,7 +82,9 @@ public record RootEvidence(
 
   /** Returns whether a restore brought back older files, and left the index alone. */
   public boolean isOlderThan(IndexMetadata index) {
-    return (changeCount < index.getChangeCount() || markerNames.size() > 1)
+    return (changeCount < index.getChangeCount()
+            || markerNames.size() > 1
+            || hasOlderShownLog(index))
         && markerNames.stream()
             .allMatch(name -> name.compareTo(index.getRootMarkers().getLast()) <= 0);
   }

@@ -25,10 +25,13 @@ import org.jspecify.annotations.Nullable;
  * and blocking.
  */
 public final class RootMarker {
+  /** The log of shown versions. */
+  public static final String SHOWN_LOG_PATH = PathKeys.METADATA_DIRECTORY + "/shown-v1";
 
   private final FileSystem fileSystem;
   private final FolderId folderId;
   private final Consumer<RestoredBackupException> onRestore;
+  private final long birthNanos;
   private volatile RootIdentity identity;
   private volatile String name;
   private final AtomicLong durableChangeCount;
@@ -79,6 +82,7 @@ public final class RootMarker {
       throw createMissingError();
     }
     identity = current;
+    birthNanos = fileSystem.readBirthNanos(getPath(name));
   }
 
   /** Fails if the root is unreadable or is the working copy of another folder only. */
@@ -87,7 +91,7 @@ public final class RootMarker {
     return readEvidence(fileSystem, folderId, null);
   }
 
-  /** Unties the root from its former index, so that a join adopts none of that one's deletes. */
+  /** Unties the root from its former index, so that no later absence of a file is a delete. */
   public static void removeMarkers(FileSystem fileSystem, FolderId folderId) throws IOException {
     for (String markerName : readEvidence(fileSystem, folderId).markerNames()) {
       FileOperations.deleteIfExists(fileSystem, getPath(markerName));
@@ -103,6 +107,10 @@ public final class RootMarker {
 
   public RootIdentity getIdentity() {
     return identity;
+  }
+
+  public long getBirthNanos() {
+    return birthNanos;
   }
 
   public String getIdentityPath() {
@@ -195,7 +203,19 @@ public final class RootMarker {
               + " belongs to another folder or format version");
     }
     Collections.sort(markerNames);
-    return new RootEvidence(markerNames, foreignNames, identity, changeCount);
+    // The checks of a running folder have a cached identity, and race with the marker's renames.
+    long birthNanos =
+        cached == null && markerNames.size() == 1
+            ? fileSystem.readBirthNanos(getPath(markerNames.getFirst()))
+            : 0;
+    FileStat shownLog = cached == null ? fileSystem.statPath(SHOWN_LOG_PATH) : null;
+    return new RootEvidence(
+        markerNames,
+        foreignNames,
+        identity,
+        changeCount,
+        birthNanos,
+        shownLog == null ? Long.MAX_VALUE : shownLog.size());
   }
 
   /** Returns {@code cached} if the file is unchanged, which saves reading the birth time. */

@@ -96,6 +96,11 @@ final class ContentLinks {
       return new InstallFacts.Move.None();
     }
     String ownerPath = file.copy() == null ? task.path : file.copy().ownerPath();
+    // After a lost index, nothing would relate the new version to a path that the log lacks.
+    if (index.getEntry(ownerPath).hasUnpublishedMove()
+        && context.log().findWriteProblem().isEmpty()) {
+      return new InstallFacts.Move.AwaitingNewName(List.of());
+    }
     PathTask target = targetsByHash.get(file.snapshot().hash());
     if (target != null && !target.path.equals(ownerPath) && canAwait(task, target, file)) {
       return new InstallFacts.Move.AwaitingNewName(List.of(target.path));

@@ -47,6 +47,7 @@ public final class FolderEngine {
   private final RenameDetector renames;
   private final FollowUps followUps;
   private final Republisher republisher;
+  private final IgnoredTrees ignoredTrees;
 
   public FolderEngine(
       FolderContext context,
@@ -60,6 +61,7 @@ public final class FolderEngine {
     this.runner = new StepRunner(context, scans, rebuild, uploadSlots, downloadSlots);
     this.state = runner.getState();
     this.table = state.table();
+    this.ignoredTrees = new IgnoredTrees(context, state.deleteBurst());
     this.renames = new RenameDetector(state, new RowMover(state, runner.getMovePublisher()));
     this.republisher =
         new Republisher(context, search, runner.getMovePublisher().getVersionPublisher());
@@ -214,6 +216,11 @@ public final class FolderEngine {
     state.rebuild().scope().addIgnoredPath(path);
   }
 
+  /** Reports such a directory, in which no watch reports removals. */
+  public void addIgnoredTree(String path) {
+    ignoredTrees.addTree(path);
+  }
+
   public void setDirectorySpelling(String path, @Nullable String diskName) {
     table.setRow(path, Objects.requireNonNull(index.getEntry(path).local()).withDiskName(diskName));
   }
@@ -297,7 +304,7 @@ public final class FolderEngine {
   public void reportRemoval(Entry entry) {
     LocalFile file = entry.local();
     if (isFull() && file != null && !file.isRemoved() && !table.isSwapping(entry.path())) {
-      state.deleteBurst().recordRemoval(context.getMonotonicNanos(), file.snapshot().stat().size());
+      recordRemoval(file);
     }
     addRenameSource(entry, context.getGeneration());
   }
@@ -360,16 +367,41 @@ public final class FolderEngine {
     runner.getMovePublisher().addMove(id, move, Generations.OLDEST);
   }
 
-  /** The same for a delete, which the next scan finds, unless the file may be at a blocked path. */
-  public void addRemoval(Entry entry, LocalFile removed) {
+  /**
+   * The same for a delete, which the next scan finds, unless the file may be at a blocked path.
+   *
+   * @param newPath a new file with the same content, which must be published first
+   */
+  public void addRemoval(Entry entry, LocalFile removed, @Nullable String newPath) {
     if (getLocalState(entry) instanceof LocalState.Absent && state.blockedTargets().isEmpty()) {
       index.setLocal(entry.path(), removed);
+      if (newPath != null) {
+        state.renameCandidates().addRecoveredTarget(entry.path(), newPath);
+      }
+    }
+  }
+
+  /** The same for a resolution, by which the main file of {@code entry} replaces {@code dots}. */
+  public void addResolution(Entry entry, DotSet dots) {
+    LocalFile main = entry.getMain();
+    if (main != null && !dots.isEmpty() && !table.isSwapping(entry.path())) {
+      table.setRow(
+          table.requestRead(entry.path(), Lane.BULK, Generations.OLDEST),
+          main.markUnpublished(main.base().computeUnion(dots)));
     }
   }
 
   /** Decides again for the paths that wait for one of {@code conditions}. */
   public void endWaits(WaitCondition... conditions) {
     List<WaitCondition> ended = List.of(conditions);
+    if (ended.contains(WaitCondition.IGNORE_RULES)) {
+      // No rename is examined while the rules are invalid.
+      table
+          .streamTasks()
+          .filter(task -> task.change != null && task.isWaitingFor(WaitCondition.IGNORE_RULES))
+          .toList()
+          .forEach(renames::repeatProposal);
+    }
     retryTasks(task -> task.wait != null && ended.contains(task.wait.condition()));
   }
 
@@ -421,8 +453,13 @@ public final class FolderEngine {
         && file != null
         && !file.isRemoved()
         && file.copy() == null) {
-      state.deleteBurst().recordRemoval(context.getMonotonicNanos(), file.snapshot().stat().size());
+      recordRemoval(file);
     }
+  }
+
+  private void recordRemoval(LocalFile file) {
+    state.deleteBurst().recordRemoval(context.getMonotonicNanos(), file.snapshot().stat().size());
+    ignoredTrees.reportRemoval();
   }
 
   private void retryTasks(Predicate<PathTask> filter) {

@@ -70,7 +70,7 @@ final class MovePublisher {
     Version location =
         MoveRules.createUnpublishedLocation(
             index, id, move, context.deviceName(), context.environment().clock().getWallMillis());
-    forgottenMoves.observeLocation(location);
+    forgottenMoves.observeLocation(id, location);
     index.setUnpublishedLocation(id, location, path -> requestInstall(path, moveGeneration));
     resumePublishing(moveGeneration);
   }

@@ -362,7 +362,11 @@ record PublishView(EngineState state, PathTask task, Entry entry) implements Pub
         return new Partner(target.path, false, target.isExempt);
       }
     }
-    return null;
+    String recoveredPath = state.renameCandidates().findRecoveredTarget(task.path);
+    PathTask recovered = recoveredPath == null ? null : state.table().findTask(recoveredPath);
+    return recoveredPath == null || (recovered != null && awaitsDelete(recovered, task.path))
+        ? null
+        : new Partner(recoveredPath, false, recovered != null && recovered.isExempt);
   }
 
   @Override

@@ -82,6 +82,9 @@ final class RenameCandidates {
   /** The keys in {@link #sources} of each unfinished path. */
   private final Map<String, List<Key>> sourceKeysByPath = new HashMap<>();
 
+  /** By the path of a delete that outlived its index, a new file with the same content. */
+  private final Map<String, String> recoveredTargetsByPath = new HashMap<>();
+
   /** The other keys, oldest first. */
   private final SequencedSet<Key> finishedSourceKeys = new LinkedHashSet<>();
 
@@ -160,6 +163,20 @@ final class RenameCandidates {
     removeTask(task);
     finishedSourceKeys.addAll(
         Objects.requireNonNullElse(sourceKeysByPath.remove(task.path), List.of()));
+  }
+
+  void addRecoveredTarget(String removedPath, String targetPath) {
+    recoveredTargetsByPath.put(removedPath, targetPath);
+  }
+
+  /** Returns the target of {@link #addRecoveredTarget} until it is committed. */
+  @Nullable String findRecoveredTarget(String removedPath) {
+    return recoveredTargetsByPath.computeIfPresent(
+        removedPath,
+        (_, targetPath) -> {
+          LocalFile file = index.getEntry(targetPath).local();
+          return file != null && file.hasUnknownBase() ? targetPath : null;
+        });
   }
 
   void removeFinishedSources() {

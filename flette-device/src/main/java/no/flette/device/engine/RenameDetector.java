@@ -159,6 +159,10 @@ final class RenameDetector {
     proposeFileRenames(task, entry, generation);
   }
 
+  void repeatProposal(PathTask target) {
+    proposeFileRenames(target, index.getEntry(target.path), target.getChange().generation);
+  }
+
   private void proposeFileRenames(PathTask task, Entry entry, long generation) {
     RenameCandidates candidates = state.renameCandidates();
     for (PathTask target :

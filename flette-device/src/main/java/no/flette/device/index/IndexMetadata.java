@@ -25,6 +25,9 @@ public final class IndexMetadata {
   private boolean isRebuilding = true;
   private boolean isHashing = true;
   private boolean isRootIntact;
+  private boolean isJoin;
+  private boolean isRootCurrentCopy;
+  private long markerBirthNanos;
   private long rebuildStartMillis;
   private long bootMillis;
   private long uptimeMillis;
@@ -47,6 +50,9 @@ public final class IndexMetadata {
       isRebuilding = metadata.getIsRebuilding();
       isHashing = metadata.getIsHashing();
       isRootIntact = metadata.getIsRootIntact();
+      isJoin = metadata.getIsJoin();
+      isRootCurrentCopy = metadata.getIsRootCurrentCopy();
+      markerBirthNanos = metadata.getMarkerBirthNanos();
       rebuildStartMillis = metadata.getRebuildStartMillis();
       bootMillis = metadata.getBootMillis();
       uptimeMillis = metadata.getUptimeMillis();
@@ -113,11 +119,34 @@ public final class IndexMetadata {
     return isRootIntact;
   }
 
+  /** Returns whether it began in a copy of that root, as after a move to another disk. */
+  public boolean isRootCurrentCopy() {
+    return isRootCurrentCopy;
+  }
+
+  /** Returns whether it began with neither an index nor a root marker, and so with no restore. */
+  public boolean isJoin() {
+    return isJoin;
+  }
+
+  /** Returns the birth time of the root marker, which its renames keep; 0 if unknown. */
+  public long getMarkerBirthNanos() {
+    return markerBirthNanos;
+  }
+
+  public void setMarkerBirthNanos(long birthNanos) {
+    markerBirthNanos = birthNanos;
+    transactions.markDirty();
+  }
+
   public long getRebuildStartMillis() {
     return rebuildStartMillis;
   }
 
-  public void startRebuild(boolean hasIntactRoot, long wallMillis) {
+  public void startRebuild(
+      boolean hasIntactRoot, boolean hasCurrentCopy, boolean isNewJoin, long wallMillis) {
+    isJoin = isNewJoin;
+    isRootCurrentCopy = hasCurrentCopy;
     isRootIntact = hasIntactRoot;
     rebuildStartMillis = wallMillis;
     transactions.markDirty();
@@ -164,6 +193,7 @@ public final class IndexMetadata {
   void resetValues() {
     counts.clear();
     rootIdentity = null;
+    markerBirthNanos = 0;
     changeCount = 0;
     shownLogSize = UNKNOWN_SIZE;
     isRebuilding = true;
@@ -180,6 +210,9 @@ public final class IndexMetadata {
             .setIsHashing(isHashing)
             .setChangeCount(changeCount)
             .setIsRootIntact(isRootIntact)
+            .setIsJoin(isJoin)
+            .setIsRootCurrentCopy(isRootCurrentCopy)
+            .setMarkerBirthNanos(markerBirthNanos)
             .setRebuildStartMillis(rebuildStartMillis)
             .setBootMillis(bootMillis)
             .setUptimeMillis(uptimeMillis)

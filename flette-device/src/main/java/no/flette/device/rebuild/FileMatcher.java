@@ -44,7 +44,9 @@ public final class FileMatcher {
   public void setShownVersions(ShownVersionTable table) {
     shownVersions = table;
     replay.setHiddenDots(
-        index.getMetadata().isRootIntact() ? table.getChangedDots() : DotSet.EMPTY);
+        index.getMetadata().isRootIntact() || index.getMetadata().isRootCurrentCopy()
+            ? table.getChangedDots()
+            : DotSet.EMPTY);
   }
 
   /** Returns whether the file that the hashing has yet to reach had the live version. */
@@ -82,6 +84,13 @@ public final class FileMatcher {
     owners.forEach(
         owner -> owner.getLive().forEach(version -> findMatches(owner.path(), version, keepBest)));
     Step.Match match = matches.get(entry.path());
+    if (match != null
+        && !match.isProven()
+        && !file.isDirectory()
+        && replay.isHidingVersions()
+        && replay.hasHiddenDots()) {
+      return null; // The same, for a file that may be a removed one under a former name.
+    }
     return match != null
         ? match
         : matchReplacedVersion(entry, file, findShownDot(entry.path(), file));

@@ -100,7 +100,7 @@ public final class LogReplay {
       return entry.withState(PathState.EMPTY);
     }
     if (isFinished) {
-      return entry;
+      return hideResolvedVersions(entry);
     }
     DotSet visibleDots =
         Stream.concat(Stream.of(entry.path()), entry.copyPaths().stream())
@@ -120,5 +120,21 @@ public final class LogReplay {
       return Entry.ofEmpty(entry.path());
     }
     return entry.withState(new PathState(visible, entry.state().pending()));
+  }
+
+  /** The user may have removed the conflict copy of such a version. */
+  private Entry hideResolvedVersions(Entry entry) {
+    if (hiddenDots.isEmpty() || entry.getLive().size() < 2) {
+      return entry;
+    }
+    DotSet missingDots =
+        hiddenDots.computeDifference(new MergedMoves(index).getShownDots(entry.path()));
+    List<Version> visible =
+        entry.getLive().stream()
+            .filter(version -> !missingDots.containsDot(version.dot()))
+            .toList();
+    return visible.isEmpty()
+        ? entry
+        : entry.withState(new PathState(visible, entry.state().pending()));
   }
 }

@@ -67,7 +67,8 @@ public interface InstallFacts {
     /**
      * The file's content is on its way to another name.
      *
-     * @param targetPaths that name; empty while a segment that may have it is missing
+     * @param targetPaths that name; empty while a segment that may have it is missing, or the move
+     *     to this path is not published
      */
     record AwaitingNewName(List<String> targetPaths) implements Move {}
   }

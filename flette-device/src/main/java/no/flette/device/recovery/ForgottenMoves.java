@@ -2,9 +2,11 @@ package no.flette.device.recovery;
 
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import no.flette.core.CommittedSegment;
 import no.flette.core.FileId;
 import no.flette.core.FileMove;
@@ -30,6 +32,10 @@ public final class ForgottenMoves {
   private final FolderContext context;
   private final long startMillis;
   private Map<FileId, List<Move>> movesById = new HashMap<>();
+
+  /** The files whose queued move this run has extended, so that its target is the user's latest. */
+  private Set<FileId> extendedIds = new HashSet<>();
+
   private boolean isFirstScanRunning = true;
 
   /** The lowest time of a move that followed the first scan, and so is in no image. */
@@ -74,10 +80,15 @@ public final class ForgottenMoves {
     }
   }
 
-  /** Notes an unpublished location that this run has created. */
-  public void observeLocation(Version location) {
+  /** Notes an unpublished location that this run has created, before it is indexed. */
+  public void observeLocation(FileId id, Version location) {
     if (!isFirstScanRunning) {
       firstNewMoveMillis = Math.min(firstNewMoveMillis, location.timeMillis());
+      return;
+    }
+    FileState file = context.index().findFile(id);
+    if (file != null && file.findUnpublishedLocation() != null) {
+      extendedIds.add(id);
     }
   }
 
@@ -99,12 +110,14 @@ public final class ForgottenMoves {
                 move.sourcePath().equals(queued.sourcePath())
                     && move.depth() <= queued.depth()
                     && move.rank() >= minRank
-                    && (!isAtSource || move.targetPath().equals(queued.targetPath())));
+                    && ((!isAtSource && !extendedIds.contains(file.id()))
+                        || move.targetPath().equals(queued.targetPath())));
   }
 
   /** Frees the moves once no queued one can match them. */
   public void clearIfUnused() {
-    if (!movesById.isEmpty() && !mayHaveQueuedMoves()) {
+    if (!mayHaveQueuedMoves()) {
+      extendedIds = new HashSet<>();
       movesById = new HashMap<>();
     }
   }

@@ -1,5 +1,6 @@
 package no.flette.device.recovery;
 
+import java.time.Duration;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -31,6 +32,9 @@ import org.jspecify.annotations.Nullable;
  * their records in the log of shown versions, and never on the mere absence of a file (I7).
  */
 public final class LostChanges {
+  /** A commit can follow the last record by the time that it takes to seal and send it. */
+  private static final Duration MAX_RECORD_LAG = Duration.ofMinutes(1);
+
   private final FolderIndex index;
   private final String deviceName;
   private final ShownVersionTable records;
@@ -43,6 +47,14 @@ public final class LostChanges {
   private final Map<String, String> directoryTargetsBySource = new HashMap<>();
   private final Set<Hash> removedHashes = new HashSet<>();
 
+  /** By its content, an unmatched file that may be a removed one under a new name. */
+  private final Map<Hash, String> newPathsByHash = new HashMap<>();
+
+  /** The paths with the records of the files that were removed from a renamed directory. */
+  private final Map<String, String> recordedPathsByTarget = new HashMap<>();
+
+  private boolean hasLaterOwnVersion;
+
   public LostChanges(FolderIndex index, String deviceName, ShownVersionTable records) {
     this.deviceName = deviceName;
     this.index = index;
@@ -52,6 +64,10 @@ public final class LostChanges {
   /** The first pass: reports a version of the history, with its home path. */
   public void addVersion(String homePath, Version version) {
     FileId id = version.getFileId(homePath);
+    hasLaterOwnVersion |=
+        version.author().equals(deviceName)
+            && version.timeMillis() - MAX_RECORD_LAG.toMillis() > records.getModifiedMillis()
+            && version.timeMillis() < index.getMetadata().getRebuildStartMillis();
     if (version.item() instanceof Item.Location) {
       if (changedIds.contains(id) && version.author().equals(deviceName)) {
         lastOwnLocationsById.merge(
@@ -65,11 +81,30 @@ public final class LostChanges {
     }
   }
 
+  /**
+   * Returns, after the first pass, whether the records are those of the device's last run. A copy
+   * of the working copy may be a backup, whose changes were published or undone since.
+   */
+  public boolean areRecordsCurrent(long historyStartMillis) {
+    return index.getMetadata().isRootIntact()
+        || (!hasLaterOwnVersion && records.getModifiedMillis() >= historyStartMillis);
+  }
+
+  /**
+   * Returns, after the first pass, whether the user has moved or removed a file with this content.
+   */
+  public boolean isChangedContent(Snapshot snapshot) {
+    return !snapshot.isDirectory() && removedHashes.contains(snapshot.hash());
+  }
+
   /** The second pass, parents first: reports a file that no version matches at its path. */
   public void addUnmatchedFile(String path, Snapshot snapshot) {
-    if (!snapshot.isDirectory()) {
-      // It may be a removed file under a new name, whose delete must not be published before it.
+    // It may be a removed file under a new name, whose delete must not be published before it.
+    if (isChangedContent(snapshot)
+        && (!records.isComplete() || records.isWithheld(path, snapshot))) {
       removedHashes.remove(snapshot.hash());
+    } else if (isChangedContent(snapshot)) {
+      newPathsByHash.put(snapshot.hash(), path);
     }
     Dot dot = records.findDot(path, snapshot, ShownVersion.Kind.MOVED);
     Version version = versionsByDot.get(dot);
@@ -111,6 +146,7 @@ public final class LostChanges {
    */
   public void visitMoves(
       BiConsumer<FileId, FileMove> onMove, BiConsumer<String, Version> onVersion) {
+    idsByDot.forEach(this::moveRemovedFile);
     movesById.forEach(onMove);
     idsByDot.forEach((dot, id) -> {
       FileMove move = movesById.get(id);
@@ -121,6 +157,27 @@ public final class LostChanges {
                 .changePath(id.homePath(), move.targetPath()));
       }
     });
+  }
+
+  /** A file that was removed from a renamed directory is deleted at its new path. */
+  private void moveRemovedFile(Dot dot, FileId id) {
+    FileState file = movesById.containsKey(id) ? null : index.findFile(id);
+    String directory =
+        file == null
+            ? null
+            : PathKeys.findAncestor(
+                PathKeys.getParent(file.getPath()), directoryTargetsBySource::containsKey);
+    if (file != null
+        && directory != null
+        && isRemoved(file.getPath(), Objects.requireNonNull(versionsByDot.get(dot)))) {
+      String source = file.getPath();
+      int depth =
+          Objects.requireNonNull(directoryMovesByTarget.get(mapPath(directory))).depth()
+              + PathKeys.countLevels(source)
+              - PathKeys.countLevels(directory);
+      movesById.put(id, new FileMove(source, mapPath(source), depth, DotSet.of(dot)));
+      recordedPathsByTarget.put(mapPath(source), source);
+    }
   }
 
   public boolean hasDirectoryMoves() {
@@ -142,7 +199,7 @@ public final class LostChanges {
       return null;
     }
     for (Version main : entry.getLive()) {
-      if (isRemoved(entry.path(), main)) {
+      if (isRemoved(recordedPathsByTarget.getOrDefault(entry.path(), entry.path()), main)) {
         List<Dot> dots =
             entry.getLive().stream()
                 .filter(version ->
@@ -156,6 +213,29 @@ public final class LostChanges {
       }
     }
     return null;
+  }
+
+  /** Returns the unmatched file that the delete of {@code removed} must follow, if any. */
+  public @Nullable String findNewPath(LocalFile removed) {
+    return newPathsByHash.get(removed.snapshot().hash());
+  }
+
+  /** The third pass: returns the versions that the user has resolved in favor of the main file. */
+  public DotSet findResolvedDots(Entry entry) {
+    LocalFile main = entry.getMain();
+    if (main == null || !main.isPublished() || main.isRemoved() || entry.getLive().size() < 2) {
+      return DotSet.EMPTY;
+    }
+    return DotSet.ofDots(
+        entry.getLive().stream()
+            .filter(version -> {
+              String copyPath = CopyNames.getConflictPath(entry.path(), version);
+              return !main.base().containsDot(version.dot())
+                  && index.getEntry(copyPath).local() == null
+                  && isRemoved(copyPath, version);
+            })
+            .map(Version::dot)
+            .toList());
   }
 
   private boolean isRemoved(String path, Version version) {

@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import no.flette.core.PathKeys;
+import no.flette.device.disk.RootMarker;
 import no.flette.device.disk.WorkingCopy;
 import no.flette.grid.format.FormatException;
 import no.flette.platform.fs.FileHandle;
@@ -14,7 +15,7 @@ import no.flette.platform.fs.FileSystem.OpenMode;
 
 /** The blocking operations of a {@link ShownVersionLog}, on its file and on the replacement. */
 public record ShownVersionFile(WorkingCopy workingCopy) {
-  private static final String PATH = PathKeys.METADATA_DIRECTORY + "/shown-v1";
+  private static final String PATH = RootMarker.SHOWN_LOG_PATH;
   private static final String REPLACEMENT_PATH = PATH + ".new";
 
   /** A quarter of the default heap, and the largest log of 6 million files. */

@@ -42,6 +42,7 @@ public final class ShownVersionLog {
   private final Scheduler scheduler;
   private final FolderIndex index;
   private final ShownVersionFile file;
+  private final IndirectRemovals indirectRemovals = new IndirectRemovals();
   private List<ShownVersion> unwritten = new ArrayList<>();
   private long size;
 
@@ -122,12 +123,27 @@ public final class ShownVersionLog {
     if (!shown.hasSameRecord(createRecord(before))) {
       addRecord(shown);
     }
+    indirectRemovals
+        .updateEntry(before, after)
+        .forEach(path -> addRecord(createRecord(index.getEntry(path))));
     if (before.hasUnpublishedMove() != after.hasUnpublishedMove()) {
       after.copyPaths().forEach(path -> addRecord(createRecord(index.getEntry(path))));
     }
   }
 
+  /** Returns the record of {@code entry}, and those that it implies for other paths. */
+  private Stream<ShownVersion> streamRecords(Entry entry) {
+    return Stream.concat(
+            Stream.of(entry),
+            indirectRemovals.updateEntry(entry, entry).stream().map(index::getEntry))
+        .map(this::createRecord);
+  }
+
   private ShownVersion createRecord(Entry entry) {
+    ShownVersion removal = entry.local() == null ? indirectRemovals.findRecord(entry.path()) : null;
+    if (removal != null) {
+      return removal;
+    }
     LocalFile.Copy copy = entry.local() == null ? null : entry.local().copy();
     Entry owner = copy == null ? entry : index.getEntry(copy.ownerPath());
     return ShownVersion.fromEntry(entry, owner);
@@ -172,7 +188,7 @@ public final class ShownVersionLog {
     List<ShownVersion> block =
         Stream.concat(
                 records.stream().filter(shown -> !shown.equals(ShownVersion.WITHHELD_ROOT)),
-                entries.stream().map(this::createRecord).filter(shown -> shown.dot() != null))
+                entries.stream().flatMap(this::streamRecords).filter(shown -> shown.dot() != null))
             .toList();
     rewriteCursor = isLast ? null : cursor;
     needsRewrite = !isLast;

@@ -194,6 +194,9 @@ public final class ChangeDetector {
         context.filter().classifyPath(path, isDirectory) == PathFilter.Verdict.IGNORED;
     if (isIgnored && local == null) {
       engine.reportIgnored(path);
+      if (isDirectory) {
+        engine.addIgnoredTree(path);
+      }
     }
     if (isIgnored
         && (local == null

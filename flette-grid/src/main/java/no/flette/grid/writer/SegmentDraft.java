@@ -66,14 +66,17 @@ record SegmentDraft(
         segment.context().countIntervals(),
         0,
         WireTypes.MAX_INTERVAL_COUNT);
-    boolean hasOnlyDeletes = segment.records().stream().allMatch(record -> record.item() == null);
+    // The delete of a renamed file waits for its move.
+    boolean isForReclamation =
+        segment.records().stream()
+            .allMatch(record -> record.item() == null || record.item() instanceof Item.Location);
     PackBuilder builder =
-        hasOnlyDeletes
+        isForReclamation
             ? PackBuilder.createForReclamation(random, keys)
             : new PackBuilder(random, keys);
     BaseVector base =
         chooseBase(
-            segment.context(), hasOnlyDeletes ? selectForReclamation(bases) : bases, builder);
+            segment.context(), isForReclamation ? selectForReclamation(bases) : bases, builder);
     List<ChunkRef> body =
         builder.appendSplit(
             ChunkSalts.insertSalts(SegmentCodec.encodeSegment(segment, base), random));

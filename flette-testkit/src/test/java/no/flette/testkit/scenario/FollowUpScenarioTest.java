@@ -1,6 +1,5 @@
 package no.flette.testkit.scenario;
 
-import no.flette.simulation.DelayRange;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
@@ -11,6 +10,7 @@ import java.util.Map;
 import no.flette.device.DeviceConfig;
 import no.flette.device.filter.LocklessTypes;
 import no.flette.device.filter.Selection;
+import no.flette.simulation.DelayRange;
 import no.flette.simulation.FileSystemProfile;
 import no.flette.testkit.simulator.SimulatedCluster;
 import no.flette.testkit.simulator.SimulatedDevice;

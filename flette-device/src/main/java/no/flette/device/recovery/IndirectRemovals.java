@@ -1,0 +1,69 @@
+package no.flette.device.recovery;
+
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import no.flette.core.CopyNames;
+import no.flette.core.FileState;
+import no.flette.core.Version;
+import no.flette.device.index.Entry;
+import no.flette.device.index.LocalFile;
+import no.flette.device.index.Snapshot;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The records of the unpublished removals that no row at their own path shows: of a file that was
+ * renamed and then removed, and of the versions that a resolution replaces.
+ */
+final class IndirectRemovals {
+  private final Map<String, ShownVersion> recordsByPath = new HashMap<>();
+
+  /** Reports a change of an entry. Returns the other paths whose records may have changed. */
+  Set<String> updateEntry(Entry before, Entry after) {
+    Set<String> paths = new LinkedHashSet<>();
+    for (ShownVersion record : listRecords(before)) {
+      recordsByPath.remove(record.path());
+      paths.add(record.path());
+    }
+    for (ShownVersion record : listRecords(after)) {
+      recordsByPath.put(record.path(), record);
+      paths.add(record.path());
+    }
+    return paths;
+  }
+
+  @Nullable ShownVersion findRecord(String path) {
+    return recordsByPath.get(path);
+  }
+
+  private static List<ShownVersion> listRecords(Entry entry) {
+    LocalFile main = entry.getMain();
+    Version shown = main == null ? null : main.version();
+    if (main == null || shown == null) {
+      return List.of();
+    } else if (main.isRemoved() && entry.hasUnpublishedMove()) {
+      return entry.listFiles().stream()
+          .map(FileState::findPublishedState)
+          .filter(Objects::nonNull)
+          .filter(file ->
+              file.getDots().containsDot(shown.dot()) && !file.getPath().equals(entry.path()))
+          .map(file -> createRecord(file.getPath(), shown))
+          .toList();
+    }
+    return !main.isUnpublished() || entry.getLive().size() < 2
+        ? List.of()
+        : entry.getLive().stream()
+            .filter(version ->
+                !version.dot().equals(shown.dot()) && main.base().containsDot(version.dot()))
+            .map(version -> createRecord(CopyNames.getConflictPath(entry.path(), version), version))
+            .toList();
+  }
+
+  private static ShownVersion createRecord(String path, Version version) {
+    return new ShownVersion(
+        path, ShownVersion.Kind.REMOVED, version.dot(), Snapshot.ofItem(version.item()));
+  }
+}
