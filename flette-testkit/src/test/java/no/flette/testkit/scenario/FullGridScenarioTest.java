@@ -101,6 +101,18 @@ class FullGridScenarioTest {
     assertThat(trySave(bulkWriter, "large.bin", 4_000_000)).isTrue();
   }
 
+  @Test
+  void deleteOfARenamedFileIsPublished() throws IOException {
+    cluster.getServers().forEach(server -> server.getDisk().setUsableBytes(RESERVED_BYTES * 3 / 4));
+    otherWriter.getDisk().renamePath(paths.getFirst(), "obsolete.bin");
+    cluster.getWorld().runFor(Duration.ofSeconds(6));
+    otherWriter.getDisk().deleteFile("obsolete.bin");
+    cluster.getWorld().runFor(Duration.ofSeconds(60));
+
+    assertThat(bulkWriter.listEntries().keySet())
+        .containsExactlyInAnyOrderElementsOf(paths.subList(1, paths.size()));
+  }
+
   /** Returns whether the new file reaches all devices. */
   private boolean trySave(SimulatedDevice device, String path, int size) throws IOException {
     byte[] content = new byte[size];
