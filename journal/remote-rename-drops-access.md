@@ -6,4 +6,5 @@ creates a new directory and moves the files into it. A renamed file that is copi
 The new entry now takes the mode, group and ACLs of the old one, and the old directory stays until then. A directory that is renamed
 to the name of another that still exists on the device takes over that one's rights.
 
-Tests: `LinuxAccessTest.successorOfADirectoryKeepsTheGroupModeAndAcls`, and the script `remote_rename_drops_directory_access`.
+Tests: `LinuxAccessTest.successorOfADirectoryKeepsTheGroupModeAndAcls`, and the scripts `remote_rename_drops_directory_access`,
+`renamed_directories_keep_access` and `renamed_file_loses_access` (a later find of the same cause).
