@@ -137,7 +137,6 @@ final class FolderSync implements Closeable {
   CompletableFuture<ChangeDiscarder.Result> discardChanges(String path) {
     return recovered
         .thenCompose(_ -> monitor.flushEvents())
-        .thenCompose(_ -> context.generations().awaitWork(Generations.Kind.EXAMINATION))
         .thenCompose(_ -> engine.getCommands().createDiscarder().discardChanges(path));
   }
 

@@ -20,6 +20,7 @@ import no.flette.device.reconcile.DiskState;
 import no.flette.device.reconcile.Step;
 import no.flette.device.reconcile.WaitCondition;
 import no.flette.device.work.FolderContext;
+import no.flette.device.work.Generations;
 import no.flette.platform.AsyncLoop;
 import no.flette.platform.Errors;
 import no.flette.platform.Lane;
@@ -58,6 +59,22 @@ public final class ChangeDiscarder {
 
   /** Discards the queued changes at and below {@code root}, children first. */
   public CompletableFuture<Result> discardChanges(String root) {
+    // A full queue has room for further changes only after a discard, so this takes rounds.
+    return AsyncLoop.repeatStep(
+            context.getScheduler(),
+            () ->
+                context
+                    .generations()
+                    .awaitWork(Generations.Kind.QUEUE_EXAMINATION)
+                    .thenCompose(_ -> {
+                      boolean hasDeferredChanges = state.scans().admitDeferredScans(root);
+                      return discardQueuedChanges(root).thenApply(_ -> hasDeferredChanges);
+                    }))
+        .thenCompose(_ -> context.index().getTransactions().syncStore(Lane.INTERACTIVE))
+        .thenApply(_ -> result);
+  }
+
+  private CompletableFuture<Void> discardQueuedChanges(String root) {
     Iterator<PathTask> tasks =
         state
             .table()
@@ -67,13 +84,11 @@ public final class ChangeDiscarder {
             .toList()
             .iterator();
     return AsyncLoop.repeatStep(
-            context.getScheduler(),
-            () ->
-                tasks.hasNext()
-                    ? discardChange(tasks.next()).thenApply(_ -> true)
-                    : CompletableFuture.completedFuture(false))
-        .thenCompose(_ -> context.index().getTransactions().syncStore(Lane.INTERACTIVE))
-        .thenApply(_ -> result);
+        context.getScheduler(),
+        () ->
+            tasks.hasNext()
+                ? discardChange(tasks.next()).thenApply(_ -> true)
+                : CompletableFuture.completedFuture(false));
   }
 
   /** Runs {@link Step.WithdrawSpooled} and {@link Step.DiscardSpooled}. */
@@ -141,6 +156,7 @@ public final class ChangeDiscarder {
                 _ -> AsyncLoop.repeatStep(context.getScheduler(), () -> discardNextSave(path)))
             .thenRun(() -> {
               result.discardedPaths().add(path);
+              result.failuresByPath().remove(path);
               LocalChange change =
                   state.table().requestRead(path, task.lane, generation).getChange();
               // No scan reports a file that was already absent.

@@ -1,12 +1,16 @@
 package no.flette.device.engine;
 
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Optional;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import no.flette.core.PathKeys;
@@ -44,6 +48,9 @@ final class PathTable {
 
   private Map<String, PathTask> tasksByPath = new LinkedHashMap<>();
 
+  /** The same tasks, so that those of a subtree are adjacent. */
+  private final NavigableMap<String, PathTask> sortedTasks = new TreeMap<>();
+
   /** Creates a table that passes each task that needs a decision to {@code reconciler}. */
   PathTable(FolderContext context, ScanQueue scans, Consumer<PathTask> reconciler) {
     this.context = context;
@@ -70,6 +77,15 @@ final class PathTable {
   /** Returns the tasks, oldest first. */
   Stream<PathTask> streamTasks() {
     return tasksByPath.values().stream();
+  }
+
+  /** Returns the tasks at and below {@code root}, which is not the folder's root. */
+  List<PathTask> listTreeTasks(String root) {
+    List<PathTask> tasks = new ArrayList<>();
+    Optional.ofNullable(findTask(root)).ifPresent(tasks::add);
+    // '0' is the successor of the separator.
+    sortedTasks.subMap(root + "/", root + "0").values().forEach(tasks::add);
+    return tasks;
   }
 
   Set<PathTask> getBlockedTasks() {
@@ -116,6 +132,7 @@ final class PathTable {
     if (task == null) {
       task = new PathTask(path, lane, context.getMonotonicNanos());
       tasksByPath.put(path, task);
+      sortedTasks.put(path, task);
     } else if (lane == Lane.INTERACTIVE && task.lane == Lane.BULK) {
       task.lane = lane;
       task.isReady = false;
@@ -292,6 +309,7 @@ final class PathTable {
 
   void removeTask(PathTask task) {
     tasksByPath.remove(task.path);
+    sortedTasks.remove(task.path);
     if (tasksByPath.isEmpty()) {
       tasksByPath = new LinkedHashMap<>(); // A hash table never shrinks.
     }

@@ -111,6 +111,8 @@ final class TaskCounts {
     generations.moveWork(DETECTION, previous.detection(), share.detection());
     unsentBytes.addUsage(share.unsentBytes() - previous.unsentBytes());
     generations.moveWork(EXAMINATION, previous.examination(), share.examination());
+    generations.moveWork(
+        Generations.Kind.QUEUE_EXAMINATION, previous.examination(), share.examination());
     generations.moveWork(PUBLICATION, previous.publication(), share.publication());
     generations.moveWork(INSTALLATION, previous.installation(), share.installation());
     if (previous.groups() != share.groups()) {

@@ -29,6 +29,8 @@ public final class Generations {
 
     /** Local changes, until they are read and their next step is known. */
     EXAMINATION,
+    /** The same, without those that a full queue has deferred. */
+    QUEUE_EXAMINATION,
     /** Local changes, until they are committed. */
     PUBLICATION,
     /** Commits, until the servers have acknowledged or lost them. */

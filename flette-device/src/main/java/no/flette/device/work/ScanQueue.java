@@ -189,6 +189,29 @@ public final class ScanQueue {
     resumeDeferredScans(type, Integer.MAX_VALUE);
   }
 
+  /**
+   * Queues some of the deferred changes at and below {@code root}, even if the queue is full.
+   * Returns false if there was none.
+   */
+  public boolean admitDeferredScans(String root) {
+    boolean hasScans = false;
+    for (SequencedMap<Key, Long> deferred : deferredDirectories.values()) {
+      for (Key key :
+          deferred.keySet().stream()
+              .filter(key ->
+                  PathKeys.isWithin(key.path(), root)
+                      || key.path().equals(PathKeys.getParent(root)))
+              .limit(MAX_INTERACTIVE_SCAN_COUNT / deferredDirectories.size())
+              .toList()) {
+        long generation = Objects.requireNonNull(deferred.remove(key));
+        scanDirectory(key.path(), Lane.INTERACTIVE, generation);
+        moveUnlistedWork(generation, Generations.NONE);
+        hasScans = true;
+      }
+    }
+    return hasScans;
+  }
+
   private void resumeDeferredScans(ChangeType type, int maxCount) {
     List<Request> requests = new ArrayList<>();
     drainRequests(getDeferredDirectories(type), requests, maxCount, false);
@@ -278,6 +301,9 @@ public final class ScanQueue {
   /** Changes the generation of one unit of work that leads to a scan. */
   public void moveWork(long oldGeneration, long newGeneration) {
     context.generations().moveWork(Generations.Kind.LISTING, oldGeneration, newGeneration);
+    context
+        .generations()
+        .moveWork(Generations.Kind.QUEUE_EXAMINATION, oldGeneration, newGeneration);
     moveUnlistedWork(oldGeneration, newGeneration);
   }
 

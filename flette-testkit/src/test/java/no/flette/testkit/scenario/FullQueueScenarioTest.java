@@ -9,6 +9,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import no.flette.core.PathKeys;
 import no.flette.device.DeviceConfig;
+import no.flette.device.engine.ChangeDiscarder;
 import no.flette.device.filter.LocklessTypes;
 import no.flette.device.history.HistoryApi;
 import no.flette.testkit.simulator.SimulatedCluster;
@@ -17,6 +18,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A full queue of local changes stops no watch, rename or unrelated change. */
 class FullQueueScenarioTest extends BaseScenarioTest {
@@ -110,6 +112,27 @@ class FullQueueScenarioTest extends BaseScenarioTest {
     runFor(60);
 
     assertThat(alpha.readAllTexts()).hasSize(FILE_COUNT);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"", "template"})
+  void discardEndsOnAReadOnlyDevice(String root) throws IOException {
+    writeAndSync(alpha, "template", "shared");
+    changeMembership(edit -> edit.grantAccess(beta.getDeviceName(), getFolderId(), false));
+    beta.getNode().crashNode();
+    createProject(beta);
+    beta.writeText("template", "local edit");
+    beta.startProcess();
+    runFor(10);
+
+    ChangeDiscarder.Result result =
+        beta.awaitResult(() -> beta.getProgram().discardChanges(SimulatedCluster.FOLDER, root));
+    runFor(10);
+
+    assertThat(result.failuresByPath()).isEmpty();
+    assertThat(beta.readAllTexts())
+        .containsEntry("template", "shared")
+        .hasSize(root.isEmpty() ? 1 : FILE_COUNT + 1);
   }
 
   private static void createProject(SimulatedDevice device) throws IOException {
