@@ -7,6 +7,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import no.flette.core.FileState;
 import no.flette.core.Hash;
+import no.flette.core.IgnoreRules;
 import no.flette.core.Item;
 import no.flette.core.PathKeys;
 import no.flette.device.filter.PathFilter;
@@ -14,6 +15,7 @@ import no.flette.device.index.Counter;
 import no.flette.device.index.Entry;
 import no.flette.device.index.FolderIndex;
 import no.flette.device.index.LocalFile;
+import no.flette.device.index.MergedMoves;
 import no.flette.device.index.PathSet;
 import no.flette.device.index.SpooledFile;
 import no.flette.device.publish.Draft;
@@ -311,6 +313,13 @@ record PublishView(EngineState state, PathTask task, Entry entry) implements Pub
         && change.renamedFrom == null
         && (getChangeAge().compareTo(DIRECTORY_RENAME_TIMEOUT) < 0
             || (stat != null && stat.changeNanos() != stat.modifiedNanos()));
+  }
+
+  @Override
+  public boolean isLockedMovedDocument() {
+    return state.context().lockNames().listKnownNames(PathKeys.getParent(task.path)).stream()
+            .anyMatch(lockName -> IgnoreRules.isLockFor(lockName, PathKeys.getName(task.path)))
+        && new MergedMoves(state.context().index()).findTarget(task.path) != null;
   }
 
   @Override

@@ -404,11 +404,9 @@ final class RenameDetector {
 
   private Stream<PathTask> streamTasks(Rename rename) {
     return rename.isDirectory
-        ? table
-            .streamTasks()
-            .filter(task ->
-                rename.suspension.roots.stream()
-                    .anyMatch(root -> PathKeys.isWithin(task.path, root)))
+        ? rename.suspension.roots.stream()
+            .flatMap(root -> table.listTreeTasks(root).stream())
+            .distinct()
         : rename.suspension.roots.stream().map(table::findTask).filter(Objects::nonNull);
   }
 

@@ -150,6 +150,9 @@ public interface PublishFacts {
   /** Returns whether the path or an ancestor is part of a rename that is being examined. */
   boolean isSuspended();
 
+  /** Returns whether the file has a merged move that is not applied, and a lock file. */
+  boolean isLockedMovedDocument();
+
   /** Returns how long the current {@link DeleteBurst} lasts at least. */
   HeuristicDelay getDeleteBurstDelay();
 

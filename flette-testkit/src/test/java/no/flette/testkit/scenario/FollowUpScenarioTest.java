@@ -102,6 +102,22 @@ class FollowUpScenarioTest extends BaseScenarioTest {
         Map.of("Final/plan.dwg", "v4", "Final/plan.bak", "v0", "Draft/plan.bak", "v3"));
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"plan.tmp", "plan.bak"})
+  void slowSaveOfAnOpenDocumentFollowsTheRename(String backupName) throws IOException {
+    writeAndSync(beta, "Draft/plan.dwg", "v1");
+    beta.writeText("Draft/plan.dwl", "lock");
+    runFor(3);
+    renameAndSettle(alpha, "Draft", "Final");
+    renameAndSettle(beta, "Draft/plan.dwg", "Draft/" + backupName);
+    beta.writeText("Draft/plan.dwg", "v2");
+    runFor(4);
+    beta.getDisk().deleteFile("Draft/" + backupName);
+    beta.getDisk().deleteFile("Draft/plan.dwl");
+    syncAfterDelay();
+    assertEverywhere(Map.of("Final/plan.dwg", "v2"));
+  }
+
   @Test
   void fileDoesNotFollowALaterDirectoryOfTheSameName() throws IOException {
     writeAndSync(alpha, "Current/first", "first");
