@@ -10,4 +10,4 @@ Found by an independent tester (a model).
 
 **Cost.** One checkpoint.
 
-**Test.** `regressions/load/lost_prepared_segment.py`.
+**Test.** `LostSegmentScenarioTest.readersDoNotWaitForTheCommitThatTwoHoldersAnnounce`.

@@ -10,4 +10,4 @@ Found by an independent tester (a model).
 
 **Cost.** None.
 
-**Test.** `regressions/load/lost_segment_with_draining_servers.py`.
+**Test.** `LostSegmentScenarioTest.segmentIsPublishedAgainWhileThreeServersDrain`.

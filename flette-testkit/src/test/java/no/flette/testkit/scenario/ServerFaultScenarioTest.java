@@ -9,6 +9,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.SplittableRandom;
 import no.flette.simulation.DelayRange;
+import no.flette.testkit.ExpectedFailure;
 import no.flette.testkit.simulator.SimulatedCluster;
 import no.flette.testkit.simulator.SimulatedDevice;
 import no.flette.testkit.simulator.SimulatedHost;
@@ -112,6 +113,29 @@ class ServerFaultScenarioTest {
     cluster.getServer(0).getDisk().setUsableBytes(1L << 40);
     cluster.awaitSynced();
     assertThat(reader.getDisk().readFile("model")).isEqualTo(content);
+  }
+
+  @Test
+  @ExpectedFailure(messagePart = "files of a reader with 3 holders")
+  void holderWithoutAnySpaceServesWithTwoOthersAfterTruncation() throws IOException {
+    cluster = new SimulatedCluster(1, 11, 2, Duration.ofSeconds(10));
+    writer = cluster.getDevice(0);
+    reader = cluster.getDevice(1);
+    cluster.startAll();
+    cluster.awaitSynced();
+    reader.getNode().crashNode();
+    cluster.getServer(10).getNode().crashNode();
+    writer.writeText("plan", "text");
+    writer.awaitAcknowledged();
+    cluster.getServer(0).getDisk().setUsableBytes(0);
+    cluster.startServers();
+    cluster.getWorld().runFor(Duration.ofMinutes(3));
+    cluster.getServers().subList(3, 11).forEach(server -> server.getNode().crashNode());
+
+    reader.startProcess();
+    cluster.getWorld().runFor(Duration.ofMinutes(2));
+
+    assertThat(reader.readAllTexts()).as("files of a reader with 3 holders").containsKey("plan");
   }
 
   private void startCluster(int serverCount) throws IOException {
