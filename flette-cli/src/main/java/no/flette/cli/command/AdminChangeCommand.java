@@ -4,13 +4,16 @@ import java.io.IOException;
 import no.flette.cli.setup.AdminSession;
 import no.flette.cli.setup.GridConnection;
 import no.flette.cli.setup.GridEditor;
+import no.flette.core.Hash;
+import no.flette.grid.rpc.MembershipExchange;
 import picocli.CommandLine.Option;
 
 /** An administrative command that signs a change and publishes it. Nothing is signed in part. */
 abstract class AdminChangeCommand extends AdminSessionCommand {
   @Option(
       names = "--offline",
-      description = "Sign even if no server is reached. The next admin command publishes it.")
+      description =
+          "Sign even if most servers are not reached. The next admin command that reaches them publishes it.")
   boolean isOfflineAllowed;
 
   abstract void editGrid(GridEditor editor, AdminSession session) throws IOException;
@@ -22,31 +25,44 @@ abstract class AdminChangeCommand extends AdminSessionCommand {
 
   @Override
   final void runInSession(AdminSession session) throws IOException {
+    boolean isOffline = isOfflineAllowed && !session.isCurrent();
     if (session.isDisconnected() && !isOfflineAllowed) {
-      throw new IOException(
-          GridConnection.describeFailure(session.getLastExchange())
-              + "; nothing was changed. Add --offline to sign the change now and publish it later");
+      throw createRefusal(session);
     }
-    GridEditor editor = session.createEditor();
+    GridEditor editor = session.createEditor(isOffline);
+    Hash baseDigest = editor.getMembership().getDigest();
     editGrid(editor, session);
-    boolean isSigned =
-        !editor.getMembership().getDigest().equals(session.getMembership().getDigest());
-    session.publishMembership(editor.getMembership());
+    if (isOffline) {
+      session.saveOfflineChange(editor.getMembership());
+    } else if (editor.needsMajority() && !session.isCurrent()) {
+      throw createRefusal(session);
+    } else {
+      session.publishMembership(editor.getMembership());
+    }
     editor.listMessages().forEach(this::printLine);
-    if (!session.isDisconnected()) {
-      reportPublication(session);
-      if (isEndingAccess() && !session.getLastExchange().hasQuorum()) {
-        reportIncompleteChange(
-            "%d servers were not reached, and the device can use them until they get the change; repeat this command until it succeeds"
-                .formatted(session.getLastExchange().failures().size()));
-      }
+    if (session.isDisconnected() || (isOffline && !session.isCurrent())) {
+      reportIncompleteChange(
+          GridConnection.describeFailure(session.getLastExchange())
+              + (editor.getMembership().getDigest().equals(baseDigest)
+                  ? "; nothing was signed, because the local membership, which may be out of date, already shows this"
+                  : "; the change is saved here, but not in effect until 'flette admin publish' succeeds"));
       return;
     }
-    reportIncompleteChange(
+    reportPublication(session);
+    MembershipExchange.Result result = session.getLastExchange();
+    if (isEndingAccess() && !(result.hasQuorum() && result.hasMajority())) {
+      reportIncompleteChange(
+          "%d servers were not reached, and the device may keep its access there; repeat this command until it succeeds"
+              .formatted(result.failures().size()));
+    } else if (editor.needsMajority() && !session.isCurrent()) {
+      reportIncompleteChange("most servers lack the change; repeat this command until it succeeds");
+    }
+  }
+
+  private static IOException createRefusal(AdminSession session) {
+    return new IOException(
         GridConnection.describeFailure(session.getLastExchange())
-            + (isSigned
-                ? "; the change is saved here, but not in effect until 'flette admin publish' succeeds"
-                : "; nothing was signed, because the local membership, which may be out of date, already shows this"));
+            + "; nothing was changed. Add --offline to sign the change now and publish it later");
   }
 
   private void reportIncompleteChange(String message) throws IOException {

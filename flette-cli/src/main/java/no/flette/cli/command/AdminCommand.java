@@ -115,8 +115,8 @@ final class AdminCommand {
       if (membershipFile != null) {
         session.mergeMembership(SetupFiles.readInvitation(membershipFile));
       }
-      session.publishMembership(session.getMembership());
-      if (session.isDisconnected()) {
+      session.publishMembership(session.getPublishedMembership());
+      if (session.isDisconnected() || session.hasOfflineChanges()) {
         throw new IOException(GridConnection.describeFailure(session.getLastExchange()));
       }
       reportPublication(session);

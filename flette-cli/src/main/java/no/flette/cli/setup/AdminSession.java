@@ -8,7 +8,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
+import no.flette.cli.setup.OfflineChanges.OfflineStatement;
 import no.flette.grid.FolderId;
 import no.flette.grid.inspect.GridInspector;
 import no.flette.grid.inspect.GridStatus;
@@ -27,7 +27,6 @@ public final class AdminSession implements Closeable {
   private final Administrator administrator;
   private final FileChannel lockChannel;
   private final GridConnection connection;
-  private final Membership offlineBase;
   private OfflineChanges offlineChanges;
   private Membership membership;
   private MembershipExchange.Result lastExchange;
@@ -43,9 +42,11 @@ public final class AdminSession implements Closeable {
             StandardOpenOption.WRITE);
     var _ = lockChannel.lock();
     connection = new GridConnection(home.home());
-    offlineBase = connection.getMembership();
     offlineChanges = OfflineChanges.loadChanges(home.home());
     membership = MembershipStore.loadMembership(FileSystems.openRoot(home.home().directory()));
+    if (membership.listServers().isEmpty()) {
+      saveOfflineChanges(new OfflineChanges(List.of(), List.of(), true));
+    }
     lastExchange = connection.exchangeStatements(Map.of());
     publishOfflineChanges();
   }
@@ -64,10 +65,20 @@ public final class AdminSession implements Closeable {
     return connection.getMembership();
   }
 
-  /** Returns an editor of {@link #getMembership}. */
-  public GridEditor createEditor() {
-    GridEditor editor = new GridEditor(administrator, membership);
-    if (!isDisconnected() && !lastExchange.hasQuorum()) {
+  /** Returns whether this session has every statement that a command has published successfully. */
+  public boolean isCurrent() {
+    return lastExchange.hasMajority() || offlineChanges.isGridNew();
+  }
+
+  public boolean hasOfflineChanges() {
+    return !membership.getDigest().equals(getPublishedMembership().getDigest());
+  }
+
+  /** Returns an editor for {@link #saveOfflineChange} or for {@link #publishMembership}. */
+  public GridEditor createEditor(boolean isOffline) {
+    GridEditor editor =
+        new GridEditor(administrator, isOffline ? membership : getPublishedMembership());
+    if (!isOffline && !lastExchange.hasQuorum()) {
       editor.forbidPurges();
     }
     return editor;
@@ -86,7 +97,7 @@ public final class AdminSession implements Closeable {
   }
 
   public void clearOverrides() throws IOException {
-    saveOfflineChanges(offlineChanges.statementIds(), List.of());
+    saveOfflineChanges(offlineChanges.statements(), List.of());
   }
 
   public MembershipExchange.Result getLastExchange() {
@@ -110,20 +121,25 @@ public final class AdminSession implements Closeable {
     return connection.runInspection(GridInspector::readStatus);
   }
 
-  /**
-   * Saves {@code edited}, and sends it to each server that has not failed in this session. If none
-   * was reached, its new statements become offline changes.
-   */
+  /** Saves {@code edited}, and sends it to each server that has not failed in this session. */
   public void publishMembership(Membership edited) throws IOException {
-    if (isDisconnected()) {
-      saveOfflineChanges(
-          edited.omitStatements(getPublishedMembership().listStatementIds()).listStatementIds(),
-          offlineChanges.overrides());
-      saveMembership(edited);
-      publishOfflineChanges();
-    } else {
-      sendMembership(edited);
+    connection.mergeMembership(edited);
+    saveMembership();
+    lastExchange = connection.exchangeStatements(lastExchange.failures());
+    saveMembership();
+  }
+
+  /** Saves the new statements of {@code edited}, which are sent once most servers are reached. */
+  public void saveOfflineChange(Membership edited) throws IOException {
+    List<OfflineStatement> statements = new ArrayList<>(offlineChanges.statements());
+    List<Long> knownIds = new ArrayList<>(membership.listStatementIds());
+    for (long id : edited.omitStatements(knownIds).listStatementIds()) {
+      statements.add(new OfflineStatement(id, List.copyOf(knownIds)));
+      knownIds.add(id);
     }
+    saveOfflineChanges(statements, offlineChanges.overrides());
+    membership = edited;
+    publishOfflineChanges();
   }
 
   /** Adds the statements of another node, and tries the servers that they name. */
@@ -133,33 +149,31 @@ public final class AdminSession implements Closeable {
     publishOfflineChanges();
   }
 
-  /** If a server answers, signs the offline changes again on its statements and sends them. */
+  /** If most servers answer, signs the offline changes again on their statements and sends them. */
   private void publishOfflineChanges() throws IOException {
-    List<Signed> statements =
-        membership.listStatementsExcept(getPublishedMembership().listStatementIds());
     // A change of address may be the only way to reach a server.
-    List<ServerInfo> movedServers =
-        connection.exchangeWithServers(listMovedServers()).reachedServers();
-    if (statements.isEmpty() || (isDisconnected() && movedServers.isEmpty())) {
-      saveMembership(getPublishedMembership().mergeStatements(statements));
+    int movedCount = connection.exchangeWithServers(listMovedServers()).reachedServers().size();
+    saveMembership();
+    if (!hasOfflineChanges()
+        || lastExchange.reachedServers().size() + movedCount
+            <= lastExchange.failures().size() - movedCount) {
       return;
     }
-    GridEditor editor = new GridEditor(administrator, getPublishedMembership());
-    if (!lastExchange.hasQuorum()) {
-      editor.forbidPurges();
-    }
+    GridEditor editor = createEditor(false);
     List<String> overrides = new ArrayList<>(offlineChanges.overrides());
-    Membership signerView = offlineBase;
-    for (Signed statement : statements) {
-      try {
-        editor.rebaseStatement(statement, signerView);
-      } catch (IOException error) {
-        overrides.add(Objects.toString(error.getMessage()));
+    for (OfflineStatement statement : offlineChanges.statements()) {
+      for (Signed signed : retainStatements(List.of(statement.id())).listStatements()) {
+        editor
+            .rebaseStatement(signed, statement.id(), retainStatements(statement.knownIds()))
+            .ifPresent(overrides::add);
       }
-      signerView = signerView.mergeStatements(List.of(statement));
     }
-    saveOfflineChanges(offlineChanges.statementIds(), overrides);
-    sendMembership(editor.getMembership());
+    saveOfflineChanges(offlineChanges.statements(), overrides);
+    publishMembership(editor.getMembership());
+  }
+
+  private Membership retainStatements(List<Long> ids) {
+    return membership.omitStatements(membership.omitStatements(ids).listStatementIds());
   }
 
   private List<ServerInfo> listMovedServers() {
@@ -172,22 +186,28 @@ public final class AdminSession implements Closeable {
         .toList();
   }
 
-  private void sendMembership(Membership edited) throws IOException {
-    connection.mergeMembership(edited);
-    saveMembership(getPublishedMembership());
-    saveOfflineChanges(List.of(), offlineChanges.overrides());
-    lastExchange = connection.exchangeStatements(lastExchange.failures());
-    saveMembership(getPublishedMembership());
+  /** Saves the published statements, and the offline ones that none of them has settled. */
+  private void saveMembership() throws IOException {
+    Membership published = getPublishedMembership();
+    List<OfflineStatement> unsettled =
+        offlineChanges.statements().stream()
+            .filter(statement -> !published.hasSettledStatement(statement.id()))
+            .toList();
+    List<Long> unsettledIds = unsettled.stream().map(OfflineStatement::id).toList();
+    membership = published.mergeStatements(retainStatements(unsettledIds).listStatements());
+    home.saveMembership(membership);
+    boolean isGridNew =
+        offlineChanges.isGridNew()
+            && (lastExchange.reachedServers().isEmpty() || !lastExchange.hasMajority());
+    saveOfflineChanges(new OfflineChanges(unsettled, offlineChanges.overrides(), isGridNew));
   }
 
-  private void saveMembership(Membership newest) throws IOException {
-    membership = newest;
-    home.saveMembership(newest);
-  }
-
-  private void saveOfflineChanges(List<Long> statementIds, List<String> overrides)
+  private void saveOfflineChanges(List<OfflineStatement> statements, List<String> overrides)
       throws IOException {
-    OfflineChanges changes = new OfflineChanges(statementIds, overrides);
+    saveOfflineChanges(new OfflineChanges(statements, overrides, offlineChanges.isGridNew()));
+  }
+
+  private void saveOfflineChanges(OfflineChanges changes) throws IOException {
     if (!changes.equals(offlineChanges)) {
       changes.saveChanges(home.home());
       offlineChanges = changes;

@@ -48,7 +48,7 @@ public final class GridConnection implements Closeable {
     identity = Identity.loadIdentity(homeFiles);
     Membership membership =
         MembershipStore.loadMembership(homeFiles)
-            .omitStatements(OfflineChanges.loadChanges(home).statementIds());
+            .omitStatements(OfflineChanges.loadChanges(home).listStatementIds());
     eventLoop = new EventLoop("flette", defect::completeExceptionally);
     network = new NettyNetwork(eventLoop, identity.toTlsCredentials());
     storeDirectory = Files.createTempDirectory("flette-grid-");
@@ -91,9 +91,14 @@ public final class GridConnection implements Closeable {
     return runOperation(() -> inspection.apply(inspector));
   }
 
-  /** Returns a sentence for an exchange that reached no server. */
+  /** Returns a sentence for an exchange that reached no server, or too few. */
   public static String describeFailure(MembershipExchange.Result result) {
-    return describeFailure("no server was reached", result);
+    return describeFailure(
+        result.reachedServers().isEmpty()
+            ? "no server was reached"
+            : "only %d servers were reached, which is no majority"
+                .formatted(result.reachedServers().size()),
+        result);
   }
 
   /** Returns {@code summary} with the cause for the first server. */
@@ -104,7 +109,7 @@ public final class GridConnection implements Closeable {
             "%s (%d tried; server %d: %s)"
                 .formatted(
                     summary,
-                    result.failures().size(),
+                    result.failures().size() + result.reachedServers().size(),
                     failure.getKey().number(),
                     failure.getValue()))
         .orElse("the grid has no servers yet");

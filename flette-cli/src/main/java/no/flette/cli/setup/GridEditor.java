@@ -26,6 +26,7 @@ import no.flette.grid.trust.MembershipEdit;
 import no.flette.grid.trust.Names;
 import no.flette.grid.trust.ServerInfo;
 import no.flette.grid.trust.StatementRebase;
+import no.flette.platform.Errors;
 import no.flette.platform.net.Address;
 
 /**
@@ -45,6 +46,7 @@ public final class GridEditor {
   private final List<String> messages = new ArrayList<>();
   private Membership membership;
   private boolean isPurgeAllowed = true;
+  private boolean needsMajority;
 
   public GridEditor(Administrator administrator, Membership membership) {
     this.administrator = administrator;
@@ -60,11 +62,31 @@ public final class GridEditor {
     isPurgeAllowed = false;
   }
 
-  /** Repeats {@code statement}, which was signed on {@code signerView}, or fails with the cause. */
-  void rebaseStatement(Signed statement, Membership signerView) throws IOException {
+  /** Returns whether the changes are safe only on the newest membership. */
+  public boolean needsMajority() {
+    return needsMajority;
+  }
+
+  /**
+   * Repeats the offline {@code statement}, which has {@code id} and was signed on {@code
+   * signerView}.
+   *
+   * @return why it was dropped instead
+   */
+  Optional<String> rebaseStatement(Signed statement, long id, Membership signerView)
+      throws IOException {
     MembershipEdit edit = administrator.startEdit(membership);
-    new StatementRebase(administrator, edit, signerView).rebaseStatement(statement);
-    applyEdit(edit);
+    edit.setOfflineStatementId(id);
+    try {
+      new StatementRebase(administrator, edit, signerView).rebaseStatement(statement);
+      applyEdit(edit);
+      return Optional.empty();
+    } catch (IOException error) {
+      MembershipEdit emptyEdit = administrator.startEdit(membership);
+      emptyEdit.setOfflineStatementId(id);
+      applyEdit(emptyEdit);
+      return Optional.of(Errors.describeError(error));
+    }
   }
 
   /** Returns a line for each requested change. */
@@ -106,7 +128,7 @@ public final class GridEditor {
         edit.setServerSite(number, site);
         reportSite(number, site);
       }
-      applyEdit(edit);
+      applyUrgentEdit(edit);
     }
   }
 
@@ -148,7 +170,7 @@ public final class GridEditor {
         messages.add("no server has number " + number);
       }
     }
-    applyEdit(edit);
+    applyUrgentEdit(edit);
   }
 
   public void setServerAddress(int number, Address address) throws IOException {
@@ -157,7 +179,7 @@ public final class GridEditor {
       edit.setServerAddress(number, address);
     }
     messages.add("server %d is at %s".formatted(number, address));
-    applyEdit(edit);
+    applyUrgentEdit(edit);
   }
 
   /** Creates the folders that do not exist. The others keep their retention. */
@@ -275,7 +297,7 @@ public final class GridEditor {
       }
       messages.add("folder '%s' is not shared with device '%s'".formatted(folderName, name));
     }
-    applyEdit(edit);
+    applyUrgentEdit(edit);
   }
 
   public void revokeDevices(List<String> deviceNames) throws IOException {
@@ -286,7 +308,7 @@ public final class GridEditor {
       }
       messages.add("device '%s' is revoked, and its folders have new keys".formatted(name));
     }
-    applyEdit(edit);
+    applyUrgentEdit(edit);
   }
 
   private void addDevice(MembershipEdit edit, EnrollmentRequest.ForDevice request)
@@ -313,6 +335,12 @@ public final class GridEditor {
   }
 
   private void applyEdit(MembershipEdit edit) throws IOException {
+    needsMajority = true;
+    applyUrgentEdit(edit);
+  }
+
+  /** Applies an end of access, or a change that a grid needs when most of its servers are lost. */
+  private void applyUrgentEdit(MembershipEdit edit) throws IOException {
     if (edit.hasPurge() && !isPurgeAllowed) {
       throw new IOException(
           "the folder is not purged, because %d or more servers were not reached, and it may be in use on them"

@@ -12,18 +12,27 @@ import no.flette.cli.home.Json;
 /**
  * What an administrator's home records about its offline changes.
  *
- * @param statementIds the statements in its membership that must not be sent before they are
- *     checked against the servers' statements
+ * @param statements those in its membership that must not be sent before they are checked against
+ *     the servers' statements
  * @param overrides the cause for each dropped statement that no {@code publish} has reported
+ * @param isGridNew whether the home has created the grid and not yet reached most of its servers
  */
-record OfflineChanges(List<Long> statementIds, List<String> overrides) {
+record OfflineChanges(
+    List<OfflineStatement> statements, List<String> overrides, boolean isGridNew) {
+  /** The statement {@code id}, whose signer knew the statements {@code knownIds}. */
+  record OfflineStatement(long id, List<Long> knownIds) {}
+
   private static final String FILE_NAME = "offline-changes-v1.json";
 
   static OfflineChanges loadChanges(Home home) throws IOException {
     Path file = home.directory().resolve(FILE_NAME);
     return Files.exists(file)
         ? Json.parseValue(Files.readString(file), OfflineChanges.class)
-        : new OfflineChanges(List.of(), List.of());
+        : new OfflineChanges(List.of(), List.of(), false);
+  }
+
+  List<Long> listStatementIds() {
+    return statements.stream().map(OfflineStatement::id).toList();
   }
 
   void saveChanges(Home home) throws IOException {

@@ -37,6 +37,11 @@ public final class MembershipExchange {
     public boolean hasQuorum() {
       return failures.size() < Placement.HOLDER_COUNT;
     }
+
+    /** Two such exchanges share a server, so the later one has the statements of the earlier. */
+    public boolean hasMajority() {
+      return failures.isEmpty() || reachedServers.size() > failures.size();
+    }
   }
 
   private final Environment environment;

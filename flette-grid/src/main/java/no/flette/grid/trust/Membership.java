@@ -144,6 +144,12 @@ public final class Membership {
         statements.values().stream().filter(entry -> !ids.contains(entry.getId())).toList());
   }
 
+  /** Returns whether the offline statement {@code id}, or one that settles it, is included. */
+  public boolean hasSettledStatement(long id) {
+    return statements.values().stream()
+        .anyMatch(entry -> entry.getId() == id || entry.statement().getOfflineStatementId() == id);
+  }
+
   /** Returns a digest that is equal exactly for equal sets of statements of one administrator. */
   public Hash getDigest() {
     return digest;

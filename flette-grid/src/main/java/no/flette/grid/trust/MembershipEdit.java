@@ -48,6 +48,7 @@ public final class MembershipEdit {
   private final List<Fact> facts = new ArrayList<>();
   private final Map<PublicIdentity, ByteString> sharedSecrets = new HashMap<>();
   private long minSequence;
+  private long offlineStatementId;
 
   MembershipEdit(Administrator administrator, Membership base) {
     this.administrator = administrator;
@@ -242,6 +243,11 @@ public final class MembershipEdit {
     minSequence = wallMillis;
   }
 
+  /** Records that the changes, even if there are none, settle the offline statement {@code id}. */
+  public void setOfflineStatementId(long id) {
+    offlineStatementId = id;
+  }
+
   /** Returns whether the changes include a purge. */
   public boolean hasPurge() {
     return facts.stream().anyMatch(fact -> fact.getRetirement().getIsPurged());
@@ -250,10 +256,11 @@ public final class MembershipEdit {
   /** Returns the signed changes: one statement, unless they exceed the size limit of one. */
   public List<Signed> signStatements() {
     List<Signed> statements = new ArrayList<>();
-    for (int next = 0; next < facts.size(); ) {
+    for (int next = 0; next < facts.size() || (statements.isEmpty() && offlineStatementId != 0); ) {
       Statement.Builder statement =
           Statement.newBuilder()
               .setFormatVersion(SignedStatement.FORMAT_VERSION)
+              .setOfflineStatementId(offlineStatementId)
               .setSequence(Math.max(base.getNextSequence(), minSequence) + statements.size());
       // A device that has an epoch without its key loses write access until the key arrives.
       for (int size = 0;
