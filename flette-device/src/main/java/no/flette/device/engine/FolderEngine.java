@@ -71,6 +71,8 @@ public final class FolderEngine {
   /** Resumes the intents, commits, spooled saves and installs of earlier runs. */
   public void resumeWork() {
 
+    state.retentionTracker().startChecks();
+    state.retainedFiles().startPolling();
     runner.recoverIntents();
     state.outbox().resendCommits();
     renames.resumeMoves();

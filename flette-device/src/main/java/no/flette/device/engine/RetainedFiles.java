@@ -59,6 +59,9 @@ final class RetainedFiles {
     for (RetainedFile file : context.index().getJournal().listRetained()) {
       filesByPrivatePath.put(file.privatePath(), file);
     }
+  }
+
+  void startPolling() {
     schedulePoll();
   }
 

@@ -49,6 +49,13 @@ final class RetentionTracker {
       // An index of an earlier release may have merged its last segment at any time.
       setGroups(List.of(createGroup(index.getKnowledge().isEmpty() ? getWallMillis() : 0)));
     }
+  }
+
+  /**
+   * Call once the log is subscribed. The start of a folder can fail before that, and is then
+   * repeated.
+   */
+  void startChecks() {
     schedulePoll();
   }
 

@@ -150,6 +150,27 @@ class LastCopyScenarioTest extends BaseHistoryScenarioTest {
   }
 
   @Test
+  void folderWhoseStartIsRepeatedChecksNoRetentionBeforeIt() throws IOException {
+    startShortRetentionCluster();
+    writeAndSync(alpha, "plan", "text");
+    gamma.getNode().crashNode();
+    runFor(5);
+    gamma
+        .getNode()
+        .setOperationHook((operation, _, _) -> {
+          if (operation == OperationHook.Operation.WATCH) {
+            throw new IOException("Too many open files");
+          }
+        });
+    gamma.startProcess();
+    runFor(5);
+    gamma.getNode().setOperationHook(OperationHook.NONE);
+
+    writeAndSync(alpha, "plan", "later");
+    assertEverywhere(Map.of("plan", "later"));
+  }
+
+  @Test
   void discardKeepsEverySpooledSave() throws IOException {
     writeAndSync(alpha, "plan", "base");
     changeMembership(edit -> edit.grantAccess(gamma.getDeviceName(), getFolderId(), false));
