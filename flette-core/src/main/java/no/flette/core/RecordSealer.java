@@ -256,7 +256,7 @@ public final class RecordSealer {
     return shown != null
             && base.containsDot(shown.dot())
             && !(item instanceof Item.Directory)
-            && isUnchanged(item, shown)
+            && (isUnchanged(item, shown) || (isSubstitute && hasSameContent(item, shown)))
         ? new KeptSave(
             shown.getSaveAuthor(), shown.getSaveMillis(), isSubstitute ? shown.dot() : null)
         : null;
@@ -265,6 +265,11 @@ public final class RecordSealer {
   private static boolean isUnchanged(@Nullable Item item, Version shown) {
     return item != null
         && item.permissions().equals(shown.item().permissions())
+        && hasSameContent(item, shown);
+  }
+
+  private static boolean hasSameContent(@Nullable Item item, Version shown) {
+    return item != null
         && Projection.getContentKey(item).equals(Projection.getContentKey(shown.item()));
   }
 

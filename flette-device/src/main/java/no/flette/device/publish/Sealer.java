@@ -53,6 +53,7 @@ public final class Sealer {
   private final List<LogRecord> records = new ArrayList<>();
   private final Set<String> deletedAncestors = new LinkedHashSet<>();
   private final Set<String> redundantPaths = new HashSet<>();
+  private final Set<String> replacedPaths = new HashSet<>();
   private final Set<String> skippedPaths = new HashSet<>();
   private final Set<String> substitutedPaths = new HashSet<>();
 
@@ -133,6 +134,8 @@ public final class Sealer {
               draft.diskName(),
               false)
           : previous;
+    } else if (previous != null && replacedPaths.contains(draft.path())) {
+      return previous.withSnapshot(draft.snapshot()).withDiskName(draft.diskName()).markPresent();
     } else if (skippedPaths.contains(draft.path())) {
       return previous;
     } else if (previous != null && redundantPaths.contains(draft.path())) {
@@ -203,6 +206,8 @@ public final class Sealer {
               file.base(),
               shown,
               chooseTime(draft.saveMillis(), shown)));
+    } else if (changesOnlyPermissions(draft, file)) {
+      addPermissionChange(draft, file);
     } else if (file.copy() == null) {
       if (draft.item() == null && !needsDelete(draft.path(), file)) {
         return;
@@ -262,6 +267,31 @@ public final class Sealer {
       keptVersionsByPath.put(ownerPath, kept);
     }
     return kept != null || !moves.survivesDelete(ownerPath, copy);
+  }
+
+  private static boolean changesOnlyPermissions(Draft draft, LocalFile file) {
+    return file.isPublished()
+        && file.copy() == null
+        && file.version() != null
+        && draft.item() instanceof Item.File item
+        && file.snapshot().hasContentOf(item);
+  }
+
+  /** New permissions are no edit, so they lose to a concurrent edit or delete. */
+  private void addPermissionChange(Draft draft, LocalFile file) {
+    SubstituteRules substitutes = new SubstituteRules(index);
+    if (substitutes.hasLiveContent(draft.path(), file)) {
+      substitutedPaths.add(draft.path());
+      addEdit(
+          draft.path(),
+          new Edit(
+              draft.item(),
+              substitutes.getEditBase(draft.path(), file),
+              file.version(),
+              draft.saveMillis()));
+    } else {
+      replacedPaths.add(draft.path());
+    }
   }
 
   private void addCopyReplacement(Draft draft, LocalFile file) {

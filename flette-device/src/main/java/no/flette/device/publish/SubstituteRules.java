@@ -30,6 +30,13 @@ record SubstituteRules(FolderIndex index) {
     return !live.isEmpty() && (removedCount == 0 || removedCount == live.size());
   }
 
+  /** Returns whether a live version has, or may have, the content of {@code file}. */
+  boolean hasLiveContent(String path, LocalFile file) {
+    return index.getEntry(path).hasGap()
+        || listLiveVersions(path, file).stream()
+            .anyMatch(version -> file.snapshot().hasContentOf(version.item()));
+  }
+
   /** Returns the live versions of the copies that {@code file} replaces. */
   DotSet getLiveCopyDots(String path, LocalFile file) {
     return DotSet.ofDots(listLiveVersions(path, file).stream().map(Version::dot).toList())
@@ -55,7 +62,18 @@ record SubstituteRules(FolderIndex index) {
    * user who leaves one version of a conflict has chosen it, and does not delete another user's
    * choice.
    */
-  DotSet getDeleteBase(String ownerPath, LocalFile file, DotSet base) {
+  DotSet getDeleteBase(String ownerPath, LocalFile file, DotSet shownDots) {
+    Version shown = file.version();
+    // A substitute with other permissions is the result of a chmod, and no choice.
+    DotSet base =
+        addSubstitutes(
+            shownDots,
+            listLiveVersions(ownerPath, file).stream()
+                .filter(version ->
+                    shown != null
+                        && !version.item().permissions().equals(shown.item().permissions()))
+                .toList(),
+            shownDots);
     Entry owner = index.getEntry(ownerPath);
     LocalFile main = owner.getMain();
     if (main == null || (owner.copyPaths().isEmpty() && !main.isUnpublished())) {

@@ -1,0 +1,30 @@
+package no.flette.testkit.scenario;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.util.Map;
+import no.flette.core.Permissions;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/** A change of the permissions alone is no edit. */
+class PermissionChangeScenarioTest extends BaseSpoolScenarioTest {
+  @ParameterizedTest
+  @EnumSource
+  void permissionChangeLosesToAnEditAndToADelete(Schedule schedule) throws IOException {
+    Map<String, String> files = Map.of("edited", "1", "deleted", "deleted", "unchanged", "kept");
+    writeFiles(beta, files);
+    disconnectDevices(schedule);
+    for (String path : files.keySet().stream().sorted().toList()) {
+      alpha.getDisk().setPermissions(path, Permissions.of(Permissions.OWNER_ONLY));
+    }
+    beta.writeText("edited", "2");
+    beta.getDisk().deleteFile("deleted");
+    runFor(SETTLE_SECONDS);
+    reconnectDevices(schedule);
+
+    assertEverywhere(Map.of("edited", "2", "unchanged", "kept"));
+    assertThat(gamma.listEntries().get("unchanged").permissions().isOwnerOnly()).isTrue();
+  }
+}
