@@ -19,8 +19,10 @@ import no.flette.device.filter.PathFilter;
 import no.flette.device.index.LocalFile;
 import no.flette.device.index.Snapshot;
 import no.flette.device.reconcile.DiskState;
+import no.flette.device.transfer.FileChangedException;
 import no.flette.grid.coding.ContentHasher;
 import no.flette.grid.content.FolderContent;
+import no.flette.grid.content.GridFolderContent;
 import no.flette.grid.format.VersionCodec;
 import no.flette.platform.Errors;
 import no.flette.platform.fs.FileHandle;
@@ -116,6 +118,15 @@ public final class CaptureReader {
         }
       }
     }
+    for (int position : positions) {
+      try {
+        FileChangedException.requirePresent(fileSystem, requests.get(position).diskPath());
+      } catch (FileChangedException _) {
+        captures.set(position, new DiskState.Unsettled(RACE_RETRY_DELAY));
+      } catch (IOException e) {
+        captures.set(position, new DiskState.Unreadable(Errors.describeError(e), true));
+      }
+    }
   }
 
   private DiskState readCapture(Request request) throws IOException {
@@ -178,14 +189,19 @@ public final class CaptureReader {
   }
 
   private DiskState readFile(Request request, FileStat stat, boolean isRacy) throws IOException {
+    if (stat.size() > GridFolderContent.MAX_FILE_BYTES) {
+      return new DiskState.Unreadable(
+          "the file has %d bytes; the limit is %d GiB"
+              .formatted(stat.size(), GridFolderContent.MAX_FILE_BYTES >> 30),
+          false);
+    }
     boolean isLarge = stat.size() > Content.MAX_CHUNK_BYTES;
     // A new file is empty before it shows as open, and a large one is too costly to read twice.
     if (isRacy && (isLarge || stat.size() == 0) && !request.ignoresWriters()) {
       return new DiskState.Unsettled(WorkingCopy.getTimestampTick(stat));
     }
-    if (!request.ignoresWriters()
-        && !stat.equals(request.quietStat())
-        && fileSystem.isOpenForWriting(request.diskPath())) {
+    boolean mayHaveWriters = request.ignoresWriters() || stat.equals(request.quietStat());
+    if (!mayHaveWriters && fileSystem.isOpenForWriting(request.diskPath())) {
       return new DiskState.OpenForWriting(stat);
     }
     if (isLarge && !request.needsHash() && !mayBeUnchanged(request.local(), stat)) {
@@ -200,7 +216,10 @@ public final class CaptureReader {
           bytes == null || file.readBytes(0, bytes, 0, bytes.length) == bytes.length;
       Hash hash =
           bytes == null ? ContentHasher.hashFile(file, stat.size()) : Hash.computeHash(bytes);
-      if (!isComplete || !new Snapshot(stat, hash, isRacy).matchesStat(file.getStat())) {
+      // A write to a dirty page of a mapping changes no timestamp, so only a second read shows it.
+      if (!isComplete
+          || (mayHaveWriters && !isLarge && !hash.equals(ContentHasher.hashFile(file, stat.size())))
+          || !new Snapshot(stat, hash, isRacy).matchesStat(file.getStat())) {
         return new DiskState.Unsettled(RACE_RETRY_DELAY);
       }
       remainingBytes -= bytes == null ? 0 : bytes.length;
