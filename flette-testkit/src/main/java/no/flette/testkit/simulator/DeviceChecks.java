@@ -235,12 +235,18 @@ final class DeviceChecks {
   }
 
   /**
-   * A queued delete moves with the rename of its directory, which records no write for it. That of
-   * a conflict copy is recorded at its owner's path.
+   * A queued delete or an overwritten save moves with the rename of its directory, which records no
+   * write for it. The delete of a conflict copy is recorded at its owner's path.
    */
   private boolean mayBeQueuedAt(Write write, String blockedPath) {
+    boolean isOverwritten =
+        write.possibleChildren.stream()
+            .anyMatch(later ->
+                !later.isDelete()
+                    && later.machine.equals(write.machine)
+                    && later.path.equals(write.path));
     Set<String> paths =
-        write.isDelete()
+        write.isDelete() || isOverwritten
             ? context.history.renames.listConnectedPaths(write.path)
             : Set.of(write.path);
     return paths.stream()
