@@ -206,6 +206,9 @@ record QueuedDeletes(FolderContext context, PathTable table, Spool spool) {
         file != null
             ? file
             : LocalFile.ofUnpublished(spool.listPredecessors(task.path).getLast().snapshot(), null);
+    if (new MergedMoves(context.index()).isDuplicate(task.path, removed)) {
+      removed = LocalFile.ofUnpublished(removed.snapshot(), null);
+    }
     if (!removed.isRemoved()) {
       removed = removed.markRemoved(context.environment().clock().getWallMillis());
     }

@@ -94,7 +94,11 @@ final class RowMover {
   private void moveRoot(Request request, String sourcePath, String targetPath) {
     Entry root = index.getEntry(sourcePath);
     state.rebuild().matcher().addMove(sourcePath, targetPath);
-    state.spool().movePaths(request::mapPath);
+    // A save at the path of a directory belongs to the file that has taken its name.
+    state
+        .spool()
+        .movePaths(path ->
+            request.isDirectory() && path.equals(sourcePath) ? path : request.mapPath(path));
     // No scan reports a spooled save whose file has been removed.
     state.spool().listPaths().stream()
         .filter(path -> PathKeys.isWithin(path, targetPath))

@@ -232,7 +232,8 @@ final class PublishRules {
             && facts.getVerdict() != PathFilter.Verdict.IGNORED
             && facts.needsSpoolCopy(present)
         ? new Step.Spool(present)
-        : next;
+        // What the path waits for may itself wait for the delete of its former file.
+        : facts.hasSpooledDelete() ? decideQueued(facts) : next;
   }
 
   /** A new path waits for rules that may be meant to cover it. */

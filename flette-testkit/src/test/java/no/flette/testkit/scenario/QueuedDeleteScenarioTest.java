@@ -3,8 +3,10 @@ package no.flette.testkit.scenario;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import no.flette.testkit.ExpectedFailure;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -113,6 +115,56 @@ class QueuedDeleteScenarioTest extends BaseSpoolScenarioTest {
   }
 
   @Test
+  void deleteOfADuplicateAtTheOldPathDeletesNothing() throws IOException {
+    writeAndSync(beta, "Draft/plan.dwg", "plan");
+    alpha.writeText("Draft/plan.dwl", "");
+    runFor(SETTLE_SECONDS);
+    beta.getDisk().renamePath("Draft", "Final");
+    syncAfterDelay();
+    assertThat(alpha.listEntries()).containsKeys("Draft/plan.dwg", "Final/plan.dwg");
+    disconnectDevices(Schedule.ALPHA_OFFLINE);
+    alpha.getDisk().deleteFile("Draft/plan.dwl");
+    deletePath("Draft/plan.dwg");
+    saveTexts(alpha, "Draft/plan.dwg", List.of("unrelated"));
+    reconnectDevices(Schedule.ALPHA_OFFLINE);
+
+    assertThat(beta.readAllTexts().values()).containsExactlyInAnyOrder("plan", "unrelated");
+  }
+
+  @Test
+  void fileThatReplacesARecreatedDirectoryIsPublished() throws IOException {
+    writeAndSync(alpha, "plan/child", "child");
+    disconnectDevices(Schedule.ALPHA_OFFLINE);
+    deletePath("plan");
+    saveTexts(alpha, "plan/child", List.of("new child"));
+    alpha.getDisk().deleteRecursively("plan");
+    saveTexts(alpha, "plan", List.of("file"));
+    alpha.restartProcess();
+    runFor(SETTLE_SECONDS);
+
+    reconnectDevices(Schedule.ALPHA_OFFLINE);
+
+    assertEverywhere(Map.of("plan", "file"));
+  }
+
+  @Test
+  void spooledFileAtTheOldNameOfADirectoryStaysThere() throws IOException {
+    writeAndSync(alpha, "plan/child", "child");
+    disconnectDevices(Schedule.ALPHA_OFFLINE);
+    // The directory is outside the folder for a moment, so that the file is spooled before the
+    // rename is found.
+    alpha.getDisk().renamePath("plan", ".flette/outside");
+    alpha.writeText("plan", "file");
+    cluster.getWorld().runFor(Duration.ofMillis(300));
+    alpha.getDisk().renamePath(".flette/outside", "site");
+    runFor(SETTLE_SECONDS);
+    reconnectDevices(Schedule.ALPHA_OFFLINE);
+
+    assertEverywhere(Map.of("plan", "file", "site/child", "child"));
+    assertThat(readHistoryTexts("site")).containsOnly("child");
+  }
+
+  @Test
   void deleteOnALostLinkStaysSeparate() throws IOException {
     writeAndSync(alpha, "sketch", "original");
     runFor(SETTLE_SECONDS);
@@ -210,6 +262,20 @@ class QueuedDeleteScenarioTest extends BaseSpoolScenarioTest {
     reconnectDevices(schedule);
 
     assertThat(alpha.readAllTexts().values()).contains("edit", "new file", "drawing");
+  }
+
+  @Test
+  @ExpectedFailure(messagePart = "files on d000")
+  void fileThatIsRenamedAndRenamedBackSurvivesADelete() throws IOException {
+    writeAndSync(alpha, "plan", "plan");
+    disconnectDevices(Schedule.ALPHA_OFFLINE);
+    beta.getDisk().renamePath("plan", "site");
+    runFor(SETTLE_SECONDS);
+    beta.getDisk().renamePath("site", "plan");
+    deletePath("plan");
+    reconnectDevices(Schedule.ALPHA_OFFLINE);
+
+    assertEverywhere(Map.of("plan", "plan"));
   }
 
   private void deletePath(String path) throws IOException {
