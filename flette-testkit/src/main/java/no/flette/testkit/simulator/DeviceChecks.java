@@ -235,18 +235,18 @@ final class DeviceChecks {
   }
 
   /**
-   * A queued delete or an overwritten save moves with the rename of its directory, which records no
+   * A queued delete or a replaced save moves with the rename of its directory, which records no
    * write for it. The delete of a conflict copy is recorded at its owner's path.
    */
   private boolean mayBeQueuedAt(Write write, String blockedPath) {
-    boolean isOverwritten =
+    boolean isReplaced =
         write.possibleChildren.stream()
             .anyMatch(later ->
-                !later.isDelete()
+                later.pairedWrite == null
                     && later.machine.equals(write.machine)
                     && later.path.equals(write.path));
     Set<String> paths =
-        write.isDelete() || isOverwritten
+        write.isDelete() || isReplaced
             ? context.history.renames.listConnectedPaths(write.path)
             : Set.of(write.path);
     return paths.stream()
