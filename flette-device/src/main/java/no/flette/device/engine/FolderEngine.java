@@ -172,6 +172,7 @@ public final class FolderEngine {
     countChange(task, entry.local(), stat);
     LocalChange change = table.requireChange(task, generation);
     change.statBeforeRebuild = oldStat;
+    change.directoryStat = stat != null && stat.type() == FileStat.Type.DIRECTORY ? stat : null;
     long nowNanos = context.getMonotonicNanos();
     if (stat == null) {
       change.isRemovedWhileGridFull = change.isGridFull;

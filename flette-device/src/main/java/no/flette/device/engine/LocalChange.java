@@ -46,6 +46,9 @@ final class LocalChange {
   /** The file that the last scan found, which may be the indexed one with other attributes. */
   @Nullable FileStat scannedStat;
 
+  /** What the last scan found, if that is a directory. */
+  @Nullable FileStat directoryStat;
+
   /** The other half of a rename. */
   @Nullable PathTask partner;
 

@@ -152,7 +152,7 @@ final class PublishSteps {
             change.isReuseDisabled || predecessor == null ? null : predecessor.version(),
             stat == null ? Permissions.DEFAULT : derivePermissions(predecessor, stat),
             !change.ignoresWriters,
-            estimateSaveMillis(change, file, stat, spooled != null)));
+            estimateSaveMillis(task, file, stat)));
   }
 
   private static Permissions derivePermissions(@Nullable LocalFile file, FileStat stat) {
@@ -161,9 +161,9 @@ final class PublishSteps {
         : file.snapshot().derivePermissions(file.version(), stat);
   }
 
-  /** A new file keeps its change time when its directory is moved into the folder. */
   private long estimateSaveMillis(
-      LocalChange change, @Nullable LocalFile file, @Nullable FileStat stat, boolean isSpooled) {
+      PathTask task, @Nullable LocalFile file, @Nullable FileStat stat) {
+    LocalChange change = task.getChange();
     long detectionMillis =
         context.environment().clock().getWallMillis()
             - context.getElapsed(change.startNanos).toMillis();
@@ -171,9 +171,34 @@ final class PublishSteps {
       return file != null && file.isRemoved() ? file.removedMillis() : detectionMillis;
     }
     long changeMillis = TimeUnit.NANOSECONDS.toMillis(stat.changeNanos());
-    boolean isEdit =
-        isSpooled || (file != null && file.isPublished() && change.renamedFrom == null);
-    return isEdit && changeMillis != 0 ? changeMillis : Math.max(changeMillis, detectionMillis);
+    if (changeMillis == 0) {
+      return detectionMillis;
+    }
+    // A new file keeps its change time when its directory is moved into the folder.
+    return file != null && file.isPublished() && change.renamedFrom == null
+        ? changeMillis
+        : Math.max(
+            changeMillis,
+            Math.min(detectionMillis, estimateArrivalMillis(PathKeys.getParent(task.path))));
+  }
+
+  /** Returns a time at which {@code directory} was in the folder; the maximum if none is known. */
+  private long estimateArrivalMillis(String directory) {
+    if (directory.isEmpty()) {
+      return 0;
+    }
+    LocalFile local = index.getEntry(directory).local();
+    if (local != null && local.version() != null) {
+      return local.version().timeMillis();
+    }
+    PathTask task = table.findTask(directory);
+    if (task == null || task.change == null) {
+      return Long.MAX_VALUE;
+    }
+    if (task.change.draft != null) {
+      return task.change.draft.saveMillis();
+    }
+    return estimateSaveMillis(task, null, task.change.directoryStat);
   }
 
   /** Starts the uploads of a batch. Completes when they and its spool copies have ended. */
