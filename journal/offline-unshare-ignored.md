@@ -6,9 +6,9 @@
 
 **Cause.** The command signed only if the local copy showed access.
 
-**Fix.** It signs whenever a server was not reached, unless an offline statement already ends that access. The rebase raises the
+**Fix.** It always signs, unless an offline statement already ends that access. The rebase raises the
 generation above the newest grant and rotates the current key. Other offline commands that sign nothing now say so.
 
-**Cost.** While a server is down, a repeated `unshare` rotates the key again.
+**Cost.** A repeated `unshare` rotates the key again.
 
 **Test.** `ConcurrentAdministrationTest`, `regressions/load/offline_unshare_ignored.py`.

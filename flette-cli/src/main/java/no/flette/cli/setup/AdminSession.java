@@ -84,11 +84,10 @@ public final class AdminSession implements Closeable {
     return editor;
   }
 
-  /** Returns whether a server that was not reached may have a grant that no change here ends. */
+  /** Returns false only if an offline change ends the access. Another home may hold a grant. */
   public boolean mayHaveUnseenGrant(String device, FolderId folder) {
-    return !lastExchange.failures().isEmpty()
-        && membership.getGrantGeneration(device, folder)
-            == getPublishedMembership().getGrantGeneration(device, folder);
+    return membership.getGrantGeneration(device, folder)
+        == getPublishedMembership().getGrantGeneration(device, folder);
   }
 
   /** Returns the cause for each offline change that was dropped since {@link #clearOverrides}. */

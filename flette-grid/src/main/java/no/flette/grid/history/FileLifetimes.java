@@ -12,10 +12,10 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import no.flette.core.CheckpointEntry;
 import no.flette.core.CommittedSegment;
+import no.flette.core.Content;
 import no.flette.core.FileId;
 import no.flette.core.FileState;
 import no.flette.core.FolderState;
-import no.flette.core.Hash;
 import no.flette.core.Item;
 import no.flette.core.LogRecord;
 import no.flette.core.PathKeys;
@@ -27,13 +27,13 @@ import org.jspecify.annotations.Nullable;
  * deleted file, so only the log tells where it belongs, and whether a present file succeeds it.
  */
 public final class FileLifetimes {
-  private record Creation(long rank, Hash hash) {}
+  private record Creation(long rank, Content content) {}
 
   private record Delete(long rank, String path) {}
 
   private final FolderState folder;
   private final long restoredMillis;
-  private final Map<FileId, Set<Hash>> hashesByDeletedFile = new HashMap<>();
+  private final Map<FileId, Set<Content>> contentsByDeletedFile = new HashMap<>();
   private final Map<FileId, Creation> creationsByFile = new HashMap<>();
   private final Map<FileId, Delete> deletesByFile = new HashMap<>();
   private final Map<String, Set<Long>> deleteRanksByHome = new HashMap<>();
@@ -95,7 +95,9 @@ public final class FileLifetimes {
    * file has its last name, in the directory that held it, wherever that is now.
    */
   public String findCurrentPath(Version version, String formerPath) {
-    return findPath(version.getFileId(formerPath), formerPath, version.rank(), new HashSet<>());
+    return hasReturned(version, formerPath)
+        ? formerPath
+        : findPath(version.getFileId(formerPath), formerPath, version.rank(), new HashSet<>());
   }
 
   /**
@@ -106,15 +108,34 @@ public final class FileLifetimes {
     if (findLivePath(folder, former) != null) {
       return false;
     }
-    Creation creation = creationsByFile.get(present);
-    if (creation != null
-        && hashesByDeletedFile.getOrDefault(former, Set.of()).contains(creation.hash())) {
+    if (isRestoredFrom(present, former)) {
       return true;
     }
+    Creation creation = creationsByFile.get(present);
     long createdRank = creation == null ? Long.MIN_VALUE : creation.rank();
     return present.homePath().equals(former.homePath())
         && deleteRanksByHome.getOrDefault(former.homePath(), Set.of()).stream()
             .noneMatch(rank -> rank >= version.rank() && rank <= createdRank);
+  }
+
+  /** A restore reuses the stored chunks, which a new copy of the same bytes does not. */
+  private boolean isRestoredFrom(FileId present, FileId former) {
+    Creation creation = creationsByFile.get(present);
+    return creation != null
+        && contentsByDeletedFile.getOrDefault(former, Set.of()).contains(creation.content());
+  }
+
+  /** Returns whether a deleted entry is at its former path again, as after an earlier restore. */
+  private boolean hasReturned(Version version, String formerPath) {
+    FileId former = version.getFileId(formerPath);
+    return findLivePath(folder, former) == null
+        && folder.listFiles(formerPath).stream()
+            .anyMatch(file ->
+                version.item() instanceof Item.Directory
+                    ? file.isDirectory()
+                    : isRestoredFrom(file.id(), former)
+                        || file.listContentVersions().stream()
+                            .anyMatch(live -> live.item().equals(version.item())));
   }
 
   /** Returns null if the file {@code id} has no live content. */
@@ -163,10 +184,10 @@ public final class FileLifetimes {
       }
       case Item.File file -> {
         if (id.creationDot().equals(change.dot()) && change.rank() >= restoredMillis) {
-          creationsByFile.put(id, new Creation(change.rank(), file.content().hash()));
+          creationsByFile.put(id, new Creation(change.rank(), file.content()));
         }
-        if (findLivePath(folder, id) == null) {
-          hashesByDeletedFile.computeIfAbsent(id, _ -> new HashSet<>()).add(file.content().hash());
+        if (file.getFileSize() > 0 && findLivePath(folder, id) == null) {
+          contentsByDeletedFile.computeIfAbsent(id, _ -> new HashSet<>()).add(file.content());
         }
       }
       case Item.Directory _ -> {

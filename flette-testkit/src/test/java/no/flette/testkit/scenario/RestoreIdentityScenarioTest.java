@@ -161,6 +161,33 @@ class RestoreIdentityScenarioTest extends BaseHistoryScenarioTest {
   }
 
   @Test
+  void repeatedRestoreLeavesAnUndoneRenameAlone() throws IOException {
+    alpha.writeText("plans/a", "a");
+    alpha.writeText("plans/empty", "");
+    HistoryApi.Time time = markTime();
+    renameAndSync("plans", "mistake");
+    restorePath(gamma, "", removeNewPaths(time));
+    waitAndSync();
+
+    assertThat(restorePath(gamma, "", time).restoredCount()).isZero();
+    assertEverywhere(Map.of("plans/a", "a", "plans/empty", ""));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"template", ""})
+  void keepsAnotherFileThatBeganWithTheSameBytes(String firstText) throws IOException {
+    writeAndSync(alpha, "letter", firstText);
+    alpha.writeText("letter", "first letter");
+    HistoryApi.Time time = markTime();
+    deleteAndSync("letter");
+    writeAndSync(alpha, "letter", firstText);
+    writeAndSync(alpha, "letter", "second letter");
+
+    assertThat(restorePath(gamma, "", time).skippedCount()).isOne();
+    assertEverywhere(Map.of("letter", "second letter"));
+  }
+
+  @Test
   void removesNoFileThatMovedIn() throws IOException {
     alpha.writeText("inbox/survey", "survey");
     alpha.writeText("site/plan", "plan");
