@@ -157,10 +157,10 @@ class LostIndexScenarioTest extends BaseScenarioTest {
     runFor(20);
 
     beta.getDisk().makeAllReadable();
-    alpha.getDisk().deleteFile(".fletteignore");
+    alpha.writeText(".fletteignore", "");
     syncAfterDelay();
 
-    assertEverywhere(Map.of("d/file", "second"));
+    assertEverywhere(Map.of("d/file", "second", ".fletteignore", ""));
   }
 
   @Test
