@@ -3,21 +3,33 @@ package no.flette.device.disk;
 import java.time.Duration;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
+import java.util.Optional;
 import java.util.SequencedMap;
 import java.util.Set;
 import no.flette.core.IgnoreRules;
 import no.flette.core.PathKeys;
 import no.flette.platform.Clock;
+import no.flette.platform.fs.FileStat;
 
 /**
- * The lock files and descriptors that applications have just released. An application may release a
- * document at the start of a save, as LibreOffice does, so that is no proof of a close.
+ * The lock files, descriptors and names that applications have just released. An application may
+ * release a document at the start of a save, as LibreOffice does, so that is no proof of a close.
  * Thread-safe.
  */
 public final class RecentReleases {
   private static final Duration GRACE_PERIOD = Duration.ofSeconds(2);
 
+  /** How long a save may keep the name of its open document vacant. */
+  private static final Duration MAX_VACANCY = Duration.ofMinutes(10);
+
+  private static final int MAX_VACANCY_COUNT = 4096;
+
+  private record Vacancy(FileStat formerStat, long startNanos) {}
+
   private final Clock clock;
+
+  /** The paths from which a user has removed a file. Oldest first. */
+  private final SequencedMap<String, Vacancy> vacanciesByPath = new LinkedHashMap<>();
 
   /** The documents that had a writer when they were last examined. */
   private final Set<String> openPaths = new HashSet<>();
@@ -52,6 +64,21 @@ public final class RecentReleases {
             .filter(lockPath -> PathKeys.getParent(lockPath).equals(directory))
             .anyMatch(lockPath ->
                 IgnoreRules.isLockFor(PathKeys.getName(lockPath), PathKeys.getName(path)));
+  }
+
+  /** Records that the file with {@code formerStat} has left {@code path}. */
+  public synchronized void recordVacancy(String path, FileStat formerStat) {
+    vacanciesByPath.putLast(path, new Vacancy(formerStat, clock.getMonotonicNanos()));
+    if (vacanciesByPath.size() > MAX_VACANCY_COUNT) {
+      vacanciesByPath.pollFirstEntry();
+    }
+  }
+
+  /** Returns the file that has left {@code diskPath} recently enough to be in a save. */
+  public synchronized Optional<FileStat> findVacatingFile(String diskPath) {
+    return Optional.ofNullable(vacanciesByPath.get(PathKeys.normalizePath(diskPath)))
+        .filter(vacancy -> clock.getMonotonicNanos() - vacancy.startNanos() < MAX_VACANCY.toNanos())
+        .map(Vacancy::formerStat);
   }
 
   synchronized void addRelease(String path) {

@@ -183,6 +183,13 @@ public final class LoadedDocuments implements Closeable {
     }
   }
 
+  /** Returns whether the row at {@code path} is a later version than the one that was loaded. */
+  boolean hasUnreadVersion(String path) {
+    LocalFile pinned = findPinned(path);
+    LocalFile installed = pinned == null ? null : findDocumentRow(path);
+    return pinned != null && installed != null && isOutdated(pinned, installed);
+  }
+
   /** Gives the task's row the pinned base, if {@code capture} is a save over an unread version. */
   void observeCapture(PathTask task, DiskState.Present capture) {
     if (!isMonitored(task.path) || capture.stat().type() != FileStat.Type.FILE) {
@@ -309,12 +316,8 @@ public final class LoadedDocuments implements Closeable {
    * no later read of that save passes for a read of the version.
    */
   private void verifyPhase(String path) {
-    LocalFile pinned = findPinned(path);
-    LocalFile installed = findDocumentRow(path);
-    if (pinned != null
-        && installed != null
-        && isOutdated(pinned, installed)
-        && !table.isSwapping(path)) {
+    if (hasUnreadVersion(path) && !table.isSwapping(path)) {
+      LocalFile installed = Objects.requireNonNull(findDocumentRow(path));
       watchDocument(context.index().getDiskPath(path));
       if (!isOnDisk(path, installed.snapshot().stat())) {
         phasesByPath.put(path, Phase.OVERWRITTEN);

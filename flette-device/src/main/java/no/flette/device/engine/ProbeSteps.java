@@ -132,7 +132,7 @@ final class ProbeSteps {
         () -> {
           Optional<Outcome> current =
               hold.kind() == Outcome.Kind.OPEN
-                  ? new OpenDocuments(fileSystem, filter, context.lockNames()).findHold(diskPath)
+                  ? findOpenHold(filter, diskPath)
                   : OsMetadata.hasOnlyMetadata(fileSystem, filter, diskPath)
                       ? Optional.empty()
                       : Optional.of(hold);
@@ -141,6 +141,13 @@ final class ProbeSteps {
               : release;
         },
         release);
+  }
+
+  private Optional<Outcome> findOpenHold(PathFilter filter, String diskPath) throws IOException {
+    OpenDocuments documents = new OpenDocuments(fileSystem, filter, context.lockNames());
+    return fileSystem.statPath(diskPath) == null
+        ? documents.findCreationHold(diskPath).filter(Outcome::isHold)
+        : documents.findHold(diskPath);
   }
 
   /** A directory needs no hashing, and its missing descendants wait for its row. */

@@ -276,6 +276,12 @@ record PublishView(EngineState state, PathTask task, Entry entry) implements Pub
   }
 
   @Override
+  public boolean isUnreadDocument() {
+    return state.loadedDocuments().hasUnreadVersion(task.path)
+        && state.isUsableDirectory(PathKeys.getParent(task.path));
+  }
+
+  @Override
   public boolean isCatchingUp() {
     return state.catchUp().isRunning() || entry.hasUnpublishedMove();
   }

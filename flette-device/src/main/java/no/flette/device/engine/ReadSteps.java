@@ -151,6 +151,14 @@ final class ReadSteps {
     }
     if (checked instanceof DiskState.Present present) {
       state.loadedDocuments().observeCapture(task, present);
+    } else if (checked instanceof DiskState.Absent
+        && read.request().local() instanceof LocalFile file
+        && file.snapshot().isFile()) {
+      context
+          .lockNames()
+          .getReleases()
+          .recordVacancy(
+              task.path, Objects.requireNonNullElse(task.vanishedStat, file.snapshot().stat()));
     }
     task.getChange().setResult(checked, context.getMonotonicNanos());
     state.getRenamePairs().observeState(task, checked);

@@ -11,6 +11,7 @@ import no.flette.core.PathKeys;
 import no.flette.device.disk.LockNames;
 import no.flette.device.filter.PathFilter;
 import no.flette.device.reconcile.Outcome;
+import no.flette.platform.fs.DirectoryEntry;
 import no.flette.platform.fs.FileStat;
 import no.flette.platform.fs.FileSystem;
 
@@ -24,6 +25,7 @@ public final class OpenDocuments {
   private final LockNames lockNames;
   private final Map<String, Integer> lookupCountsByDirectory = new HashMap<>();
   private final Map<String, List<String>> listedNamesByDirectory = new HashMap<>();
+  private final Map<String, List<DirectoryEntry>> entriesByDirectory = new HashMap<>();
 
   public OpenDocuments(FileSystem fileSystem, PathFilter filter, LockNames lockNames) {
     this.filter = filter;
@@ -46,25 +48,23 @@ public final class OpenDocuments {
 
   /**
    * Returns why the vacant {@code diskPath} must stay vacant: an application that saves by renaming
-   * its document away keeps the lock file. That lock predates the indexed absence, so it is known.
+   * its document away keeps the lock file or the descriptor. A lock can match several names, so it
+   * holds only one that a file has left.
    */
   public Optional<Outcome> findCreationHold(String diskPath) throws IOException {
-    String directory = PathKeys.getParent(diskPath);
-    Optional<List<String>> scanned = lockNames.findNames(directory);
-    return findLockName(diskPath, scanned.isPresent() ? scanned.get() : listLockNames(directory))
-        .map(lockName -> new Outcome(Outcome.Kind.OPEN, lockName))
-        .or(() -> findRelease(diskPath));
+    Optional<FileStat> former = lockNames.getReleases().findVacatingFile(diskPath);
+    if (former.isEmpty()) {
+      return Optional.empty();
+    }
+    Optional<String> lockName = findLockName(diskPath);
+    return lockName.isPresent() || isOpenUnderOtherName(diskPath, former.get())
+        ? Optional.of(new Outcome(Outcome.Kind.OPEN, lockName.orElse("")))
+        : findRelease(diskPath);
   }
 
   public Optional<String> findLockName(String diskPath) throws IOException {
-    return findLockName(
-        diskPath, listCandidates(PathKeys.getParent(diskPath), PathKeys.getName(diskPath)));
-  }
-
-  private Optional<String> findLockName(String diskPath, List<String> candidates)
-      throws IOException {
     String directory = PathKeys.getParent(diskPath);
-    for (String lockName : candidates) {
+    for (String lockName : listCandidates(directory, PathKeys.getName(diskPath))) {
       String lockPath = PathKeys.joinPath(directory, lockName);
       if (IgnoreRules.isLockFor(lockName, PathKeys.getName(diskPath))
           && filter.isLockFile(lockPath)) {
@@ -82,6 +82,27 @@ public final class OpenDocuments {
 
   private boolean hasDescriptor(String diskPath) throws IOException {
     boolean isOpen = fileSystem.isOpenForWriting(diskPath) || fileSystem.isRenameBlocked(diskPath);
+    lockNames.getReleases().recordDescriptor(diskPath, isOpen);
+    return isOpen;
+  }
+
+  private boolean isOpenUnderOtherName(String diskPath, FileStat former) throws IOException {
+    String directory = PathKeys.getParent(diskPath);
+    List<DirectoryEntry> entries = entriesByDirectory.get(directory);
+    if (entries == null) {
+      entries = former.inode() == 0 ? List.of() : fileSystem.listDirectory(directory);
+      entriesByDirectory.put(directory, entries);
+    }
+    boolean isOpen = false;
+    for (DirectoryEntry entry : entries) {
+      FileStat stat = entry.stat();
+      isOpen |=
+          stat != null
+              && stat.type() == FileStat.Type.FILE
+              && stat.inode() == former.inode()
+              && (former.generation() == 0 || stat.generation() == former.generation())
+              && fileSystem.isOpenForWriting(PathKeys.joinPath(directory, entry.name()));
+    }
     lockNames.getReleases().recordDescriptor(diskPath, isOpen);
     return isOpen;
   }

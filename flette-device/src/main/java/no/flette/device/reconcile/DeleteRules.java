@@ -36,9 +36,10 @@ public final class DeleteRules {
     LocalFile file = facts.getLocalState().file();
     if (file != null && needsRemovalMark(file, facts.getVerdict())) {
       return new Step.MarkRemoved();
-    } else if (facts.isLockedMovedDocument()
+    } else if ((facts.isLockedMovedDocument() || facts.isUnreadDocument())
         && facts.getDiskStateAge().compareTo(HeuristicDelay.MAX_DELAY) < 0) {
-      // The name may be vacant for a save, which follows the move only if the row remains.
+      // The name may be vacant for a save, which follows the move, or conflicts with the
+      // unread version, only if the row remains.
       return new Step.Wait(WaitCondition.SETTLING, SETTLE_DELAY);
     } else if (!facts.canWrite() && hasUnsettledDelete(facts, file)) {
       return decideSettlement(facts, file);

@@ -153,6 +153,11 @@ public interface PublishFacts {
   /** Returns whether the file has a merged move that is not applied, and a lock file. */
   boolean isLockedMovedDocument();
 
+  /**
+   * Returns whether an editor may have loaded an earlier version, and can still save to the path.
+   */
+  boolean isUnreadDocument();
+
   /** Returns how long the current {@link DeleteBurst} lasts at least. */
   HeuristicDelay getDeleteBurstDelay();
 

@@ -87,6 +87,11 @@ final class FakeFacts implements PublishFacts, InstallFacts {
   }
 
   @Override
+  public boolean isUnreadDocument() {
+    return false;
+  }
+
+  @Override
   public boolean isLockedMovedDocument() {
     return false;
   }

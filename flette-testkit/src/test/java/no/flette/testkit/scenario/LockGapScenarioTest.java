@@ -112,6 +112,28 @@ class LockGapScenarioTest extends BaseScenarioTest {
     assertEverywhere(Map.of(PATH, "second"));
   }
 
+  @Test
+  void newFileWhoseNameALockMatchesIsInstalled() throws IOException {
+    writeAndSync(beta, LOCK_PATH, "lock");
+
+    writeAndSync(alpha, "plan.dxf", "export");
+
+    assertThat(beta.readAllTexts()).containsEntry("plan.dxf", "export");
+  }
+
+  @Test
+  void editIsNotInstalledWhileTheDocumentIsOpenUnderATemporaryName() throws IOException {
+    try (FileHandle _ = beta.getDisk().openFile(PATH, OpenMode.READ_WRITE)) {
+      beta.getDisk().renamePath(PATH, "old.tmp");
+      alpha.writeText(PATH, "second");
+      runFor(60);
+      beta.writeText(PATH, "from beta");
+    }
+    beta.getDisk().deleteFile("old.tmp");
+
+    assertConflictEverywhere(PATH, "second", "from beta");
+  }
+
   private void vacateLockedName() throws IOException {
     writeAndSync(beta, LOCK_PATH, "lock");
     beta.getDisk().deleteFile(PATH);

@@ -247,6 +247,26 @@ class LocklessEditorScenarioTest extends BaseScenarioTest {
     assertSaveReplaces(PATH);
   }
 
+  @Test
+  void saveThatVacatesTheNameOfAnUnreadVersionIsAConflict() throws IOException {
+    installAfterLoad(PATH);
+    beta.getDisk().deleteFile(PATH);
+    runFor(20);
+
+    beta.writeText(PATH, "from beta");
+
+    assertConflictEverywhere(PATH, "second", "from beta");
+  }
+
+  @Test
+  void deleteOfAnUnreadVersionIsPublished() throws IOException {
+    installAfterLoad(PATH);
+
+    beta.getDisk().deleteFile(PATH);
+
+    assertEverywhere(Map.of());
+  }
+
   private void renameAndSync(SimulatedDevice device, String source, String target)
       throws IOException {
     device.getDisk().renamePath(source, target);
