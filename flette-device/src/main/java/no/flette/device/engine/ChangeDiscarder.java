@@ -59,6 +59,13 @@ public final class ChangeDiscarder {
 
   /** Discards the queued changes at and below {@code root}, children first. */
   public CompletableFuture<Result> discardChanges(String root) {
+    for (String path : state.outbox().listPaths(root)) {
+      result
+          .failuresByPath()
+          .put(
+              path,
+              "a change was signed before write access ended; it stays queued until this device may write again");
+    }
     // A full queue has room for further changes only after a discard, so this takes rounds.
     return AsyncLoop.repeatStep(
             context.getScheduler(),

@@ -16,6 +16,7 @@ import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import no.flette.core.LogRecord;
+import no.flette.core.PathKeys;
 import no.flette.device.index.Journal;
 import no.flette.device.index.OutboxCommit;
 import no.flette.device.index.SpooledFile;
@@ -88,6 +89,13 @@ final class Outbox {
 
   boolean containsPath(String path) {
     return commitCountsByPath.containsKey(path);
+  }
+
+  /** Returns the paths at and below {@code root} that a commit writes. */
+  List<String> listPaths(String root) {
+    return commitCountsByPath.keySet().stream()
+        .filter(path -> PathKeys.isWithin(path, root))
+        .toList();
   }
 
   int getPathCount() {
