@@ -9,5 +9,5 @@ save of equal size was not published.
 `LocalChange`. Successive undos of one file then each started a new delay within one wait, which the ten-minute simulation showed.
 The time now belongs to the task.
 
-**Test.** `BoundedDelayScenarioTest.steadyRewritesHoldNoUndo`, `fastRewritesHoldAndReportAnUndoButNoOtherSave`,
+**Test.** `BoundedDelayScenarioTest.steadyRewritesHoldNoUndo`, `fastRewritesHoldAndReportOnlyAnUndoInTheirDirectory`,
 `renamesAreNoSignOfARestore`, `rewrite_starves_undo.py` and `save_during_renames.py`.

@@ -103,7 +103,7 @@ public final class RestoreDetector {
       return new HeuristicDelay(HeuristicDelay.MAX_DELAY, age, BACKUP_REASON);
     }
     return active != null && active.hasOpenFile(task.path)
-        ? new HeuristicDelay(HeuristicDelay.MAX_DELAY, age, findHoldReason(active))
+        ? new HeuristicDelay(HeuristicDelay.MAX_DELAY, age, findHoldReason(active, task))
         : HeuristicDelay.NONE;
   }
 
@@ -156,7 +156,7 @@ public final class RestoreDetector {
         endNanos = Math.max(endNanos, removalNanos + RestoreBurst.STALL_NANOS);
       }
       return createDelay(
-          endNanos, removalNanos, change.barrierRound == 0 ? findHoldReason(active) : null);
+          endNanos, removalNanos, change.barrierRound == 0 ? findHoldReason(active, task) : null);
     }
     long readNanos = Objects.requireNonNullElse(task.saveReadNanos, nowNanos);
     if (rebuild.replay().isRunning() && findBackupDot(task, present) != null) {
@@ -170,13 +170,13 @@ public final class RestoreDetector {
       return createDelay(
           present.isDirectory() ? Math.min(endNanos, nowNanos + DIRECTORY_POLL_NANOS) : endNanos,
           readNanos,
-          findHoldReason(change.restoreBurst));
-    } else if (active != null) {
+          findHoldReason(change.restoreBurst, task));
+    } else if (active != null && change.renamedFrom == null) {
       boolean hasOldTimestamp = hasOldTimestamp(present.stat());
       return createDelay(
           active.getWriteEndNanos(hasOldTimestamp),
           readNanos,
-          hasOldTimestamp ? findHoldReason(active) : null);
+          hasOldTimestamp ? findHoldReason(active, task) : null);
     }
     return HeuristicDelay.NONE;
   }
@@ -188,8 +188,10 @@ public final class RestoreDetector {
         holdReason);
   }
 
-  private @Nullable String findHoldReason(@Nullable RestoreBurst series) {
-    return series != null && series.hasHighRate(context.getMonotonicNanos()) ? SERIES_REASON : null;
+  private @Nullable String findHoldReason(@Nullable RestoreBurst series, PathTask task) {
+    return series != null && series.holdsPath(task.path, context.getMonotonicNanos())
+        ? SERIES_REASON
+        : null;
   }
 
   private static boolean hasOldTimestamp(FileStat stat) {

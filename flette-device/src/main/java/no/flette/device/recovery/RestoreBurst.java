@@ -3,8 +3,11 @@ package no.flette.device.recovery;
 import java.time.Duration;
 import java.util.BitSet;
 import java.util.HashSet;
+import java.util.Objects;
 import java.util.Set;
+import no.flette.core.PathKeys;
 import no.flette.device.reconcile.ChangeRate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A series of writes that look like a restore into a running folder. It only delays changes, until
@@ -43,6 +46,10 @@ public final class RestoreBurst {
 
   private final Set<String> openPaths = new HashSet<>();
   private final ChangeRate rate = new ChangeRate();
+
+  /** The deepest directory that contains every rewritten file; null if there is none. */
+  private @Nullable String rewrittenDirectory;
+
   private long lastSignNanos;
   private int overwriteCount;
   private int unpausedOverwriteCount;
@@ -58,6 +65,12 @@ public final class RestoreBurst {
   public void addSign(String path, Sign sign, long nowNanos) {
     hasOlderContent |= sign != Sign.REWRITTEN && sign != Sign.RECREATED;
     hasBackupFile |= sign == Sign.FROM_BACKUP;
+    if (sign == Sign.REWRITTEN) {
+      rewrittenDirectory =
+          PathKeys.findAncestor(
+              Objects.requireNonNullElse(rewrittenDirectory, PathKeys.getParent(path)),
+              directory -> directory.isEmpty() || PathKeys.isWithin(path, directory));
+    }
     int pathHash = path.hashCode() & PATH_HASH_MASK;
     if (!pathHashes.get(pathHash)) {
       pathHashes.set(pathHash);
@@ -93,9 +106,14 @@ public final class RestoreBurst {
     return lastSignNanos + (isSustained() ? STALL_NANOS : QUIET_NANOS);
   }
 
-  /** Returns whether the series is fast enough to hold its changes until its end. */
-  public boolean hasHighRate(long nowNanos) {
-    return rate.isHigh(nowNanos);
+  /**
+   * Returns whether a change of {@code path} waits until the end of the series. A job that rewrites
+   * one directory is no restore of the others.
+   */
+  public boolean holdsPath(String path, long nowNanos) {
+    return hasOlderContent
+        && rate.isHigh(nowNanos)
+        && (rewrittenDirectory == null || PathKeys.isWithin(path, rewrittenDirectory));
   }
 
   /**

@@ -71,23 +71,56 @@ class BoundedDelayScenarioTest extends BaseScenarioTest {
   }
 
   @Test
-  void fastRewritesHoldAndReportAnUndoButNoOtherSave() throws IOException {
+  void fastRewritesHoldAndReportOnlyAnUndoInTheirDirectory() throws IOException {
     createFrames(450);
-    writeAndSync(beta, "plan", "first");
-    writeAndSync(beta, "plan", "second");
+    writeFiles(
+        beta,
+        Map.of(
+            "render/plan",
+            "first",
+            "work/plan",
+            "first",
+            "work/notes.txt",
+            "notes",
+            "work/obsolete",
+            "obsolete"));
+    writeFiles(beta, Map.of("render/plan", "second", "work/plan", "second"));
+    runFor(10);
     for (int index = 0; index < 450; index++) {
       beta.writeText(getFramePath(index), "frame " + index);
       if (index == 20) {
-        beta.writeText("plan", "first");
-        beta.writeText("notes", "new");
+        beta.writeText("render/plan", "first");
+        beta.writeText("render/notes", "new");
+        beta.writeText("work/plan", "first");
+        beta.getDisk().renamePath("work/notes.txt", "work/notes.md");
+        beta.getDisk().deleteFile("work/obsolete");
       }
       cluster.getWorld().runFor(Duration.ofMillis(100));
     }
 
-    assertThat(alpha.readAllTexts()).containsEntry("plan", "second").containsKey("notes");
-    assertThat(beta.getFolderStatus().blocked()).extracting(BlockedPath::path).contains("plan");
+    assertThat(alpha.readAllTexts())
+        .containsEntry("render/plan", "second")
+        .containsEntry("work/plan", "first")
+        .containsKeys("render/notes", "work/notes.md")
+        .doesNotContainKey("work/obsolete");
+    assertThat(beta.getFolderStatus().blocked())
+        .extracting(BlockedPath::path)
+        .containsExactly("render/plan");
     runFor(35);
-    assertThat(alpha.readText("plan")).isEqualTo("first");
+    assertThat(alpha.readText("render/plan")).isEqualTo("first");
+  }
+
+  @Test
+  void conflictBesideABlockedPathStopsNoDelete() throws IOException {
+    createConflict("site/plan.dwg");
+    writeAndSync(alpha, "obsolete", "obsolete");
+    alpha.getDisk().createDirectory("site/mounted");
+    alpha.getDisk().setMountPoint("site/mounted", true);
+    runFor(20);
+    alpha.getDisk().deleteFile("site/plan.dwg");
+    alpha.getDisk().deleteFile("obsolete");
+
+    waitUntil(() -> !containsText(beta, "obsolete"));
   }
 
   @Test
