@@ -200,10 +200,7 @@ final class PublishRules {
     }
     Step delay = facts.getRestoreDelay().decideWait(facts.getPath(), HeuristicDelay.MAX_DELAY);
     if (delay != null) {
-      // A restore tool may create each file empty before it writes it.
-      return present.stat().size() > 0 && facts.needsDelayedCopy(present)
-          ? new Step.CopyDelayedSave(present)
-          : delay;
+      return copyDelayedBefore(delay, facts, present);
     }
     LocalFile restored = facts.findRestoredFile(present);
     if (restored != null) {
@@ -228,12 +225,22 @@ final class PublishRules {
    * Returns {@code next}, unless it is a wait during which a later save could overwrite this one.
    */
   private static Step spoolBefore(Step next, PublishFacts facts, DiskState.Present present) {
-    return (next instanceof Step.Wait || isDelayed(facts))
-            && facts.getVerdict() != PathFilter.Verdict.IGNORED
-            && facts.needsSpoolCopy(present)
-        ? new Step.Spool(present)
-        // What the path waits for may itself wait for the delete of its former file.
-        : facts.hasSpooledDelete() ? decideQueued(facts) : next;
+    if (!(next instanceof Step.Wait || isDelayed(facts))
+        || facts.getVerdict() == PathFilter.Verdict.IGNORED
+        || !facts.needsSpoolCopy(present)) {
+      return next;
+    } else if (facts.getRestoreDelay().isActive()) {
+      return copyDelayedBefore(next, facts, present);
+    }
+    return facts.findRestoredFile(present) == null ? new Step.Spool(present) : next;
+  }
+
+  /** The same for a save that may be a restored file, which must not be queued yet. */
+  private static Step copyDelayedBefore(Step next, PublishFacts facts, DiskState.Present present) {
+    // A restore tool may create each file empty before it writes it.
+    return present.stat().size() > 0 && facts.needsDelayedCopy(present)
+        ? new Step.CopyDelayedSave(present)
+        : next;
   }
 
   /** A new path waits for rules that may be meant to cover it. */
