@@ -22,6 +22,7 @@ import no.flette.core.PathKeys;
 import no.flette.core.Version;
 import no.flette.device.DeviceApi.Conflict;
 import no.flette.device.DeviceApi.ConflictVersion;
+import no.flette.device.engine.QueuedConflicts;
 import no.flette.device.filter.PathFilter;
 import no.flette.device.history.DeleteLog;
 import no.flette.device.index.Entry;
@@ -252,7 +253,11 @@ public final class FolderView {
   }
 
   private @Nullable ConflictVersion findQueuedSave(String path) {
-    return sync == null ? null : sync.getQueuedConflicts().findSave(path);
+    QueuedConflicts.Save save = sync == null ? null : sync.getQueuedConflicts().findSave(path);
+    return save == null
+        ? null
+        : new ConflictVersion(
+            save.versionId(), save.device(), save.timeMillis(), save.size(), path);
   }
 
   /** Parses a name of the catalog, or a cursor. */

@@ -5,7 +5,6 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.TimeUnit;
-import no.flette.device.DeviceApi;
 import no.flette.device.index.Entry;
 import no.flette.device.index.LocalFile;
 import no.flette.device.work.FolderContext;
@@ -15,6 +14,9 @@ import org.jspecify.annotations.Nullable;
 /** The conflicts that a save has before it is published, and that the index therefore lacks. */
 public final class QueuedConflicts {
   private static final String ID_PREFIX = "queued-";
+
+  /** A save that is not published yet. */
+  public record Save(String versionId, String device, long timeMillis, long size) {}
 
   private final FolderContext context;
   private final PathTable table;
@@ -37,7 +39,7 @@ public final class QueuedConflicts {
   }
 
   /** Returns the queued save of {@code path}, if the working copy shows a conflict beside it. */
-  public DeviceApi.@Nullable ConflictVersion findSave(String path) {
+  public @Nullable Save findSave(String path) {
     PathTask task = table.findTask(path);
     LocalChange change = task == null ? null : task.change;
     FileStat stat = change == null ? null : change.modifiedStat;
@@ -50,8 +52,7 @@ public final class QueuedConflicts {
       return null;
     }
     long timeMillis = TimeUnit.NANOSECONDS.toMillis(stat.getLastChangeNanos());
-    return new DeviceApi.ConflictVersion(
-        formatId(stat), context.deviceName(), timeMillis, stat.size(), path);
+    return new Save(formatId(stat), context.deviceName(), timeMillis, stat.size());
   }
 
   void observeTask(PathTask task, Entry entry) {
