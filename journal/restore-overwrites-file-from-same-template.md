@@ -6,7 +6,8 @@
 
 **Cause.** A file counted as a restored copy if its first hash was one of the deleted file's.
 
-**Fix.** It must also have the same stored chunks, which only a restore reuses. Empty files never count.
+**Fix.** It must also have the same stored chunks, which only a restore reuses. Empty files never count. A restored file that was uploaded
+again does not count either, so a further restore over it is refused.
 
 **Cost.** None measured.
 

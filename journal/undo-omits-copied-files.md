@@ -6,7 +6,7 @@
 
 **Cause.** A delete counted as half of a rename if any new file of its segment had the same hash.
 
-**Fix.** It counts as such only if the new name is the old one with another extension. Any other rename is a move.
+**Fix.** It counts as such only if the new file has the same time and another extension. Any other rename is a move.
 
 **Attempts.** A scenario with the same steps passed without the fix, so the test uses real processes.
 

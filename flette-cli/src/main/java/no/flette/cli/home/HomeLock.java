@@ -114,7 +114,8 @@ public final class HomeLock implements Closeable {
       channel = renewed.channel;
       lockFileKey = renewed.lockFileKey;
     }
-    if (!Files.readString(getInfoFile(home)).equals(formatInfo(isReady, api))) {
+    if (Files.notExists(getInfoFile(home))
+        || !Files.readString(getInfoFile(home)).equals(formatInfo(isReady, api))) {
       writeInfo(isReady, api);
     }
   }

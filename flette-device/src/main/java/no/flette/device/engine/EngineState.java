@@ -125,6 +125,7 @@ record EngineState(
   void addDirectory(PathTask task, FileStat stat, @Nullable String diskName, long generation) {
     table.setRow(task, LocalFile.ofUnpublished(Snapshot.ofDirectory(stat.permissions()), diskName));
     table.requestRead(task.path, task.lane, generation);
+    task.getChange().directoryStat = stat;
     scans.getClassifier().addTree(task.path, context.getMonotonicNanos());
     scans.scanNewTree(task.path, task.lane, generation);
   }

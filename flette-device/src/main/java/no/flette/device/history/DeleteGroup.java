@@ -18,7 +18,7 @@ import no.flette.grid.history.PointInTime;
  * @param directory the deepest path that contains or equals all deleted paths
  * @param dots empty in a notice of release 0.1.0, which covers its whole time range
  * @param isClosed whether its notice has ended
- * @param arrivalMillis when this device merged the last delete; 0 in a replay of the log
+ * @param arrivalMillis when this device merged the first delete; 0 in a replay of the log
  */
 record DeleteGroup(
     String device,
@@ -145,7 +145,7 @@ record DeleteGroup(
         Math.max(lastMillis, other.lastMillis),
         dots.computeUnion(other.dots),
         false,
-        Math.max(arrivalMillis, other.arrivalMillis));
+        Math.min(arrivalMillis, other.arrivalMillis));
   }
 
   DeleteGroup markClosed() {

@@ -34,14 +34,12 @@ public final class SegmentDeletes {
     }
     Set<String> parents = new HashSet<>();
     Set<String> newStems = new HashSet<>();
-    Map<Hash, List<String>> newPathsByHash = new HashMap<>();
+    Map<Hash, List<LogRecord>> newFilesByHash = new HashMap<>();
     for (LogRecord record : segment.records()) {
       parents.add(PathKeys.getParent(record.getWrittenPath()));
       if (record.item() instanceof Item.File file) {
         newStems.add(removeExtension(record.getWrittenPath()));
-        newPathsByHash
-            .computeIfAbsent(file.content().hash(), _ -> new ArrayList<>(1))
-            .add(record.getWrittenPath());
+        newFilesByHash.computeIfAbsent(file.content().hash(), _ -> new ArrayList<>(1)).add(record);
       }
     }
     DotSet knowledge = folder.getKnowledge();
@@ -70,8 +68,8 @@ public final class SegmentDeletes {
         Item item = live.getFirst().item();
         isRename =
             item instanceof Item.File file
-                && newPathsByHash.getOrDefault(file.content().hash(), List.of()).stream()
-                    .anyMatch(newPath -> isChangeOfExtension(path, newPath));
+                && newFilesByHash.getOrDefault(file.content().hash(), List.of()).stream()
+                    .anyMatch(created -> isChangeOfExtension(path, file, created));
         isFile =
             !(item instanceof Item.Directory)
                 && live.stream()
@@ -86,10 +84,11 @@ public final class SegmentDeletes {
     return deletes;
   }
 
-  /** Any other rename is a move, so equal bytes under an unrelated name are a copy. */
-  private static boolean isChangeOfExtension(String path, String newPath) {
-    return MoveRules.isBackupName(path, newPath)
-        && PathKeys.getName(newPath).startsWith(removeExtension(PathKeys.getName(path)));
+  /** Any other rename is a move, and keeps the time. Any other file with equal bytes is a copy. */
+  private static boolean isChangeOfExtension(String path, Item.File deleted, LogRecord created) {
+    return MoveRules.isBackupName(path, created.getWrittenPath())
+        && created.item() instanceof Item.File file
+        && file.modifiedNanos() == deleted.modifiedNanos();
   }
 
   private static String removeExtension(String path) {

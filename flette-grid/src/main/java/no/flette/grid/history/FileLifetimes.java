@@ -135,7 +135,13 @@ public final class FileLifetimes {
                     ? file.isDirectory()
                     : isRestoredFrom(file.id(), former)
                         || file.listContentVersions().stream()
-                            .anyMatch(live -> live.item().equals(version.item())));
+                            .anyMatch(live -> hasSameBytes(live.item(), version.item())));
+  }
+
+  private static boolean hasSameBytes(Item first, Item second) {
+    return first instanceof Item.File file && second instanceof Item.File other
+        ? file.content().hash().equals(other.content().hash())
+        : first.equals(second);
   }
 
   /** Returns null if the file {@code id} has no live content. */

@@ -169,8 +169,10 @@ class RestoreIdentityScenarioTest extends BaseHistoryScenarioTest {
     restorePath(gamma, "", removeNewPaths(time));
     waitAndSync();
 
-    assertThat(restorePath(gamma, "", time).restoredCount()).isZero();
+    RestoreStatus status = restorePath(gamma, "", time);
+
     assertEverywhere(Map.of("plans/a", "a", "plans/empty", ""));
+    assertThat(status.restoredCount()).as("%s", gamma.listEntries().keySet()).isZero();
   }
 
   @ParameterizedTest
