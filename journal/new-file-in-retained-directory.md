@@ -12,6 +12,9 @@ with the rename.
 publishes the retained ancestors as new directories. The time of the merge is in the index, so this includes files created while
 the daemon was stopped. Saves of the open document are edits, and still follow it.
 
+**Attempts.** The first fix waited for a queued change of the directory to end. Offline that suspended a rename into it, and
+dropped the file's saves (`queuedChangeOfARetainedDirectorySuspendsNoRenameIntoIt`). Only a running step now delays it.
+
 **Cost.** `Draft` returns on every device, possibly with only a backup file. A copy into `Draft` that outlasts the rename stays
 there whole.
 

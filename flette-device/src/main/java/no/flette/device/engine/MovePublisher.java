@@ -26,12 +26,14 @@ import no.flette.device.index.LocalFile;
 import no.flette.device.index.MergedMoves;
 import no.flette.device.index.PathSet;
 import no.flette.device.publish.RenameProbe;
+import no.flette.device.reconcile.HeuristicDelay;
 import no.flette.device.recovery.ForgottenMoves;
 import no.flette.device.work.Backoff;
 import no.flette.device.work.FolderContext;
 import no.flette.device.work.Generations;
 import no.flette.grid.log.FolderLog;
 import no.flette.platform.Lane;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Publishes the unpublished locations of the index, parents first, and the deletes of orphans. They
@@ -55,6 +57,7 @@ final class MovePublisher {
 
   private boolean isRunning;
   private int failureCount;
+  private @Nullable Long directoryWaitStartNanos;
 
   MovePublisher(EngineState state, SealSteps seals, IndexSweep sweep) {
     this.state = state;
@@ -193,6 +196,19 @@ final class MovePublisher {
         && (main == null || !main.isDeleteSettled());
   }
 
+  /** Bounded, because the directory can wait for a delete that waits for one of these moves. */
+  private boolean awaitsDirectory(List<FileState> files) {
+    ReusedDirectories directories = new ReusedDirectories(state, index);
+    if (files.stream().map(FileState::getPath).noneMatch(directories::awaitsAncestor)) {
+      directoryWaitStartNanos = null;
+      return false;
+    }
+    if (directoryWaitStartNanos == null) {
+      directoryWaitStartNanos = context.getMonotonicNanos();
+    }
+    return context.getElapsed(directoryWaitStartNanos).compareTo(HeuristicDelay.MAX_DELAY) < 0;
+  }
+
   private CompletableFuture<Void> sealSegment(Lane lane, Set<String> deletedPaths) {
     List<FileState> files =
         index.listPaths(PathSet.UNPUBLISHED_MOVES, "", MAX_PATH_COUNT).stream()
@@ -201,8 +217,7 @@ final class MovePublisher {
                 file.findUnpublishedLocation() != null && !state.getQueuedDeletes().holdsMove(file))
             .limit(MAX_PATH_COUNT)
             .toList();
-    ReusedDirectories directories = new ReusedDirectories(state, index);
-    if (files.stream().map(FileState::getPath).anyMatch(directories::awaitsAncestor)) {
+    if (awaitsDirectory(files)) {
       context
           .getScheduler()
           .scheduleTask(ReusedDirectories.POLL_INTERVAL, () -> finishSegment(List.of()));

@@ -73,7 +73,8 @@ record ReusedDirectories(EngineState state, FolderIndex index) {
       if (row == null || !row.isDirectory() || row.isRemoved() || row.hasUnknownBase()) {
         continue;
       }
-      if (task != null && (task.status != PathTask.Status.IDLE || task.change != null)) {
+      if (task != null
+          && (task.status == PathTask.Status.RUNNING || task.status == PathTask.Status.SWAPPING)) {
         isIdle = false;
       } else {
         state

@@ -7,9 +7,11 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import no.flette.core.Permissions;
 import no.flette.device.DeviceConfig;
 import no.flette.device.filter.LocklessTypes;
 import no.flette.device.filter.Selection;
+import no.flette.device.history.HistoryApi;
 import no.flette.simulation.DelayRange;
 import no.flette.simulation.FileSystemProfile;
 import no.flette.testkit.simulator.SimulatedCluster;
@@ -82,6 +84,33 @@ class FollowUpScenarioTest extends BaseScenarioTest {
             "issued",
             source.equals("Inbox") ? "Draft/moved/x" : "Draft/moved",
             "x"));
+  }
+
+  @Test
+  void queuedChangeOfARetainedDirectorySuspendsNoRenameIntoIt() throws IOException {
+    retainDraftOnBeta();
+    setPaused(beta, true);
+    beta.getDisk().setPermissions("Draft", Permissions.of(Permissions.OWNER_ONLY));
+    beta.writeText("Draft/new/y", "y");
+    renameAndSettle(beta, "Inbox/x", "Draft/x");
+    for (String text : List.of("22", "333")) {
+      beta.writeText("Draft/x", text);
+      runFor(4);
+    }
+    setPaused(beta, false);
+    syncAfterDelay();
+    assertThat(alpha.readAllTexts())
+        .isEqualTo(Map.of("Final/CAD/plan.dwg", "issued", "Draft/x", "333", "Draft/new/y", "y"));
+    assertThat(
+            alpha
+                .awaitResult(() ->
+                    alpha
+                        .getProgram()
+                        .getHistory(SimulatedCluster.FOLDER)
+                        .readHistory("Draft/x", 10))
+                .versions())
+        .extracting(HistoryApi.HistoryEntry::size)
+        .contains(2L, 3L);
   }
 
   @Test
