@@ -18,6 +18,7 @@ from pathlib import Path
 SCRIPT_DIRECTORY = Path(__file__).resolve().parent
 CASE_TIMEOUT_SECONDS = 900
 PORTS_PER_CASE = 100
+FIRST_RELEASE_COMMIT = "95dcd2c"
 # Python also exits with 1 after an uncaught exception, so a violation needs a harness's report.
 VIOLATION_PATTERN = re.compile(r"^FAIL  |^WRONG: |\] VIOLATION ", re.MULTILINE)
 
@@ -36,6 +37,16 @@ def read_cases(filters: list[str]) -> list[Case]:
     rows = [line.split() for line in lines if line and not line.startswith("#")]
     cases = [Case(row[0], row[1:]) for row in rows]
     return [case for case in cases if not filters or any(map(case.matches_filter, filters))]
+
+
+def build_first_release() -> str:
+    """Returns the launcher of release 0.1.0, which it builds from the git history."""
+    directory = SCRIPT_DIRECTORY.parent / "target" / f"release-{FIRST_RELEASE_COMMIT}"
+    directory.mkdir(parents=True, exist_ok=True)
+    archive = subprocess.check_output(["git", "archive", FIRST_RELEASE_COMMIT], cwd=SCRIPT_DIRECTORY.parent)
+    subprocess.run(["tar", "-xf", "-"], input=archive, cwd=directory, check=True)
+    subprocess.run([directory / "bin" / "flette", "--version"], check=True, stdout=subprocess.DEVNULL)
+    return str(directory / "bin" / "flette")
 
 
 def run_script(command: list[str], base_port: int, log_path: Path) -> int:
@@ -70,6 +81,8 @@ def run_case(case: Case, base_ports: "queue.Queue[int]", log_directory: Path) ->
     is_violated = exit_code == 1 and VIOLATION_PATTERN.search(output) is not None
     if exit_code != 0 and not is_violated:
         result, description = "failed", f"SETUP FAILED with exit code {exit_code}"
+    elif case.group == "race":
+        result, description = "skipped", "expected failure" if is_violated else "the race did not occur"
     elif case.group == "open":
         result, description = ("skipped", "expected failure") if is_violated else ("failed", "UNEXPECTED PASS")
     else:
@@ -90,6 +103,9 @@ def run_main() -> int:
         parser.error(f"no case matches {options.filters}")
     launcher = os.environ.setdefault("FLETTE_BINARY", str(SCRIPT_DIRECTORY.parent / "bin" / "flette"))
     subprocess.run([launcher, "--version"], check=True, stdout=subprocess.DEVNULL)  # Builds on first use.
+    if "RELEASED_BINARY" not in os.environ and any(
+            "RELEASED_BINARY" in (SCRIPT_DIRECTORY / case.command[0]).read_text() for case in cases):
+        os.environ["RELEASED_BINARY"] = build_first_release()
     base_ports: "queue.Queue[int]" = queue.Queue()
     for index in range(2 * options.jobs):
         base_ports.put(options.base_port + index * PORTS_PER_CASE)

@@ -1,0 +1,48 @@
+"""A rename after the upgrade must carry a concurrent edit that was saved under 0.1.0, and not revive the replaced version."""
+import os, signal, sys, time
+import harness
+from harness import Cluster, exit_with_result, list_files, start_nodes
+
+IS_CONTROL = "control" in sys.argv
+NEW_BINARY = os.environ["FLETTE_BINARY"]
+
+
+def require_condition(condition, description):
+    if not condition:
+        raise RuntimeError(f"setup failed: {description}")
+
+
+def sync_devices(*devices):
+    for state in ("acknowledged", "synced"):
+        require_condition(all(device.wait_for_state(state, 90) for device in devices), f"the devices are {state}")
+
+
+def find_violations(cluster):
+    desktop, laptop = cluster.devices
+    desktop.write_file("draft.dwg", b"first version")
+    require_condition(start_nodes(cluster.nodes), "the nodes start")
+    sync_devices(desktop, laptop)
+    laptop.call_api("pause", "POST")
+    desktop.write_file("draft.dwg", b"second version")
+    sync_devices(desktop)
+    harness.FLETTE_BINARY = NEW_BINARY
+    for node in cluster.nodes:
+        node.stop_daemon(signal.SIGTERM)
+    require_condition(start_nodes(cluster.nodes), "the upgraded nodes start")
+    time.sleep(3)
+    os.rename(f"{laptop.root}/draft.dwg", f"{laptop.root}/final.dwg")
+    time.sleep(5)
+    laptop.call_api("resume", "POST")
+    sync_devices(laptop, desktop)
+    read_tree = lambda device: {path: device.read_file(path) for path in list_files(device.root)}
+    expected_tree = {"final.dwg": b"second version"}
+    harness.wait_until(lambda: all(read_tree(device) == expected_tree for device in cluster.devices), 30)
+    return [f"{device.name} has {read_tree(device)}; expected {expected_tree}"
+            for device in cluster.devices if read_tree(device) != expected_tree]
+
+
+if __name__ == "__main__":
+    harness.FLETTE_BINARY = NEW_BINARY if IS_CONTROL else os.environ["RELEASED_BINARY"]
+    with Cluster("rename-against-edit-before-upgrade", 19000, server_count=10) as cluster:
+        violations = find_violations(cluster)
+    exit_with_result(violations)
