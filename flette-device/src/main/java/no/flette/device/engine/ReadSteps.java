@@ -145,15 +145,14 @@ final class ReadSteps {
   private void recordResult(Read read, DiskState result) {
     PathTask task = read.task();
     DiskState checked = checkResult(read, result);
+    LocalFile file = read.request().local();
     if (read.spooled() == null) {
       state.restoreDetector().observeState(task, read.request().local(), checked);
       state.spool().queueIfOverwritten(task.path, checked);
     }
     if (checked instanceof DiskState.Present present) {
       state.loadedDocuments().observeCapture(task, present);
-    } else if (checked instanceof DiskState.Absent
-        && read.request().local() instanceof LocalFile file
-        && file.snapshot().isFile()) {
+    } else if (checked instanceof DiskState.Absent && file != null && file.snapshot().isFile()) {
       context
           .lockNames()
           .getReleases()

@@ -105,6 +105,22 @@ class LocklessEditorScenarioTest extends BaseScenarioTest {
     assertConflictEverywhere(PATH, "second", "from beta");
   }
 
+  /**
+   * The reload leaves no evidence, so this cannot be told from a stale save. Both versions stay.
+   */
+  @Test
+  void reloadAndSaveWhileTheDeviceIsStoppedIsAConflictToo() throws IOException {
+    installAfterLoad(PATH);
+    runFor(5);
+    beta.getNode().crashNode();
+    loadDocument(PATH);
+    beta.writeText(PATH, "from beta");
+
+    beta.startProcess();
+
+    assertConflictEverywhere(PATH, "second", "from beta");
+  }
+
   @Test
   void configuredTypesReplaceTheDefaults() throws IOException {
     beta.setConfig(new DeviceConfig(Map.of(), LocklessTypes.parseList(".kra"), (_, _) -> {}));
