@@ -260,7 +260,8 @@ record PublishView(EngineState state, PathTask task, Entry entry) implements Pub
   @Override
   public boolean isDraftIgnored() {
     Draft draft = task.getChange().draft;
-    LocalFile file = entry.local();
+    LocalFile removed = draft == null ? null : draft.findRemovedFile();
+    LocalFile file = removed != null ? removed : entry.local();
     return draft != null
         && draft.item() != null
         && draft.findDisplacedBase() == null

@@ -36,8 +36,7 @@ record QueuedDeletes(FolderContext context, PathTable table, Spool spool) {
       spoolDelete(task, file);
       table.setRow(task, null);
     }
-    // An offline device makes no commit.
-    context.syncIndex(Lane.BULK, () -> {});
+    spool.scheduleSync();
     table.wakeTask(task);
   }
 

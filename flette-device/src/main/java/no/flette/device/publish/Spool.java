@@ -1,6 +1,7 @@
 package no.flette.device.publish;
 
 import java.io.IOException;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -49,6 +50,8 @@ public final class Spool {
   /** A save that is not in the spool. A retry is useful only if {@code isTransient}. */
   public record Failure(String reason, boolean isTransient) {}
 
+  private static final Duration SYNC_DELAY = Duration.ofMillis(250);
+
   private final FolderContext context;
   private final Map<String, Deque<SpooledFile>> filesByPath = new LinkedHashMap<>();
 
@@ -71,6 +74,7 @@ public final class Spool {
   private final Map<String, SpooledFile> delayedFiles = new LinkedHashMap<>();
 
   private long nextSequence;
+  private boolean isSyncScheduled;
 
   public Spool(FolderContext context) {
     this.context = context;
@@ -513,7 +517,25 @@ public final class Spool {
     return snapshot;
   }
 
+  /**
+   * Makes the queued changes durable soon. An offline device makes no commit, which would do that.
+   */
+  public void scheduleSync() {
+    if (!isSyncScheduled) {
+      isSyncScheduled = true;
+      context
+          .getScheduler()
+          .scheduleTask(
+              SYNC_DELAY,
+              () -> {
+                isSyncScheduled = false;
+                context.syncIndex(Lane.BULK, () -> {});
+              });
+    }
+  }
+
   private void addFile(SpooledFile file) {
+    scheduleSync();
     addToMemory(file);
     context.index().getJournal().putSpooled(file);
   }

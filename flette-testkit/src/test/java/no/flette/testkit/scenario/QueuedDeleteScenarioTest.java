@@ -165,6 +165,19 @@ class QueuedDeleteScenarioTest extends BaseSpoolScenarioTest {
   }
 
   @Test
+  void laterIgnoreRuleDoesNotStallTheSavesOfARemovedFile() throws IOException {
+    writeAndSync(alpha, "plan.bak", "shared");
+    disconnectDevices(Schedule.ALPHA_OFFLINE);
+    saveTexts(alpha, "plan.bak", SAVES);
+    deletePath("plan.bak");
+    saveTexts(alpha, ".fletteignore", List.of("*.bak\n"));
+    reconnectDevices(Schedule.ALPHA_OFFLINE);
+
+    assertThat(alpha.getFolderStatus().queuedCount()).isZero();
+    assertThat(readHistoryTexts("plan.bak")).containsSubsequence(SAVES);
+  }
+
+  @Test
   void deleteOnALostLinkStaysSeparate() throws IOException {
     writeAndSync(alpha, "sketch", "original");
     runFor(SETTLE_SECONDS);

@@ -156,6 +156,21 @@ class QueuedSaveScenarioTest extends BaseSpoolScenarioTest {
   }
 
   @Test
+  void spooledSavesSurviveAPowerLoss() throws IOException {
+    for (int seed = 1; seed <= 4; seed++) {
+      startCluster(seed, SERVER_COUNT, FileSystemProfile.LINUX);
+      setPaused(alpha, true);
+      saveTexts(alpha, "plan", SAVES);
+      alpha.getNode().losePower();
+      alpha.startProcess();
+      setPaused(alpha, false);
+      cluster.awaitSynced();
+
+      assertThat(readHistoryTexts("plan")).as("seed %d", seed).isEqualTo(SAVES);
+    }
+  }
+
+  @Test
   void overwrittenFilesOfAnImportAreKept() throws IOException {
     setPaused(alpha, true);
     for (int index = 0; index < 6; index++) {
