@@ -8,10 +8,15 @@ Found by an independent tester (a model).
 
 **Fix.** Each server stores when it received a reduction or a retirement (`Receipts`). A reduction applies at the later of the deadline and a
 day after the receipt. A purge cannot be cancelled, so a delay on the servers would be useless: the command asks them for the retirement's
-age, and needs a day on most. A later setting below the retention that preceded a reduction waits too, because the signer cannot know
-whether that reduction has applied.
+age, and needs a day on most. `set-retention` asks them whether an earlier reduction has applied, and assumes that it has not if most do not answer.
+
+An independent tester (a model) found two faults in the first version of this fix. It always assumed that an earlier reduction had not
+applied, which revived the former retention for a day. And a receipt outlived a cancellation, so the same fact, signed again from a
+restored home, applied at once.
 
 **Cost.** After an upgrade, a wipe or an index rebuild, a server keeps the earlier retention for another day. `purge-folder` without
 `--force` needs most servers.
 
-**Test.** `BaseSelectionTest.reductionFromASlowClockWaitsADayAfterItsReceipt` and `retirementAgeCountsFromItsReceiptOnMostServers`.
+**Test.** `BaseSelectionTest.reductionFromASlowClockWaitsADayAfterItsReceipt`,
+`reductionThatIsSignedAgainAfterItsCancellationWaitsAgain` and `retirementAgeCountsFromItsReceiptOnMostServers`;
+`regressions/load/retention_after_applied_reduction.py`.

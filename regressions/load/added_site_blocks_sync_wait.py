@@ -1,4 +1,4 @@
-"""After 10 servers are added and one server of the grid is down, sync waits complete without repair_after (OP14, CL10)."""
+"""After 10 servers are added and one server of the grid is down, sync waits complete without repair_after."""
 from concurrent.futures import ThreadPoolExecutor
 from harness import *
 

@@ -1,4 +1,4 @@
-"""Saves that wait for a tenth server with room store at most 6.7 times their size on the others (OP40, OP43); needs unshare."""
+"""Saves that wait for a tenth server with room store at most 6.7 times their size on the others; needs unshare."""
 from harness import *
 
 is_control, violations = "control" in sys.argv[1:], []

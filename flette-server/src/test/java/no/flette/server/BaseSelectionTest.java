@@ -9,6 +9,8 @@ import java.util.List;
 import no.flette.grid.proto.CheckpointList;
 import no.flette.grid.proto.CheckpointStatus;
 import no.flette.grid.proto.Frame;
+import no.flette.grid.proto.Ping;
+import no.flette.grid.proto.Request;
 import no.flette.grid.proto.Response;
 import no.flette.simulation.SimulatedNetwork;
 import org.junit.jupiter.api.BeforeEach;
@@ -117,6 +119,30 @@ class BaseSelectionTest {
 
     shiftClocks(ALL_SERVERS, Duration.ofHours(1));
     assertThat(countShares(dead)).isZero();
+  }
+
+  @Test
+  void reductionThatIsSignedAgainAfterItsCancellationWaitsAgain() throws IOException {
+    grid.writeCheckpoint(live, dead);
+    long wallMillis = grid.writer.node.getEnvironment().clock().getWallMillis();
+    TestGrid.MembershipChange reduction =
+        edit -> edit.scheduleRetention(grid.folderId, Duration.ofSeconds(1), wallMillis);
+    grid.changeMembership(reduction);
+    grid.changeMembership(edit -> edit.setRetention(grid.folderId, Duration.ofDays(30)));
+    shiftClocks(ALL_SERVERS, Duration.ofDays(3));
+    grid.writer.callServer(0, Request.newBuilder().setPing(Ping.getDefaultInstance()));
+
+    grid.changeMembership(reduction);
+    grid.runForSeconds(60);
+    assertThat(countShares(dead)).isEqualTo(10);
+    assertThat(isReductionApplied()).isFalse();
+
+    shiftClocks(ALL_SERVERS, Duration.ofDays(1));
+    assertThat(isReductionApplied()).isTrue();
+  }
+
+  private boolean isReductionApplied() throws IOException {
+    return grid.world.awaitResult(grid.reader.createInspector().isReductionApplied(grid.folderId));
   }
 
   @Test

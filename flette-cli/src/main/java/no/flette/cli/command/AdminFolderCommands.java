@@ -51,7 +51,8 @@ final class AdminFolderCommands {
 
     @Override
     void editGrid(GridEditor editor, AdminSession session) throws IOException {
-      editor.setRetention(folderName, retention, isForced, System.currentTimeMillis());
+      editor.setRetention(
+          folderName, retention, isForced, System.currentTimeMillis(), session::isReductionApplied);
     }
   }
 

@@ -116,6 +116,12 @@ public final class AdminSession implements Closeable {
     return connection.runInspection(inspector -> inspector.readRetirementAge(folderId));
   }
 
+  public boolean isReductionApplied(FolderId folderId) throws IOException {
+    // The servers' answer is about the published fact, which an offline change may have replaced.
+    return !isDisconnected()
+        && connection.runInspection(inspector -> inspector.isReductionApplied(folderId));
+  }
+
   public GridStatus readGridStatus() throws IOException {
     return connection.runInspection(GridInspector::readStatus);
   }

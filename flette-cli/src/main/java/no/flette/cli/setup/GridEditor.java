@@ -37,6 +37,11 @@ public final class GridEditor {
   /** The time in which users notice that the wrong folder was retired. */
   private static final Duration PURGE_DELAY = Duration.ofDays(1);
 
+  /** Asks the servers whether the delayed reduction of a folder's retention is in effect. */
+  public interface Reductions {
+    boolean isApplied(FolderId folderId) throws IOException;
+  }
+
   /** Asks the servers for how long they have known a folder's retirement. */
   public interface RetirementAges {
     Duration readAge(FolderId folderId) throws IOException;
@@ -203,14 +208,20 @@ public final class GridEditor {
   }
 
   /** A reduction takes effect a day after {@code wallMillis}, unless {@code isForced}. */
-  public void setRetention(String folderName, Duration retention, boolean isForced, long wallMillis)
+  public void setRetention(
+      String folderName,
+      Duration retention,
+      boolean isForced,
+      long wallMillis,
+      Reductions reductions)
       throws IOException {
     MembershipEdit edit = administrator.startEdit(membership);
     FolderInfo folder = membership.findFolder(getFolder(folderName).id()).orElseThrow();
     if (isForced && (!folder.retention().equals(retention) || folder.reductionTimeMillis() != 0)) {
       edit.setRetention(folder.id(), retention);
     } else if (!folder.retention().equals(retention)) {
-      edit.scheduleRetention(folder.id(), retention, wallMillis);
+      boolean isApplied = folder.reductionTimeMillis() != 0 && reductions.isApplied(folder.id());
+      edit.scheduleRetention(folder.id(), retention, wallMillis, isApplied);
     }
     applyEdit(edit);
     FolderInfo edited = membership.findFolder(folder.id()).orElseThrow();

@@ -13,6 +13,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.BinaryOperator;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.ToLongFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import no.flette.core.ServerSet;
@@ -89,19 +90,30 @@ public final class GridInspector {
    * that does not answer counts as 0.
    */
   public CompletableFuture<Duration> readRetirementAge(FolderId folderId) {
+    return readMajorityValue(status -> status.getRetirementAgeMillisOrDefault(folderId.value(), 0))
+        .thenApply(Duration::ofMillis);
+  }
+
+  /** Returns whether most servers have applied the delayed reduction of the folder's retention. */
+  public CompletableFuture<Boolean> isReductionApplied(FolderId folderId) {
+    return readMajorityValue(
+            status -> status.getReducedFoldersList().contains(folderId.value()) ? 1 : 0)
+        .thenApply(value -> value > 0);
+  }
+
+  /** Returns the largest value that most servers reach. A failure counts as an empty status. */
+  private CompletableFuture<Long> readMajorityValue(ToLongFunction<ServerStatus> getValue) {
     Request.Builder request = Request.newBuilder().setGetStatus(GetStatus.getDefaultInstance());
     return runInspection(
             STATUS_ATTEMPT_COUNT, links -> links.sendToEach(links.listNumbers(), _ -> request))
         .thenApply(answers ->
-            Duration.ofMillis(
-                answers.stream()
-                    .map(answer -> answer.response().getStatus())
-                    .mapToLong(
-                        status -> status.getRetirementAgeMillisOrDefault(folderId.value(), 0))
-                    .sorted()
-                    .skip(Math.max(0, answers.size() - 1) / 2)
-                    .findFirst()
-                    .orElse(0)));
+            answers.stream()
+                .map(answer -> answer.response().getStatus())
+                .mapToLong(getValue)
+                .sorted()
+                .skip(Math.max(0, answers.size() - 1) / 2)
+                .findFirst()
+                .orElse(0));
   }
 
   /** Returns, by device name, the latest contact that any server reports. Fails if none answers. */

@@ -100,7 +100,6 @@ public final class ServerHealth {
   /** Returns whether the server is worth trying in place of a faster one at another site. */
   public boolean isUsableAcrossSites(long nowNanos) {
     return !isDiskFull(nowNanos)
-        && nowNanos >= slowDiskEndNanos
         && (!isUnresponsive(nowNanos)
             || nowNanos - probeDeadlineNanos < CROSS_SITE_PROBE_TIMEOUT.toNanos());
   }

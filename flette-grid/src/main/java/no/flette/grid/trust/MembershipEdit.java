@@ -181,9 +181,16 @@ public final class MembershipEdit {
   /** Like {@link #setRetention}, but a reduction waits a day, in which a mistake can be undone. */
   public void scheduleRetention(FolderId folder, Duration retention, long wallMillis)
       throws IOException {
+    scheduleRetention(folder, retention, wallMillis, /* isReductionApplied= */ false);
+  }
+
+  /** Only the servers know {@code isReductionApplied}: whether an earlier one is in effect. */
+  public void scheduleRetention(
+      FolderId folder, Duration retention, long wallMillis, boolean isReductionApplied)
+      throws IOException {
     FolderFact fact = getFolderFact(folder);
-    // Only the servers know whether an earlier reduction has applied.
-    Duration current = FolderInfo.fromFact(fact, 0).previousRetention();
+    FolderInfo info = FolderInfo.fromFact(fact, 0);
+    Duration current = isReductionApplied ? info.retention() : info.previousRetention();
     if (retention.isNegative() || retention.compareTo(current) >= 0) {
       setRetention(folder, retention);
     } else {

@@ -55,6 +55,10 @@ public record ServerContext(
     ServerStatus.Builder status = ServerStatus.newBuilder();
     Membership current = membership.getMembership();
     for (FolderInfo folder : current.listFolders()) {
+      if (folder.reductionTimeMillis() != 0
+          && checkpointLog.getReceipts().getRetention(folder.id()).equals(folder.retention())) {
+        status.addReducedFolders(folder.id().value());
+      }
       if (current.isRetired(folder.id())) {
         status.putRetirementAgeMillis(
             folder.id().value(), checkpointLog.getReceipts().getRetirementAgeMillis(folder.id()));

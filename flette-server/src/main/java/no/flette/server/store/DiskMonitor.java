@@ -8,7 +8,6 @@ import java.util.SequencedSet;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
-import java.util.stream.Stream;
 import no.flette.platform.Clock;
 import no.flette.platform.Scheduler;
 
@@ -17,7 +16,11 @@ import no.flette.platform.Scheduler;
  * slow disk must still complete it; its sender hedges instead.
  */
 public final class DiskMonitor {
-  private static final Duration SLOW_TIMEOUT = Duration.ofSeconds(5);
+  private static final Duration SLOW_TIMEOUT = Duration.ofSeconds(8);
+
+  /** A request can wait for several operations in sequence. */
+  private static final Duration SLOW_REQUEST_TIMEOUT = Duration.ofSeconds(20);
+
   private static final Duration STALL_TIMEOUT = Duration.ofSeconds(10);
   private static final String STALL_MESSAGE =
       "a disk operation has not ended within " + STALL_TIMEOUT.toSeconds() + " s";
@@ -58,7 +61,9 @@ public final class DiskMonitor {
 
   /** Returns whether a client should also try another server. */
   public boolean isSlow() {
-    return Stream.of(reads, writes, requests).anyMatch(set -> isOverdue(set, SLOW_TIMEOUT));
+    return isOverdue(reads, SLOW_TIMEOUT)
+        || isOverdue(writes, SLOW_TIMEOUT)
+        || isOverdue(requests, SLOW_REQUEST_TIMEOUT);
   }
 
   public Optional<String> findStall() {

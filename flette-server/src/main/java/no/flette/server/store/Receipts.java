@@ -27,9 +27,15 @@ public final class Receipts {
     this.membership = membership;
   }
 
-  /** Starts the delay of each fact that has no row. */
+  /** Starts the delay of each fact that has no row, and forgets those that were cancelled. */
   public void recordFacts() {
     for (FolderInfo folder : membership.getMembership().listFolders()) {
+      if (folder.reductionTimeMillis() == 0) {
+        deleteRow(folder.id(), REDUCTION_KIND);
+      }
+      if (!membership.getMembership().isRetired(folder.id())) {
+        deleteRow(folder.id(), RETIREMENT_KIND);
+      }
       var _ = getRetention(folder.id());
       var _ = getRetirementAgeMillis(folder.id());
     }
@@ -54,6 +60,14 @@ public final class Receipts {
   public long getRetirementAgeMillis(FolderId folderId) {
     long timeMillis = membership.getMembership().getRetirementMillis(folderId);
     return timeMillis == 0 ? 0 : getAgeMillis(folderId, RETIREMENT_KIND, timeMillis);
+  }
+
+  private void deleteRow(FolderId folderId, long kind) {
+    byte[] key = Table.RECEIPT.encodeKey(folderId.value(), kind);
+    if (index.containsKey(key)) {
+      index.deleteKey(key);
+      index.commitWrites();
+    }
   }
 
   private long getAgeMillis(FolderId folderId, long kind, long factTimeMillis) {
