@@ -4,8 +4,12 @@ import static no.flette.testkit.simulator.ScriptedPhase.getPath;
 
 import java.io.IOException;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import no.flette.testkit.simulator.Violation.Invariant;
 
 /** Scripts in which files leave one working copy, and only some of that is a user's delete. */
@@ -39,35 +43,38 @@ final class DeleteScripts {
     for (int index = 0; index < ROOT_FILE_COUNT; index++) {
       actor.device.writeText(getPath("D" + index % 3 + "/" + index + ".dwg"), "v" + index);
     }
-    String tree = ShownTree.readTree(actor.device, ScriptedPhase.DIRECTORY).toString();
-    phase.awaitTree(Invariant.P5_VISIBLE, tree);
+    ShownTree tree = ShownTree.readTree(actor.device, ScriptedPhase.DIRECTORY);
+    phase.awaitTree(Invariant.P5_VISIBLE, tree.toString());
     Duration interval = context.sampleDuration(0.01, 0.9);
     context.world.traceMessage(actor.name + " removes its root, one entry per " + interval);
-    long startNanos = context.world.getNanos();
+    Map<String, Long> removalNanosByPath = new HashMap<>();
     for (String path : actor.device.listEntries().reversed().keySet()) {
       // A follow-up can move a listed entry meanwhile.
       if (actor.disk.statPath(path) != null) {
         actor.disk.deleteRecursively(path);
+        removalNanosByPath.put(path, context.world.getNanos());
       }
       context.world.runFor(interval);
     }
     actor.deleteAllEntries();
-    boolean isSlow =
-        context.world.getNanos() - startNanos > MAX_DELETE_DELAY.toNanos()
-            && MAX_DELETE_DELAY.dividedBy(interval) <= MAX_ORDINARY_DELETE_COUNT;
-    context.runChecked(CAPTURE_TIME, () -> checkTreeAfterRemoval(tree, isSlow));
+    boolean isSlow = MAX_DELETE_DELAY.dividedBy(interval) <= MAX_ORDINARY_DELETE_COUNT;
+    long maxExpiredNanos = context.world.getNanos() - MAX_DELETE_DELAY.toNanos();
+    removalNanosByPath.values().removeIf(removalNanos -> !isSlow || removalNanos > maxExpiredNanos);
+    context.runChecked(
+        CAPTURE_TIME, () -> checkTreeAfterRemoval(tree, removalNanosByPath.keySet()));
   }
 
-  /** A slow removal is an expected failure; see journal/slow-root-removal.md. */
-  private void checkTreeAfterRemoval(String tree, boolean isSlow) throws IOException {
-    try {
-      phase.checkTree(observer, Invariant.I10_USER_ACTION, tree);
-    } catch (Violation violation) {
-      if (!isSlow) {
-        throw violation;
-      }
-      context.world.traceMessage("expected failure of a slow removal: " + violation.getMessage());
-    }
+  /**
+   * The deletes of {@code expiredPaths} are expected failures; see journal/slow-root-removal.md.
+   */
+  private void checkTreeAfterRemoval(ShownTree tree, Set<String> expiredPaths) throws IOException {
+    Set<String> shownPaths = observer.device.listEntries().keySet();
+    SortedMap<String, List<String>> expected = new TreeMap<>(tree.textsByPath());
+    expected
+        .keySet()
+        .removeIf(
+            path -> expiredPaths.contains(getPath(path)) && !shownPaths.contains(getPath(path)));
+    phase.checkTree(observer, Invariant.I10_USER_ACTION, new ShownTree(expected).toString());
   }
 
   void deleteWithoutWriteAccess() throws IOException {

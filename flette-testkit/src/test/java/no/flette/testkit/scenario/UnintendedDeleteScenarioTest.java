@@ -45,6 +45,19 @@ class UnintendedDeleteScenarioTest extends BaseScenarioTest {
     assertThat(alpha.readAllTexts()).hasSize(FILE_COUNT - 2);
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {900, 5000})
+  void slowRemovalOfTheRootKeepsTheFilesOfItsLast30Seconds(int intervalMillis) throws IOException {
+    Map<String, String> files = createProjects();
+    deleteFiles(files, intervalMillis);
+    beta.getDisk().deleteRecursively(".flette");
+    runFor(60);
+
+    int keptCount = 29_999 / intervalMillis;
+    assertThat(alpha.readAllTexts().keySet())
+        .containsAll(List.copyOf(files.keySet()).subList(FILE_COUNT - keptCount, FILE_COUNT));
+  }
+
   @Test
   void filesThatAreCreatedAndRemovedInTurnDelayNoDelete() throws IOException {
     for (String path : createProjects().keySet()) {
