@@ -93,6 +93,7 @@ final class RenameDetector {
   private final FolderIndex index;
   private final PathTable table;
   private final RowMover rowMover;
+  private final RecentInodes recentInodes;
   private final BatchQueue<Rename> probes;
 
   /** New directories that are no rename, until their next scan. */
@@ -104,6 +105,7 @@ final class RenameDetector {
     this.index = context.index();
     this.table = state.table();
     this.rowMover = rowMover;
+    this.recentInodes = new RecentInodes(index);
     Scheduler scheduler = context.getScheduler();
     this.probes =
         new BatchQueue<>(scheduler, new Permits(scheduler, 2), MAX_BATCH_SIZE, this::probeBatch);
@@ -143,6 +145,12 @@ final class RenameDetector {
 
     task.getChange().mayBeRenamed =
         stat != null && !context.workingCopy().isRecent(stat.modifiedNanos(), MIN_RENAMED_FILE_AGE);
+    String formerPath = stat != null && entry.local() == null ? recentInodes.takePath(stat) : null;
+    if (formerPath != null && !isKnownAbsent(formerPath)) {
+      task.getChange().mayBeRenamed = true;
+      state.scans().startRenameSearch();
+      state.scans().scanPath(formerPath, task.lane, task.getChange().generation);
+    }
     state.renameCandidates().addChange(task, entry, stat, context.getMonotonicNanos());
     state.getRenamePairs().observeScan(task, entry, stat);
     proposeFileRenames(task, entry, task.getChange().generation);
@@ -161,6 +169,11 @@ final class RenameDetector {
 
   void repeatProposal(PathTask target) {
     proposeFileRenames(target, index.getEntry(target.path), target.getChange().generation);
+  }
+
+  private boolean isKnownAbsent(String path) {
+    PathTask task = table.findTask(path);
+    return task != null && task.vanishedStat != null;
   }
 
   private void proposeFileRenames(PathTask task, Entry entry, long generation) {

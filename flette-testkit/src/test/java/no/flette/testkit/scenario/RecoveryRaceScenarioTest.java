@@ -1,5 +1,7 @@
 package no.flette.testkit.scenario;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Map;
@@ -120,6 +122,22 @@ class RecoveryRaceScenarioTest extends BaseScenarioTest {
     syncAfterDelay();
 
     assertEverywhere(Map.of("site.dwg", "second"));
+  }
+
+  @Test
+  void renameOutOfAJustInstalledDirectoryTakesAConcurrentEditAlong() throws IOException {
+    for (int round = 0; round < 20; round++) {
+      String path = "directory" + round + "/plan.dwg";
+      String text = "first " + round;
+      alpha.writeText(path, text);
+      waitUntil(() -> containsText(beta, text));
+      cluster.getWorld().runFor(Duration.ofMillis(round));
+      beta.getDisk().renamePath(path, "site" + round + ".dwg");
+      alpha.writeText(path, "second " + round);
+      syncAfterDelay();
+
+      assertThat(alpha.readText("site" + round + ".dwg")).isEqualTo("second " + round);
+    }
   }
 
   private void assertIgnoredFileKeepsItsBase(boolean isRestarted) throws IOException {
