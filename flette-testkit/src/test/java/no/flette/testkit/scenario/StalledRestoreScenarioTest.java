@@ -180,6 +180,22 @@ class StalledRestoreScenarioTest extends BaseScenarioTest {
     assertThat(alpha.readAllTexts()).isEqualTo(expected);
   }
 
+  @Test
+  @ExpectedFailure(messagePart = "files on d000")
+  void restoreWithoutThePrivateDirectoryRevertsNothing() throws IOException {
+    restorePaths("plan", "model", "old/", "same");
+    assertCaughtUp();
+  }
+
+  @Test
+  @ExpectedFailure(messagePart = "files on d000")
+  void restoreThatDeletesFirstDeletesNothing() throws IOException {
+    beta.getDisk().deleteFile("new");
+    runFor(10);
+    restorePaths("");
+    assertCaughtUp();
+  }
+
   private void restorePaths(String... prefixes) throws IOException {
     for (String prefix : prefixes) {
       for (Map.Entry<String, byte[]> file : backup.entrySet()) {
