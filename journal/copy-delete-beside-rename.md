@@ -15,3 +15,6 @@ replaced while such a copy's delete is pending.
 
 **Test:** `CopyChangeScenarioTest.copyDeleteBesideARenameStillConflictsWithTheOppositeChoice`,
 `copy_delete_with_rename_hides_conflict.py`.
+
+**Follow-up:** The first fix took any main file at the new path for the owner, and published one that the user had never seen
+beside the copy (the simulator, seed 5640). The main file must now have moved from the copy's own owner path. Only that seed shows it.

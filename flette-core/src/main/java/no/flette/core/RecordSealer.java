@@ -86,13 +86,15 @@ public final class RecordSealer {
     for (FileId other : baseIds) {
       DotSet replaced = replacedByHome.remove(other.homePath());
       if (replaced != null) {
-        records.add(
+        LogRecord delete =
             createRecord(
                 other.homePath(),
                 new Lineage(other.creationDot(), path),
                 null,
                 replaced,
-                wallMillis));
+                wallMillis);
+        // After a merged move, the edit has another written path than this delete.
+        records.add(item != null && shown != null ? delete.markChoiceOf(shown) : delete);
       }
     }
     return records;

@@ -33,8 +33,12 @@ record CopyOwners(EngineState state) {
     String ownerPath = Objects.requireNonNull(copy.copy()).ownerPath();
     FileState file =
         copy.version() == null ? null : index.findFile(copy.version().getFileId(ownerPath));
+    // The copy's file can also have moved alone, to a main file that its user never saw beside it.
+    FileState mainFile = file == null ? null : new MergedMoves(index).findShownFile(file.getPath());
     return file != null
-            && index.getEntry(file.getPath()).getMain() != null
+            && mainFile != null
+            && mainFile.listLocations().stream()
+                .anyMatch(location -> FileState.getMove(location).sourcePath().equals(ownerPath))
             && !file.getPath().equals(new MergedMoves(index).findTarget(ownerPath))
         ? file.getPath()
         : ownerPath;

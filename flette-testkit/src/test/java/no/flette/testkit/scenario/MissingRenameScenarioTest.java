@@ -69,16 +69,46 @@ class MissingRenameScenarioTest extends BaseScenarioTest {
 
   @Test
   void copyOfAConcurrentCreationStaysDeletedAfterARename() throws IOException {
+    createConcurrentFiles();
+    deleteCopyDuringRename(false);
+    assertThat(beta.readAllTexts())
+        .as("the deleted copy has returned")
+        .isEqualTo(Map.of("site.dwg", "later save"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"from alpha", "from beta"})
+  void offlineResolutionOfFilesFromTwoPathsOutlastsARename(String keptText) throws IOException {
+    writeAndSync(beta, "other.dwg", "from beta");
+    runFor(3);
+    setPaused(beta, true);
+    beta.getDisk().renamePath("other.dwg", "plan.dwg");
+    alpha.writeText("plan.dwg", "from alpha");
+    runFor(3);
+    setPaused(beta, false);
+    cluster.awaitSynced();
+    runFor(3);
+    setPaused(beta, true);
+    resolveConflict(beta, "plan.dwg", findPath(beta, keptText));
+    gamma.getDisk().renamePath("plan.dwg", "site.dwg");
+    runFor(5);
+    // With 9 servers, beta merges the rename before it can publish.
+    cluster.getServers().subList(9, SERVER_COUNT).forEach(server -> server.getNode().crashNode());
+    setPaused(beta, false);
+    runFor(10);
+    cluster.startServers();
+    syncAfterDelay();
+
+    assertEverywhere(Map.of("site.dwg", keptText));
+  }
+
+  private void createConcurrentFiles() throws IOException {
     setPaused(beta, true);
     beta.writeText("plan.dwg", "from beta");
     alpha.writeText("plan.dwg", "from alpha");
     runFor(3);
     setPaused(beta, false);
     cluster.awaitSynced();
-    deleteCopyDuringRename(false);
-    assertThat(beta.readAllTexts())
-        .as("the deleted copy has returned")
-        .isEqualTo(Map.of("site.dwg", "later save"));
   }
 
   /** {@code beta} saves the main file so soon after the copy's delete that they are two records. */
