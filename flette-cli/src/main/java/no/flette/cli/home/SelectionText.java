@@ -31,7 +31,7 @@ public final class SelectionText {
   }
 
   /** Returns the text that {@link #parsePaths} maps back to exactly {@code paths}. */
-  static String formatPaths(List<String> paths) {
+  public static String formatPaths(List<String> paths) {
     return paths.stream()
         .map(SelectionText::requireValid)
         .map(path ->

@@ -1,5 +1,6 @@
 package no.flette.cli.setup;
 
+import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -9,6 +10,8 @@ import java.util.function.UnaryOperator;
 import no.flette.cli.api.DeviceClient;
 import no.flette.cli.home.DeviceSettings;
 import no.flette.cli.home.Home;
+import no.flette.cli.home.SelectionText;
+import no.flette.core.PathKeys;
 import no.flette.device.filter.Selection;
 import no.flette.platform.fs.FileSystems;
 
@@ -70,7 +73,15 @@ public record SelectionEditor(Home home, String folderName, Path root, Selection
           && !Files.exists(root.resolve(path.getRoot().relativize(path)))) {
         throw new IOException("'%s' is outside the folder's root %s".formatted(argument, root));
       }
-      paths.add((realPath.startsWith(root) ? root.relativize(realPath) : path).toString());
+      Path relativePath = realPath.startsWith(root) ? root.relativize(realPath) : path;
+      String text = relativePath.toString().replace(File.separatorChar, '/');
+      // The name of an existing directory is literal, even with a bar or a quote.
+      boolean isLiteral =
+          !relativePath.isAbsolute()
+              && PathKeys.findProblem(PathKeys.normalizePath(text)).isEmpty()
+              && Files.isDirectory(root.resolve(relativePath));
+      paths.add(
+          isLiteral ? SelectionText.formatPaths(List.of(PathKeys.normalizePath(text))) : text);
     }
     return paths;
   }

@@ -133,13 +133,13 @@ public final class FileLifetimes {
             .anyMatch(file ->
                 version.item() instanceof Item.Directory
                     ? file.isDirectory()
-                    : isRestoredFrom(file.id(), former)
+                    : (isRestoredFrom(file.id(), former)
                         || file.listContentVersions().stream()
-                            .anyMatch(live -> hasSameBytes(live.item(), version.item())));
+                            .anyMatch(live -> hasSameBytes(live.item(), version.item()))));
   }
 
   private static boolean hasSameBytes(Item first, Item second) {
-    return first instanceof Item.File file && second instanceof Item.File other
+    return (first instanceof Item.File file && second instanceof Item.File other)
         ? file.content().hash().equals(other.content().hash())
         : first.equals(second);
   }
