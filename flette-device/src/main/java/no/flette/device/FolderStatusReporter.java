@@ -51,6 +51,14 @@ final class FolderStatusReporter {
     List<PathWarning> folderWarnings =
         new ArrayList<>(isLogMerged ? filterLoader.listSelectionWarnings() : List.of());
     engine.findDiscardWarning().ifPresent(folderWarnings::add);
+    List<Integer> omittedServers = context.log().listOmittedServers();
+    if (!omittedServers.isEmpty()) {
+      folderWarnings.add(
+          new PathWarning(
+              "",
+              "servers %s are written off; saves that only they hold are missing until they return"
+                  .formatted(omittedServers)));
+    }
     List<String> problems =
         Stream.of(
                 scanner.getRootProblem(),

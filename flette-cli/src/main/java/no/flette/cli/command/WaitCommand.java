@@ -77,8 +77,13 @@ final class WaitCommand extends HomeCommand {
     reached
         .get()
         .folders()
-        .forEach(
-            (name, folder) -> StatusText.formatProblems(name, folder).forEach(this::printLine));
+        .forEach((name, folder) -> {
+          StatusText.formatProblems(name, folder).forEach(this::printLine);
+          folder.warnings().stream()
+              .filter(warning -> warning.path().isEmpty())
+              .forEach(
+                  warning -> printLine("warning for %s/: %s".formatted(name, warning.reason())));
+        });
     printLine(condition.toString());
   }
 

@@ -204,6 +204,11 @@ final class GridFolderLog implements FolderLog, ServerPool.Listener {
   }
 
   @Override
+  public List<Integer> listOmittedServers() {
+    return reader == null ? List.of() : reader.barriers().listOmittedServers();
+  }
+
+  @Override
   public boolean hasLostCommits() {
     return checkpointWriter != null && checkpointWriter.hasLostDots();
   }

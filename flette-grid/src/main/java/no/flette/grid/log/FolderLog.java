@@ -92,6 +92,12 @@ public interface FolderLog {
   boolean hasLostCommits();
 
   /**
+   * Returns the written-off servers that the last barrier omitted and that are still unreachable,
+   * if they are enough to acknowledge a save.
+   */
+  List<Integer> listOmittedServers();
+
+  /**
    * Assigns dots to {@code records} and prepares them as one segment on 10 servers. Nothing is
    * visible yet. Each lane appends to its own replica, and has at most one call in progress. A
    * result must not become durable before an earlier one whose dots are in its context. A failure

@@ -12,6 +12,7 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import no.flette.core.ServerSet;
 import no.flette.grid.checkpoint.CheckpointCatalog;
+import no.flette.grid.placement.Placement;
 import no.flette.grid.placement.QuorumRule;
 import no.flette.grid.pool.GridServer;
 import no.flette.grid.pool.ServerPool;
@@ -74,6 +75,12 @@ public final class Barriers {
       answersByServer.keySet().removeIf(GridServer::isClosed);
       if (hasEnoughAnswers()) {
         rounds.remove(this);
+        if (!isPartial) {
+          omittedNumbers =
+              pool.getQuorumRule().servers().numbers().stream()
+                  .filter(number -> !answersByServer.containsKey(pool.getServer(number)))
+                  .toList();
+        }
         inbox.completeWhenMerged(catalog.getCoveredDots(), isPartial, result);
         return;
       }
@@ -110,6 +117,7 @@ public final class Barriers {
   private final CheckpointCatalog catalog;
   private final RetryTimer retryTimer;
   private final List<Round> rounds = new ArrayList<>();
+  private List<Integer> omittedNumbers = List.of();
 
   public Barriers(ServerPool pool, FeedSet feeds, SegmentInbox inbox, CheckpointCatalog catalog) {
     this.catalog = catalog;
@@ -132,6 +140,14 @@ public final class Barriers {
     retryTimer.resetTimer();
     advanceAll();
     return round.result;
+  }
+
+  /** Implements {@code FolderLog.listOmittedServers}. */
+  public List<Integer> listOmittedServers() {
+    List<Integer> numbers = new ArrayList<>(omittedNumbers);
+    numbers.retainAll(pool.getQuorumRule().servers().numbers());
+    numbers.removeAll(pool.listReachableServers().stream().map(GridServer::getNumber).toList());
+    return numbers.size() >= Placement.HOLDER_COUNT ? numbers : List.of();
   }
 
   /** Asks the feeds that a waiting barrier has not asked yet. */

@@ -105,6 +105,20 @@ class RemovedServerScenarioTest {
     }
   }
 
+  @Test
+  void syncWaitWarnsThatItOmitsWrittenOffServers() throws IOException {
+    saveInBranch(false);
+
+    desktop.awaitSynced();
+    assertThat(desktop.readText("plan")).isEqualTo("version 1");
+    assertThat(desktop.getFolderStatus().warnings().toString()).contains("are written off");
+
+    cluster.getWorld().getNetwork().healPartitions();
+    cluster.getWorld().runFor(Duration.ofSeconds(30));
+    assertThat(desktop.readText("plan")).isEqualTo("version 2");
+    assertThat(desktop.getFolderStatus().warnings()).isEmpty();
+  }
+
   private void saveInBranch(boolean isRemoved) throws IOException {
     cluster.getWorld().getNetwork().healPartitions();
     for (SimulatedServer branchServer : listBranchServers()) {
