@@ -9,7 +9,8 @@ folder.
 
 **Fix.** It has its change time, or the time at which its directory was in the folder if that is later.
 
-**Attempts.** Spooling at the start gave such files their change time as a side effect, and so backdated a tree that had moved in.
+**Attempts.** Spooling at the start gave such files their change time as a side effect, and so backdated a tree that had moved in. The first version of
+the fix also backdated resolutions, which `RestoreScenarioTest` caught.
 
 **Cost.** A file in a new directory gets the time of the last change of that directory's entries.
 

@@ -174,6 +174,13 @@ final class PublishSteps {
     if (changeMillis == 0) {
       return detectionMillis;
     }
+    if (file != null
+        && file.isUnpublished()
+        && !file.base().isEmpty()
+        && !(change.getState() instanceof DiskState.Spooled)) {
+      // A resolution publishes a file that has not changed.
+      return Math.max(changeMillis, detectionMillis);
+    }
     // A new file keeps its change time when its directory is moved into the folder.
     return file != null && file.isPublished() && change.renamedFrom == null
         ? changeMillis
