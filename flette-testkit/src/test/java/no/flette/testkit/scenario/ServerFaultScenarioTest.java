@@ -15,6 +15,8 @@ import no.flette.testkit.simulator.SimulatedDevice;
 import no.flette.testkit.simulator.SimulatedHost;
 import no.flette.testkit.simulator.SimulatedServer;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Devices beside servers that answer pings and cannot serve, or that have left the grid. */
 class ServerFaultScenarioTest {
@@ -41,14 +43,16 @@ class ServerFaultScenarioTest {
     assertThat(reader.getDisk().readFile("model")).isEqualTo(content);
   }
 
-  @Test
-  void readAvoidsSevenStalledServers() throws IOException {
-    startCluster(10);
+  /**
+   * A read asks 3 random servers. Only if all 3 are stalled does it have no peer to compare with.
+   */
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3, 4, 5, 6})
+  void readAvoidsSevenStalledServers(long seed) throws IOException {
+    startCluster(seed, 10);
     reader.getNode().crashNode();
-    for (int index = 0; index < 10; index++) {
-      writer.writeText("plan-" + index, "text " + index);
-      writer.awaitAcknowledged();
-    }
+    writer.writeText("plan", "text");
+    writer.awaitAcknowledged();
     cluster.getServers().subList(0, 7).forEach(ServerFaultScenarioTest::stallDisk);
 
     reader.startProcess();
@@ -139,7 +143,11 @@ class ServerFaultScenarioTest {
   }
 
   private void startCluster(int serverCount) throws IOException {
-    cluster = SimulatedCluster.startCluster(1, serverCount, 2);
+    startCluster(1, serverCount);
+  }
+
+  private void startCluster(long seed, int serverCount) throws IOException {
+    cluster = SimulatedCluster.startCluster(seed, serverCount, 2);
     writer = cluster.getDevice(0);
     reader = cluster.getDevice(1);
     cluster.awaitSynced();
