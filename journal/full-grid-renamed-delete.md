@@ -4,6 +4,6 @@ Found by an independent tester (a model). Its space was never freed.
 
 **Cause.** A delete waits for the move of its file, which full servers refused like a save.
 
-**Fix.** Segments of moves use the reserve for deletes. A delete behind a spooled save still waits for that save.
+**Fix.** Segments of moves use the reserve for deletes.
 
 **Test.** `FullGridScenarioTest.deleteOfARenamedFileIsPublished` and `full_grid_blocks_renamed_delete.py`.
