@@ -5,6 +5,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import no.flette.core.KeptSave;
 import no.flette.core.PathKeys;
 import no.flette.core.Permissions;
 import no.flette.device.index.LocalFile;
@@ -59,6 +60,10 @@ public final class InstallAccess {
     }
     if (previous != null) {
       permissions = keepRestrictions(permissions, previous);
+      if (isRestrictedByChmod(previous) && !previous.snapshot().hasContentOf(next.snapshot())) {
+        // An edit replaces a concurrent chmod, which its author has not seen.
+        permissions = Permissions.of(permissions.bits() | Permissions.OWNER_ONLY);
+      }
     } else if (next.copy() == null
         && next.snapshot().isFile()
         && next.snapshot().stat().permissions().equals(permissions)
@@ -107,6 +112,13 @@ public final class InstallAccess {
       inheritanceByDirectory.put(directory, hasAccess);
     }
     return hasAccess;
+  }
+
+  private static boolean isRestrictedByChmod(LocalFile file) {
+    KeptSave kept = file.version() == null ? null : file.version().lineage().keptSave();
+    return kept != null
+        && kept.replacedDot() != null
+        && file.snapshot().stat().permissions().isOwnerOnly();
   }
 
   private static Permissions keepRestrictions(Permissions permissions, LocalFile replaced) {

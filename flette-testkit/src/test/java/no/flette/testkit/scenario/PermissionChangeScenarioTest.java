@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.IOException;
 import java.util.Map;
 import no.flette.core.Permissions;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
@@ -26,5 +27,20 @@ class PermissionChangeScenarioTest extends BaseSpoolScenarioTest {
 
     assertEverywhere(Map.of("edited", "2", "unchanged", "kept"));
     assertThat(gamma.listEntries().get("unchanged").permissions().isOwnerOnly()).isTrue();
+  }
+
+  @Test
+  void concurrentEditDoesNotLiftAnOwnerOnlyRestriction() throws IOException {
+    Permissions ownerOnly = Permissions.of(Permissions.OWNER_ONLY);
+    writeAndSync(alpha, "salaries", "first");
+    setPaused(beta, true);
+    alpha.getDisk().setPermissions("salaries", ownerOnly);
+    alpha.awaitAcknowledged();
+    beta.writeText("salaries", "second");
+
+    setPaused(beta, false);
+
+    assertEverywhere(Map.of("salaries", "second"));
+    assertThat(alpha.listEntries().get("salaries").permissions()).isEqualTo(ownerOnly);
   }
 }
