@@ -8,3 +8,6 @@ If an edit ends a rule while a renamed directory's old path still exists on the 
 An edit that arrives before its rename is still an ordinary removal of a rule.
 
 Tests: `UncoveredFileScenarioTest.fileThatAColleaguesRenameLeftBehindIsWithheld`, and the script `ignored_directory_follows_rule`.
+
+Another independent tester (a model) showed that the writer itself reversed the order, since a rename settles for 1 s and an edit does not. A save of the ignore file
+now waits up to 10 s for the device's renames. Tests: `ruleUpdateDoesNotOvertakeItsRename`, and the script `rule_overtakes_rename`.

@@ -14,3 +14,7 @@ Costs: a new index table and one more scan. A colleague's files at a withheld pa
 clock is behind the previous edit looks like a restore. The list survives a rebuild of the index, but not its loss.
 
 Tests: `UncoveredFileScenarioTest`, and the scripts `root_restore_publishes_ignored_files` and `ignore_file_briefly_absent`.
+
+Another independent tester (a model) found two gaps. A device that was absent compared only the last version, so an edit after a restore hid the restore. Each merged
+version now counts; one that a checkpoint skips is still missed. And a withheld entry was published when its user moved it. It is now followed by its inode while the daemon runs.
+Scripts: `restore_and_edit_publish_ignored_files` and `moved_withheld_file_published`.

@@ -33,6 +33,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Reads the {@link PublishFacts} of one task. */
 record PublishView(EngineState state, PathTask task, Entry entry) implements PublishFacts {
+  /** How long a save of the ignore file waits for the renames that precede it. */
+  private static final Duration MAX_RULE_DELAY = Duration.ofSeconds(10);
+
   private static final Duration DIRECTORY_RENAME_TIMEOUT = Duration.ofSeconds(5);
 
   /** The scan of a rebuild can take hours, and a delete is due within 60 s. */
@@ -295,6 +298,12 @@ record PublishView(EngineState state, PathTask task, Entry entry) implements Pub
     }
     FolderIndex index = state.context().index();
     long moveCount = index.getCount(Counter.UNPUBLISHED_MOVES);
+    if (task.path.equals(PathFilter.IGNORE_FILE_PATH)
+        && getChangeAge().compareTo(MAX_RULE_DELAY) < 0
+        && (moveCount > 0 || isSearchingRenames())) {
+      // A rule that follows a rename would uncover other devices' files if it arrived first.
+      return true;
+    }
     if (moveCount == 0 || entry.hasUnpublishedMove()) {
       return moveCount > 0;
     }

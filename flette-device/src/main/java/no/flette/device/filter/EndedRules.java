@@ -2,6 +2,7 @@ package no.flette.device.filter;
 
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -16,6 +17,7 @@ import no.flette.core.MoveRules;
 import no.flette.core.PathKeys;
 import no.flette.device.index.FolderIndex;
 import no.flette.device.index.IgnoreTable;
+import no.flette.platform.fs.FileStat;
 
 /**
  * Keeps ignored files on their device if their rule ends without an edit that uncovers them. The
@@ -43,6 +45,14 @@ final class EndedRules {
   /** One version of the ignore file, with the modification time that every device shows for it. */
   record Source(IgnoreFile file, long modifiedNanos) {}
 
+  /** What a rename preserves. Without a generation, only the time tells a reused inode. */
+  private record Identity(long inode, long generation, long modifiedNanos) {
+    static Identity of(FileStat stat) {
+      return new Identity(
+          stat.inode(), stat.generation(), stat.generation() == 0 ? stat.modifiedNanos() : 0);
+    }
+  }
+
   private record Ended(IgnoreFile file, State state) {}
 
   private final FolderIndex index;
@@ -53,6 +63,15 @@ final class EndedRules {
 
   /** The modification times of the versions of the ignore file in its last conflict. */
   private Set<Long> conflictTimesNanos = Set.of();
+
+  /** The modification times of the live versions of the ignore file at the last observation. */
+  private Set<Long> liveTimesNanos = Set.of();
+
+  /** Whether a delete or an older version was merged since the disk last showed the live state. */
+  private boolean hasLostVersion;
+
+  /** The withheld paths by the identity that the last scan found there. */
+  private final Map<Identity, String> pathsByIdentity = new HashMap<>();
 
   /** How many of {@code ended} precede the running scan. */
   private int scannedCount;
@@ -80,8 +99,21 @@ final class EndedRules {
     return Collections.unmodifiableNavigableSet(isDirectoryByPath.navigableKeySet());
   }
 
-  void observeConflict(Set<Long> modifiedTimesNanos) {
-    conflictTimesNanos = modifiedTimesNanos;
+  /** Sees every merged state of the ignore file, also one that is replaced before its download. */
+  void observeLiveVersions(Set<Long> modifiedTimesNanos, boolean isConflict) {
+    if (isConflict) {
+      conflictTimesNanos = modifiedTimesNanos;
+    }
+    hasLostVersion |=
+        liveTimesNanos.stream()
+            .anyMatch(previous ->
+                modifiedTimesNanos.stream().noneMatch(time -> isEditOf(time, previous)));
+    liveTimesNanos = modifiedTimesNanos;
+  }
+
+  /** Reports that the sources are only what the disk shows, and that no live version differs. */
+  void markCurrent() {
+    hasLostVersion = false;
   }
 
   /** Takes all versions of the ignore file that apply now. Returns whether a scan is needed. */
@@ -99,7 +131,9 @@ final class EndedRules {
     for (Source previous : sources) {
       if (!previous.file().rules().isEmpty()
           && current.stream().noneMatch(source -> source.file().equals(previous.file()))) {
-        if (current.stream().noneMatch(source -> isEditOf(source, previous))) {
+        if (hasLostVersion
+            || current.stream()
+                .noneMatch(source -> isEditOf(source.modifiedNanos(), previous.modifiedNanos()))) {
           ended.add(new Ended(previous.file(), State.LOST));
         } else if (hasVacatedDirectory()) {
           ended.add(new Ended(previous.file(), State.EDITED));
@@ -130,7 +164,24 @@ final class EndedRules {
   }
 
   /** Withholds the ignored and unpublished {@code path} if only ended rules cover it. */
-  void observeIgnoredPath(String path, boolean isDirectory) {
+  void observeIgnoredPath(String path, FileStat stat) {
+    withholdIfUncovered(path, stat.type() == FileStat.Type.DIRECTORY);
+    if (isDirectoryByPath.containsKey(path) && stat.inode() != 0) {
+      pathsByIdentity.put(Identity.of(stat), path);
+    }
+  }
+
+  /** Withholds the new {@code path} if it is a withheld entry under another name. */
+  boolean tryFollowEntry(String path, FileStat stat) {
+    String formerPath = pathsByIdentity.isEmpty() ? null : pathsByIdentity.get(Identity.of(stat));
+    boolean isWithheld = formerPath != null && isDirectoryByPath.containsKey(formerPath);
+    if (isWithheld) {
+      putPath(path, stat.type() == FileStat.Type.DIRECTORY);
+    }
+    return isWithheld;
+  }
+
+  private void withholdIfUncovered(String path, boolean isDirectory) {
     if (ended.isEmpty()
         || PathKeys.findAncestor(path, isDirectoryByPath::containsKey) != null
         || isIgnored(createCurrentFilter(), path, isDirectory)) {
@@ -159,6 +210,7 @@ final class EndedRules {
       isDirectoryByPath.remove(path);
       table.removePath(path);
     }
+    pathsByIdentity.values().removeIf(path -> !isDirectoryByPath.containsKey(path));
   }
 
   private void putPath(String path, boolean isDirectory) {
@@ -167,10 +219,10 @@ final class EndedRules {
   }
 
   /** A restore keeps the modification time of its version, and so does a conflict's resolution. */
-  private boolean isEditOf(Source successor, Source previous) {
-    return successor.modifiedNanos() >= previous.modifiedNanos()
-        || (conflictTimesNanos.contains(successor.modifiedNanos())
-            && conflictTimesNanos.contains(previous.modifiedNanos()));
+  private boolean isEditOf(long successorNanos, long previousNanos) {
+    return successorNanos >= previousNanos
+        || (conflictTimesNanos.contains(successorNanos)
+            && conflictTimesNanos.contains(previousNanos));
   }
 
   /** Returns whether a renamed directory may have left ignored entries at its old path. */

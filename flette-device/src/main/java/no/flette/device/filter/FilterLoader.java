@@ -119,8 +119,18 @@ public final class FilterLoader {
   }
 
   /** Reports an ignored entry that has content which the grid lacks. */
-  public void observeIgnoredPath(String path, boolean isDirectory) {
-    endedRules.observeIgnoredPath(path, isDirectory);
+  public void observeIgnoredPath(String path, FileStat stat) {
+    endedRules.observeIgnoredPath(path, stat);
+  }
+
+  /** Reports an entry that the index lacks, before it is classified. */
+  public void observeNewPath(String path, FileStat stat) {
+    if (!getWithheldPaths().isEmpty()
+        && filter.classifyPath(path, stat.type() == FileStat.Type.DIRECTORY)
+            != PathFilter.Verdict.IGNORED
+        && endedRules.tryFollowEntry(path, stat)) {
+      reloadRules();
+    }
   }
 
   /** Returns the formerly ignored paths that stay on this device until their user releases them. */
@@ -267,17 +277,21 @@ public final class FilterLoader {
                 file.rules(), "in the version by " + version.author() + ", " + file.problem()));
       }
     }
-    if (loadedEntry.isConflict()) {
-      endedRules.observeConflict(
-          loadedEntry.getLive().stream()
-              .map(FilterLoader::getModifiedNanos)
-              .collect(Collectors.toSet()));
-    }
+    endedRules.observeLiveVersions(
+        loadedEntry.getLive().stream()
+            .map(FilterLoader::getModifiedNanos)
+            .collect(Collectors.toSet()),
+        loadedEntry.isConflict());
     // No rule has ended while a version is unknown or unreadable.
     if (!isAwaitingRules
         && files.stream().noneMatch(file -> file.problem() != null && file.rules().isEmpty())
         && endedRules.updateSources(sources)) {
       onRulesEnded.run();
+    }
+    if (!isAwaitingRules
+        && sources.size() == diskFiles.size()
+        && loadedEntry.getLive().isEmpty() == diskFiles.isEmpty()) {
+      endedRules.markCurrent();
     }
     endedRules.streamRetainedFiles().forEach(files::add);
     return new PathFilter(

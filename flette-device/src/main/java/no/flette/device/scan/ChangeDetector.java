@@ -190,6 +190,9 @@ public final class ChangeDetector {
     if (engine.deferScanDuringSwap(path, generation)) {
       return;
     }
+    if (local == null) {
+      context.filterLoader().observeNewPath(path, child.stat());
+    }
     boolean isIgnored =
         context.filter().classifyPath(path, isDirectory) == PathFilter.Verdict.IGNORED;
     if (isIgnored && local == null) {
@@ -202,7 +205,7 @@ public final class ChangeDetector {
         && (local == null
             || (!isDirectory
                 && (local.isUnpublished() || !local.snapshot().hasSizeAndTimeOf(child.stat()))))) {
-      context.filterLoader().observeIgnoredPath(path, isDirectory);
+      context.filterLoader().observeIgnoredPath(path, child.stat());
     }
     if (isIgnored
         && !engine.hasChange(path)

@@ -137,6 +137,46 @@ class UncoveredFileScenarioTest extends BaseHistoryScenarioTest {
     assertWithheld(DIRECTORY);
   }
 
+  @Test
+  void ruleUpdateDoesNotOvertakeItsRename() throws IOException {
+    alpha.getDisk().renamePath("Office", "Admin");
+    alpha.writeText(IGNORE_FILE, "Admin/Private/\n");
+
+    assertWithheld(DIRECTORY);
+  }
+
+  @Test
+  void editAfterARestoreReleasesNothingOnAnAbsentDevice() throws IOException {
+    beta.getNode().crashNode();
+    restorePath(alpha, "", timeBeforeRule);
+    runFor(5);
+    writeAndSync(alpha, IGNORE_FILE, "*.bak\n*.cache\n");
+
+    beta.startProcess();
+
+    assertWithheld(DIRECTORY);
+  }
+
+  @Test
+  void editAfterTheRulesReturnPublishes() throws IOException {
+    deleteIgnoreFile(alpha);
+    writeAndSync(alpha, IGNORE_FILE, RULES);
+    syncAfterDelay();
+
+    writeAndSync(alpha, IGNORE_FILE, "*.bak\n");
+
+    assertPublished(PATH);
+  }
+
+  @Test
+  void withheldPathStaysWithheldUnderANewName() throws IOException {
+    deleteIgnoreFile(alpha);
+
+    beta.getDisk().renamePath(DIRECTORY, "Private");
+
+    assertWithheld("Private");
+  }
+
   private void deleteIgnoreFile(SimulatedDevice device) throws IOException {
     device.getDisk().deleteFile(IGNORE_FILE);
     syncAfterDelay();
