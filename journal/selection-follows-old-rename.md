@@ -14,6 +14,11 @@ Old; mv Next Current` a selected `Next` had become `Old`.
 **Attempts.** The state of the rebuild seemed to mark the replay. An empty working copy ends its rebuild before the log is merged,
 so the time of the move decides.
 
+The time alone then skipped a rename that was made before the join and published after it, as another independent tester (a model)
+found. It now counts only until the index's first barrier, which the metadata records. That tester also found that the log of shown
+versions was ignored after a move to another disk (`selectionFollowsARenameThatPrecedesTheJoinAndIsPublishedAfterIt`,
+`selectionFollowsARenameDuringAMoveToAnotherDisk`).
+
 **Cost.** An excluded directory that is renamed while the index is lost keeps its old rule, because the working copy never showed
 it.
 

@@ -77,9 +77,15 @@ final class IndexRebuild {
               }
             });
     lastRound = loaded;
-    if (index.getMetadata().isRebuilding()) {
+    if (index.getMetadata().isRebuilding() || index.getMetadata().isAwaitingLog()) {
       scheduler.observeFuture(
-          loaded.thenCompose(_ -> context.log().awaitBarrier()), _ -> finishReplay());
+          loaded.thenCompose(_ -> context.log().awaitBarrier()),
+          _ -> {
+            index.getMetadata().finishLogMerge();
+            finishReplay();
+          });
+    }
+    if (index.getMetadata().isRebuilding()) {
       scheduler.observeFuture(loaded, _ -> schedulePartialView());
       scans.setPauseCondition(rebuild.hashing()::pollPause);
       pollHashing();

@@ -26,6 +26,7 @@ public final class IndexMetadata {
   private boolean isHashing = true;
   private boolean isRootIntact;
   private boolean isJoin;
+  private boolean isAwaitingLog;
   private boolean isRootCurrentCopy;
   private long markerBirthNanos;
   private long rebuildStartMillis;
@@ -51,6 +52,7 @@ public final class IndexMetadata {
       isHashing = metadata.getIsHashing();
       isRootIntact = metadata.getIsRootIntact();
       isJoin = metadata.getIsJoin();
+      isAwaitingLog = metadata.getIsAwaitingLog();
       isRootCurrentCopy = metadata.getIsRootCurrentCopy();
       markerBirthNanos = metadata.getMarkerBirthNanos();
       rebuildStartMillis = metadata.getRebuildStartMillis();
@@ -146,6 +148,7 @@ public final class IndexMetadata {
   public void startRebuild(
       boolean hasIntactRoot, boolean hasCurrentCopy, boolean isNewJoin, long wallMillis) {
     isJoin = isNewJoin;
+    isAwaitingLog = true;
     isRootCurrentCopy = hasCurrentCopy;
     isRootIntact = hasIntactRoot;
     rebuildStartMillis = wallMillis;
@@ -164,6 +167,16 @@ public final class IndexMetadata {
   public void setBootTime(long newBootMillis, long newUptimeMillis) {
     bootMillis = newBootMillis;
     uptimeMillis = newUptimeMillis;
+    transactions.markDirty();
+  }
+
+  /** Returns whether the log from before the last rebuild may not be merged yet. */
+  public boolean isAwaitingLog() {
+    return isAwaitingLog;
+  }
+
+  public void finishLogMerge() {
+    isAwaitingLog = false;
     transactions.markDirty();
   }
 
@@ -211,6 +224,7 @@ public final class IndexMetadata {
             .setChangeCount(changeCount)
             .setIsRootIntact(isRootIntact)
             .setIsJoin(isJoin)
+            .setIsAwaitingLog(isAwaitingLog)
             .setIsRootCurrentCopy(isRootCurrentCopy)
             .setMarkerBirthNanos(markerBirthNanos)
             .setRebuildStartMillis(rebuildStartMillis)

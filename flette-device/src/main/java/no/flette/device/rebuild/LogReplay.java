@@ -68,7 +68,8 @@ public final class LogReplay {
    * working copy ends its rebuild before the log is merged, so this outlasts the replay.
    */
   boolean predatesIndex(Version version) {
-    return version.timeMillis() < index.getMetadata().getRebuildStartMillis()
+    return index.getMetadata().isAwaitingLog()
+        && version.timeMillis() < index.getMetadata().getRebuildStartMillis()
         && !lastLiveDots.containsDot(version.dot())
         && !version.dot().equals(FileState.UNPUBLISHED_DOT);
   }

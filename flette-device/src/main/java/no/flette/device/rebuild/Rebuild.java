@@ -19,7 +19,7 @@ public record Rebuild(
                 index::isMergingCheckpoint,
                 replay::predatesIndex,
                 (path, dot) ->
-                    index.getMetadata().isRootIntact()
+                    (index.getMetadata().isRootIntact() || index.getMetadata().isRootCurrentCopy())
                         && matcher.getShownVersions().wasShowing(path, dot)));
     return new Rebuild(
         new RebuildScope(index), replay, matcher, new HashingOrder(index, replay, clock));

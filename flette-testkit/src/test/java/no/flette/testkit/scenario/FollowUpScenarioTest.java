@@ -236,6 +236,41 @@ class FollowUpScenarioTest extends BaseScenarioTest {
   }
 
   @Test
+  void selectionFollowsARenameThatPrecedesTheJoinAndIsPublishedAfterIt() throws IOException {
+    writeAndSync(alpha, "Draft/plan", "plan");
+    runFor(3);
+    setPaused(alpha, true);
+    renameAndSettle(alpha, "Draft", "Final");
+    gamma.getNode().wipeDisks();
+    startGammaWithIncludes("Draft");
+    gamma.awaitSynced();
+    runFor(10);
+    gamma.getNode().crashNode();
+    setPaused(alpha, false);
+    alpha.awaitAcknowledged();
+    gamma.startProcess();
+    syncAfterDelay();
+    assertThat(gamma.readAllTexts()).containsOnlyKeys("Final/plan");
+  }
+
+  @Test
+  void selectionFollowsARenameDuringAMoveToAnotherDisk() throws IOException {
+    writeAndSync(alpha, "Draft/plan", "plan");
+    startGammaWithIncludes("Draft");
+    syncAfterDelay();
+    gamma.getNode().crashNode();
+    renameAndSettle(alpha, "Draft", "Final");
+    Map<String, byte[]> files = BackupScenarioTest.readFiles(gamma);
+    gamma.getDisk().replaceRoot();
+    for (Map.Entry<String, byte[]> file : files.entrySet()) {
+      gamma.getDisk().writeFile(file.getKey(), file.getValue());
+    }
+    gamma.startProcess();
+    syncAfterDelay();
+    assertThat(gamma.readAllTexts()).containsOnlyKeys("Final/plan");
+  }
+
+  @Test
   void selectionDoesNotFollowTheDirectoryWhoseNameItsOwnTakes() throws IOException {
     writeFiles(alpha, Map.of("Current/a", "a", "Next/b", "b"));
     List<Selection> written = startGammaWithIncludes("Next");
