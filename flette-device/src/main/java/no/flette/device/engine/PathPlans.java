@@ -139,9 +139,12 @@ final class PathPlans {
    */
   private boolean awaitsMovedFile(Entry entry) {
     if (entry.childCount() > 0) {
+      PathTask task = table.findTask(entry.path());
+      // The end of the staging wakes the children, which are then no dependents for a moment.
       return entry.local() == null
-          && table.listDependents(entry.path()).stream()
-              .anyMatch(child -> PathKeys.getParent(child.path).equals(entry.path()));
+          && ((task != null && task.install.fetched != null)
+              || table.listDependents(entry.path()).stream()
+                  .anyMatch(child -> PathKeys.getParent(child.path).equals(entry.path())));
     }
     String sourcePath = new MergedMoves(index).findSource(entry);
     return sourcePath != null

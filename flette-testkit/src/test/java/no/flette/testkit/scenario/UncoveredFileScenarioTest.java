@@ -177,6 +177,18 @@ class UncoveredFileScenarioTest extends BaseHistoryScenarioTest {
     assertWithheld("Private");
   }
 
+  @Test
+  void releasedFileStaysIfItsRenamedPathIsIgnored() throws IOException {
+    alpha.getDisk().renamePath("Office", "Admin");
+    writeAndSync(alpha, IGNORE_FILE, "Admin/Private/\n");
+    assertWithheld(DIRECTORY);
+
+    releaseFiles(true);
+
+    syncAfterDelay();
+    assertThat(beta.readAllTexts()).containsValue(SECRET);
+  }
+
   private void deleteIgnoreFile(SimulatedDevice device) throws IOException {
     device.getDisk().deleteFile(IGNORE_FILE);
     syncAfterDelay();
