@@ -112,7 +112,7 @@ final class FolderOpener {
         index.getJournal().listDelayed().stream().map(SpooledFile::spoolPath).toList();
     if (!isKnown) {
       List<SpooledFile> saves = listUnpublishedSaves(evidence);
-      boolean isCurrentCopy = evidence.isCurrentCopyOf(metadata);
+      boolean isCurrentCopy = index.hasOriginalStore() && evidence.isCurrentCopyOf(metadata);
       boolean isRootIntact =
           metadata.getRootMarkers().isEmpty()
               ? evidence.markerNames().size() == 1

@@ -244,6 +244,9 @@ public final class SimulatedNode {
     crashNode();
     stores.clear();
     snapshot.stores.forEach((storeName, store) -> stores.put(storeName, store.copyCommitted()));
+    stores
+        .values()
+        .forEach(store -> store.birthNanos = Duration.ofMillis(clock.getWallMillis()).toNanos());
   }
 
   /** Crashes the process and empties all disks and stores. */

@@ -120,4 +120,9 @@ final class SimulatedStore implements KeyValueStore, SimulatedProcess.Resource {
   private IOException createClosedException() {
     return new IOException("store " + name + " is closed");
   }
+
+  @Override
+  public long readBirthNanos() {
+    return state.birthNanos;
+  }
 }

@@ -12,6 +12,9 @@ import org.jspecify.annotations.Nullable;
 
 /** The rows of a key-value store, with an undo log that reaches back to the last sync. */
 final class StoreState {
+  /** Precedes every simulated time, unless the store was restored. */
+  long birthNanos = 1;
+
   @SuppressWarnings("ArrayRecordComponent") // Never compared.
   private record Undo(byte[] key, byte @Nullable [] previousValue) {}
 

@@ -5,6 +5,7 @@ import java.io.IOException;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
@@ -51,6 +52,7 @@ public final class FolderIndex implements FolderState, Closeable {
   private final StagedCheckpoint stagedCheckpoint;
   private final UnmatchedCopies unmatchedCopies;
   private final DirectoryDigests digests;
+  private final long storeBirthNanos;
   private BiConsumer<Entry, Entry> localObserver = (_, _) -> {};
   private Runnable knowledgeObserver = () -> {};
   private @Nullable IndexView view;
@@ -61,6 +63,7 @@ public final class FolderIndex implements FolderState, Closeable {
   public FolderIndex(Scheduler scheduler, KeyValueStore backingStore, SharedBudget cacheBudget)
       throws IOException {
     this.store = new ChecksummedStore(backingStore, scheduler);
+    this.storeBirthNanos = backingStore.readBirthNanos();
     this.pendingSets = new PendingSets(store);
     this.entries = new EntryTable(store, pendingSets, cacheBudget);
     this.transactions = new Transactions(scheduler, store, this::flushChanges, this::releaseMemory);
@@ -84,6 +87,12 @@ public final class FolderIndex implements FolderState, Closeable {
   /** Reports the end of each later merge of a segment or a checkpoint. */
   public void setKnowledgeObserver(Runnable observer) {
     knowledgeObserver = observer;
+  }
+
+  /** Returns whether the store is known to be the one that was rebuilt, and no restored copy. */
+  public boolean hasOriginalStore() {
+    return storeBirthNanos != 0
+        && TimeUnit.NANOSECONDS.toMillis(storeBirthNanos) <= getMetadata().getRebuildStartMillis();
   }
 
   /** Reports each later {@link #setLocal}, as the entries before and after it. */

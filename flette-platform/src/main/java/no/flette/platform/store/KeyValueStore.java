@@ -62,4 +62,9 @@ public interface KeyValueStore extends Closeable {
 
   /** Blocks until earlier commits are durable. Thread-safe; call it on a worker thread. */
   void syncCommits() throws IOException;
+
+  /** Returns when the file of this store was created, or copied from a backup; 0 if unknown. */
+  default long readBirthNanos() {
+    return 0;
+  }
 }

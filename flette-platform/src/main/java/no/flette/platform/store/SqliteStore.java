@@ -8,9 +8,11 @@ import java.sql.SQLException;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import no.flette.platform.Errors;
+import no.flette.platform.fs.FileSystems;
 import no.flette.platform.fs.NoSpaceException;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
@@ -311,5 +313,15 @@ public final class SqliteStore implements KeyValueStore {
 
   private static UncheckedIOException toUnchecked(IOException cause) {
     return new UncheckedIOException(cause.getMessage(), cause);
+  }
+
+  @Override
+  public long readBirthNanos() {
+    try {
+      return FileSystems.openRoot(Objects.requireNonNull(path.toAbsolutePath().getParent()))
+          .readBirthNanos(path.getFileName().toString());
+    } catch (IOException _) {
+      return 0;
+    }
   }
 }

@@ -112,6 +112,31 @@ class RecoveredChangesScenarioTest extends BaseScenarioTest {
     assertEverywhere(Map.of("Final/plan", "plan"));
   }
 
+  @Test
+  void restoredBackupPublishesNoRenameThatWasUndone() throws IOException {
+    writeAndSync(alpha, "Project/plan", "plan");
+    setPaused(gamma, true);
+    gamma.getDisk().renamePath("Project", "Mistake");
+    runFor(5);
+    Map<String, byte[]> files = BackupScenarioTest.readFiles(gamma);
+    SimulatedNode.Snapshot state = gamma.getNode().takeSnapshot();
+    gamma.getDisk().renamePath("Mistake", "Project");
+    runFor(5);
+    setPaused(gamma, false);
+    syncAfterDelay();
+
+    gamma.getNode().restoreStores(state);
+    gamma.getDisk().replaceRoot();
+    for (Map.Entry<String, byte[]> file : files.entrySet()) {
+      gamma.getDisk().writeFile(file.getKey(), file.getValue());
+    }
+    gamma.startProcess();
+    setPaused(gamma, false);
+    syncAfterDelay();
+
+    assertThat(alpha.readAllTexts()).containsEntry("Project/plan", "plan");
+  }
+
   /** Such a tool leaves the unchanged identity file alone. */
   @Test
   void backupThatReadTheFilesBeforeTheStateIsRecognizedInPlace() throws IOException {
