@@ -129,7 +129,9 @@ record ReusedDirectories(EngineState state, FolderIndex index) {
     }
     if (row.version() != null) {
       FileState shown = index.findFile(row.version().getFileId(path));
-      if (shown == null || !shown.getPath().equals(moved.getPath())) {
+      if (shown == null
+          || !shown.getPath().equals(moved.getPath())
+          || wasRenamedByUser(shown, path)) {
         return true;
       }
     }
@@ -137,6 +139,14 @@ record ReusedDirectories(EngineState state, FolderIndex index) {
             > vacancy.mergeMillis() + MAX_CONCURRENT_MILLIS
         && (index.isLocalDirectory(moved.getPath())
             || !state.plans().needsTask(index.getEntry(moved.getPath())));
+  }
+
+  /** What is at {@code path} is then another directory, which a rebuild has matched by its name. */
+  private boolean wasRenamedByUser(FileState directory, String path) {
+    return directory.listLocations().stream()
+        .filter(location -> location.author().equals(state.context().deviceName()))
+        .map(FileState::getMove)
+        .anyMatch(move -> move.sourcePath().equals(path) && !move.shownDots().isEmpty());
   }
 
   /** Returns the ancestors below the nearest live directory, which a follow-up would look up. */

@@ -271,6 +271,21 @@ class FollowUpScenarioTest extends BaseScenarioTest {
   }
 
   @Test
+  void newFileInAReusedNameStaysAfterALostIndex() throws IOException {
+    writeAndSync(alpha, "Current/plan", "old");
+    runFor(3);
+    setPaused(gamma, true);
+    renameAndSettle(gamma, "Current", "Archive");
+    gamma.writeText("Current/plan", "new plan");
+    runFor(8);
+    gamma.getNode().wipeStores();
+    gamma.startProcess();
+    setPaused(gamma, false);
+    syncAfterDelay();
+    assertEverywhere(Map.of("Archive/plan", "old", "Current/plan", "new plan"));
+  }
+
+  @Test
   void selectionDoesNotFollowTheDirectoryWhoseNameItsOwnTakes() throws IOException {
     writeFiles(alpha, Map.of("Current/a", "a", "Next/b", "b"));
     List<Selection> written = startGammaWithIncludes("Next");
