@@ -98,6 +98,11 @@ final class Outbox {
         .toList();
   }
 
+  /** Returns a number that grows with each commit. */
+  long getCommitCount() {
+    return nextSequence;
+  }
+
   int getPathCount() {
     return commitCountsByPath.size();
   }

@@ -107,6 +107,10 @@ final class PublishSteps {
             }));
   }
 
+  void monitorRead(PathTask task) {
+    spoolSteps.monitorRead(task);
+  }
+
   void addUpload(PathTask task) {
     SaveTrace.CAPTURED.recordStage(context, task.path);
     table.startStep(task, PathTask.Status.RUNNING);

@@ -1,14 +1,19 @@
 package no.flette.device.engine;
 
 import java.time.Duration;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import no.flette.device.filter.PathFilter;
+import no.flette.device.index.LocalFile;
 import no.flette.device.publish.CaptureReader;
 import no.flette.device.publish.Spool;
 import no.flette.device.reconcile.DiskState;
+import no.flette.device.reconcile.RebuildPhase;
 import no.flette.device.reconcile.Step;
 import no.flette.device.transfer.TransferProgress;
 import no.flette.device.work.Backoff;
@@ -28,9 +33,22 @@ final class SpoolSteps {
   /** The same for a spooled save. On a slow link the spool would otherwise never drain. */
   private static final Duration SPOOLED_STALL_TIMEOUT = Duration.ofSeconds(5);
 
+  private static final int MAX_BACKLOG_COPY_COUNT = 512;
+
+  /** An unread file with an older modification time may have been written by a restore. */
+  private static final Duration MAX_SAVE_AGE = Duration.ofMinutes(1);
+
   private final EngineState state;
   private final FolderContext context;
   private final PathTable table;
+
+  /** The saves that may be waiting for a transfer slot, or for an upload in the bulk lane. */
+  private final Set<PathTask> backlog = new LinkedHashSet<>();
+
+  /** Returns whether the oldest monitored upload is still running. */
+  private BooleanSupplier oldestUpload = () -> false;
+
+  private boolean isBacklogCheckScheduled;
 
   SpoolSteps(EngineState state) {
     this.state = state;
@@ -64,14 +82,102 @@ final class SpoolSteps {
     LocalChange change = task.getChange();
     int uploadCount = ++change.uploadCount;
     change.isUploading = true;
+    BooleanSupplier isUploading =
+        () -> change.equals(task.change) && change.isUploading && change.uploadCount == uploadCount;
+    oldestUpload = oldestUpload.getAsBoolean() ? oldestUpload : isUploading;
     if (task.lane == Lane.INTERACTIVE) {
       scheduleCheck(
           task,
-          () ->
-              change.equals(task.change) && change.isUploading && change.uploadCount == uploadCount,
+          isUploading,
           isSpooled && change.failureCount == 0 ? SPOOLED_STALL_TIMEOUT : STALL_TIMEOUT,
           0);
     }
+  }
+
+  /** Starts to monitor a queued read. The new files of an import are too many for that. */
+  void monitorRead(PathTask task) {
+    if (task.lane == Lane.INTERACTIVE || context.index().getEntry(task.path).local() != null) {
+      backlog.add(task);
+      scheduleBacklogCheck();
+    }
+  }
+
+  /**
+   * A backlog waits long on any link, so it is copied only while the whole folder makes no
+   * progress.
+   */
+  private void scheduleBacklogCheck() {
+    if (isBacklogCheckScheduled || backlog.isEmpty()) {
+      return;
+    }
+    isBacklogCheckScheduled = true;
+    BooleanSupplier upload = oldestUpload;
+    long progress = getFolderProgress();
+    context
+        .getScheduler()
+        .scheduleTask(
+            STALL_TIMEOUT,
+            () -> {
+              backlog.removeIf(task -> task.change == null || task.isStalled());
+              boolean isStalled = upload.getAsBoolean() && getFolderProgress() == progress;
+              context
+                  .getScheduler()
+                  .observeFuture(
+                      isStalled ? copyBacklog() : CompletableFuture.completedFuture(null),
+                      _ -> {
+                        isBacklogCheckScheduled = false;
+                        scheduleBacklogCheck();
+                      });
+            });
+  }
+
+  private long getFolderProgress() {
+    return state.outbox().getCommitCount()
+        + context.transfers().listProgress().stream().mapToLong(TransferProgress::doneBytes).sum();
+  }
+
+  private CompletableFuture<Void> copyBacklog() {
+    List<PathTask> tasks =
+        backlog.stream().filter(this::canCopyFromBacklog).limit(MAX_BACKLOG_COPY_COUNT).toList();
+    // The next check begins with the other tasks.
+    tasks.forEach(backlog::remove);
+    backlog.addAll(tasks);
+    return Futures.awaitAll(
+        tasks.stream()
+            .map(task -> {
+              LocalChange change = task.getChange();
+              LocalFile file = context.index().getEntry(task.path).local();
+              return copyCurrentSave(
+                  task,
+                  () ->
+                      change.equals(task.change)
+                          && canCopyFromBacklog(task)
+                          && Objects.equals(file, context.index().getEntry(task.path).local()));
+            })
+            .toList());
+  }
+
+  /**
+   * Omits the unread files whose read may give them another base, or find that they are no save.
+   */
+  private boolean canCopyFromBacklog(PathTask task) {
+    LocalChange change = task.change;
+    if (change == null || change.isUploading) {
+      return change != null && task.lane == Lane.BULK;
+    }
+    LocalFile file = context.index().getEntry(task.path).local();
+    return task.status == PathTask.Status.QUEUED
+        && change.scannedStat != null
+        && context.workingCopy().isRecent(change.scannedStat.modifiedNanos(), MAX_SAVE_AGE)
+        && (file == null
+            || (file.isPublished()
+                && file.copy() == null
+                && !file.isDirectory()
+                && !file.isRemoved()))
+        && state.rebuild().scope().getPhase(task.path) == RebuildPhase.DONE
+        && !state.suspensions().containsPath(task.path)
+        && !context.locklessTypes().matchesPath(task.path)
+        && context.filter().classifyPath(task.path, false) != PathFilter.Verdict.IGNORED;
   }
 
   private void scheduleCheck(

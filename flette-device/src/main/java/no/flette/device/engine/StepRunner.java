@@ -279,6 +279,7 @@ final class StepRunner {
     long size = table.requireChange(task, context.getGeneration()).size;
     table.startStep(task, PathTask.Status.QUEUED);
     readQueue.addElement(task, Priority.of(task.lane, size), size);
+    publications.monitorRead(task);
   }
 
   private void startWait(PathTask task, Step.Wait wait) {

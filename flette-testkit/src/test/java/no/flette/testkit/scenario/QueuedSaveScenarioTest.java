@@ -156,6 +156,30 @@ class QueuedSaveScenarioTest extends BaseSpoolScenarioTest {
   }
 
   @Test
+  void burstsOfSavesBeforeALostLinkIsDetectedAreKept() throws IOException {
+    int fileCount = 90;
+    for (int index = 0; index < fileCount; index++) {
+      alpha.writeText("site/" + index, "shared");
+    }
+    syncAfterDelay();
+    alpha.setIsolated(true);
+    for (String text : SAVES) {
+      for (int index = 0; index < fileCount; index++) {
+        alpha.writeText("site/" + index, text);
+        cluster.getWorld().runFor(Duration.ofMillis(2));
+      }
+      runFor(4);
+    }
+    runFor(30);
+    alpha.setIsolated(false);
+    syncAfterDelay();
+
+    assertThat(listVersions(beta, "site"))
+        .filteredOn(entry -> entry.kind().equals("file"))
+        .hasSize(4 * fileCount);
+  }
+
+  @Test
   void spooledSavesSurviveAPowerLoss() throws IOException {
     for (int seed = 1; seed <= 4; seed++) {
       startCluster(seed, SERVER_COUNT, FileSystemProfile.LINUX);
