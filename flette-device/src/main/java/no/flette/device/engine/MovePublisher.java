@@ -275,17 +275,18 @@ final class MovePublisher {
     LocalFile main = entry.getMain();
     LocalFile removed = state.getQueuedDeletes().findRemovedFile(entry.path(), file);
     if (removed != null) {
-      return removed.base();
+      return getMovedDots(file);
     } else if (main == null || main.version() == null) {
       return DotSet.EMPTY;
+    } else if (main.isDeleteSettled()) {
+      return getMovedDots(file);
     } else if ((main.isRemoved() && deletedPaths.contains(entry.path()))
         || context.filter().classifyEntry(entry) == PathFilter.Verdict.IGNORED) {
       return main.base();
     } else if (main.isUnpublished()) {
       return main.base().computeDifference(DotSet.of(main.version().dot()));
     }
-    DotSet moved =
-        FileState.getMove(Objects.requireNonNull(file.findUnpublishedLocation())).shownDots();
+    DotSet moved = getMovedDots(file);
     return main.isDirectory() && main.version().author().equals(context.deviceName())
         ? moved.computeDifference(new MergedMoves(index).getShownDots(entry.path()))
         : DotSet.EMPTY;
@@ -326,5 +327,10 @@ final class MovePublisher {
         .map(Version::holders)
         .findFirst()
         .orElse(ServerSet.EMPTY);
+  }
+
+  /** Includes the versions of the conflict copies beside the moved file. */
+  private static DotSet getMovedDots(FileState file) {
+    return FileState.getMove(Objects.requireNonNull(file.findUnpublishedLocation())).shownDots();
   }
 }

@@ -72,6 +72,8 @@ public record MergedMoves(FolderIndex index) {
   public boolean survivesDelete(String path, LocalFile removed) {
     Version version = removed.version();
     FileState file = version == null ? null : index.findFile(version.getFileId(path));
+    // The user's own rename of the main file is not concurrent with the change of a copy.
+    file = file != null && removed.copy() != null ? file.findPublishedState() : file;
     return file != null
         && !file.getPath().equals(path)
         && MoveRules.survivesLocalDelete(
