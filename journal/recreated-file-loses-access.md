@@ -1,9 +1,13 @@
-# A file that is deleted and created again loses its local access rights
+# A file that was deleted and created again offline lost its local access rights
 
-Open. An independent tester (a model) gave a file mode 0640. An offline colleague deleted it and saved a new one under its name 6 s later, which arrived as 0644.
-The offline queue used to merge the two into one edit. Now, as for a colleague who is online, the receiver removes the file before it knows of the new one, and nothing
-is left to take the rights from.
+**Found.** By an independent tester (a model). A file with mode 0640 became 0644 after a colleague's offline delete and
+re-creation, once those were published as two operations.
 
-No fix was attempted. It needs a record of each removed file's mode, group and ACL, which the file system interface does not expose.
+**Cause.** The receiver removed the file before the new one arrived, so the install had no model for its access rights.
 
-The script `recreated_file_loses_access` is expected to fail.
+**Fix.** A removed file stays in the private area for 30 s, and is the model for a new file at its path.
+
+**Cost.** Up to 1,024 files and 256 MiB per folder are freed 30 s later. Beyond that, after a restart, or if the new file takes
+longer to arrive, it gets the access rights of any new file.
+
+**Test.** `QueuedDeleteScenarioTest.recreatedFileKeepsTheLocalRestrictionsOfTheDeletedOne`.

@@ -391,6 +391,10 @@ public final class SimulatedDisk implements FileSystem {
     tree.defaultPermissions = Permissions.of(Permissions.OWNER_ONLY);
   }
 
+  public void resetUmask() {
+    tree.defaultPermissions = Permissions.DEFAULT;
+  }
+
   /** Denies the process's syncs of {@code path}, as Windows does for an open or read-only file. */
   public void denyFlush(String path) {
     unflushablePaths.add(path);

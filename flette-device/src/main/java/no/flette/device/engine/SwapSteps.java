@@ -7,6 +7,7 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
@@ -53,6 +54,7 @@ final class SwapSteps {
   private final FolderIndex index;
   private final PathTable table;
   private final SwapRecorder recorder;
+  private final RemovedFiles removedFiles;
   private final LoadedDocuments documents;
   private final LaneBatches<Swap> batches;
 
@@ -61,6 +63,7 @@ final class SwapSteps {
     this.index = context.index();
     this.table = state.table();
     this.recorder = new SwapRecorder(state);
+    this.removedFiles = new RemovedFiles(context);
     this.documents = state.loadedDocuments();
     this.batches =
         new LaneBatches<>(
@@ -168,6 +171,9 @@ final class SwapSteps {
           predecessors.put(
               intent.diskPath(),
               new InstallAccess.Predecessor(index.getDiskPath(sourcePath), source));
+        } else if (intent.next().snapshot().isFile()) {
+          Optional.ofNullable(removedFiles.findFile(intent.path()))
+              .ifPresent(removed -> predecessors.put(intent.diskPath(), removed));
         }
       }
     }
@@ -191,6 +197,17 @@ final class SwapSteps {
             unknown.add(swap);
           }
           recorder.recordResult(swap.task(), swap.intent(), result, garbage);
+          LocalFile previous = swap.intent().previous();
+          SwapExecutor.Displaced displaced = result.displaced();
+          if (swap.intent().next() == null
+              && previous != null
+              && displaced != null
+              && !garbage.isEmpty()
+              && garbage.getLast().equals(displaced.path())
+              && !context.filter().canEvict(index.getEntry(swap.task().path))
+              && removedFiles.tryAddFile(swap.task().path, displaced.path(), previous)) {
+            garbage.removeLast();
+          }
         },
         () -> {
           context.discardAfterSync(garbage);

@@ -9,6 +9,7 @@ import java.util.Map;
 import no.flette.testkit.ExpectedFailure;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -175,6 +176,46 @@ class QueuedDeleteScenarioTest extends BaseSpoolScenarioTest {
 
     assertThat(alpha.getFolderStatus().queuedCount()).isZero();
     assertThat(readHistoryTexts("plan.bak")).containsSubsequence(SAVES);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"false, false", "false, true", "true, false", "true, true"})
+  void conflictThatIsResolvedRenamedAndDeletedStaysDeleted(
+      boolean isCopyEdited, boolean isDirectoryRenamed) throws IOException {
+    createConflict("A/f.txt");
+    String copyPath = findPath(alpha, "from beta");
+    disconnectDevices(Schedule.ALPHA_OFFLINE);
+    if (isCopyEdited) {
+      alpha.writeText(copyPath, "edited copy");
+    } else {
+      alpha.getDisk().renameReplacing(copyPath, "A/f.txt");
+    }
+    runFor(SETTLE_SECONDS);
+    alpha.getDisk().renamePath("A/f.txt", "A/g.txt");
+    runFor(SETTLE_SECONDS);
+    deletePath("A/g.txt");
+    if (isDirectoryRenamed) {
+      alpha.getDisk().renamePath("A", "B");
+      runFor(SETTLE_SECONDS);
+    }
+    Map<String, String> expected = alpha.readAllTexts();
+    reconnectDevices(Schedule.ALPHA_OFFLINE);
+
+    assertEverywhere(expected);
+  }
+
+  @Test
+  void recreatedFileKeepsTheLocalRestrictionsOfTheDeletedOne() throws IOException {
+    gamma.getDisk().restrictUmask();
+    writeAndSync(alpha, "salaries", "first");
+    gamma.getDisk().resetUmask();
+    disconnectDevices(Schedule.ALPHA_OFFLINE);
+    deletePath("salaries");
+    saveTexts(alpha, "salaries", List.of("second"));
+    reconnectDevices(Schedule.ALPHA_OFFLINE);
+
+    assertEverywhere(Map.of("salaries", "second"));
+    assertThat(gamma.listEntries().get("salaries").permissions().isOwnerOnly()).isTrue();
   }
 
   @Test
