@@ -9,7 +9,11 @@ unread for a transfer slot.
 **Fix.** While an upload runs and the folder makes no progress for 1 s, `SpoolSteps` also copies the bulk edits and the queued
 saves, 512 per second.
 
+**Wrong guesses.** Copying queued new files too made an import on a slow link read every file early, which `ImportScenarioTest`
+forbids.
+
 **Cost.** On a link so slow that a commit takes seconds, queued edits are copied too. Until the loss is detected, about 12 s, no
-copy is made of the new files of an import, or of an unread file whose read may give it another base.
+copy is made of a new file that waits for a slot or is part of an import, or of an unread file whose read may give it another
+base.
 
 **Test.** `QueuedSaveScenarioTest.burstsOfSavesBeforeALostLinkIsDetectedAreKept`.

@@ -94,9 +94,12 @@ final class SpoolSteps {
     }
   }
 
-  /** Starts to monitor a queued read. The new files of an import are too many for that. */
+  /**
+   * Starts to monitor a queued read. New files are omitted, because on a slow link they look like a
+   * stall.
+   */
   void monitorRead(PathTask task) {
-    if (task.lane == Lane.INTERACTIVE || context.index().getEntry(task.path).local() != null) {
+    if (context.index().getEntry(task.path).local() != null) {
       backlog.add(task);
       scheduleBacklogCheck();
     }
@@ -169,11 +172,11 @@ final class SpoolSteps {
     return task.status == PathTask.Status.QUEUED
         && change.scannedStat != null
         && context.workingCopy().isRecent(change.scannedStat.modifiedNanos(), MAX_SAVE_AGE)
-        && (file == null
-            || (file.isPublished()
-                && file.copy() == null
-                && !file.isDirectory()
-                && !file.isRemoved()))
+        && file != null
+        && file.isPublished()
+        && file.copy() == null
+        && !file.isDirectory()
+        && !file.isRemoved()
         && state.rebuild().scope().getPhase(task.path) == RebuildPhase.DONE
         && !state.suspensions().containsPath(task.path)
         && !context.locklessTypes().matchesPath(task.path)
