@@ -1,0 +1,21 @@
+# The cost of the correctness fixes
+
+Commit `284ac5aa` has most fixes that followed `9c818263`. The two alternated, three times each, on an AMD EPYC virtual machine with
+32 cores:
+
+    bin/bench s1 s3 --seed 1 --timeout 120; bin/bench s2 --seed 1 --scale 0.25 --timeout 120
+
+| Figure | `9c818263` | `284ac5aa` | Medians |
+|---|---|---|---|
+| S1, save p99 | 1,625, 313, 414 ms | 2,282, 216, 192 ms | 414; 216 |
+| S1, save p50 | 563, 114, 184 ms | 1,009, 78, 84 ms | 184; 84 |
+| S1, duration of the import | 34.7, 13.8, 17.0 s | 52.4, 10.8, 12.2 s | 17.0; 12.2 |
+| S2 at a quarter of its size, save p50 | 73.6, 23.8, 25.6 ms | 58.8, 22.8, 26.2 ms | 25.6; 26.2 |
+| The same, p99 of 125 samples | 304, 107, 108 ms | 301, 98, 92 ms | 108; 98 |
+| S3, import | 16.0, 8.64, 7.24 s | 23.6, 9.32, 8.08 s | 8.64; 9.32 |
+| S3, CPU seconds of the writer | 29.1, 23.8, 21.3 | 32.7, 26.3, 23.0 | 23.8; 26.3 |
+| CPU seconds that the host withheld | 1,554, 149, 167 | 2,171, 13, 26 | |
+
+The host was heavily contended in the first pair, and withheld more from the older commit in the other two. So the lower S1 is no
+evidence of a gain. S3 was slower in each pair, by 8 and 12% in the last two, with 8 to 12% more of the writer's CPU time; its median
+is within the older commit's range. The cause was not examined. S2 was not run at its full size.
