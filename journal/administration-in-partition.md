@@ -8,9 +8,10 @@ lost to an earlier grant, and a `create-folder` hid a live folder. Each command 
 **Cause.** Statements were checked only if no server had answered. One outdated server made them final.
 
 **Fix.** A change needs a majority of the servers, before it is signed and when it is sent. Ends of access are sent at once but
-fail without a majority. Removing, replacing and readdressing servers needs none.
+fail without a majority. Draining, removing, replacing and readdressing servers needs none.
 
-**Attempts.** The first fix ordered such statements by their signing time, which helps only if the outdated one is later.
+**Attempts.** The first fix ordered such statements by their signing time, which helps only if the outdated one is later. Requiring a majority
+for `drain` too failed `drain_again_after_cancel.py`; a drain loses nothing, so it needs none.
 
 **Cost.** Most administration stops while half of the servers are down, until they are removed or replaced.
 

@@ -145,7 +145,7 @@ public final class GridEditor {
       }
       messages.add("server %d is %s".formatted(number, isDraining ? "draining" : "active"));
     }
-    applyEdit(edit);
+    applyUrgentEdit(edit);
   }
 
   /** An empty {@code site} removes the servers from their sites. */
