@@ -17,3 +17,4 @@ copy is made of a new file that waits for a slot or is part of an import, or of 
 base.
 
 **Test.** `QueuedSaveScenarioTest.burstsOfSavesBeforeALostLinkIsDetectedAreKept`.
+`burstsOfNewFilesBeforeALostLinkIsDetectedAreKept` is the expected failure for new files.

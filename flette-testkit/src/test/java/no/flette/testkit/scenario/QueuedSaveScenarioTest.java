@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import no.flette.server.config.ServerConfig;
 import no.flette.simulation.FileSystemProfile;
+import no.flette.testkit.ExpectedFailure;
 import no.flette.testkit.simulator.SimulatedCluster;
 import no.flette.testkit.simulator.SimulatedServer;
 import org.junit.jupiter.api.Test;
@@ -18,6 +19,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** A closed save that cannot be acknowledged reaches the history, whatever its path waits for. */
 class QueuedSaveScenarioTest extends BaseSpoolScenarioTest {
   private static final int MEBIBYTE = 1 << 20;
+  private static final int BURST_FILE_COUNT = 90;
 
   @ParameterizedTest
   @ValueSource(strings = {"resolve", "delete copy", "edit copy", "rename copy", "replace by copy"})
@@ -157,14 +159,35 @@ class QueuedSaveScenarioTest extends BaseSpoolScenarioTest {
 
   @Test
   void burstsOfSavesBeforeALostLinkIsDetectedAreKept() throws IOException {
-    int fileCount = 90;
-    for (int index = 0; index < fileCount; index++) {
+    for (int index = 0; index < BURST_FILE_COUNT; index++) {
       alpha.writeText("site/" + index, "shared");
     }
     syncAfterDelay();
+    saveBurstsOnALostLink();
+
+    assertThat(countSavedVersions()).isEqualTo(4 * BURST_FILE_COUNT);
+  }
+
+  @Test
+  @ExpectedFailure(messagePart = "versions of the new files")
+  void burstsOfNewFilesBeforeALostLinkIsDetectedAreKept() throws IOException {
+    alpha.getDisk().createDirectories("site");
+    syncAfterDelay();
+    saveBurstsOnALostLink();
+
+    assertThat(countSavedVersions())
+        .as("versions of the new files")
+        .isEqualTo(3 * BURST_FILE_COUNT);
+  }
+
+  private long countSavedVersions() throws IOException {
+    return listVersions(beta, "site").stream().filter(entry -> entry.kind().equals("file")).count();
+  }
+
+  private void saveBurstsOnALostLink() throws IOException {
     alpha.setIsolated(true);
     for (String text : SAVES) {
-      for (int index = 0; index < fileCount; index++) {
+      for (int index = 0; index < BURST_FILE_COUNT; index++) {
         alpha.writeText("site/" + index, text);
         cluster.getWorld().runFor(Duration.ofMillis(2));
       }
@@ -173,10 +196,6 @@ class QueuedSaveScenarioTest extends BaseSpoolScenarioTest {
     runFor(30);
     alpha.setIsolated(false);
     syncAfterDelay();
-
-    assertThat(listVersions(beta, "site"))
-        .filteredOn(entry -> entry.kind().equals("file"))
-        .hasSize(4 * fileCount);
   }
 
   @Test
