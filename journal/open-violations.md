@@ -1,9 +1,38 @@
-# Violations that remain after the reconciler and renames
+# Open bugs and violations
+
+## Expected failures
+
+In the order of the README's known issues. Scripts are in `regressions/`.
+
+| Bug | Test |
+|---|---|
+| A burst of new files before a silent outage is detected | `QueuedSaveScenarioTest#burstsOfNewFilesBeforeALostLinkIsDetectedAreKept` |
+| An editor that shows no sign of its document | `LocklessEditorScenarioTest#staleSave*` |
+| A partial or slow restore | Three in `StalledRestoreScenarioTest` |
+| A slow removal of the root | Two in `UnintendedDeleteScenarioTest`; `slow_root_removal.py` |
+| A move below an invalid name | `move_published_as_delete.py` |
+| A rename and its reversal against a delete | `QueuedDeleteScenarioTest#fileThatIsRenamedAndRenamedBackSurvivesADelete` |
+| A disk image with a queue | `disk_image_replays_queue.py` |
+| Changes around a lost index | `RecoveryRaceScenarioTest#editBeforeTheRebuildReplacesItsPredecessor`; `lost_index_drops_copy_moved_over_main.py`. A delete without an index has none. |
+| A backup with an unpublished rename | `backup_publishes_undone_rename.py` |
+| A renamed directory's local mode | `renamed_directories_keep_access.py`, a race |
+| A sync wait beside written-off or cut-off servers | None. `RemovedServerScenarioTest` checks the warning. |
+| An edit after the restore of a home | `edit_after_restored_backup.py` |
+| A republication or a copy's delete against an edit | Three in `ConcurrentRepublicationScenarioTest` |
+| An edit that stays at the old name | `RecoveryRaceScenarioTest#renameOutOfAnUnwatchedDirectoryTakesAConcurrentEditAlong`; `rename_against_edit_before_upgrade.py` |
+| A file that was ignored during a rebuild | `RecoveryRaceScenarioTest#fileThatWasIgnoredDuringARebuildKeepsItsBaseAfterARestart` |
+| Reads from only 3 servers | `rename_with_three_servers.py`; `ServerFaultScenarioTest#holderWithoutAnySpaceServesWithTwoOthersAfterTruncation` |
+| A non-blocking open | `nonblocking_open_fails.py`, a race |
+| The backlog of a new device | `BacklogDeadlineScenarioTest` |
+| A signed commit without write access | `signed_commit_on_read_only_device.py` |
+| The limit of checkpoints | `checkpoint_limit.py` |
+
+## Earlier sweeps
 
 The wider checks were kept although they fail, so that the failures stay visible. The causes below were read from traces, and no
 fix has confirmed them. Any change of the device's I/O changes which seeds fail: replay them on the named commit.
 
-## Simulator, commit 4e3d4e6
+### Simulator, commit 4e3d4e6
 
 73 of seeds 1 to 100,000 fail, 5 of them among the first 10,000. On 2de3010, with other checks, 15 of 10,000 failed.
 [rename-races.md](rename-races.md) has the causes that were removed in between. Only some seeds of each row were examined.
@@ -24,7 +53,7 @@ fix has confirmed them. Any change of the device's I/O changes which seeds fail:
 | 1 | 84906 | P1 | A save made during a join that outlasts the retention is withheld, and a wait succeeds. |
 | 1 | 12334 | | The simulator's `PublicationMonitor` finds no folder key. |
 
-## Promise checker
+### Promise checker
 
 Every run converged, and its final reader found every acknowledged version that nobody had displaced.
 
@@ -36,7 +65,7 @@ Every run converged, and its final reader found every acknowledged version that 
 | Power loss, on d24b93f | P4 | A file was renamed, and its old name saved again within 0.1 s. The save arrived 1.6 s before the new name. |
 | Lost indexes | P5 | In one of three runs on 7201f4d, a rebuilding device took 65 s to remove six files and 80 s to show a burst. The merge ended after 8 s, but the scan reached one of the files after 31 s, the match after 45 s. Both cores were saturated throughout, about one by the recorder. |
 
-## Two fixes from the same search
+### Two fixes from the same search
 
 - A file's rename suspended the paths below it, but woke only its own. They occur when another device has a directory there.
 - A scan could overtake the event for `.fletteignore` and publish an ignored file. A reload in the poller did not fix the seed,
