@@ -23,6 +23,9 @@ import no.flette.platform.net.Network;
 public final class MembershipExchange {
   private static final Duration CONNECT_TIMEOUT = Duration.ofSeconds(5);
 
+  /** A server whose disk is stalled sends heartbeats, and never confirms a statement. */
+  private static final Duration EXCHANGE_TIMEOUT = Duration.ofSeconds(15);
+
   /**
    * The outcome of one exchange.
    *
@@ -128,7 +131,17 @@ public final class MembershipExchange {
   }
 
   private CompletableFuture<Void> synchronizeAndClose(RpcChannel channel) {
+    Scheduler.Timer timer =
+        scheduler.scheduleTask(
+            EXCHANGE_TIMEOUT,
+            () ->
+                channel.close(
+                    new IOException(
+                        "no confirmation within " + EXCHANGE_TIMEOUT.toSeconds() + " s")));
     return Gossip.synchronizeMembership(channel, store, self)
-        .whenComplete((_, _) -> channel.close(new IOException("the exchange has ended")));
+        .whenComplete((_, _) -> {
+          timer.cancel();
+          channel.close(new IOException("the exchange has ended"));
+        });
   }
 }

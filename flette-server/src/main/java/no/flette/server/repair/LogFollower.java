@@ -98,6 +98,12 @@ final class LogFollower {
     return lacksSpace;
   }
 
+  /** Returns whether the peer's own log was read to its end while that peer was unavailable. */
+  boolean isPeerReplaced() {
+    List<Integer> filterServers = listFilterServers();
+    return !filterServers.isEmpty() && !filterServers.contains(peer) && !state.hasRescanCursor();
+  }
+
   /** Returns the removed servers that were still available when some entries were last filtered. */
   List<Integer> listRemovedServers() {
     return listFilterServers().stream()

@@ -142,7 +142,10 @@ public final class RepairServices {
     Set<Integer> removedNumbers = new TreeSet<>();
     int unreadCount = 0;
     for (int peer : peerNumbers) {
-      List<Integer> removed = getFollower(peer).listRemovedServers();
+      List<Integer> removed =
+          getFollower(peer).listRemovedServers().stream()
+              .filter(number -> !getFollower(number).isPeerReplaced())
+              .toList();
       removedNumbers.addAll(removed);
       unreadCount += removed.isEmpty() ? 0 : 1;
     }

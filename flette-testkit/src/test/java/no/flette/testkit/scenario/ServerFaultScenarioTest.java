@@ -8,6 +8,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.SplittableRandom;
+import no.flette.server.config.ServerConfig;
 import no.flette.simulation.DelayRange;
 import no.flette.testkit.ExpectedFailure;
 import no.flette.testkit.simulator.SimulatedCluster;
@@ -83,6 +84,39 @@ class ServerFaultScenarioTest {
     reader.awaitSynced();
 
     assertThat(reader.readAllTexts()).containsEntry("plan", "saved in the office");
+  }
+
+  @Test
+  void removalOfDrainedServersBesideAMissingOneRaisesNoQuorum() throws IOException {
+    startCluster(21);
+    writer.writeText("plan", "text");
+    cluster.awaitSynced();
+    cluster.getServer(0).getNode().crashNode();
+    cluster.getWorld().runFor(ServerConfig.DEFAULT.repairAfter().plusMinutes(1));
+    for (boolean isRemoval : List.of(false, true)) {
+      writer.awaitResult(() ->
+          cluster
+              .changeMembership(
+                  writer,
+                  edit -> {
+                    for (int number = 12; number < 21; number++) {
+                      if (isRemoval) {
+                        edit.removeServer(number);
+                      } else {
+                        edit.setServerDraining(number, true);
+                      }
+                    }
+                  })
+              .thenApply(_ -> true));
+      cluster.getWorld().runFor(Duration.ofSeconds(20));
+    }
+    cluster.getServer(1).getNode().crashNode();
+
+    long startNanos = cluster.getWorld().getNanos();
+    reader.awaitSynced();
+
+    assertThat(Duration.ofNanos(cluster.getWorld().getNanos() - startNanos))
+        .isLessThan(Duration.ofSeconds(30));
   }
 
   @Test
