@@ -17,6 +17,7 @@ import no.flette.device.index.IndexCursor;
 import no.flette.device.index.LocalFile;
 import no.flette.device.index.ReplacedDots;
 import no.flette.device.work.FolderContext;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Decides whether the grid still has the bytes of a local file (I8). The servers keep a version for
@@ -28,12 +29,18 @@ final class RetentionTracker {
   private static final long MIN_POLL_MILLIS = 500;
   private static final long MAX_POLL_MILLIS = 10_000;
   private static final int PAGE_ENTRY_COUNT = 256;
+  private static final long IDLE_WRITE_INTERVAL_MILLIS = Duration.ofHours(1).toMillis();
 
   private final FolderContext context;
   private final FolderIndex index;
 
   /** Oldest first. The last is that of the latest check, and stands for all other dots. */
   private List<ReplacedDots> groups;
+
+  /** The knowledge and the time of the last stored check. */
+  private @Nullable DotSet storedKnowledge;
+
+  private long storedMillis;
 
   /**
    * Without a disconnection or a suspend since the last barrier, the feeds have kept the index
@@ -172,9 +179,18 @@ final class RetentionTracker {
     setGroups(updated);
   }
 
+  /**
+   * An idle index is rarely written. An older stored time only makes the device keep more files.
+   */
   private void setGroups(List<ReplacedDots> newGroups) {
     groups = newGroups;
-    index.getJournal().putReplacedDots(newGroups);
+    long checkMillis = newGroups.getLast().afterMillis();
+    if (!index.getKnowledge().equals(storedKnowledge)
+        || Math.abs(checkMillis - storedMillis) >= IDLE_WRITE_INTERVAL_MILLIS) {
+      storedKnowledge = index.getKnowledge();
+      storedMillis = checkMillis;
+      index.getJournal().putReplacedDots(newGroups);
+    }
   }
 
   private ReplacedDots createGroup(long afterMillis) {

@@ -171,6 +171,19 @@ class LastCopyScenarioTest extends BaseHistoryScenarioTest {
   }
 
   @Test
+  void retentionCheckOfAnIdleFolderCommitsNothing() throws IOException {
+    startShortRetentionCluster();
+    writeAndSync(alpha, "plan", "text");
+    runFor(COLLECTION_SECONDS);
+    List<OperationHook.Operation> operations = new ArrayList<>();
+    gamma.getNode().setOperationHook((operation, _, _) -> operations.add(operation));
+
+    runFor(10);
+
+    assertThat(operations).doesNotContain(OperationHook.Operation.STORE_COMMIT);
+  }
+
+  @Test
   void discardKeepsEverySpooledSave() throws IOException {
     writeAndSync(alpha, "plan", "base");
     changeMembership(edit -> edit.grantAccess(gamma.getDeviceName(), getFolderId(), false));
