@@ -25,6 +25,7 @@ In the order of the README's known issues. Scripts are in `regressions/`.
 | A non-blocking open | `nonblocking_open_fails.py`, a race |
 | The backlog of a new device | `BacklogDeadlineScenarioTest` |
 | A signed commit without write access | `signed_commit_on_read_only_device.py` |
+| Repeated starts without free space | `repeated_restart_without_free_space.py` |
 | The limit of checkpoints | `checkpoint_limit.py` |
 
 ## Earlier sweeps

@@ -7,6 +7,7 @@ import java.util.Optional;
 import java.util.SequencedSet;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Supplier;
 import no.flette.platform.Clock;
 import no.flette.platform.Scheduler;
@@ -46,12 +47,15 @@ public final class DiskMonitor {
   private final SequencedSet<Operation> writes = new LinkedHashSet<>();
   private final SequencedSet<Operation> requests = new LinkedHashSet<>();
   private final SequencedSet<Operation> timeouts = new LinkedHashSet<>();
+  private final AtomicBoolean hasNewProgress = new AtomicBoolean();
+  private long progressNanos;
   private Runnable listener = () -> {};
   private boolean isCheckScheduled;
 
   DiskMonitor(Scheduler scheduler, Clock clock) {
     this.scheduler = scheduler;
     this.clock = clock;
+    progressNanos = clock.getMonotonicNanos();
   }
 
   /** Sets the callback that runs repeatedly during a stall. */
@@ -119,7 +123,17 @@ public final class DiskMonitor {
   }
 
   private boolean isReadStalled() {
-    return isOverdue(reads, STALL_TIMEOUT);
+    return isOverdue(reads, STALL_TIMEOUT) && !hasRecentProgress();
+  }
+
+  /** Reports that one range of a read has ended. Thread-safe. */
+  void reportProgress() {
+    hasNewProgress.set(true);
+  }
+
+  /** A read of many ranges from a slow disk, or one that waits behind it, is no stall. */
+  private boolean hasRecentProgress() {
+    return clock.getMonotonicNanos() - progressNanos < STALL_TIMEOUT.toNanos();
   }
 
   private <T> CompletableFuture<T> trackOperation(Set<Operation> set, CompletableFuture<T> result) {
@@ -139,7 +153,10 @@ public final class DiskMonitor {
 
   private void checkOperations() {
     isCheckScheduled = false;
-    while (isOverdue(timeouts, STALL_TIMEOUT)) {
+    if (hasNewProgress.getAndSet(false)) {
+      progressNanos = clock.getMonotonicNanos();
+    }
+    while (isOverdue(timeouts, STALL_TIMEOUT) && !hasRecentProgress()) {
       timeouts.removeFirst().onTimeout.run();
     }
     if (findStall().isPresent()) {

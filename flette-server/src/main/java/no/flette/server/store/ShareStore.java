@@ -278,6 +278,7 @@ public final class ShareStore implements Closeable {
                 List<ByteString> shares = new ArrayList<>(ranges.size());
                 for (int i = 0; i < ranges.size(); i++) {
                   shares.add(reader.readRange(ranges.get(i), extents.get(i)));
+                  diskMonitor.reportProgress();
                 }
                 return shares;
               }
