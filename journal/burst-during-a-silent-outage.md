@@ -16,5 +16,8 @@ forbids.
 copy is made of a new file that waits for a slot or is part of an import, or of an unread file whose read may give it another
 base.
 
+**Still open.** On real processes, `burst_during_silent_outage.py` still lost 3 of its 180 saves of existing files in one run. That was
+not traced.
+
 **Test.** `QueuedSaveScenarioTest.burstsOfSavesBeforeALostLinkIsDetectedAreKept`.
 `burstsOfNewFilesBeforeALostLinkIsDetectedAreKept` is the expected failure for new files.

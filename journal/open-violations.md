@@ -6,7 +6,7 @@ In the order of the README's known issues. Scripts are in `regressions/`.
 
 | Bug | Test |
 |---|---|
-| A burst of new files before a silent outage is detected | `QueuedSaveScenarioTest#burstsOfNewFilesBeforeALostLinkIsDetectedAreKept` |
+| A burst of saves before a silent outage is detected | `QueuedSaveScenarioTest#burstsOfNewFilesBeforeALostLinkIsDetectedAreKept`; `burst_during_silent_outage.py`, a race |
 | An editor that shows no sign of its document | `LocklessEditorScenarioTest#staleSave*` |
 | A partial or slow restore | Three in `StalledRestoreScenarioTest` |
 | A slow removal of the root | Two in `UnintendedDeleteScenarioTest`; `slow_root_removal.py` |
