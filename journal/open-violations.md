@@ -28,6 +28,19 @@ In the order of the README's known issues. Scripts are in `regressions/`.
 | Repeated starts without free space | `repeated_restart_without_free_space.py` |
 | The limit of checkpoints | `checkpoint_limit.py` |
 
+## Simulator, commit 237013b
+
+26 of seeds 1 to 10,000 fail, against 5 on 4e3d4e6, so the fixes have added causes. None has an expected failure yet. Replay them on that commit.
+
+| Count | Seeds | Check | Finding |
+|---|---|---|---|
+| 12 | 1625, 2393, 3868, 5447, 5598, 5677, 5713, 8551, 8555, 8858, 9457, 9989 | I10 | An edit, or in 9457 a move, has no user's action. Not traced. In an earlier seed, the edit of a conflict copy published its main file again. |
+| 7 | 3847, 4263, 4271, 6143, 6320, 8399, 9461 | Race | After `mv D F` against `mv D/a.dwg D/c.dwg`, the file stays in `D`. Probably new: `FollowUps.isLeftBehind` takes a clone's move for the renamer's own, because it compares device names. |
+| 4 | 1911, 3989, 6590, 9641 | P2 | A replaced or deleted version is shown, or flagged against its successor. In 1911 a moved file is renamed back over its own edited old path. The others were not traced. |
+| 1 | 8013 | P3 | A device has only the conflict copy of a version. Not traced. |
+| 1 | 3768 | P5 | Two changes stay queued. Not traced. |
+| 1 | 5290 | Rename | A delete precedes its new name. Not traced. |
+
 ## Earlier sweeps
 
 The wider checks were kept although they fail, so that the failures stay visible. The causes below were read from traces, and no

@@ -1,4 +1,4 @@
-"""On a full grid, the delete of a directory syncs also if its user renamed it before (OP43); needs unshare."""
+"""On a full grid, the delete of a directory syncs also if its user renamed it before; needs unshare."""
 from harness import *
 
 is_control, violations = "control" in sys.argv[1:], []

@@ -1,4 +1,4 @@
-"""New modification times of files that many devices have created with equal bytes are published, and stop no daemon (CO36, CO49)."""
+"""New modification times of files that many devices have created with equal bytes are published, and stop no daemon."""
 from harness import *
 
 # The control has 8 equal versions of each file, instead of 9.
