@@ -67,7 +67,8 @@ final class RenameGraph {
     if (version.path.equals(path) || version.deferredPaths.contains(path)) {
       return true;
     }
-    if (renames.isEmpty() || !hasSameExtension(version.path, path)) {
+    if (renames.isEmpty()
+        || !(hasSameExtension(version.path, path) || regainsExtension(version, path))) {
       return false;
     }
     // No user renames a file to the name of a copy.
@@ -129,12 +130,23 @@ final class RenameGraph {
     return oldNames;
   }
 
-  /** A device can publish two changes of the extension, with an edit between them, as one move. */
+  /**
+   * Returns whether the file of {@code alias} had the extension of {@code path}, and got it back
+   * after an edit and before the publication of {@code alias}. A device publishes that as one move
+   * and an edit.
+   */
   private static boolean regainsExtension(Write alias, String path) {
-    return alias.possibleChildren.stream()
-        .flatMap(edit -> edit.renameTargets.stream())
-        .anyMatch(target ->
-            target.sequence < alias.publishedSequence && hasSameExtension(target.path, path));
+    long endSequence = Math.min(alias.publishedSequence, alias.acknowledgedSequence);
+    Function<Write, Stream<Write>> listSuccessors =
+        write ->
+            Stream.concat(write.possibleChildren.stream(), write.renameTargets.stream())
+                .filter(next -> next.machine.equals(alias.machine) && next.sequence < endSequence);
+    return listRenameAncestors(alias).stream().anyMatch(old -> hasSameExtension(old.path, path))
+        && computeClosure(alias, listSuccessors).stream()
+            .anyMatch(target ->
+                target.rename != null
+                    && target.contentId != alias.contentId
+                    && hasSameExtension(target.path, path));
   }
 
   /** Returns {@code version} and the writes that it may have been renamed from. */

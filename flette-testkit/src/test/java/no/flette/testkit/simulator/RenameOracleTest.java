@@ -96,6 +96,41 @@ class RenameOracleTest {
     assertRejected(Invariant.P5_VISIBLE);
   }
 
+  @Test
+  void versionFollowsOnlyUnpublishedRenamesThroughAnotherExtension() {
+    Write first = renameFile("x", ORIGINAL, "b.txt");
+    history.addWrite("x", new VersionKey("b.txt", 2), List.of(first.getKey()));
+    history.addWrite("x", new VersionKey("b.txt", 3), List.of(new VersionKey("b.txt", 2)));
+    long sequence = history.advanceSequence();
+    renameFile("x", new VersionKey("b.txt", 3), "c.dwg");
+    assertThat(history.findVersions(new VersionKey("c.dwg", 1))).containsExactly(first);
+    assertThat(history.findVersions(new VersionKey("d.dwg", 1))).isEmpty();
+    assertRejected(Invariant.P2_REPLACED, new VersionKey("c.dwg", 1), new VersionKey("c.dwg", 3));
+    first.publishedSequence = sequence;
+    assertThat(history.findVersions(new VersionKey("c.dwg", 1))).isEmpty();
+  }
+
+  @Test
+  void editUnderAnotherExtensionReplacesAConcurrentlyRenamedVersionOnlyAsPartOfOneMove() {
+    renameFile("y", ORIGINAL, "e.dwg");
+    Write first = renameFile("x", ORIGINAL, "b.txt");
+    history.addWrite("x", new VersionKey("b.txt", 2), List.of(first.getKey()));
+    history.addWrite("x", new VersionKey("b.txt", 3), List.of(new VersionKey("b.txt", 2)));
+    assertRejected(Invariant.P6_INTACT, new VersionKey("b.txt", 3));
+    renameFile("x", new VersionKey("b.txt", 3), "c.dwg");
+    assertAccepted(new VersionKey("c.dwg", 3));
+  }
+
+  /** Records an unacknowledged rename of {@code source}, and returns the write of its new name. */
+  private Write renameFile(String machine, VersionKey source, String targetPath) {
+    Write delete =
+        history.addWrite(machine, new VersionKey(source.path(), Write.NO_CONTENT), List.of(source));
+    Write target =
+        history.addWrite(machine, new VersionKey(targetPath, source.contentId()), List.of());
+    history.pairWrites(history.renames.addRename(source.path(), targetPath, false), delete, target);
+    return target;
+  }
+
   private Write changeOriginal(String machine, int contentId) {
     return history.addWrite(machine, new VersionKey(PATH, contentId), List.of(ORIGINAL));
   }
