@@ -1,5 +1,6 @@
 package no.flette.testkit.simulator;
 
+import no.flette.grid.trust.Membership;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.MessageLite;
 import java.io.IOException;
@@ -194,9 +195,13 @@ final class PublicationMonitor implements SimulatedNetwork.FrameObserver {
     return SegmentCodec.decodeSegment(parsed, DotSet.EMPTY).additions();
   }
 
-  /** The spare device never loses its access. */
+  /** The faults never restrict the spare device, and a script restricts only one device. */
   private FolderKeys loadKeys() {
-    var identity = context.getSpareDevice().getIdentity();
-    return context.cluster.getLatestMembership().listFolders(identity).getFirst().keys();
+    Membership membership = context.cluster.getLatestMembership();
+    return context.cluster.getDevices().stream()
+        .flatMap(device -> membership.listFolders(device.getIdentity()).stream())
+        .findFirst()
+        .orElseThrow()
+        .keys();
   }
 }
