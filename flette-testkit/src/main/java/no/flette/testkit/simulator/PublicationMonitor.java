@@ -1,5 +1,6 @@
 package no.flette.testkit.simulator;
 
+import java.util.Objects;
 import no.flette.grid.trust.Membership;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.MessageLite;
@@ -46,7 +47,7 @@ final class PublicationMonitor implements SimulatedNetwork.FrameObserver {
   private final Map<ByteString, PreparedSegment> preparedById = new HashMap<>();
   private final Set<ByteString> committedIds = new HashSet<>();
   private final Set<FileId> directoryIds = new HashSet<>();
-  private final Set<PublishedMove> publishedMoves = new HashSet<>();
+  private final Map<PublishedMove, Long> sealSequencesByMove = new HashMap<>();
   private final Set<StoredShare> storedShares = new HashSet<>();
   private final Map<String, Long> publishedBytesByPath = new HashMap<>();
   private final Map<Integer, FolderKeys> keysByEpoch = new HashMap<>();
@@ -165,8 +166,9 @@ final class PublicationMonitor implements SimulatedNetwork.FrameObserver {
     } else if (item instanceof Item.Location move
         && !move.shownDots().isEmpty()
         && !directoryIds.contains(fileId)) {
-      oracle.checkMove(
-          path, move.depth(), !publishedMoves.add(new PublishedMove(author, fileId, path)));
+      Long previousSequence =
+          sealSequencesByMove.put(new PublishedMove(author, fileId, path), segment.sequence());
+      oracle.checkMove(path, move.depth(), Objects.requireNonNullElse(previousSequence, 0L));
     } else if (item instanceof Item.File || item instanceof Item.Symlink) {
       if (record.lineage().originalDot() == null) {
         oracle.checkEdit(path, contentIds);

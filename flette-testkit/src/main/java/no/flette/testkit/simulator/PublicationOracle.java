@@ -48,8 +48,13 @@ record PublicationOracle(
     }
   }
 
-  /** Checks a user's move to {@code path}, as opposed to a follow-up. */
-  void checkMove(String path, int depth, boolean isRepeated) {
+  /**
+   * Checks a user's move to {@code path}, as opposed to a follow-up.
+   *
+   * @param previousSequence when this machine last sealed a move of that file to {@code path}, or 0
+   */
+  void checkMove(String path, int depth, long previousSequence) {
+    boolean isRepeated = previousSequence > 0;
     List<Write> targets =
         listWrites(write ->
             write.rename != null
@@ -61,7 +66,8 @@ record PublicationOracle(
     if ((isRepeated || (depth == 0 && !isQueuedDeleteInRenamedDirectory(path)))
         && WorkingCopyReader.isRecorded(path)
         && targets.stream()
-            .noneMatch(write -> !isRepeated || write.isRepeatable || !write.isPublished())) {
+            .noneMatch(write ->
+                write.sequence > previousSequence || write.isRepeatable || !write.isPublished())) {
       throw createViolation(isRepeated ? "another move" : "a move", path);
     }
     targets.stream().filter(write -> write.path.equals(path)).forEach(this::markPublished);

@@ -77,10 +77,22 @@ class PublicationOracleTest {
   @Test
   void renameExplainsOneMove() {
     history.addWrite("x", KEY, List.of());
-    assertUnexplained(() -> createOracle("y").checkMove("b.dwg", 0, false));
+    assertUnexplained(() -> createOracle("y").checkMove("b.dwg", 0, 0));
     renameFile();
-    createOracle("y").checkMove("b.dwg", 0, false);
-    assertUnexplained(() -> createOracle("y").checkMove("b.dwg", 0, true));
+    long sequence = history.advanceSequence();
+    createOracle("y").checkMove("b.dwg", 0, 0);
+    assertUnexplained(() -> createOracle("y").checkMove("b.dwg", 0, sequence));
+  }
+
+  @Test
+  void renameExplainsOneMoveOfEachFileOfAConflict() {
+    history.addWrite("x", KEY, List.of());
+    long earlierMoveSequence = history.advanceSequence();
+    renameFile();
+    long sequence = history.advanceSequence();
+    createOracle("y").checkMove("b.dwg", 0, 0);
+    createOracle("y").checkMove("b.dwg", 0, earlierMoveSequence);
+    assertUnexplained(() -> createOracle("y").checkMove("b.dwg", 0, sequence));
   }
 
   @Test
