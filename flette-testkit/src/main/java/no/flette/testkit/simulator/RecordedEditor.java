@@ -137,8 +137,7 @@ final class RecordedEditor {
                     && !workstation.wasOpenSince(path, Long.MAX_VALUE - 1));
     Write delete = recordDelete(source);
     Write save = moveOver(source.diskPath(), target, source.key().contentId());
-    context.history.pairWrites(
-        context.history.renames.addRename(source.diskPath(), target, false), delete, save);
+    context.history.pairWrites(addRename(source.diskPath(), target, false), delete, save);
     copies.stream()
         .filter(copy -> copy.role() == Role.CONFLICT_COPY)
         .flatMap(copy -> context.history.findVersions(copy.key()).stream())
@@ -161,10 +160,25 @@ final class RecordedEditor {
    * write replaced. Moving the same bytes back to that path is then no change to the clone.
    */
   private boolean undoesInheritedWrite(VersionKey key) {
+    return context.history.findVersions(key).stream()
+        .flatMap(version -> version.possibleChildren.stream())
+        .anyMatch(listQueuedInheritedWrites()::contains);
+  }
+
+  /** An inherited write at either path is an unpublished change, like one of the user's own. */
+  private RenameGraph.Rename addRename(String source, String target, boolean isDirectory) {
+    RenameGraph.Rename rename = context.history.renames.addRename(source, target, isDirectory);
+    rename.isAmbiguous =
+        listQueuedInheritedWrites().stream()
+            .anyMatch(write ->
+                Oracle.areRelated(write.path, source) || Oracle.areRelated(write.path, target));
+    return rename;
+  }
+
+  private List<Write> listQueuedInheritedWrites() {
     return workstation.acknowledgedSequence <= workstation.indexResetSequence
-        && context.history.findVersions(key).stream()
-            .flatMap(version -> version.possibleChildren.stream())
-            .anyMatch(workstation.inheritedWrites::contains);
+        ? workstation.inheritedWrites
+        : List.of();
   }
 
   void renameDirectory(String source, String target) throws IOException {
@@ -184,7 +198,7 @@ final class RecordedEditor {
       String path = target + version.key().path().substring(source.length());
       savesByDelete.put(recordDelete(version), recordSave(path, version.key().contentId(), null));
     }
-    RenameGraph.Rename rename = context.history.renames.addRename(source, target, true);
+    RenameGraph.Rename rename = addRename(source, target, true);
     savesByDelete.forEach((delete, save) -> context.history.pairWrites(rename, delete, save));
   }
 

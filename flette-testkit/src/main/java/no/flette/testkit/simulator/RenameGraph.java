@@ -23,8 +23,8 @@ final class RenameGraph {
     final boolean isDirectory;
 
     /**
-     * Whether an application used its paths, or the device could not read them, before its
-     * acknowledgement.
+     * Whether an application used its paths, the device could not read them, or they had an
+     * inherited change, before its acknowledgement.
      */
     boolean isAmbiguous;
 
