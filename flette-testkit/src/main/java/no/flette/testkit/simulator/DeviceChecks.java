@@ -130,7 +130,8 @@ final class DeviceChecks {
     checkConflictFlags(shown);
     for (ShownVersion version : shown) {
       VersionKey published = new VersionKey(version.publishedPath(), version.key().contentId());
-      if (!summary.add(published.toString()) || version.role() == Role.INCOMING_COPY) {
+      if ((!summary.add(published.toString()) || version.role() == Role.INCOMING_COPY)
+          && !workstation.isOutsideUnmatchedInclude(version.publishedPath())) {
         throw new Violation(Invariant.P2_REPLACED, workstation.name + " has surplus " + version);
       }
     }

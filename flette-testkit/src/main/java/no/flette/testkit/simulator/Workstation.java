@@ -129,6 +129,17 @@ final class Workstation {
         || context.history.renames.listConnectedPaths(path).stream().allMatch(paths::containsPath);
   }
 
+  /**
+   * Returns whether the device must neither update nor remove {@code path}, and reports that. Its
+   * files are checked once the device selects everything.
+   */
+  boolean isOutsideUnmatchedInclude(String path) {
+    return selection.isIncluded()
+        && !selection.containsPath(path)
+        && device.getFolderStatus().problems().stream()
+            .anyMatch(problem -> problem.contains("matches the included path"));
+  }
+
   /** Restarts the daemon with {@code newSelection}, as the command does. */
   void changeSelection(SelectedPaths newSelection) {
     if (!newSelection.equals(selection)) {
