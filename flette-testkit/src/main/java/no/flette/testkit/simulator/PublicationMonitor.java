@@ -1,7 +1,5 @@
 package no.flette.testkit.simulator;
 
-import java.util.Objects;
-import no.flette.grid.trust.Membership;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.MessageLite;
 import java.io.IOException;
@@ -10,6 +8,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import no.flette.core.ChunkRef;
@@ -31,6 +30,7 @@ import no.flette.grid.proto.Frame;
 import no.flette.grid.proto.RangeProto;
 import no.flette.grid.proto.Request;
 import no.flette.grid.proto.Share;
+import no.flette.grid.trust.Membership;
 import no.flette.simulation.SimulatedNetwork;
 import no.flette.simulation.SimulatedNode;
 

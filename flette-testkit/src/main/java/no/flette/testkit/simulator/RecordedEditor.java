@@ -131,10 +131,9 @@ final class RecordedEditor {
 
   void renameFile(ShownVersion source, String target) throws IOException {
     List<ShownVersion> copies =
-        workstation.reader.listVersions(
-            path ->
-                WorkingCopyReader.removeCopyMarkers(path).equals(source.diskPath())
-                    && !workstation.wasOpenSince(path, Long.MAX_VALUE - 1));
+        workstation.reader.listVersions(path ->
+            WorkingCopyReader.removeCopyMarkers(path).equals(source.diskPath())
+                && !workstation.wasOpenSince(path, Long.MAX_VALUE - 1));
     Write delete = recordDelete(source);
     Write save = moveOver(source.diskPath(), target, source.key().contentId());
     context.history.pairWrites(addRename(source.diskPath(), target, false), delete, save);
