@@ -191,11 +191,9 @@ final class FollowUps {
     if (location != null
         && FileState.getMove(location).depth() == 0
         && Objects.requireNonNull(index.findFile(vacancy.directoryId())).listLocations().stream()
-            .anyMatch(rename ->
-                FileState.getMove(rename).sourcePath().equals(vacatedPath)
-                    && rename.author().equals(location.author())
-                    && rename.timeMillis() <= location.timeMillis())) {
-      return false; // The renamer has moved it into a new directory that is still unpublished.
+            .filter(rename -> FileState.getMove(rename).sourcePath().equals(vacatedPath))
+            .anyMatch(rename -> mayEnterUnpublishedDirectory(location, rename))) {
+      return false;
     }
     return switch (vacancy.scope()) {
       case ALL_ENTRIES -> true;
@@ -204,6 +202,18 @@ final class FollowUps {
               .anyMatch(version -> version.author().equals(context.deviceName()));
       case NO_ENTRIES -> false;
     };
+  }
+
+  /**
+   * Returns whether the author of {@code rename} may have made {@code move} afterwards, into a new
+   * directory with the old name. If that author is this device, {@link #planFollowUp} sees the
+   * directory's row, so a move by another replica is one of a clone and is concurrent.
+   */
+  private boolean mayEnterUnpublishedDirectory(Version move, Version rename) {
+    return rename.author().equals(move.author())
+        && rename.timeMillis() <= move.timeMillis()
+        && (rename.dot().replicaId() == move.dot().replicaId()
+            || !move.author().equals(context.deviceName()));
   }
 
   private @Nullable FileMove planFollowUp(String path) {

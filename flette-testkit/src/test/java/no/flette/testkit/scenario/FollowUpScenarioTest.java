@@ -56,6 +56,36 @@ class FollowUpScenarioTest extends BaseScenarioTest {
     assertEverywhere(Map.of("Archive/plan", "old", "Current/plan", "new"));
   }
 
+  @Test
+  void renamersMoveStaysWhileTheNewDirectoryIsUnreadable() throws IOException {
+    writeFiles(alpha, Map.of("Current/plan", "old", "Inbox/plan", "new"));
+    runFor(3);
+    setPaused(alpha, true);
+    renameAndSettle(alpha, "Current", "Archive");
+    alpha.getDisk().createDirectory("Current");
+    renameAndSettle(alpha, "Inbox/plan", "Current/plan");
+    alpha.getDisk().makeUnreadable("Current");
+    setPaused(alpha, false);
+    runFor(40);
+    alpha.getDisk().makeAllReadable();
+    syncAfterDelay();
+    assertEverywhere(Map.of("Archive/plan", "old", "Current/plan", "new"));
+  }
+
+  @Test
+  void moveByACloneOfTheRenamerFollowsTheRename() throws IOException {
+    writeFiles(alpha, Map.of("Draft/plan", "plan", "Draft/notes", "notes"));
+    SimulatedDevice clone = cluster.cloneDevice(alpha);
+    cluster.startAll();
+    syncAfterDelay();
+    setPaused(clone, true);
+    renameAndSettle(alpha, "Draft", "Final");
+    renameAndSettle(clone, "Draft/plan", "Draft/site");
+    setPaused(clone, false);
+    syncAfterDelay();
+    assertEverywhere(Map.of("Final/site", "plan", "Final/notes", "notes"));
+  }
+
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void newFileInARetainedDirectoryStays(boolean isStopped) throws IOException {
