@@ -12,6 +12,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
+import no.flette.core.DotSet;
 import no.flette.core.Item;
 import no.flette.core.PathKeys;
 import no.flette.core.Permissions;
@@ -20,6 +21,7 @@ import no.flette.device.index.DirectoryInodes;
 import no.flette.device.index.Entry;
 import no.flette.device.index.FolderIndex;
 import no.flette.device.index.LocalFile;
+import no.flette.device.index.MergedMoves;
 import no.flette.device.index.MoveJournal;
 import no.flette.device.index.Snapshot;
 import no.flette.device.index.SpooledFile;
@@ -62,6 +64,7 @@ final class RenameDetector {
     final @Nullable String diskName;
     final boolean isDirectory;
     final Suspensions.Suspension suspension;
+    final DotSet earlierDots;
     List<RenameProbe.Source> sources;
 
     /** What the scan found at the target; null for a move of the previous run. */
@@ -81,6 +84,12 @@ final class RenameDetector {
       this.diskName = diskName;
       this.isDirectory = sources.getFirst().stat().type() == FileStat.Type.DIRECTORY;
       this.sources = sources;
+      this.earlierDots =
+          isDirectory
+              ? index.getKnowledge()
+              : sources.stream()
+                  .map(source -> new MergedMoves(index).getShownDots(source.path()))
+                  .reduce(DotSet.EMPTY, DotSet::computeUnion);
       List<String> roots =
           Stream.concat(sources.stream().map(RenameProbe.Source::path), Stream.of(targetPath))
               .toList();
@@ -400,6 +409,7 @@ final class RenameDetector {
             rename.diskName,
             rename.isDirectory,
             rename.successor,
+            rename.earlierDots,
             rename.suspension.generation),
         () -> {
           for (PathTask task : streamTasks(rename).filter(task -> task.change != null).toList()) {

@@ -34,12 +34,15 @@ final class RowMover {
    * A rename that has happened on disk.
    *
    * @param diskName the new name on disk, if it is not in NFC
+   * @param earlierDots includes the conflict copies and unselected versions that the source had
+   *     when the rename was found. The move protects no later one from a delete.
    */
   record Request(
       MoveJournal.Move move,
       @Nullable String diskName,
       boolean isDirectory,
       RenameProbe.@Nullable Successor successor,
+      DotSet earlierDots,
       long generation) {
     /**
      * Returns the new path of a row. One in the successor was written after the rename, and stays.
@@ -111,7 +114,7 @@ final class RowMover {
     for (String path : request.isDirectory() ? List.<String>of() : root.copyPaths()) {
       LocalFile copy = Objects.requireNonNull(index.getEntry(path).local());
       if (copy.isConflictCopy() && !copy.isRemoved()) {
-        shownDots = shownDots.computeUnion(copy.base());
+        shownDots = shownDots.computeUnion(copy.base().intersect(request.earlierDots()));
       }
     }
     moveEntry(
@@ -150,7 +153,8 @@ final class RowMover {
       } else if (!targetPath.equals(entry.path())) {
         int depth = PathKeys.countLevels(entry.path()) - rootLevel;
         DotSet shownDots =
-            getShownDots(entry.path(), targetPath).computeUnion(getUnselectedDots(entry));
+            getShownDots(entry.path(), targetPath)
+                .computeUnion(getUnselectedDots(entry).intersect(request.earlierDots()));
         moveEntry(
             index.getEntry(entry.path()),
             new FileMove(entry.path(), targetPath, depth, shownDots),

@@ -1,0 +1,58 @@
+package no.flette.testkit.scenario;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+
+/** What reaches the old path between a rename and the move of its rows was not renamed. */
+class PendingRenameScenarioTest extends BaseScenarioTest {
+  @Test
+  void unselectedFileThatIsCreatedAfterARenameStaysDeleted() throws IOException {
+    writeFiles(beta, Map.of("Draft/plan", "plan", "Draft/Scans/first", "first"));
+    restartWithSelection(alpha, List.of(), List.of("Draft/Scans"));
+    syncAfterDelay();
+    alpha.getDisk().renamePath("Draft", "Final");
+    cluster.getWorld().runFor(Duration.ofMillis(300));
+    beta.writeText("Draft/Scans/second", "second");
+    beta.awaitAcknowledged();
+    setPaused(beta, true);
+    runFor(5);
+    beta.getDisk().deleteRecursively("Draft");
+    runFor(5);
+    setPaused(beta, false);
+    syncAfterDelay();
+
+    assertThat(gamma.readAllTexts())
+        .isEqualTo(Map.of("Final/plan", "plan", "Final/Scans/first", "first"));
+  }
+
+  @Test
+  void conflictCopyThatIsInstalledAfterARenameStaysDeleted() throws IOException {
+    writeAndSync(alpha, "plan", "original");
+    runFor(3);
+    setPaused(beta, true);
+    beta.writeText("plan", "from beta");
+    runFor(3);
+    // The upload of the edit delays the move by 10 s.
+    cluster.getWorld().getNetwork().limitUplink(alpha.getNode(), 100_000);
+    alpha.getDisk().writeFile("plan", createRandomBytes(300_000, 1));
+    runFor(1);
+    alpha.getDisk().renamePath("plan", "site");
+    runFor(1);
+    setPaused(beta, false);
+    beta.awaitAcknowledged();
+    setPaused(beta, true);
+    beta.getDisk().deleteFile("plan");
+    runFor(60);
+    setPaused(beta, false);
+    syncAfterDelay();
+
+    for (var device : cluster.getDevices()) {
+      assertThat(device.readAllTexts().keySet()).containsExactly("site");
+    }
+  }
+}
