@@ -72,7 +72,9 @@ final class IndexRebuild {
             .openLog()
             .thenAccept(table -> {
               rebuild.matcher().setShownVersions(table);
-              if (!index.getMetadata().isRootIntact() && !index.getMetadata().isJoin()) {
+              if (index.getMetadata().isRebuilding()
+                  && !index.getMetadata().isRootIntact()
+                  && !index.getMetadata().isJoin()) {
                 engine.getRestoreDetector().expectFiles(table);
               }
             });
@@ -185,7 +187,7 @@ final class IndexRebuild {
     if (rebuild.scope().isEmpty()) {
       rebuild.matcher().setShownVersions(ShownVersionTable.EMPTY);
     }
-    shownLog.finishRebuild();
+    shownLog.finishRebuild(!rebuild.scope().isEmpty());
     finishReplay();
     engine.endWaits(WaitCondition.HISTORY_SEARCH);
 

@@ -151,7 +151,11 @@ final class MatchProposer {
   }
 
   private void decideUnmatchedFile(Entry entry, long historyStartMillis) {
-    proposeMatch(entry.path(), rebuild.matcher().findLastMatch(entry));
+    proposeMatch(
+        entry.path(),
+        rebuild
+            .matcher()
+            .findLastMatch(entry, engine.getRestoreDetector().hasFormerContent(entry)));
     if (rebuild.matcher().mustWithhold(entry, historyStartMillis)) {
       // Its directories may have been deleted with it.
       for (String path = entry.path(); !path.isEmpty(); path = PathKeys.getParent(path)) {

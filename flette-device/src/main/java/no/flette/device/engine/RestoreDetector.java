@@ -75,6 +75,14 @@ public final class RestoreDetector {
     forgottenSaves.addSegment(committed);
   }
 
+  /** Returns whether the file of {@code entry} has a content that was replaced at its path. */
+  public boolean hasFormerContent(Entry entry) {
+    LocalFile file = entry.local();
+    return file != null
+        && formerContents.containsContent(
+            entry.path(), file.snapshot().stat(), file.snapshot().hash());
+  }
+
   /** Blocking. */
   public void close() {
     formerContents.writeBeforeClose();

@@ -154,6 +154,16 @@ public final class Journal {
         .toList();
   }
 
+  /** Returns the records of shown versions that the unread roots may need; no bytes if none. */
+  public byte[] getUnmatchedRecords() {
+    return LargeValues.getValue(store, Table.UNMATCHED_RECORDS.getStartKey());
+  }
+
+  public void setUnmatchedRecords(byte[] records) {
+    LargeValues.putValue(store, Table.UNMATCHED_RECORDS.getStartKey(), records);
+    transactions.markDirty();
+  }
+
   public void putBlockedEntry(BlockedEntry entry) {
     putRow(entry.getKey(), entry.encodeValue());
   }

@@ -48,6 +48,7 @@ enum Table {
   RESTORE('B'),
   IGNORE_STATE('W'),
   RESTRICTED_DIRECTORIES('G'),
+  UNMATCHED_RECORDS('U'),
   UNREAD_ROOTS('u');
 
   private static final int DELETE_PAGE_ROW_COUNT = 4096;

@@ -15,7 +15,9 @@ import no.flette.core.Version;
 import no.flette.device.filter.PathFilter;
 import no.flette.device.index.Entry;
 import no.flette.device.index.FolderIndex;
+import no.flette.device.index.IndexMetadata;
 import no.flette.device.index.LocalFile;
+import no.flette.device.index.Snapshot;
 import no.flette.device.reconcile.Step;
 import no.flette.device.recovery.ShownVersion;
 import no.flette.device.recovery.ShownVersionTable;
@@ -23,6 +25,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Finds the version that an unmatched file shows. Reads the index and changes nothing. */
 public final class FileMatcher {
+  /** Copy tools write, and file systems allocate, multiples of this size. */
+  private static final int COPY_BLOCK_BYTES = 512;
 
   private final FolderIndex index;
   private final LogReplay replay;
@@ -61,6 +65,21 @@ public final class FileMatcher {
         && entry.placement().sourcePaths().isEmpty()
         && !entry.path().equals(PathFilter.IGNORE_FILE_PATH)
         && shownVersions.wasShowing(entry.path(), entry.getLive().getFirst().dot());
+  }
+
+  /** Returns the row that the lost index had for a file for which {@link #wasCurrent} holds. */
+  public @Nullable LocalFile findLostRow(Entry entry) {
+    if (!wasCurrent(entry) || !index.isLocalDirectory(PathKeys.getParent(entry.path()))) {
+      return null;
+    }
+    Version version = entry.getLive().getFirst();
+    return new LocalFile(
+        null,
+        DotSet.of(version.dot()),
+        version,
+        Snapshot.ofItem(version.item()).markRacy(),
+        null,
+        false);
   }
 
   /** Compares the file of {@code entry} with the live versions, and with what it last showed. */
@@ -122,17 +141,18 @@ public final class FileMatcher {
         : oldDot;
   }
 
-  /** An older edit gets no base, because it may be a restored file that predates its record. */
-  private Step.@Nullable Match matchEdit(Entry entry, LocalFile file) {
-    if (!index.getMetadata().isRootIntact()
-        || file.isDirectory()
-        || getModifiedMillis(file) <= index.getMetadata().getRebuildStartMillis()) {
+  private Step.@Nullable Match matchEdit(Entry entry, LocalFile file, boolean isFormerContent) {
+    if (index.getMetadata().isJoin() || file.isDirectory()) {
       return null;
     }
+    boolean isSavedDuringRebuild =
+        index.getMetadata().isRootIntact()
+            && getModifiedMillis(file) > index.getMetadata().getRebuildStartMillis();
     return entry.getLive().stream()
         .filter(version ->
             !(version.item() instanceof Item.Directory)
-                && shownVersions.wasShowing(entry.path(), version.dot()))
+                && shownVersions.wasShowing(entry.path(), version.dot())
+                && (isSavedDuringRebuild || !(isFormerContent || mayBeRestored(file, version))))
         .map(version ->
             new Step.Match(
                 new LocalFile(
@@ -147,25 +167,41 @@ public final class FileMatcher {
         .orElse(null);
   }
 
+  /**
+   * Returns whether {@code file} may precede the recorded {@code version}, as in a backup that read
+   * it before the log, or may be the part of it that an aborted restore wrote.
+   */
+  private static boolean mayBeRestored(LocalFile file, Version version) {
+    long size = file.snapshot().stat().size();
+    return getModifiedMillis(file) <= version.timeMillis()
+        || (size % COPY_BLOCK_BYTES == 0 && size < Snapshot.ofItem(version.item()).stat().size());
+  }
+
   private static long getModifiedMillis(LocalFile file) {
     return TimeUnit.NANOSECONDS.toMillis(file.snapshot().stat().modifiedNanos());
   }
 
   /**
-   * Matches a file that no version in the history explains: an edit, or a copy whose unpublished
-   * move could not be recovered.
+   * Matches a file that no version in the history explains: an edit, or a file whose unpublished
+   * move is not recovered. A backup's move may have been published or undone since, so its file
+   * returns to the grid's path. A join leaves all but copies where they are.
+   *
+   * @param isFormerContent whether the working copy had this content at the path and replaced it
    */
-  public Step.@Nullable Match findLastMatch(Entry entry) {
+  public Step.@Nullable Match findLastMatch(Entry entry, boolean isFormerContent) {
     LocalFile file = entry.local();
     if (file == null || !file.hasUnknownBase()) {
       return null;
     }
-    return CopyNames.hasMarker(PathKeys.getName(entry.path()))
-        ? matchReplacedVersion(
-            entry,
-            file,
-            shownVersions.findDot(entry.path(), file.snapshot(), ShownVersion.Kind.MOVED))
-        : matchEdit(entry, file);
+    Dot movedDot = shownVersions.findDot(entry.path(), file.snapshot(), ShownVersion.Kind.MOVED);
+    return CopyNames.hasMarker(PathKeys.getName(entry.path())) || (movedDot != null && isRestore())
+        ? matchReplacedVersion(entry, file, movedDot)
+        : matchEdit(entry, file, isFormerContent);
+  }
+
+  private boolean isRestore() {
+    IndexMetadata metadata = index.getMetadata();
+    return !metadata.isRootIntact() && !metadata.isRootCurrentCopy() && !metadata.isJoin();
   }
 
   /** Reports each unmatched file that shows {@code version} of {@code path}, with its own path. */

@@ -56,8 +56,8 @@ final class IndirectRemovals {
     return !main.isUnpublished() || entry.getLive().size() < 2
         ? List.of()
         : entry.getLive().stream()
-            .filter(version ->
-                !version.dot().equals(shown.dot()) && main.base().containsDot(version.dot()))
+            // Includes the main file's own version, because a copy may have been renamed over it.
+            .filter(version -> main.base().containsDot(version.dot()))
             .map(version -> createRecord(CopyNames.getConflictPath(entry.path(), version), version))
             .toList();
   }

@@ -226,16 +226,23 @@ public final class LostChanges {
     if (main == null || !main.isPublished() || main.isRemoved() || entry.getLive().size() < 2) {
       return DotSet.EMPTY;
     }
+    boolean isMovedCopy =
+        entry.getLive().stream()
+            .anyMatch(
+                version -> main.base().containsDot(version.dot()) && isCopyRemoved(entry, version));
     return DotSet.ofDots(
         entry.getLive().stream()
-            .filter(version -> {
-              String copyPath = CopyNames.getConflictPath(entry.path(), version);
-              return !main.base().containsDot(version.dot())
-                  && index.getEntry(copyPath).local() == null
-                  && isRemoved(copyPath, version);
-            })
+            .filter(version ->
+                !main.base().containsDot(version.dot())
+                    && (isCopyRemoved(entry, version)
+                        || (isMovedCopy && records.wasShowing(entry.path(), version.dot()))))
             .map(Version::dot)
             .toList());
+  }
+
+  private boolean isCopyRemoved(Entry owner, Version version) {
+    String copyPath = CopyNames.getConflictPath(owner.path(), version);
+    return index.getEntry(copyPath).local() == null && isRemoved(copyPath, version);
   }
 
   private boolean isRemoved(String path, Version version) {

@@ -3,6 +3,7 @@ package no.flette.device.recovery;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
@@ -44,6 +45,8 @@ public final class ShownVersionLog {
   private final ShownVersionFile file;
   private final IndirectRemovals indirectRemovals = new IndirectRemovals();
   private List<ShownVersion> unwritten = new ArrayList<>();
+  private ShownVersionTable previousRecords = ShownVersionTable.EMPTY;
+  private final BitSet replacedSlots = new BitSet();
   private long size;
 
   /** Includes the withheld files, which the index does not count. */
@@ -75,15 +78,33 @@ public final class ShownVersionLog {
       needsRewrite = true;
       loadTable(table, 0);
     } else {
-      table.complete(ShownVersionTable.EMPTY);
+      table.complete(loadUnmatchedRecords());
       runStep(Lane.BULK, file::getSize, actualSize -> needsRewrite = actualSize != expectedSize);
     }
     return table;
   }
 
-  /** Drops the records of the previous index. */
-  public void finishRebuild() {
+  /**
+   * Drops the records of the previous index. While some paths are not read, the index keeps the
+   * records that no row has replaced.
+   */
+  public void finishRebuild(boolean hasUnreadRoots) {
+    index
+        .getJournal()
+        .setUnmatchedRecords(
+            hasUnreadRoots ? previousRecords.encodeShownRecords(replacedSlots) : new byte[0]);
+    previousRecords = hasUnreadRoots ? previousRecords : ShownVersionTable.EMPTY;
     scheduleStep();
+  }
+
+  private ShownVersionTable loadUnmatchedRecords() {
+    try {
+      previousRecords =
+          ShownVersionTable.parseLog(index.getJournal().getUnmatchedRecords(), Long.MIN_VALUE);
+    } catch (IOException error) {
+      index.reportDamage("the records of the unread paths are invalid: " + error.getMessage());
+    }
+    return previousRecords;
   }
 
   /** Runs a pending sync at once, so that the next start need not rewrite the log. Blocking. */
@@ -105,6 +126,7 @@ public final class ShownVersionLog {
           if (loaded.getByteCount() == 0) {
             unwritten.addFirst(ShownVersion.WITHHELD_ROOT);
           }
+          previousRecords = loaded;
           table.complete(loaded);
           advanceLog();
         },
@@ -151,6 +173,9 @@ public final class ShownVersionLog {
 
   private void addRecord(ShownVersion shown) {
     unwritten.add(shown);
+    if (previousRecords.getByteCount() > 0) {
+      replacedSlots.set(previousRecords.findSlot(shown.path()));
+    }
     index.getMetadata().setShownLogSize(IndexMetadata.UNKNOWN_SIZE);
     scheduleStep();
   }

@@ -1,8 +1,10 @@
 package no.flette.device.recovery;
 
+import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.IntStream;
@@ -113,10 +115,32 @@ public final class ShownVersionTable {
     if (records.isEmpty()) {
       return ByteBuffer.allocate(0);
     }
-    ByteBuffer block =
-        ByteBuffer.allocate(BLOCK_OVERHEAD_BYTES + records.size() * ShownVersion.RECORD_BYTES);
-    block.putInt(records.size());
+    ByteBuffer block = startBlock(records.size());
     records.forEach(record -> record.writeRecord(block));
+    return finishBlock(block);
+  }
+
+  /** Returns an incomplete log of the shown versions outside {@code omittedSlots}, or no bytes. */
+  byte[] encodeShownRecords(BitSet omittedSlots) {
+    int[] slots =
+        IntStream.range(0, offsets.length)
+            .filter(slot -> isShown(slot) && !omittedSlots.get(slot))
+            .toArray();
+    if (slots.length == 0) {
+      return new byte[0];
+    }
+    ByteBuffer block = startBlock(slots.length + 1);
+    ShownVersion.WITHHELD_ROOT.writeRecord(block);
+    Arrays.stream(slots).forEach(slot -> block.put(log, offsets[slot], ShownVersion.RECORD_BYTES));
+    return ByteString.copyFrom(finishBlock(block)).toByteArray();
+  }
+
+  private static ByteBuffer startBlock(int recordCount) {
+    return ByteBuffer.allocate(BLOCK_OVERHEAD_BYTES + recordCount * ShownVersion.RECORD_BYTES)
+        .putInt(recordCount);
+  }
+
+  private static ByteBuffer finishBlock(ByteBuffer block) {
     return block.putInt(computeChecksum(block.array(), 0, block.position())).flip();
   }
 

@@ -13,10 +13,12 @@ import no.flette.simulation.DelayRange;
 import no.flette.simulation.FileSystemProfile;
 import no.flette.simulation.OperationHook;
 import no.flette.simulation.OperationHook.Operation;
+import no.flette.testkit.simulator.SimulatedCluster;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A lost index together with a second fault: an interrupted install, or unreadable files. */
 class LostIndexScenarioTest extends BaseScenarioTest {
@@ -143,8 +145,10 @@ class LostIndexScenarioTest extends BaseScenarioTest {
     assertEverywhere(Map.of("d/locked", "updated", "d/stale", "updated", "d/new", "new"));
   }
 
-  @Test
-  void directoryThatIsIgnoredAndUnreadableIsMatchedLater() throws IOException {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void directoryThatIsIgnoredAndUnreadableIsMatchedLater(boolean isIgnoreFileDeleted)
+      throws IOException {
     writeAndSync(alpha, "d/file", "first");
     beta.getNode().wipeStores();
     beta.getDisk().makeUnreadable("d");
@@ -157,10 +161,22 @@ class LostIndexScenarioTest extends BaseScenarioTest {
     runFor(20);
 
     beta.getDisk().makeAllReadable();
-    alpha.writeText(".fletteignore", "");
+    if (isIgnoreFileDeleted) {
+      alpha.getDisk().deleteFile(".fletteignore");
+      syncAfterDelay();
+      // A delete of the rules uncovers nothing without the user's consent.
+      assertThat(beta.getProgram().listWithheldPaths(SimulatedCluster.FOLDER)).containsExactly("d");
+      assertThat(alpha.readAllTexts()).isEqualTo(Map.of("d/file", "second"));
+      beta.awaitResult(() -> beta.getProgram().releaseWithheldFiles(SimulatedCluster.FOLDER, true));
+    } else {
+      alpha.writeText(".fletteignore", "");
+    }
     syncAfterDelay();
 
-    assertEverywhere(Map.of("d/file", "second", ".fletteignore", ""));
+    assertEverywhere(
+        isIgnoreFileDeleted
+            ? Map.of("d/file", "second")
+            : Map.of("d/file", "second", ".fletteignore", ""));
   }
 
   @Test

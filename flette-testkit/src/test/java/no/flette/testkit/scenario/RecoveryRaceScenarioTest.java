@@ -65,14 +65,11 @@ class RecoveryRaceScenarioTest extends BaseScenarioTest {
   }
 
   @Test
-  @ExpectedFailure(messagePart = "files on d00")
   void fileThatWasIgnoredDuringARebuildKeepsItsBaseAfterARestart() throws IOException {
     assertIgnoredFileKeepsItsBase(true);
   }
 
-  /** It cannot be told from an older file whose version is no longer in the history. */
   @Test
-  @ExpectedFailure(messagePart = "files on d000")
   void editBeforeTheRebuildReplacesItsPredecessor() throws IOException {
     writeAndSync(alpha, "plan", "first");
     runFor(5);

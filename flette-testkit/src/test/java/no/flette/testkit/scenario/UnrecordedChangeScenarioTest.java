@@ -1,0 +1,136 @@
+package no.flette.testkit.scenario;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.time.Duration;
+import java.util.Map;
+import no.flette.simulation.FileSystemProfile;
+import no.flette.simulation.SimulatedNode;
+import no.flette.testkit.ExpectedFailure;
+import no.flette.testkit.simulator.SimulatedCluster;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** The user of {@code gamma} changes files that its index, lost or restored, does not describe. */
+class UnrecordedChangeScenarioTest extends BaseScenarioTest {
+  private record Backup(Map<String, byte[]> files, SimulatedNode.Snapshot state) {}
+
+  @ParameterizedTest
+  @ValueSource(strings = {"short", "longer than the first version"})
+  void editAfterARestoreReplacesItsPredecessor(String text) throws IOException {
+    writeAndSync(alpha, "plan", "first version");
+    Backup backup = takeBackup();
+    writeAndSync(alpha, "other", "other");
+
+    restoreBackup(backup);
+    gamma.writeText("plan", text);
+    startGamma();
+
+    assertEverywhere(Map.of("plan", text, "other", "other"));
+  }
+
+  @Test
+  void editAfterARestoreConflictsWithAnUnseenVersion() throws IOException {
+    writeAndSync(alpha, "plan", "first");
+    Backup backup = takeBackup();
+    writeAndSync(alpha, "plan", "from alpha");
+
+    restoreBackup(backup);
+    gamma.writeText("plan", "from gamma");
+    startGamma();
+
+    assertConflictEverywhere("plan", "from alpha", "from gamma");
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 4096})
+  void fileThatAnAbortedRestoreTruncatedReplacesNothing(int size) throws IOException {
+    writeAndSync(alpha, "plan", "x".repeat(10_000));
+    Backup backup = takeBackup();
+    backup.files().put("plan", new byte[size]);
+
+    restoreBackup(backup);
+    startGamma();
+
+    assertThat(alpha.readAllTexts()).containsValue("x".repeat(10_000));
+  }
+
+  @Test
+  void collectedVersionInABackupOfARunningFolderReplacesNothing() throws IOException {
+    startCluster(
+        new SimulatedCluster(1, SERVER_COUNT, 3, Duration.ofSeconds(8)), FileSystemProfile.LINUX);
+    writeAndSync(alpha, "plan", "first");
+    writeAndSync(alpha, "plan", "second");
+    Backup backup = takeBackup();
+    backup.files().put("plan", "first".getBytes(StandardCharsets.UTF_8));
+    runFor(120);
+
+    restoreBackup(backup);
+    startGamma();
+
+    assertThat(alpha.readAllTexts()).containsValue("second");
+  }
+
+  @Test
+  void backupWithARenameThatWasUndonePublishesNoDuplicate() throws IOException {
+    writeFiles(alpha, Map.of("Project/plan", "plan", "Project/d/site", "site"));
+    setPaused(gamma, true);
+    gamma.getDisk().renamePath("Project", "Mistake");
+    Backup backup = takeBackup();
+    gamma.getDisk().renamePath("Mistake", "Project");
+    runFor(5);
+    setPaused(gamma, false);
+    syncAfterDelay();
+
+    restoreBackup(backup);
+    startGamma();
+
+    assertEverywhere(Map.of("Project/plan", "plan", "Project/d/site", "site"));
+    assertThat(alpha.listEntries()).doesNotContainKey("Mistake");
+    assertThat(gamma.listEntries()).doesNotContainKey("Mistake");
+  }
+
+  /** It cannot be told from a file that was lost with the index; see journal/lost-deletes.md. */
+  @Test
+  @ExpectedFailure(messagePart = "files on d000")
+  void deleteWhileTheIndexIsMissingIsPublished() throws IOException {
+    writeFiles(alpha, Map.of("deleted", "1", "kept", "2"));
+    loseIndex();
+    gamma.getDisk().deleteFile("deleted");
+
+    startGamma();
+
+    assertEverywhere(Map.of("kept", "2"));
+  }
+
+  private Backup takeBackup() throws IOException {
+    runFor(5);
+    return new Backup(BackupScenarioTest.readFiles(gamma), gamma.getNode().takeSnapshot());
+  }
+
+  /** Restores with a tool that keeps no timestamp. */
+  private void restoreBackup(Backup backup) throws IOException {
+    runFor(5);
+    gamma.getNode().restoreStores(backup.state());
+    gamma.getDisk().replaceRoot();
+    for (Map.Entry<String, byte[]> file : backup.files().entrySet()) {
+      gamma.getDisk().writeFile(file.getKey(), file.getValue());
+    }
+    runFor(5);
+  }
+
+  private void loseIndex() {
+    runFor(5);
+    gamma.getNode().wipeStores();
+  }
+
+  private void startGamma() throws IOException {
+    runFor(5);
+    gamma.startProcess();
+    setPaused(gamma, false);
+    syncAfterDelay();
+  }
+}

@@ -1,0 +1,56 @@
+"""In a folder of 133,000 files, a rebuilding and a new device each show a colleague's saves within 60 s of their acknowledgement."""
+import glob
+
+from harness import *
+
+counts = [int(argument) for argument in sys.argv[1:] if argument.isdigit()]
+FILE_COUNT, DEADLINE_SECONDS, SAVE_INTERVAL_SECONDS, ROUND_COUNT = counts[0] if counts else 133000, 60, 10, 6
+violations = []
+get_path = lambda index: f"projects/{index // 5000}/{index // 100}/{index}.txt"
+
+
+def save_files(colleague, label, index):
+    """Creates one file and edits the file `index`. Returns (path, content, acknowledgement time) for both."""
+    paths = [f"notes/{label}.txt", get_path(index)]
+    for path in paths:
+        colleague.write_file(path, label.encode())
+    assert colleague.wait_for_state("acknowledged", 120)
+    return [(path, label.encode(), get_time()) for path in paths]
+
+
+def measure_delays(colleague, device, first_index):
+    """Starts `device` after round 0 of the saves, and logs each save's delay until it is in the working copy."""
+    pending = save_files(colleague, f"{device.name}-0", first_index)
+    device.start_daemon()
+    start_time, round_index = get_time(), 1
+    while (pending or round_index < ROUND_COUNT) and get_time() - start_time < 300:
+        if round_index < ROUND_COUNT and get_time() - start_time > round_index * SAVE_INTERVAL_SECONDS:
+            pending += save_files(colleague, f"{device.name}-{round_index}", first_index - round_index * (FILE_COUNT // 7))
+            round_index += 1
+        for save in [save for save in pending if device.read_file(save[0]) == save[1]]:
+            pending.remove(save)
+            message = f"{device.name} has {save[1].decode()} at {save[0]} after {get_time() - save[2]:.1f} s"
+            log_message(message)
+            if get_time() - save[2] > DEADLINE_SECONDS:
+                violations.append(message)
+        time.sleep(0.1)
+    violations.extend(f"{device.name} lacks {save[0]}" for save in pending)
+    assert device.wait_for_state("synced", 400)
+    log_message(f"{device.name} is synced")
+
+
+with Cluster("large-backlog", 19700, server_count=10, device_count=3) as cluster:
+    colleague, rebuilding_device, new_device = cluster.devices
+    assert start_nodes(cluster.servers + [colleague, rebuilding_device])
+    for index in range(FILE_COUNT):
+        os.makedirs(os.path.dirname(f"{colleague.root}/{get_path(index)}"), exist_ok=True)
+        with open(f"{colleague.root}/{get_path(index)}", "wb") as stream:
+            stream.write(b"original %d" % index)
+    assert colleague.wait_for_state("acknowledged", 400) and rebuilding_device.wait_for_state("synced", 400)
+    time.sleep(5)
+    rebuilding_device.stop_daemon(signal.SIGTERM)
+    for index_path in glob.glob(f"{rebuilding_device.home}/state/folder-*"):
+        os.remove(index_path)
+    measure_delays(colleague, rebuilding_device, FILE_COUNT - 1)
+    measure_delays(colleague, new_device, FILE_COUNT - 2)
+    exit_with_result(violations + cluster.list_exited_nodes())
