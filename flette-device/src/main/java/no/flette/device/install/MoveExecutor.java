@@ -88,14 +88,23 @@ public final class MoveExecutor {
         fileSystem.renamePath(intermediatePath, request.targetDiskPath());
       }
       FileStat target = fileSystem.statPath(request.targetDiskPath());
-      boolean isMoved =
-          target != null
-              && target.type() == request.snapshot().stat().type()
-              && ((target.inode() != 0 && target.inode() == request.snapshot().stat().inode())
-                  || fileSystem.statPath(request.sourceDiskPath()) == null);
-      return isMoved ? Optional.of(request.snapshot().markRacy()) : Optional.empty();
+      return target != null && isMovedFile(request, target)
+          ? Optional.of(request.snapshot().markRacy())
+          : Optional.empty();
     } catch (IOException _) {
       return Optional.empty();
     }
+  }
+
+  /** A user may have created another file at the source since the move. */
+  private boolean isMovedFile(Request request, FileStat target) throws IOException {
+    Snapshot expected = request.snapshot();
+    if (target.type() != expected.stat().type()) {
+      return false;
+    } else if (target.inode() != 0 && target.inode() == expected.stat().inode()) {
+      return true;
+    }
+    FileStat source = fileSystem.statPath(request.sourceDiskPath());
+    return source == null || (expected.isSameFile(target) && !expected.isSameFile(source));
   }
 }
