@@ -11,11 +11,15 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import no.flette.core.DotSet;
+import no.flette.core.FileState;
 import no.flette.device.disk.DisplacedName;
 import no.flette.device.disk.Orphans;
+import no.flette.device.index.FolderIndex;
 import no.flette.device.index.IndexCursor;
 import no.flette.device.index.LocalFile;
+import no.flette.device.index.Snapshot;
 import no.flette.device.publish.Spool;
 import no.flette.device.work.FolderContext;
 import no.flette.platform.Errors;
@@ -115,13 +119,19 @@ public final class DisplacedFileRecovery {
     if (path != null || !isNeeded) {
       queuedPaths.add(file.orphanPath());
     }
-    if (path != null
-        && file.isSave()
-        && context.index().getEntry(path).getLive().stream()
-            .noneMatch(version -> file.snapshot().hasContentOf(version.item()))) {
+    if (path != null && file.isSave() && !isLive(path, file.snapshot())) {
       state.addDisplacedSave(path, file.orphanPath(), file.snapshot(), DotSet.EMPTY);
     }
     return CompletableFuture.completedFuture(null);
+  }
+
+  /** Returns whether {@code save} is live at {@code path}, or where a file of it has moved. */
+  private boolean isLive(String path, Snapshot save) {
+    FolderIndex index = context.index();
+    return Stream.concat(
+            Stream.of(path), index.listHomeFiles(path).stream().map(FileState::getPath))
+        .flatMap(livePath -> index.getEntry(livePath).getLive().stream())
+        .anyMatch(version -> save.hasContentOf(version.item()));
   }
 
   private void finishPass(List<String> paths) {
