@@ -155,6 +155,7 @@ final class PublishRules {
         && file.isPublished()
         && file.copy() == null
         && facts.isRenamed(present)
+        && !file.snapshot().isSameFile(present.stat())
         && (present.hash() == null || present.hash().equals(file.snapshot().hash()))) {
       // The source is deleted, so a concurrent delete of this version would remove the last copy.
       return new Step.Republish();

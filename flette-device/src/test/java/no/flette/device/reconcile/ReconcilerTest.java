@@ -45,6 +45,7 @@ class ReconcilerTest {
           removed | Observe
           suspected | Observe
           same | UpdateRow
+          same partner | UpdateRow
           edited | Upload
           edited stale | Observe
           edited unselected | Upload
