@@ -17,6 +17,3 @@ devices seal before either has merged the other's record, or if the colleague bo
 tell that from the opposite choice. It loses nothing.
 
 **Test:** `CopyChangeScenarioTest`.
-
-**Open:** If a colleague's version is installed between a copy's edit and its detection, that version gets the substitute (the
-simulator, seed 1836 of `be61caa8`). That is a redundant record, and no test shows it.

@@ -20,6 +20,7 @@ import no.flette.device.reconcile.PublishFacts;
 import no.flette.device.work.FolderContext;
 import no.flette.platform.Lane;
 import no.flette.platform.fs.FileSystem;
+import org.jspecify.annotations.Nullable;
 
 /** Lets the main file of a conflict decide what a user's change of one of its copies means. */
 record CopyOwners(EngineState state) {
@@ -138,6 +139,35 @@ record CopyOwners(EngineState state) {
                 probe -> state.scans().scanPath(probe.path(), lane, context.getGeneration())));
   }
 
+  /**
+   * Records that the copies at {@code copyPaths} were changed before an install replaced {@code
+   * previous}, so that their user has not chosen the installed version.
+   *
+   * @param previous null if there was no main file
+   */
+  void markEarlierChanges(@Nullable LocalFile previous, List<String> copyPaths) {
+    for (String path : copyPaths) {
+      LocalFile copy = state.context().index().getEntry(path).local();
+      if (copy != null && copy.isConflictCopy() && !copy.hasChosenBase()) {
+        DotSet ownerBase = previous == null ? DotSet.EMPTY : previous.getOwnBase();
+        state
+            .table()
+            .setRow(path, copy.withChosenBase(ownerBase.isEmpty() ? copy.base() : ownerBase));
+      }
+    }
+  }
+
+  /**
+   * Call when the delete of {@code ownerPath} is sealed: its removed copies have chosen no file.
+   */
+  void clearChosenBases(String ownerPath) {
+    for (String path : state.context().index().getEntry(ownerPath).copyPaths()) {
+      if (getRow(path).isRemoved()) {
+        state.table().setRow(path, getRow(path).withChosenBase(DotSet.EMPTY));
+      }
+    }
+  }
+
   private List<Probe> listAbsentCopies(List<Probe> probes) throws IOException {
     FileSystem fileSystem = state.context().getFileSystem();
     List<Probe> absent = new ArrayList<>();
@@ -166,7 +196,7 @@ record CopyOwners(EngineState state) {
     return main != null
         && !main.isDirectory()
         && !main.isRemoved()
-        && (!copy.isRemoved() || copy.chosenBase().equals(main.getOwnBase()))
+        && (!copy.hasChosenBase() || copy.chosenBase().equals(main.getOwnBase()))
         && !(state.getLocalState(owner) instanceof LocalState.Unmatched)
         && !main.base().containsAll(copy.base())
         && (showsLiveVersion(copy.base(), owner) || !showsLiveVersion(main.getOwnBase(), owner));

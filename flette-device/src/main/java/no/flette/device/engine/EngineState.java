@@ -87,16 +87,19 @@ record EngineState(
   }
 
   /**
-   * Returns {@code file} as removed now. The removal of a copy chooses its owner's current base.
+   * Returns {@code file} as removed now. The removal of a copy chooses its owner's current base,
+   * unless it is known to precede that.
    */
   LocalFile markRemoved(LocalFile file) {
+    long wallMillis = context.environment().clock().getWallMillis();
+    if (file.copy() != null && file.hasChosenBase()) {
+      return file.markRemoved(wallMillis, file.chosenBase());
+    }
     LocalFile main =
         file.copy() == null
             ? null
             : context.index().getEntry(new CopyOwners(this).findOwnerPath(file)).getMain();
-    return file.markRemoved(
-        context.environment().clock().getWallMillis(),
-        main == null ? DotSet.EMPTY : main.getOwnBase());
+    return file.markRemoved(wallMillis, main == null ? DotSet.EMPTY : main.getOwnBase());
   }
 
   void requestIfUnsettled(String path, Lane lane) {

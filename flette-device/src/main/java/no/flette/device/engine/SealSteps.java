@@ -176,6 +176,8 @@ final class SealSteps {
       state.retainedFiles().recordPublication(draft);
     } else if (draft.snapshot() != null) {
       state.spool().discardCopy(task.path, draft.snapshot());
+    } else {
+      new CopyOwners(state).clearChosenBases(task.path);
     }
 
     table.setRow(

@@ -104,6 +104,7 @@ final class SwapRecorder {
             .listDependents(task.path)
             .forEach(child -> child.install.name = InstallFacts.Name.FREE);
       }
+      new CopyOwners(state).markEarlierChanges(intent.previous(), result.changedCopyPaths());
       table.setRow(
           task,
           next == null

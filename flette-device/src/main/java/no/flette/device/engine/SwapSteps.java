@@ -129,7 +129,7 @@ final class SwapSteps {
             .computeIfAbsent(intent.path(), _ -> new ArrayList<>())
             .add(
                 new SwapExecutor.ConflictCopy(
-                    index.getDiskPath(copy.path()), isPromoted ? file.snapshot() : null));
+                    copy.path(), index.getDiskPath(copy.path()), file.snapshot(), isPromoted));
       }
     }
     Map<String, InstallAccess.Predecessor> predecessors = findPredecessors(swaps);

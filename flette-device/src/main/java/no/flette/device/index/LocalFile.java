@@ -23,7 +23,9 @@ import org.jspecify.annotations.Nullable;
  * @param isUnpublished whether the file must be published even if it does not change
  * @param removedMillis when the file was found absent, if its delete is pending; otherwise 0
  * @param chosenBase for a removed copy, the {@linkplain #getOwnBase own base} of its owner's main
- *     file at that time. For a file that {@link #replacesCopies}, its base before that.
+ *     file at that time. Likewise for a copy whose change an install of that file has overtaken;
+ *     its own base if there was no such file. For a file that {@link #replacesCopies}, its base
+ *     before that.
  * @param deletedLevels 0 until a queued delete has settled, after which an entry at the path is a
  *     new file. Then 1, plus the number of ancestors that were deleted with it and have been
  *     created again.
@@ -231,6 +233,15 @@ public record LocalFile(
   /** Returns whether only changes of conflict copies have made this file unpublished. */
   public boolean replacesCopies() {
     return copy == null && isUnpublished && !isRemoved() && !chosenBase.isEmpty();
+  }
+
+  /** Returns whether {@link #chosenBase} is recorded, even if it is empty. */
+  public boolean hasChosenBase() {
+    return isRemoved() || replacesCopies() || (copy != null && !chosenBase.isEmpty());
+  }
+
+  public LocalFile withChosenBase(DotSet ownerBase) {
+    return withAbsence(removedMillis, ownerBase, presence);
   }
 
   /** Returns the base without the versions of the copies that this file replaces. */

@@ -30,7 +30,7 @@ final class LocalFileRows {
   private static final int IS_OUT_OF_SCOPE = 1 << 8;
   private static final int IS_UNSHARED = 1 << 9;
   private static final int IS_DELETE_SETTLED = 1 << 11;
-  private static final int REPLACES_COPIES = 1 << 10;
+  private static final int HAS_CHOSEN_BASE = 1 << 10;
 
   // The flags of a snapshot, above the index of its type.
   private static final int IS_EXECUTABLE = 1 << 2;
@@ -71,7 +71,7 @@ final class LocalFileRows {
             | (local.isDeleteSettled() ? IS_DELETE_SETTLED : 0)
             | (local.presence() == Presence.OUT_OF_SCOPE ? IS_OUT_OF_SCOPE : 0)
             | (local.presence() == Presence.UNSHARED ? IS_UNSHARED : 0)
-            | (local.replacesCopies() ? REPLACES_COPIES : 0)
+            | (local.hasChosenBase() && !local.isRemoved() ? HAS_CHOSEN_BASE : 0)
             | (local.diskName() != null ? HAS_DISK_NAME : 0)
             | (copy == null ? 0 : copy.isIncoming() ? IS_COPY | IS_INCOMING : IS_COPY));
     if (!showsLiveVersion) {
@@ -90,7 +90,7 @@ final class LocalFileRows {
     if (local.isRemoved()) {
       row.writeNumber(local.removedMillis());
     }
-    if (local.isRemoved() || local.replacesCopies()) {
+    if (local.hasChosenBase()) {
       row.writeBytes(WireTypes.toProto(local.chosenBase()).toByteArray());
     }
     if (local.isDeleteSettled()) {
@@ -123,7 +123,7 @@ final class LocalFileRows {
         (flags & HAS_DISK_NAME) != 0 ? row.readText() : null,
         (flags & IS_UNPUBLISHED) != 0,
         (flags & IS_REMOVED) != 0 ? row.readNumber() : 0,
-        (flags & (IS_REMOVED | REPLACES_COPIES)) != 0
+        (flags & (IS_REMOVED | HAS_CHOSEN_BASE)) != 0
             ? WireTypes.fromProto(DotSetProto.parseFrom(row.readBytes()))
             : DotSet.EMPTY,
         (flags & IS_OUT_OF_SCOPE) != 0

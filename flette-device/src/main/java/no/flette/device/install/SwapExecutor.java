@@ -40,11 +40,20 @@ public final class SwapExecutor {
    *
    * @param installed the new file, if the intent was applied
    * @param displaced the old file, if it is now in the private area
+   * @param changedCopyPaths the conflict copies that a user may have changed before {@code
+   *     installed} appeared
    */
   public record Result(
-      Outcome outcome, @Nullable Snapshot installed, @Nullable Displaced displaced) {
+      Outcome outcome,
+      @Nullable Snapshot installed,
+      @Nullable Displaced displaced,
+      List<String> changedCopyPaths) {
     Result(Outcome outcome) {
       this(outcome, null, null);
+    }
+
+    Result(Outcome outcome, @Nullable Snapshot installed, @Nullable Displaced displaced) {
+      this(outcome, installed, displaced, List.of());
     }
   }
 
@@ -59,10 +68,10 @@ public final class SwapExecutor {
    * A conflict copy beside the main file. If the user has removed it, the main file as it is now is
    * the resolution of the conflict.
    *
-   * @param snapshot set if the copy's version is about to take the main name, and so must be
-   *     unchanged (P2)
+   * @param isPromoted whether the copy's version is about to take the main name, so that the copy
+   *     must be unchanged (P2)
    */
-  public record ConflictCopy(String diskPath, @Nullable Snapshot snapshot) {}
+  public record ConflictCopy(String path, String diskPath, Snapshot snapshot, boolean isPromoted) {}
 
   private final WorkingCopy workingCopy;
   private final FileSystem fileSystem;
@@ -101,11 +110,20 @@ public final class SwapExecutor {
     workingCopy.verifyRoot();
     List<Result> results = new ArrayList<>(intents.size());
     for (Intent intent : intents) {
+      List<ConflictCopy> copies = conflictCopies.getOrDefault(intent.path(), List.of());
       try {
-        results.add(
+        Result result =
             isRecovery
                 ? recoverIntent(intent, Outcome.of(Kind.OBSOLETE))
-                : applyIntent(intent, conflictCopies.getOrDefault(intent.path(), List.of())));
+                : applyIntent(intent, copies);
+        results.add(
+            result.installed() == null || copies.isEmpty() || isRebase(intent)
+                ? result
+                : new Result(
+                    result.outcome(),
+                    result.installed(),
+                    result.displaced(),
+                    copies.stream().filter(this::mayBeChanged).map(ConflictCopy::path).toList()));
       } catch (IOException e) {
         results.add(new Result(Outcome.of(Kind.UNKNOWN, e)));
       }
@@ -115,12 +133,21 @@ public final class SwapExecutor {
     return results;
   }
 
+  private boolean mayBeChanged(ConflictCopy copy) {
+    try {
+      FileStat stat = fileSystem.statPath(copy.diskPath());
+      return stat == null || !copy.snapshot().matchesStat(stat);
+    } catch (IOException _) {
+      return true;
+    }
+  }
+
   private Result applyIntent(Intent intent, List<ConflictCopy> conflictCopies) throws IOException {
     try {
       for (ConflictCopy copy : conflictCopies) {
         FileStat stat = fileSystem.statPath(copy.diskPath());
         if (stat == null
-            || (copy.snapshot() != null
+            || (copy.isPromoted()
                 && !(copy.snapshot().matchesStat(stat)
                     && hasContent(copy.diskPath(), stat, copy.snapshot())))) {
           return new Result(Outcome.of(Kind.CHANGED));

@@ -99,7 +99,10 @@ record SubstituteRules(FolderIndex index) {
    */
   @Nullable Version findKeptVersion(String ownerPath, LocalFile copy) {
     LocalFile main = index.getEntry(ownerPath).getMain();
-    main = main != null ? main : index.getEntry(findCurrentPath(ownerPath, copy)).getMain();
+    // If the copy's user left no main file, a colleague's rename has installed the present one.
+    if (main == null && !(copy.isRemoved() && copy.chosenBase().isEmpty())) {
+      main = index.getEntry(findCurrentPath(ownerPath, copy)).getMain();
+    }
     return main == null || main.isRemoved() ? null : main.version();
   }
 

@@ -1,0 +1,134 @@
+package no.flette.testkit.scenario;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.atomic.AtomicBoolean;
+import no.flette.device.history.HistoryApi.HistoryEntry;
+import no.flette.simulation.FileSystemProfile;
+import no.flette.simulation.OperationHook.Operation;
+import no.flette.simulation.SimulatedDisk;
+import no.flette.testkit.simulator.SimulatedDevice;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Races in which a device must not publish a version that no user has saved at that path. */
+class RedundantVersionScenarioTest extends BaseHistoryScenarioTest {
+  private static final String PATH = "plan.dwg";
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void copyChangeDuringAnInstallDoesNotChooseTheInstalledVersion(boolean isEdit)
+      throws IOException {
+    createConflict(PATH);
+    runFor(5);
+    boolean isAlphaMain = gamma.readText(PATH).equals("from alpha");
+    String copyPath = findPath(gamma, isAlphaMain ? "from beta" : "from alpha");
+    runBefore(
+        gamma,
+        Operation.REPLACE,
+        PATH,
+        () -> {
+          if (isEdit) {
+            gamma.writeText(copyPath, "notes");
+          } else {
+            gamma.getDisk().deleteFile(copyPath);
+          }
+        });
+
+    (isAlphaMain ? alpha : beta).writeText(PATH, "second");
+    syncAfterDelay();
+
+    assertEverywhere(isEdit ? Map.of(PATH, "second", copyPath, "notes") : Map.of(PATH, "second"));
+    assertThat(listSaves(PATH)).hasSize(4);
+  }
+
+  @Test
+  void interruptedMoveWithoutInodesIsRecognizedBesideANewFileAtItsSource() throws IOException {
+    startCluster(1, SERVER_COUNT, FileSystemProfile.WINDOWS);
+    writeAndSync(alpha, PATH, "first");
+    runFor(5);
+    crashAfter(beta, Operation.RENAME, PATH);
+    alpha.getDisk().renamePath(PATH, "site.dwg");
+    waitUntil(() -> !beta.isRunning());
+    assertThat(beta.readAllTexts()).isEqualTo(Map.of("site.dwg", "first"));
+
+    beta.writeText(PATH, "an unrelated file");
+    beta.startProcess();
+    syncAfterDelay();
+
+    assertEverywhere(Map.of("site.dwg", "first", PATH, "an unrelated file"));
+    assertThat(listSaves("site.dwg")).hasSize(1);
+  }
+
+  @Test
+  void publishedDisplacedSaveIsNotPublishedAgainAtItsOldPathAfterALostIndex() throws IOException {
+    writeAndSync(alpha, PATH, "first");
+    runFor(5);
+    beta.getDisk().setWritersUnknown(true);
+    runBefore(beta, Operation.REPLACE, PATH, () -> beta.writeText(PATH, "racing save"));
+    alpha.writeText(PATH, "second");
+    syncAfterDelay();
+    alpha.getDisk().renamePath(PATH, "site.dwg");
+    syncAfterDelay();
+    writeAndSync(alpha, PATH, "an unrelated file");
+
+    beta.getNode().wipeStores();
+    beta.startProcess();
+    syncAfterDelay();
+
+    assertThat(alpha.readAllTexts().values())
+        .containsExactlyInAnyOrder("second", "racing save", "an unrelated file");
+  }
+
+  @Test
+  void renamedMainFileSurvivesTheDeleteOfItsWholeConflict() throws IOException {
+    setPaused(beta, true);
+    beta.writeText(PATH, "from beta");
+    alpha.writeText(PATH, "from alpha");
+    alpha.awaitAcknowledged();
+    setPaused(beta, false);
+    syncAfterDelay();
+
+    setPaused(alpha, true);
+    alpha.getDisk().renamePath(PATH, "site.dwg");
+    runFor(5);
+    String copyPath = findPath(beta, "from alpha");
+    beta.getDisk().deleteFile(PATH);
+    // The copy's delete is published after the rename has arrived.
+    runBefore(beta, Operation.OPEN, copyPath, () -> beta.getDisk().deleteFile(copyPath));
+    waitUntil(() -> !beta.listEntries().containsKey(copyPath));
+    setPaused(alpha, false);
+    syncAfterDelay();
+
+    assertThat(gamma.readAllTexts()).containsValue("from alpha");
+    assertThat(listVersions(gamma, "site.dwg"))
+        .filteredOn(entry -> entry.kind().equals("delete"))
+        .hasSize(1);
+  }
+
+  private List<HistoryEntry> listSaves(String path) throws IOException {
+    return listVersions(gamma, path).stream().filter(entry -> entry.kind().equals("file")).toList();
+  }
+
+  /** Runs {@code action} once, just before {@code trigger} on {@code triggerPath}. */
+  private static void runBefore(
+      SimulatedDevice device, Operation trigger, String triggerPath, SimulatedDisk.Action action) {
+    AtomicBoolean hasRun = new AtomicBoolean();
+    device
+        .getNode()
+        .setOperationHook((operation, _, path) -> {
+          if (operation == trigger && path.equals(triggerPath) && !hasRun.getAndSet(true)) {
+            action.run();
+          }
+        });
+  }
+
+  /** Crashes {@code device} before the operation that follows {@code trigger} on that path. */
+  private static void crashAfter(SimulatedDevice device, Operation trigger, String triggerPath) {
+    runBefore(device, trigger, triggerPath, () -> crashBefore(device, Operation.SYNC, _ -> true));
+  }
+}
