@@ -1,12 +1,12 @@
 package no.flette.device.recovery;
 
-import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import java.util.zip.CRC32C;
 import no.flette.core.Dot;
@@ -115,9 +115,8 @@ public final class ShownVersionTable {
     if (records.isEmpty()) {
       return ByteBuffer.allocate(0);
     }
-    ByteBuffer block = startBlock(records.size());
-    records.forEach(record -> record.writeRecord(block));
-    return finishBlock(block);
+    return ByteBuffer.wrap(
+        encodeBlock(records.size(), block -> records.forEach(record -> record.writeRecord(block))));
   }
 
   /** Returns an incomplete log of the shown versions outside {@code omittedSlots}, or no bytes. */
@@ -129,19 +128,21 @@ public final class ShownVersionTable {
     if (slots.length == 0) {
       return new byte[0];
     }
-    ByteBuffer block = startBlock(slots.length + 1);
-    ShownVersion.WITHHELD_ROOT.writeRecord(block);
-    Arrays.stream(slots).forEach(slot -> block.put(log, offsets[slot], ShownVersion.RECORD_BYTES));
-    return ByteString.copyFrom(finishBlock(block)).toByteArray();
+    return encodeBlock(
+        slots.length + 1,
+        block -> {
+          ShownVersion.WITHHELD_ROOT.writeRecord(block);
+          Arrays.stream(slots)
+              .forEach(slot -> block.put(log, offsets[slot], ShownVersion.RECORD_BYTES));
+        });
   }
 
-  private static ByteBuffer startBlock(int recordCount) {
-    return ByteBuffer.allocate(BLOCK_OVERHEAD_BYTES + recordCount * ShownVersion.RECORD_BYTES)
-        .putInt(recordCount);
-  }
-
-  private static ByteBuffer finishBlock(ByteBuffer block) {
-    return block.putInt(computeChecksum(block.array(), 0, block.position())).flip();
+  private static byte[] encodeBlock(int recordCount, Consumer<ByteBuffer> writeRecords) {
+    byte[] bytes = new byte[BLOCK_OVERHEAD_BYTES + recordCount * ShownVersion.RECORD_BYTES];
+    ByteBuffer block = ByteBuffer.wrap(bytes).putInt(recordCount);
+    writeRecords.accept(block);
+    block.putInt(computeChecksum(bytes, 0, block.position()));
+    return bytes;
   }
 
   /** Returns when the last record was written; the minimum if there is none. */
