@@ -76,7 +76,8 @@ final class MatchProposer {
                         (filePath, match) -> {
                           if (hasLostChanges()
                               && !match.isProven()
-                              && !match.file().isDirectory()) {
+                              && !match.file().isDirectory()
+                              && match.file().copy() == null) {
                             unrecordedMatches.putIfAbsent(filePath, match);
                           } else {
                             proposeMatch(filePath, match);

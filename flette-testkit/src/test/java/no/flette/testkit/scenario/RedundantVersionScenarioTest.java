@@ -110,6 +110,26 @@ class RedundantVersionScenarioTest extends BaseHistoryScenarioTest {
         .hasSize(1);
   }
 
+  @Test
+  void replacedCopyWithTheBytesOfARemovedFileIsRecognizedAfterALostIndex() throws IOException {
+    createConflict(PATH);
+    runFor(5);
+    String copyPath = findPath(beta, "from alpha");
+    resolveConflict(alpha, PATH, PATH);
+    syncAfterDelay();
+    setPaused(beta, true);
+    beta.getDisk().deleteFile(PATH);
+    runFor(5);
+    beta.getNode().wipeStores();
+    // An interrupted rebuild leaves such a copy, of which the log of shown versions has no record.
+    beta.writeText(copyPath, "from alpha");
+
+    beta.startProcess();
+    syncAfterDelay();
+
+    assertThat(alpha.readAllTexts()).doesNotContainKey(copyPath);
+  }
+
   private List<HistoryEntry> listSaves(String path) throws IOException {
     return listVersions(gamma, path).stream().filter(entry -> entry.kind().equals("file")).toList();
   }
