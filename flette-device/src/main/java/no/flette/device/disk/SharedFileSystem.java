@@ -84,6 +84,11 @@ public final class SharedFileSystem implements FileSystem {
   }
 
   @Override
+  public long readTreeChangeNanos(String directory, String listedName) throws IOException {
+    return delegate.readTreeChangeNanos(directory, listedName);
+  }
+
+  @Override
   public List<String> listNames(String path) throws IOException {
     return delegate.listNames(path);
   }

@@ -20,6 +20,7 @@ import no.flette.device.work.ScanQueue;
 import no.flette.platform.Lane;
 import no.flette.platform.Scheduler;
 import no.flette.platform.fs.DirectoryEntry;
+import no.flette.platform.fs.FileStat;
 
 /**
  * Tracks when each path that the scanner cannot read or sync appeared or changed. A file that
@@ -107,7 +108,7 @@ public final class BlockedTargets {
     }
   }
 
-  /** Completes when every earlier change of a blocked directory's own entries is recorded. */
+  /** Completes when every earlier move into a blocked directory is recorded. */
   CompletableFuture<Void> probePaths() {
     if (entriesByDirectory.isEmpty()) {
       return CompletableFuture.completedFuture(null);
@@ -157,7 +158,11 @@ public final class BlockedTargets {
         for (DirectoryEntry child : context.getFileSystem().listDirectory(parent)) {
           String path = pathsByDiskPath.get(PathKeys.joinPath(parent, child.name()));
           if (path != null) {
-            timesByPath.merge(path, child.changeNanos(), Math::max);
+            long treeNanos =
+                child.stat() == null || child.stat().type() == FileStat.Type.DIRECTORY
+                    ? context.getFileSystem().readTreeChangeNanos(parent, child.name())
+                    : 0;
+            timesByPath.merge(path, Math.max(child.changeNanos(), treeNanos), Math::max);
           }
         }
       } catch (IOException _) {

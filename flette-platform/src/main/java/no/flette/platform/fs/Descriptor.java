@@ -62,6 +62,13 @@ record Descriptor(int number, String path) implements Closeable {
     return new Descriptor((int) Errno.checkResult(result, path), path);
   }
 
+  /** Like {@link #openPath}, for the undecoded {@code relativePath} below this directory. */
+  Descriptor openDescendant(byte[] relativePath, int flags) throws IOException {
+    String fullPath = getChildPath(new String(relativePath, UTF_8));
+    return new Descriptor(
+        (int) Errno.checkResult(callOpen(number, relativePath, flags), fullPath), fullPath);
+  }
+
   Statx getStat() throws IOException {
     return Statx.readDescriptor(this);
   }
@@ -127,6 +134,10 @@ record Descriptor(int number, String path) implements Closeable {
   }
 
   private static long callOpen(String path, int flags) throws IOException {
+    return callOpen(AT_FDCWD, path.getBytes(UTF_8), flags);
+  }
+
+  private static long callOpen(int directory, byte[] path, int flags) throws IOException {
     NativeBuffers buffers = NativeBuffers.getForThread();
     long pathAddress = buffers.firstPath.putString(path);
     ByteBuffer openHow = buffers.structure.bytes();
@@ -137,7 +148,7 @@ record Descriptor(int number, String path) implements Closeable {
     for (int attempt = 1; ; attempt++) {
       long result =
           Syscall.OPENAT2.invoke(
-              AT_FDCWD, pathAddress, buffers.structure.address(), OPEN_HOW_BYTES);
+              directory, pathAddress, buffers.structure.address(), OPEN_HOW_BYTES);
       if (result != -Errno.EAGAIN || attempt == MAX_LEASE_BREAK_ATTEMPTS) {
         return result;
       }

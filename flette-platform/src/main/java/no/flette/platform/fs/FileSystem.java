@@ -53,6 +53,15 @@ public interface FileSystem {
     return listDirectory(path).stream().map(DirectoryEntry::name).toList();
   }
 
+  /**
+   * Returns the latest change time of the directories at and below the child of {@code directory}
+   * that is listed as {@code listedName}, even if names are invalid. Examines a bounded number of
+   * entries. Returns 0 where the {@link Watcher} reports changes in such a tree by itself.
+   */
+  default long readTreeChangeNanos(String directory, String listedName) throws IOException {
+    return 0;
+  }
+
   /** Opens a regular file. Fails without blocking on any other type. */
   FileHandle openFile(String path, OpenMode mode) throws IOException;
 

@@ -85,6 +85,13 @@ final class LinuxFileSystem implements FileSystem {
   }
 
   @Override
+  public long readTreeChangeNanos(String directory, String listedName) throws IOException {
+    try (Descriptor parent = root.openPath(directory, Descriptor.LIST_FLAGS)) {
+      return LinuxTreeTimes.readChangeNanos(parent, listedName);
+    }
+  }
+
+  @Override
   public FileHandle openFile(String path, OpenMode mode) throws IOException {
     if (mode == OpenMode.CREATE_NEW) {
       return new LinuxFileHandle(

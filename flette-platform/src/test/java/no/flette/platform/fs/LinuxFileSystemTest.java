@@ -33,6 +33,16 @@ class LinuxFileSystemTest extends HostFileSystemContract {
   }
 
   @Test
+  void treeChangeTimeShowsAMoveBelowInvalidNames() throws Exception {
+    runShell("mkdir -p \"$(printf 'a\\377/b\\377/c')\" outside; ln -s ../outside a*/; touch file");
+    long changeNanos = fileSystem.readTreeChangeNanos("", "a\ufffd");
+    runShell("sleep 0.05; touch outside/file");
+    assertThat(fileSystem.readTreeChangeNanos("", "a\ufffd")).isEqualTo(changeNanos);
+    runShell("mv file a*/b*/c");
+    assertThat(fileSystem.readTreeChangeNanos("", "a\ufffd")).isGreaterThan(changeNanos);
+  }
+
+  @Test
   void detectsMountPoints() throws IOException {
     assertThat(FileSystems.openRoot(Path.of("/")).statPath("proc").isMountPoint()).isTrue();
   }

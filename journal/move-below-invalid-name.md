@@ -1,0 +1,15 @@
+# A move into a subdirectory of a blocked directory was published as a delete
+
+**Found by.** An independent tester (a model), on real processes.
+
+**Symptom.** A file that was moved to `M\xe5ling/2027/`, below a name that is not UTF-8, was deleted on the other devices.
+
+**Cause.** A delete waits if a blocked path has changed at the same time. Only the blocked entry's own change time was read, and on
+Linux its subdirectories have no watch.
+
+**Fix.** The probe reads the latest change time of all directories in the blocked tree, by their undecoded names.
+
+**Cost.** A walk of up to 50,000 entries per blocked tree, every 10 s and before deletes. A move beyond those entries, or below a
+directory that the daemon could never list, is still a delete.
+
+**Test.** `LinuxFileSystemTest.treeChangeTimeShowsAMoveBelowInvalidNames` and `move_published_as_delete.py`.
