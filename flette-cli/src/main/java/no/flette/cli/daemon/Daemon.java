@@ -27,6 +27,7 @@ import no.flette.platform.net.NettyNetwork;
 import no.flette.platform.os.Uptime;
 import no.flette.platform.store.SqliteLibrary;
 import no.flette.platform.store.StoreDamagedException;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -45,6 +46,7 @@ public final class Daemon implements Closeable {
   private final HomeLock lock;
   private final DaemonApi api = new DaemonApi();
   private NodeRun run;
+  private @Nullable Node startedNode;
   private long nextRecoveryNanos = System.nanoTime();
   private String summary = "";
 
@@ -106,6 +108,9 @@ public final class Daemon implements Closeable {
     api.close();
     run.close();
     LastFailure.clearFailure(home);
+    if (startedNode != null) {
+      startedNode.fillReserve();
+    }
     lock.close();
   }
 
@@ -122,6 +127,8 @@ public final class Daemon implements Closeable {
 
   private synchronized void startNode(Node node) throws IOException {
     HomeReserve.runWithReserve(home, () -> summary = run.startNode(home, lock, api, node));
+    startedNode = node;
+    node.fillReserve();
   }
 
   /** Returns the successor that {@code node} asks for, or the one that overcomes its failure. */

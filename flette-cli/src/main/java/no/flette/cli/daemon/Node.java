@@ -56,4 +56,7 @@ public interface Node {
 
   /** Starts the node. Called on its event loop. */
   Running startNode(Context context) throws IOException;
+
+  /** Takes the space that the next start needs. Called after a start and after a stop. */
+  default void fillReserve() throws IOException {}
 }

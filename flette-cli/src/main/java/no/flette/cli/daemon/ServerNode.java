@@ -39,7 +39,6 @@ public record ServerNode(Home home, ServerSettings settings) implements Node {
             FileSystems.openRoot(home.getDataDirectory()),
             context.trackStores().apply(SqliteStore.createFactory(home.getDataDirectory())),
             ServerConfig.DEFAULT.withRepairAfter(settings.repairAfter()));
-    HomeReserve.fillDataReserve(home);
     Monitor monitor =
         new Monitor(
             context.loop(),
@@ -47,6 +46,11 @@ public record ServerNode(Home home, ServerSettings settings) implements Node {
             settings.metricsAddress());
     return new Running(
         server, Map.of(), monitor, "server listening on " + settings.listenAddress());
+  }
+
+  @Override
+  public void fillReserve() throws IOException {
+    HomeReserve.fillDataReserve(home);
   }
 
   /** Binds the configured address instead of the one that the membership advertises. */

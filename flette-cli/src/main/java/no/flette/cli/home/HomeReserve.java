@@ -15,6 +15,9 @@ public final class HomeReserve {
   /** Enough for the configuration, the daemon's address and the store of its settings. */
   private static final int CONTROL_BYTES = 512 << 10;
 
+  /** Enough to open a server's index and to announce the daemon. */
+  private static final int SERVER_START_BYTES = 1 << 20;
+
   private HomeReserve() {}
 
   /** Creates or completes the reserve, unless the disk is full. */
@@ -53,12 +56,16 @@ public final class HomeReserve {
     }
   }
 
-  /** Completes the reserve in a server's data directory, from at most half of the free space. */
+  /**
+   * Completes the reserve in a server's data directory. Beyond what the next start needs, it takes
+   * at most half of the free space.
+   */
   public static void fillDataReserve(Home home) throws IOException {
     long size = getDataFile(home).toFile().length();
     if (size < FULL_BYTES) {
       writeReserve(
-          getDataFile(home), (int) Math.min(FULL_BYTES, size + getUsableDataBytes(home) / 2));
+          getDataFile(home),
+          Math.clamp(size + getUsableDataBytes(home) / 2, SERVER_START_BYTES, FULL_BYTES));
     }
   }
 
