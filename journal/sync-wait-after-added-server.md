@@ -9,8 +9,9 @@ Found by an independent tester (a model).
 **Fix.** `approve` refuses to add a server while a quorum is unreachable. A barrier needs at least 3 answers, so that a grid of 10 can still
 grow beside 1 or 2 dead servers. A barrier also uses the largest grid size that an answer names.
 
-**Open.** `--force`, `--offline` and `--replace` take the word of the administrator that the unreachable servers are stopped.
+**Open.** Stopped servers and cut-off ones leave the administrator the same evidence, and only the first may be outvoted.
+`--force`, `--offline` and `--replace` take the word of the administrator that the unreachable servers are stopped.
 
 **Cost.** With 3 or more dead servers in a small grid, adding one needs `--force`. A sync wait no longer ends with 1 or 2 servers.
 
-**Test.** `regressions/load/sync_wait_after_added_server.py`.
+**Test.** `regressions/load/sync_wait_after_added_server.py`. With the argument `force`, it is an expected failure.

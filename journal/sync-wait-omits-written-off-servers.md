@@ -10,4 +10,4 @@ a wait that ends, and the second one that does not.
 
 **Fix.** `wait` and `status` warn while the last barrier has omitted 10 or more unreachable servers. The wait still succeeds. The save arrives when the site or its writer returns.
 
-**Test.** `RemovedServerScenarioTest.syncWaitWarnsThatItOmitsWrittenOffServers`.
+**Test.** `RemovedServerScenarioTest.syncWaitWarnsThatItOmitsWrittenOffServers`; `syncWaitIncludesWhatWrittenOffServersHold` is an expected failure.

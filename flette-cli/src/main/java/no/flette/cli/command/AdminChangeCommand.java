@@ -23,6 +23,11 @@ abstract class AdminChangeCommand extends AdminSessionCommand {
     return false;
   }
 
+  /** Returns whether the changes in {@code editor} are refused unless most servers answer. */
+  boolean needsMajority(GridEditor editor) {
+    return editor.needsMajority();
+  }
+
   @Override
   final void runInSession(AdminSession session) throws IOException {
     boolean isOffline = isOfflineAllowed && !session.isCurrent();
@@ -34,7 +39,7 @@ abstract class AdminChangeCommand extends AdminSessionCommand {
     editGrid(editor, session);
     if (isOffline) {
       session.saveOfflineChange(editor.getMembership());
-    } else if (editor.needsMajority() && !session.isCurrent()) {
+    } else if (needsMajority(editor) && !session.isCurrent()) {
       throw createRefusal(session);
     } else {
       session.publishMembership(editor.getMembership());
@@ -54,12 +59,17 @@ abstract class AdminChangeCommand extends AdminSessionCommand {
       reportIncompleteChange(
           "%d servers were not reached, and the device may keep its access there; repeat this command until it succeeds"
               .formatted(result.failures().size()));
-    } else if (editor.needsMajority() && !session.isCurrent()) {
+    } else if (needsMajority(editor) && !session.isCurrent()) {
       reportIncompleteChange("most servers lack the change; repeat this command until it succeeds");
     }
   }
 
   private static IOException createRefusal(AdminSession session) {
+    if (session.getPublishedMembership().listServers().isEmpty()) {
+      return new IOException(
+          "this home knows no server, so nothing was changed; run 'flette admin publish --merge FILE' with a node's"
+              + " membership file, or 'flette admin init' in a new home if the grid never had a server");
+    }
     return new IOException(
         GridConnection.describeFailure(session.getLastExchange())
             + "; nothing was changed. Add --offline to sign the change now and publish it later");

@@ -1,6 +1,7 @@
 package no.flette.cli.command;
 
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import no.flette.cli.home.DurableFiles;
@@ -78,6 +79,13 @@ final class AdminCommand {
 
     @Override
     void runInSession(AdminSession session) throws IOException {
+      if (Files.exists(file) && Files.size(file) > 0) {
+        try {
+          SetupFiles.readInvitation(file);
+        } catch (IOException error) {
+          throw new IOException(file + " exists and is no invitation; choose another name", error);
+        }
+      }
       warnIfDisconnected(session);
       Membership membership = session.getPublishedMembership();
       DurableFiles.writeFile(file, membership.toBytes());

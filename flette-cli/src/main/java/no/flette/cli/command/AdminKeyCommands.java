@@ -70,7 +70,7 @@ final class AdminKeyCommands {
           KeyBackup.decryptBackup(
               SetupFiles.readBytes(file), readPassphrase(passphraseFile, "Passphrase: "));
       AdminHome home = new AdminHome(getHome());
-      home.writeFiles(backup.administrator(), backup.membership());
+      home.recoverFiles(backup.administrator(), backup.membership());
       try (AdminSession session = new AdminSession(home)) {
         printLine("recovered the administrator key in " + getHome());
         if (session.getLastExchange().reachedServers().isEmpty()) {

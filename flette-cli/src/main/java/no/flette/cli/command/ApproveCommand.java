@@ -67,9 +67,18 @@ final class ApproveCommand extends AdminChangeCommand {
   @Option(
       names = "--force",
       description =
-          "Add servers although too many others are unreachable. If those are running, a device"
-              + " that reaches only them reports 'synced' without the newest saves.")
+          "Approve although too many servers are unreachable, because those are stopped. If they"
+              + " are running, a device that reaches only them misses the saves on a new server,"
+              + " and a device name may be approved twice.")
   boolean isForced;
+
+  private boolean hasOnlyDevices;
+
+  /** A device must be able to read the files while only 3 servers are left. */
+  @Override
+  boolean needsMajority(GridEditor editor) {
+    return super.needsMajority(editor) && !(isForced && hasOnlyDevices);
+  }
 
   @Override
   void editGrid(GridEditor editor, AdminSession session) throws IOException {
@@ -92,6 +101,7 @@ final class ApproveCommand extends AdminChangeCommand {
         deviceNames.add(device.name());
       }
     }
+    hasOnlyDevices = deviceNames.size() == requests.size();
     for (String folderName : folderNames) {
       editor.shareFolder(folderName, deviceNames, true);
     }

@@ -3,6 +3,7 @@ package no.flette.cli.setup;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.security.SecureRandom;
+import java.util.List;
 import no.flette.cli.home.Home;
 import no.flette.cli.home.PrivateFiles;
 import no.flette.grid.trust.Administrator;
@@ -33,6 +34,12 @@ public record AdminHome(Home home) {
     PrivateFiles.writeKey(
         home.directory(), Identity.FILE_NAME, administrator.deriveIdentity().toBytes());
     PrivateFiles.writeKey(home.directory(), Administrator.FILE_NAME, administrator.toBytes());
+  }
+
+  /** Like {@link #writeFiles}, for a grid that may have changed since {@code membership}. */
+  public void recoverFiles(Administrator administrator, Membership membership) throws IOException {
+    writeFiles(administrator, membership);
+    new OfflineChanges(List.of(), List.of(), false).saveChanges(home);
   }
 
   public boolean hasKey() {

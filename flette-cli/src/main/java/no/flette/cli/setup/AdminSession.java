@@ -42,9 +42,9 @@ public final class AdminSession implements Closeable {
             StandardOpenOption.WRITE);
     var _ = lockChannel.lock();
     connection = new GridConnection(home.home());
-    offlineChanges = OfflineChanges.loadChanges(home.home());
     membership = MembershipStore.loadMembership(FileSystems.openRoot(home.home().directory()));
-    if (membership.listServers().isEmpty()) {
+    offlineChanges = OfflineChanges.loadChanges(home.home());
+    if (membership.listServers().isEmpty() && !OfflineChanges.isStored(home.home())) {
       saveOfflineChanges(new OfflineChanges(List.of(), List.of(), true));
     }
     lastExchange = connection.exchangeStatements(Map.of());
@@ -67,7 +67,8 @@ public final class AdminSession implements Closeable {
 
   /** Returns whether this session has every statement that a command has published successfully. */
   public boolean isCurrent() {
-    return lastExchange.hasMajority() || offlineChanges.isGridNew();
+    return (lastExchange.hasMajority() && !lastExchange.reachedServers().isEmpty())
+        || offlineChanges.isGridNew();
   }
 
   public boolean hasOfflineChanges() {

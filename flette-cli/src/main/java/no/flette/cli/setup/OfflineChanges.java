@@ -26,9 +26,13 @@ record OfflineChanges(
 
   static OfflineChanges loadChanges(Home home) throws IOException {
     Path file = home.directory().resolve(FILE_NAME);
-    return Files.exists(file)
+    return isStored(home)
         ? Json.parseValue(Files.readString(file), OfflineChanges.class)
         : new OfflineChanges(List.of(), List.of(), false);
+  }
+
+  static boolean isStored(Home home) {
+    return Files.exists(home.directory().resolve(FILE_NAME));
   }
 
   List<Long> listStatementIds() {

@@ -216,6 +216,34 @@ class AdminCommandTest {
   }
 
   @Test
+  void inviteReplacesOnlyAnInvitation() throws IOException {
+    Path keyFile = directory.resolve("admin/administrator-key");
+
+    assertThat(runAdmin("invite @admin/administrator-key")).isEqualTo(1);
+    assertThat(output.toString()).contains("administrator-key exists and is no invitation");
+    assertThat(keyFile).hasSameBinaryContentAs(grids.resolve("admin/admin/administrator-key"));
+
+    Files.createFile(directory.resolve("empty"));
+    assertThat(runAdmin("invite @empty")).isZero();
+    assertThat(runAdmin("invite @invitation")).isZero();
+  }
+
+  @Test
+  void homeFromABackupWithoutServersIsNoNewGrid() throws IOException {
+    Files.writeString(directory.resolve("passphrase"), "blåbær på fjellet\n");
+    assertThat(runCommand("admin init --home @first")).isZero();
+    assertThat(runCommand("admin backup @backup --passphrase-file @passphrase --home @first"))
+        .isZero();
+    assertThat(runCommand("admin create-folder Projects --home @first")).isZero();
+    assertThat(runCommand("admin recover @backup --passphrase-file @passphrase --home @second"))
+        .isZero();
+
+    assertThat(runCommand("admin create-folder Projects --home @second")).isEqualTo(1);
+    assertThat(output.toString()).contains("--merge");
+    assertThat(loadMembership("second").listFolders()).isEmpty();
+  }
+
+  @Test
   void listsTheMembershipAsJson() throws IOException {
     assertThat(runAdmin("share a d001 --read-only --offline")).isZero();
     assertThat(runAdmin("list --json")).isZero();

@@ -7,6 +7,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import no.flette.server.config.ServerConfig;
+import no.flette.testkit.ExpectedFailure;
 import no.flette.testkit.simulator.SimulatedCluster;
 import no.flette.testkit.simulator.SimulatedDevice;
 import no.flette.testkit.simulator.SimulatedHost;
@@ -117,6 +118,15 @@ class RemovedServerScenarioTest {
     cluster.getWorld().runFor(Duration.ofSeconds(30));
     assertThat(desktop.readText("plan")).isEqualTo("version 2");
     assertThat(desktop.getFolderStatus().warnings()).isEmpty();
+  }
+
+  @Test
+  @ExpectedFailure(messagePart = "the plan after a sync wait")
+  void syncWaitIncludesWhatWrittenOffServersHold() throws IOException {
+    saveInBranch(false);
+
+    desktop.awaitSynced();
+    assertThat(desktop.readText("plan")).as("the plan after a sync wait").isEqualTo("version 2");
   }
 
   private void saveInBranch(boolean isRemoved) throws IOException {
