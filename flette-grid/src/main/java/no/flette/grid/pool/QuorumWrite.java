@@ -38,8 +38,11 @@ public final class QuorumWrite {
     default void releaseServer(GridServer server, boolean hasQuorum) {}
   }
 
-  /** How long the site limit may delay a write with 7 holders, so that it cannot block a save. */
-  private static final Duration SITE_LIMIT_TIMEOUT = Duration.ofSeconds(5);
+  /**
+   * How long the site limit may delay a write with 7 holders, so that it cannot block a save. It
+   * exceeds a write's two disk operations and a preceding one, at a server that is not yet stalled.
+   */
+  private static final Duration SITE_LIMIT_TIMEOUT = Duration.ofSeconds(10);
 
   private final ServerPool pool;
   private final Supplier<List<GridServer>> candidates;
