@@ -3,8 +3,11 @@ package no.flette.testkit.scenario;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.HashSet;
+import java.util.Map;
 import java.util.Set;
 import no.flette.simulation.OperationHook.Operation;
 import org.junit.jupiter.api.BeforeEach;
@@ -16,6 +19,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 class ImportScenarioTest extends BaseScenarioTest {
   private static final int DIRECTORY_COUNT = 150;
   private static final int FILE_BYTES = 500_000;
+  private static final Duration SPOOL_DELAY = Duration.ofSeconds(1);
 
   @BeforeEach
   void limitUplink() {
@@ -26,17 +30,34 @@ class ImportScenarioTest extends BaseScenarioTest {
   @Test
   void unsentSavesStayOnDisk() throws IOException {
     createDirectories();
+    Map<String, Long> writeNanosByPath = new HashMap<>();
     Set<String> readPaths = new HashSet<>();
+    Set<String> promptlyReadPaths = new HashSet<>();
     alpha
         .getNode()
         .setOperationHook((operation, _, path) -> {
           if (operation == Operation.READ && path.endsWith(".dwg")) {
             readPaths.add(path);
+            long ageNanos = cluster.getWorld().getNanos() - writeNanosByPath.get(path);
+            if (ageNanos < SPOOL_DELAY.toNanos()) {
+              promptlyReadPaths.add(path);
+            }
           }
         });
 
-    writeDrawings(Duration.ofMillis(50));
+    for (int index = 0; index < DIRECTORY_COUNT; index++) {
+      writeNanosByPath.put(getDrawingPath(index), cluster.getWorld().getNanos());
+      writeDrawing(index, Duration.ofMillis(50));
+    }
 
+    // A delayed read for a copy in the spool leaves nothing in memory.
+    Set<ByteBuffer> copies = readSpooledContents();
+    for (int index = 0; index < DIRECTORY_COUNT; index++) {
+      if (copies.contains(ByteBuffer.wrap(createRandomBytes(FILE_BYTES, index)))) {
+        readPaths.remove(getDrawingPath(index));
+      }
+    }
+    readPaths.addAll(promptlyReadPaths);
     assertThat(readPaths.size() * FILE_BYTES).as("bytes read").isBetween(1, 40 << 20);
   }
 
@@ -99,8 +120,26 @@ class ImportScenarioTest extends BaseScenarioTest {
 
   private void writeDrawings(Duration interval) throws IOException {
     for (int index = 0; index < DIRECTORY_COUNT; index++) {
-      alpha.getDisk().writeFile("d" + index + "/plan.dwg", createRandomBytes(FILE_BYTES, index));
-      cluster.getWorld().runFor(interval);
+      writeDrawing(index, interval);
     }
+  }
+
+  private void writeDrawing(int index, Duration interval) throws IOException {
+    alpha.getDisk().writeFile(getDrawingPath(index), createRandomBytes(FILE_BYTES, index));
+    cluster.getWorld().runFor(interval);
+  }
+
+  private static String getDrawingPath(int index) {
+    return "d" + index + "/plan.dwg";
+  }
+
+  private Set<ByteBuffer> readSpooledContents() throws IOException {
+    Set<ByteBuffer> contents = new HashSet<>();
+    for (var entry : alpha.getDisk().listRecursively().entrySet()) {
+      if (entry.getKey().startsWith(".flette/files/") && entry.getValue().size() == FILE_BYTES) {
+        contents.add(ByteBuffer.wrap(alpha.getDisk().readFile(entry.getKey())));
+      }
+    }
+    return contents;
   }
 }
