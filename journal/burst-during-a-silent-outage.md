@@ -1,23 +1,22 @@
-# Saves in a burst were not spooled before a lost link was detected
+# Saves were not spooled while they waited for a transfer
 
 **Found.** By an independent tester (a model). Sixty files were saved three times while the servers were silent. The first two
-saves of about ten files were in no history.
+saves of about ten files were in no history. Scenarios then lost saves on a slow link that worked: one that was overwritten during
+its upload, one that waited for a slot, and those made during the upload of the path's delete.
 
-**Cause.** Only interactive uploads were monitored for a stall. The rest of a burst is in the bulk lane, and most of it waits
-unread for a transfer slot.
+**Cause.** A save was copied only if the device knew that it could not write, or guessed so from a lack of progress. A lost link
+is detected after about 12 s, and a slow one never.
 
-**Fix.** While an upload runs and the folder makes no progress for 1 s, `SpoolSteps` also copies the bulk edits and the queued
-saves, 512 per second.
+**Fix.** The guess is gone. `SaveMonitor` finds each save that is unchanged for 1 s and still waits for a slot or an upload. A queued
+one is read as usual, without a slot, so that the reconciler gives it its base. The first copy of a path is queued only if its file is
+overwritten or removed, so an undisturbed upload proceeds as before.
 
-**Wrong guesses.** Copying queued new files too made an import on a slow link read every file early, which `ImportScenarioTest`
-forbids.
+**Failed attempt.** Copying the backlog only while the whole folder made no progress still lost 3 of 180 saves on real processes, and
+had to omit new files and those whose base was not yet known.
 
-**Cost.** On a link so slow that a commit takes seconds, queued edits are copied too. Until the loss is detected, about 12 s, no
-copy is made of a new file that waits for a slot or is part of an import, or of an unread file whose read may give it another
-base.
+**Cost.** A local copy, with its syncs, of every save and imported file that takes over 1 s, within the spool's budget. On a slow link every
+such save is uploaded, where formerly only the newest was. `ImportScenarioTest.unsentSavesStayOnDisk` bounds memory by counting
+reads, and now omits the delayed reads that have left a copy in the spool.
 
-**Still open.** On real processes, `burst_during_silent_outage.py` still lost 3 of its 180 saves of existing files in one run. That was
-not traced.
-
-**Test.** `QueuedSaveScenarioTest.burstsOfSavesBeforeALostLinkIsDetectedAreKept`.
-`burstsOfNewFilesBeforeALostLinkIsDetectedAreKept` is the expected failure for new files.
+**Test.** `SlowLinkSaveScenarioTest`, `QueuedSaveScenarioTest.burstsOfNewFilesBeforeALostLinkIsDetectedAreKept` and
+`burstsOfSavesBeforeALostLinkIsDetectedAreKept`, `burst_during_silent_outage.py`.

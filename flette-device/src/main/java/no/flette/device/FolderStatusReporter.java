@@ -51,6 +51,12 @@ final class FolderStatusReporter {
     List<PathWarning> folderWarnings =
         new ArrayList<>(isLogMerged ? filterLoader.listSelectionWarnings() : List.of());
     engine.findDiscardWarning().ifPresent(folderWarnings::add);
+    // A large upload on a working link is no failure of the folder.
+    boolean isWritable = engine.findWriteProblem().isEmpty();
+    Optional<String> spoolProblem = engine.findSpoolProblem();
+    spoolProblem
+        .filter(_ -> isWritable)
+        .ifPresent(problem -> folderWarnings.add(new PathWarning("", problem)));
     List<Integer> omittedServers = context.log().listOmittedServers();
     if (!omittedServers.isEmpty()) {
       folderWarnings.add(
@@ -66,7 +72,7 @@ final class FolderStatusReporter {
                 filterLoader.findDownloadProblem(),
                 filterLoader.findSelectionProblem().filter(_ -> isLogMerged),
                 engine.findWriteProblem(),
-                engine.findSpoolProblem(),
+                spoolProblem.filter(_ -> !isWritable),
                 detector.getPoller().getWatchProblem(),
                 detector.getSideFileState().findWorksharingWarning(),
                 findRebuildProblem(),

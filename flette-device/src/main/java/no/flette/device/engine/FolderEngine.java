@@ -156,6 +156,9 @@ public final class FolderEngine {
       return;
     }
     PathTask task = table.requireTask(entry.path(), oldStat != null ? Lane.BULK : lane);
+    if (stat != null && oldStat == null) {
+      runner.getSaveMonitor().observeScan(task, stat);
+    }
     if (task.status == PathTask.Status.RUNNING || task.status == PathTask.Status.SWAPPING) {
       deferScan(task, generation);
       if (task.change != null && stat != null) {
@@ -289,6 +292,9 @@ public final class FolderEngine {
   /** Reports a possible write to {@code path} that may have changed none of its metadata. */
   public void reportWrite(String path) {
     PathTask task = table.findTask(path);
+    if (task != null) {
+      runner.getSaveMonitor().observeWrite(task);
+    }
     if (task != null && task.status == PathTask.Status.RUNNING) {
       task.hasDeferredWrite = true;
       deferScan(task, context.getGeneration());

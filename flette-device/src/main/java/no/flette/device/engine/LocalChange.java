@@ -94,7 +94,13 @@ final class LocalChange {
 
   int uploadCount;
 
-  /** The file whose copy was last attempted during a {@link HeuristicDelay}. */
+  /** The file in the working copy that the last upload read, without its bytes. */
+  private DiskState.@Nullable Present uploadedState;
+
+  /** Whether the last read had no transfer slot, so that no upload can follow it. */
+  boolean lacksTransferSlot;
+
+  /** The file for which a delayed copy was last attempted. */
   @Nullable FileStat delayedStat;
 
   /** Whether the path is reported as blocked by a {@link HeuristicDelay}. */
@@ -167,6 +173,21 @@ final class LocalChange {
         !(newState instanceof DiskState.Absent
             || newState instanceof DiskState.Unreadable
             || (newState instanceof DiskState.Present present && !needsSpoolCopy(present)));
+  }
+
+  void startUpload() {
+    uploadCount++;
+    isUploading = true;
+    uploadedState =
+        state instanceof DiskState.Present present
+            ? new DiskState.Present(present.stat(), present.hash(), false, null)
+            : null;
+  }
+
+  boolean isUploadOf(DiskState.Present present) {
+    return uploadedState != null
+        && uploadedState.stat().equals(present.stat())
+        && (present.hash() == null || present.hash().equals(uploadedState.hash()));
   }
 
   void endBackoff(long nowNanos) {

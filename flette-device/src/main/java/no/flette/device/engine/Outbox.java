@@ -98,11 +98,6 @@ final class Outbox {
         .toList();
   }
 
-  /** Returns a number that grows with each commit. */
-  long getCommitCount() {
-    return nextSequence;
-  }
-
   int getPathCount() {
     return commitCountsByPath.size();
   }

@@ -45,6 +45,12 @@ final class PathTask {
   /** Since when the reads have found a save that is neither published nor queued in the spool. */
   @Nullable Long saveReadNanos;
 
+  /** The file that a scan last found at the path. */
+  @Nullable FileStat savedStat;
+
+  /** Whether the {@link SaveMonitor} has yet to offer the last write of that file to the spool. */
+  boolean hasUncopiedSave;
+
   /** When the last local change ended. */
   @Nullable Long changeEndNanos;
 

@@ -18,7 +18,6 @@ import no.flette.device.filter.PathFilter;
 import no.flette.device.index.FolderIndex;
 import no.flette.device.index.LocalFile;
 import no.flette.device.index.SpooledFile;
-import no.flette.device.publish.Spool;
 import no.flette.device.publish.UploadBatch;
 import no.flette.device.reconcile.DiskState;
 import no.flette.device.reconcile.LocalState;
@@ -31,6 +30,7 @@ import no.flette.grid.proto.Failure;
 import no.flette.grid.rpc.RemoteException;
 import no.flette.platform.Errors;
 import no.flette.platform.Futures;
+import no.flette.platform.Lane;
 import no.flette.platform.fs.FileStat;
 import org.jspecify.annotations.Nullable;
 
@@ -94,21 +94,15 @@ final class PublishSteps {
 
   void copyDelayedSave(PathTask task, DiskState.Present content) {
     table.startStep(task, PathTask.Status.RUNNING);
-    LocalChange change = task.getChange();
-    change.delayedStat = content.stat();
     spoolCopies.add(
-        state
-            .spool()
-            .copyDelayedSave(
-                task.path, change.diskName, content, Priority.of(task.lane, change.size))
-            .thenAccept(failure -> {
-              state.spool().setProblem(task.path, failure.map(Spool.Failure::reason).orElse(null));
-              table.finishStep(task);
-            }));
+        spoolSteps
+            .copyDelayedSave(task, content, () -> true)
+            .thenRun(() -> table.finishStep(task)));
   }
 
-  void monitorRead(PathTask task) {
-    spoolSteps.monitorRead(task);
+  /** Completes with whether the copy must be attempted again. */
+  CompletableFuture<Boolean> copyDuringUpload(PathTask task, Lane lane) {
+    return spoolSteps.copyDuringUpload(task, lane);
   }
 
   void addUpload(PathTask task) {
@@ -142,9 +136,7 @@ final class PublishSteps {
     FileStat stat =
         content == null ? null : spooled != null ? spooled.snapshot().stat() : content.stat();
 
-    if (content != null && !content.isDirectory() && (spooled == null || spooled.isPredecessor())) {
-      spoolSteps.monitorUpload(task, spooled != null);
-    }
+    change.startUpload();
     sources.add(
         new UploadBatch.Source(
             task.path,

@@ -57,7 +57,8 @@ record QueuedDeletes(FolderContext context, PathTable table, Spool spool) {
         && (file == null || !file.isDeleteSettled() || (file.isDirectory() && !isDirectory))) {
       return false;
     }
-    spoolDelete(task, file);
+    // Saves beside a settled delete were made during its upload, and are those of the new file.
+    spoolDelete(task, file, replacesSave ? spool.listPredecessors(task.path) : List.of());
     if (file != null && file.isDirectory()) {
       settleDescendants(task.path, 2);
     }
@@ -201,17 +202,20 @@ record QueuedDeletes(FolderContext context, PathTable table, Spool spool) {
   }
 
   private void spoolDelete(PathTask task, @Nullable LocalFile file) {
+    spoolDelete(task, file, spool.listPredecessors(task.path));
+  }
+
+  private void spoolDelete(PathTask task, @Nullable LocalFile file, List<SpooledFile> saves) {
     LocalFile removed =
-        file != null
-            ? file
-            : LocalFile.ofUnpublished(spool.listPredecessors(task.path).getLast().snapshot(), null);
+        file != null ? file : LocalFile.ofUnpublished(saves.getLast().snapshot(), null);
     if (new MergedMoves(context.index()).isDuplicate(task.path, removed)) {
       removed = LocalFile.ofUnpublished(removed.snapshot(), null);
     }
     if (!removed.isRemoved()) {
       removed = removed.markRemoved(context.environment().clock().getWallMillis());
     }
-    spool.addRemoval(task.path, removed.withDeletedLevels(Math.max(1, removed.deletedLevels())));
+    spool.addRemoval(
+        task.path, removed.withDeletedLevels(Math.max(1, removed.deletedLevels())), saves);
     spool.setProblem(task.path, null);
     task.getChange().spooledState = null;
   }

@@ -98,6 +98,7 @@ final class ReadSteps {
         facts.hasSpooledSave()
                 && facts.canWrite()
                 && !change.hasUnreadSave
+                && !change.lacksTransferSlot
                 && !facts.hasObstructingSave()
                 && !DeleteRules.isWithdrawnEdit(facts)
             ? state.spool().findOldest(task.path)

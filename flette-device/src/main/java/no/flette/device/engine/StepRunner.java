@@ -25,6 +25,7 @@ import no.flette.device.work.FolderContext;
 import no.flette.device.work.SaveTrace;
 import no.flette.device.work.ScanQueue;
 import no.flette.grid.Priority;
+import no.flette.platform.Futures;
 import no.flette.platform.Lane;
 import no.flette.platform.fs.FileStat;
 
@@ -50,6 +51,7 @@ final class StepRunner {
   private final MoveSteps moves;
   private final MovePublisher movePublisher;
   private final TransferQueue<PathTask> readQueue;
+  private final SaveMonitor saveMonitor;
 
   StepRunner(
       FolderContext context,
@@ -92,7 +94,10 @@ final class StepRunner {
     this.swaps = new SwapSteps(state);
     this.moves = new MoveSteps(state);
     this.movePublisher = new MovePublisher(state, seals, sweep);
-    this.readQueue = uploadSlots.createQueue(this::readBatch);
+    this.readQueue =
+        uploadSlots.createQueue(
+            (priority, tasks) -> readBatch(priority, tasks, /* hasTransferSlot= */ true));
+    this.saveMonitor = new SaveMonitor(context, this::copySaves);
   }
 
   EngineState getState() {
@@ -107,15 +112,47 @@ final class StepRunner {
     return movePublisher;
   }
 
+  SaveMonitor getSaveMonitor() {
+    return saveMonitor;
+  }
+
   void recoverIntents() {
     moves.recoverMoves();
     swaps.recoverIntents();
   }
 
-  /** A batch keeps its slot until the content that it read is stored, which bounds memory. */
-  private CompletableFuture<Void> readBatch(Priority priority, List<PathTask> admitted) {
+  /** A queued save is read as usual, because that decides whether it is one, and gives its base. */
+  private CompletableFuture<Void> copySaves(Priority priority, List<PathTask> tasks) {
+    List<CompletableFuture<Void>> copies = new ArrayList<>();
+    for (PathTask task : tasks) {
+      if (task.status != PathTask.Status.QUEUED) {
+        copies.add(
+            publications
+                .copyDuringUpload(task, priority.getLane())
+                .thenAccept(needsRetry -> {
+                  task.hasUncopiedSave |= needsRetry;
+                  saveMonitor.monitorTask(task);
+                }));
+      }
+    }
+    if (copies.size() < tasks.size()) {
+      copies.add(readBatch(priority, tasks, /* hasTransferSlot= */ false));
+    }
+    return Futures.awaitAll(copies);
+  }
+
+  /**
+   * A batch keeps its slot until the content that it read is stored, which bounds memory. A task
+   * that is read without a slot keeps its position in the queue, so it may have left that state.
+   */
+  private CompletableFuture<Void> readBatch(
+      Priority priority, List<PathTask> admitted, boolean hasTransferSlot) {
     List<PathTask> tasks = new ArrayList<>(admitted.size());
     for (PathTask task : admitted) {
+      if (task.status != PathTask.Status.QUEUED) {
+        continue;
+      }
+      task.getChange().lacksTransferSlot = !hasTransferSlot;
       if (tryPostponeHashing(task)) {
         task.status = PathTask.Status.IDLE;
         removeTask(task);
@@ -128,10 +165,16 @@ final class StepRunner {
         .thenCompose(_ -> {
           for (PathTask task : tasks) {
             task.status = PathTask.Status.IDLE;
+            task.hasUncopiedSave |= !hasTransferSlot && needsAnotherRead(task.getChange());
             reconcileTask(task);
           }
           return publications.startUploads(priority);
         });
+  }
+
+  private static boolean needsAnotherRead(LocalChange change) {
+    return !(change.getState() instanceof DiskState.Present
+        || change.getState() instanceof DiskState.Absent);
   }
 
   /** A merge or an import may have begun after the read was queued. */
@@ -243,7 +286,7 @@ final class StepRunner {
       case Step.CopyDelayedSave(DiskState.Present content) ->
           publications.copyDelayedSave(task, content);
       case Step.SettleDelete _ -> state.getQueuedDeletes().settleDelete(task);
-      case Step.Upload _ -> publications.addUpload(task);
+      case Step.Upload _ -> startUpload(task);
       case Step.Seal _ -> {
         Step.Wait wait = new ReusedDirectories(state, context.index()).prepareSeal(task);
         if (wait == null) {
@@ -279,7 +322,20 @@ final class StepRunner {
     long size = table.requireChange(task, context.getGeneration()).size;
     table.startStep(task, PathTask.Status.QUEUED);
     readQueue.addElement(task, Priority.of(task.lane, size), size);
-    publications.monitorRead(task);
+    saveMonitor.monitorTask(task);
+  }
+
+  private void startUpload(PathTask task) {
+    LocalChange change = task.getChange();
+    if (!change.lacksTransferSlot) {
+      publications.addUpload(task);
+      saveMonitor.monitorTask(task);
+    } else if (change.getState() instanceof DiskState.Present present
+        && change.needsSpoolCopy(present)) {
+      publications.copyDelayedSave(task, present);
+    } else {
+      queueRead(task);
+    }
   }
 
   private void startWait(PathTask task, Step.Wait wait) {
@@ -338,6 +394,7 @@ final class StepRunner {
     task.install.recordOutcome(Outcome.of(Outcome.Kind.OBSOLETE), context.getScheduler());
     fetches.discardContent(task);
     table.removeTask(task);
+    saveMonitor.removeTask(task);
     state.renameCandidates().finishTask(task);
     state.contentLinks().removeTask(task);
     if (table.getCounts().getCount(TaskCounts.Group.ROW_CHANGES) == 0

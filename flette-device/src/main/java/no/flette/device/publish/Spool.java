@@ -68,8 +68,9 @@ public final class Spool {
   private final SpoolBudget importBudget = new SpoolBudget(true);
 
   /**
-   * By path, the copy of a save that a suspected restore delays. A restore writes each path once,
-   * so the copy is queued only if the working copy's file is overwritten or removed.
+   * By path, the copy of a save that waits for its transfer, or that a suspected restore delays. It
+   * is queued only if the working copy's file is overwritten or removed; a restore writes each path
+   * once.
    */
   private final Map<String, SpooledFile> delayedFiles = new LinkedHashMap<>();
 
@@ -101,10 +102,12 @@ public final class Spool {
   /**
    * Queues the delete of {@code removed} after its saves, so that they no longer depend on the row
    * of {@code path}.
+   *
+   * @param saves those of the path's predecessors that were made before the delete
    */
-  public void addRemoval(String path, LocalFile removed) {
+  public void addRemoval(String path, LocalFile removed, List<SpooledFile> saves) {
     Snapshot last = removed.snapshot();
-    for (SpooledFile save : listPredecessors(path)) {
+    for (SpooledFile save : saves) {
       dequeueFile(save);
       context.index().getJournal().removeSpooled(save);
       // A save that has moved here can be older than the delete of the path's previous file.
@@ -333,10 +336,23 @@ public final class Spool {
 
   /** Like {@link #copySave}, but the copy is queued only by {@link #queueIfOverwritten}. */
   public CompletableFuture<Optional<Failure>> copyDelayedSave(
-      String path, @Nullable String diskName, DiskState.Present capture, Priority priority) {
+      String path,
+      @Nullable String diskName,
+      DiskState.Present capture,
+      Priority priority,
+      BooleanSupplier isNeeded) {
     return delayedFiles.containsKey(path)
         ? CompletableFuture.completedFuture(Optional.empty())
-        : createCopy(path, diskName, capture, priority, () -> true, this::putDelayed);
+        : createCopy(
+            path,
+            diskName,
+            capture,
+            priority,
+            isNeeded,
+            file -> {
+              scheduleSync();
+              putDelayed(file);
+            });
   }
 
   /** Queues the delayed save of {@code path}, if a read has found another content or no file. */

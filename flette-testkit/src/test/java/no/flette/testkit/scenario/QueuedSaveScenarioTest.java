@@ -9,7 +9,6 @@ import java.util.List;
 import java.util.Map;
 import no.flette.server.config.ServerConfig;
 import no.flette.simulation.FileSystemProfile;
-import no.flette.testkit.ExpectedFailure;
 import no.flette.testkit.simulator.SimulatedCluster;
 import no.flette.testkit.simulator.SimulatedServer;
 import org.junit.jupiter.api.Test;
@@ -169,7 +168,6 @@ class QueuedSaveScenarioTest extends BaseSpoolScenarioTest {
   }
 
   @Test
-  @ExpectedFailure(messagePart = "versions of the new files")
   void burstsOfNewFilesBeforeALostLinkIsDetectedAreKept() throws IOException {
     alpha.getDisk().createDirectories("site");
     syncAfterDelay();

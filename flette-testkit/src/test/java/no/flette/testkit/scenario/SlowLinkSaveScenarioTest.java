@@ -1,0 +1,84 @@
+package no.flette.testkit.scenario;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A closed save reaches the history although its device counts as connected all the time. */
+class SlowLinkSaveScenarioTest extends BaseSpoolScenarioTest {
+  private static final int MEBIBYTE = 1 << 20;
+  private static final int UPLINK_BYTES_PER_SECOND = 2_500_000;
+  private static final int SAVE_INTERVAL_SECONDS = 2;
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void saveThatIsOverwrittenDuringItsUploadIsKept(boolean isRemoved) throws IOException {
+    limitUplink();
+    int size = 24 * MEBIBYTE;
+    for (int index = 0; index < 2; index++) {
+      alpha.getDisk().writeFile("model", createRandomBytes(size + index, index));
+      runFor(SAVE_INTERVAL_SECONDS);
+    }
+    if (isRemoved) {
+      alpha.getDisk().deleteFile("model");
+    } else {
+      alpha.writeText("model", "last");
+    }
+    runFor(120);
+
+    assertEverywhere(isRemoved ? Map.of() : Map.of("model", "last"));
+    assertThat(listVersions(beta, "model"))
+        .extracting(entry -> entry.size() - size)
+        .endsWith(1L, 0L);
+  }
+
+  @Test
+  void savesThatWaitForATransferSlotAreKept() throws IOException {
+    limitUplink();
+    for (int index = 0; index < 60; index++) {
+      alpha.getDisk().writeFile("import/" + index, createRandomBytes(MEBIBYTE / 2, index));
+    }
+    for (String text : SAVES) {
+      alpha.writeText("import/notes", text);
+      runFor(SAVE_INTERVAL_SECONDS);
+    }
+    for (int index = 0; index < 60; index++) {
+      alpha.writeText("import/" + index, "cropped");
+    }
+    runFor(120);
+    cluster.awaitSynced();
+
+    assertThat(readHistoryTexts("import/notes")).isEqualTo(SAVES);
+    assertThat(listVersions(beta, "import"))
+        .filteredOn(entry -> entry.size() == MEBIBYTE / 2)
+        .hasSize(60);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 60})
+  void savesDuringTheUploadOfADeleteAreKept(int outageSeconds) throws IOException {
+    writeAndSync(alpha, "plan", "shared");
+    runFor(SETTLE_SECONDS);
+    alpha.setIsolated(true);
+    alpha.getDisk().deleteFile("plan");
+    for (String text : SAVES) {
+      runFor(SAVE_INTERVAL_SECONDS);
+      alpha.writeText("plan", text);
+    }
+    runFor(outageSeconds);
+    alpha.setIsolated(false);
+    syncAfterDelay();
+
+    assertEverywhere(Map.of("plan", "save 3"));
+    assertThat(readHistoryTexts("plan")).isEqualTo(List.of("shared", "save 1", "save 2", "save 3"));
+  }
+
+  private void limitUplink() {
+    cluster.getWorld().getNetwork().limitUplink(alpha.getNode(), UPLINK_BYTES_PER_SECOND);
+  }
+}
