@@ -65,6 +65,7 @@ final class RenameDetector {
     final boolean isDirectory;
     final Suspensions.Suspension suspension;
     final DotSet earlierDots;
+    final long spoolSequence = state.spool().getNextSequence();
     List<RenameProbe.Source> sources;
 
     /** What the scan found at the target; null for a move of the previous run. */
@@ -410,6 +411,7 @@ final class RenameDetector {
             rename.isDirectory,
             rename.successor,
             rename.earlierDots,
+            rename.spoolSequence,
             rename.suspension.generation),
         () -> {
           for (PathTask task : streamTasks(rename).filter(task -> task.change != null).toList()) {

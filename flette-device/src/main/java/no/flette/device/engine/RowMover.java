@@ -36,6 +36,7 @@ final class RowMover {
    * @param diskName the new name on disk, if it is not in NFC
    * @param earlierDots includes the conflict copies and unselected versions that the source had
    *     when the rename was found. The move protects no later one from a delete.
+   * @param spoolSequence the spool's next sequence number at that time
    */
   record Request(
       MoveJournal.Move move,
@@ -43,6 +44,7 @@ final class RowMover {
       boolean isDirectory,
       RenameProbe.@Nullable Successor successor,
       DotSet earlierDots,
+      long spoolSequence,
       long generation) {
     /**
      * Returns the new path of a row. One in the successor was written after the rename, and stays.
@@ -100,8 +102,9 @@ final class RowMover {
     // A save at the path of a directory belongs to the file that has taken its name.
     state
         .spool()
-        .movePaths(path ->
-            request.isDirectory() && path.equals(sourcePath) ? path : request.mapPath(path));
+        .movePaths(
+            path -> request.isDirectory() && path.equals(sourcePath) ? path : request.mapPath(path),
+            request.spoolSequence());
     // No scan reports a spooled save whose file has been removed.
     state.spool().listPaths().stream()
         .filter(path -> PathKeys.isWithin(path, targetPath))

@@ -167,8 +167,16 @@ public final class Spool {
     return files == null ? List.of() : files.stream().filter(SpooledFile::isPredecessor).toList();
   }
 
-  /** Gives the saves their paths after a rename. A file that was removed before it stays. */
-  public void movePaths(UnaryOperator<String> mapPath) {
+  /** Returns a sequence number that is above those of all queued saves, and of no later one. */
+  public long getNextSequence() {
+    return nextSequence;
+  }
+
+  /**
+   * Gives the saves their paths after a rename. A file that was removed before it stays, and so do
+   * the saves from {@code endSequence} on, which belong to a new file at the old path.
+   */
+  public void movePaths(UnaryOperator<String> mapPath, long endSequence) {
     UnaryOperator<SpooledFile> move =
         file -> {
           String path = file.removal() != null ? file.path() : mapPath.apply(file.path());
@@ -191,9 +199,11 @@ public final class Spool {
     committed.forEach(this::addCommitted);
     for (String path :
         filesByPath.keySet().stream().filter(key -> !mapPath.apply(key).equals(key)).toList()) {
-      List<SpooledFile> moved =
-          Objects.requireNonNull(filesByPath.remove(path)).stream().map(move).toList();
-      filesByPath.computeIfAbsent(moved.getFirst().path(), _ -> new ArrayDeque<>()).addAll(moved);
+      for (SpooledFile file : Objects.requireNonNull(filesByPath.remove(path))) {
+        SpooledFile queued =
+            file.isPredecessor() && file.sequence() >= endSequence ? file : move.apply(file);
+        filesByPath.computeIfAbsent(queued.path(), _ -> new ArrayDeque<>()).addLast(queued);
+      }
     }
   }
 

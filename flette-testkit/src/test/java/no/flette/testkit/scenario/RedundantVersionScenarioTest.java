@@ -130,6 +130,30 @@ class RedundantVersionScenarioTest extends BaseHistoryScenarioTest {
     assertThat(alpha.readAllTexts()).doesNotContainKey(copyPath);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void saveAtTheOldPathOfARenameDuringAStalledUploadStaysThere(boolean isDirectory)
+      throws IOException {
+    String oldPath = "draft/plan.dwg";
+    String newPath = isDirectory ? "final/plan.dwg" : "draft/site.dwg";
+    writeAndSync(alpha, oldPath, "first");
+    runFor(5);
+    alpha.setIsolated(true);
+    alpha.writeText(oldPath, "second");
+    runFor(2);
+    alpha.getDisk().renamePath(isDirectory ? "draft" : oldPath, isDirectory ? "final" : newPath);
+    runFor(2);
+    alpha.writeText(oldPath, "an unrelated file");
+    runFor(30);
+    alpha.setIsolated(false);
+    syncAfterDelay();
+
+    assertEverywhere(Map.of(newPath, "second", oldPath, "an unrelated file"));
+    assertThat(listSaves(newPath))
+        .extracting(HistoryEntry::size)
+        .doesNotContain((long) "an unrelated file".length());
+  }
+
   private List<HistoryEntry> listSaves(String path) throws IOException {
     return listVersions(gamma, path).stream().filter(entry -> entry.kind().equals("file")).toList();
   }
