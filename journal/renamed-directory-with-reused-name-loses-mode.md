@@ -1,12 +1,19 @@
-# Open: a renamed directory whose old name is reused can lose its local mode
+# A renamed directory lost its local access rights if a name was reused
 
-**Found by.** That regression case, on real processes.
+**Found by.** A regression case under load, and an independent tester (a model), on real processes.
 
-**Symptom.** A colleague renames `Payroll` and creates a new one while a laptop is paused. In one run under load, the renamed
-directory had mode 0755 on the laptop instead of its local 0750.
+**Symptom.** A colleague renamed `Payroll` and created a new one while a laptop was paused. The renamed directory sometimes had mode
+0755 there instead of its local 0750. After `mv Public Old; mv Payroll Public` it always had the rights of `Public`.
 
-**Cause.** Not found. It depends on timing. The owner-only permission is part of a version, and is not affected.
+**Cause.** A receiver keeps a directory whose path stays in use, and only gives its row the other version. The old path could do that
+before the new one had copied its rights, and an existing directory copied none.
 
-**Fix.** None yet.
+**Fix.** A directory that gets an unrelated version takes the rights of that version's old path. One that loses its version before the
+new path shows it first copies its rights to an empty private directory. More waits would deadlock on two swapped names.
 
-**Test.** `regressions/files/renamed_directories_keep_access.py`, in the group `race`.
+The same review found that a new file took the rights of any equal file that its segment deleted. It now needs the same modification time too.
+
+**Cost.** The private copies, at most 4,096, do not survive a restart. For a moment, the files of a directory that keeps its path are
+under its successor's rights.
+
+**Test.** `RenamedAccessScenarioTest`, `LinuxAccessTest.existingDirectoryLosesTheAclsThatItsModelLacks` and `renamed_directories_keep_access.py`.

@@ -10,6 +10,7 @@ import no.flette.core.PathKeys;
 import no.flette.core.Permissions;
 import no.flette.device.index.LocalFile;
 import no.flette.device.index.Snapshot;
+import no.flette.platform.fs.FileOperations;
 import no.flette.platform.fs.FileStat;
 import no.flette.platform.fs.FileSystem;
 import org.jspecify.annotations.Nullable;
@@ -21,6 +22,7 @@ import org.jspecify.annotations.Nullable;
 public final class InstallAccess {
   private final FileSystem fileSystem;
   private final Map<String, Predecessor> predecessorsByPath;
+  private final Map<String, String> modelPathsByPath;
   private final Set<String> restrictedPaths;
   private final Map<String, Boolean> inheritanceByDirectory = new HashMap<>();
 
@@ -31,16 +33,29 @@ public final class InstallAccess {
    * Creates an instance. All paths are those on disk.
    *
    * @param predecessorsByPath by the path of each new entry
+   * @param modelPathsByPath by the old path of a renamed directory, the private one that keeps its
+   *     access rights
    * @param restrictedPaths the directories without a version that are owner-only because their
    *     deleted predecessor was
    */
   public InstallAccess(
       FileSystem fileSystem,
       Map<String, Predecessor> predecessorsByPath,
+      Map<String, String> modelPathsByPath,
       Set<String> restrictedPaths) {
+    this.modelPathsByPath = modelPathsByPath;
     this.restrictedPaths = restrictedPaths;
     this.fileSystem = fileSystem;
     this.predecessorsByPath = predecessorsByPath;
+  }
+
+  /** Copies the access rights of {@code previous} to its model, if it has one. */
+  public void saveModel(String diskPath, LocalFile previous) throws IOException {
+    String modelPath = modelPathsByPath.get(diskPath);
+    if (modelPath != null) {
+      FileOperations.ensureDirectory(fileSystem, modelPath);
+      fileSystem.inheritAccess(modelPath, diskPath, previous.snapshot().stat().permissions());
+    }
   }
 
   /** Prepares the staged entry that is about to take the place of {@code previous}. */
@@ -51,13 +66,10 @@ public final class InstallAccess {
       // A local file that follows a rename keeps its own access rights.
       return;
     }
-    Permissions permissions = getShownPermissions(next);
-    Predecessor renamed = predecessorsByPath.get(diskPath);
-    if (renamed != null && fileSystem.statPath(renamed.diskPath()) != null) {
-      fileSystem.inheritAccess(
-          stagedPath, renamed.diskPath(), keepRestrictions(permissions, renamed.file()));
+    if (tryInheritFromPredecessor(stagedPath, diskPath, next)) {
       return;
     }
+    Permissions permissions = getShownPermissions(next);
     if (previous != null) {
       permissions = keepRestrictions(permissions, previous);
       if (isRestrictedByChmod(previous) && !previous.snapshot().hasContentOf(next.snapshot())) {
@@ -89,6 +101,10 @@ public final class InstallAccess {
     if (stat == null || stat.type() != FileStat.Type.DIRECTORY) {
       return next.snapshot();
     }
+    if (previous != null && tryInheritFromPredecessor(diskPath, diskPath, next)) {
+      fileSystem.syncPaths(List.of(diskPath));
+      return readSnapshot(diskPath, next);
+    }
     Permissions implied = Permissions.of(false, restrictedPaths.contains(diskPath), false);
     Permissions expected =
         stat.permissions()
@@ -100,9 +116,28 @@ public final class InstallAccess {
     if ((previous == null || next.version() != null) && !expected.equals(stat.permissions())) {
       fileSystem.setPermissions(diskPath, expected);
       fileSystem.syncPaths(List.of(diskPath));
-      stat = fileSystem.statPath(diskPath);
+      return readSnapshot(diskPath, next);
     }
-    return stat == null ? next.snapshot() : Snapshot.ofDirectory(stat.permissions());
+    return Snapshot.ofDirectory(stat.permissions());
+  }
+
+  private Snapshot readSnapshot(String diskPath, LocalFile directory) throws IOException {
+    FileStat stat = fileSystem.statPath(diskPath);
+    return stat == null ? directory.snapshot() : Snapshot.ofDirectory(stat.permissions());
+  }
+
+  /** Gives {@code entryPath} the rights of the predecessor of {@code diskPath}, if that exists. */
+  private boolean tryInheritFromPredecessor(String entryPath, String diskPath, LocalFile next)
+      throws IOException {
+    Predecessor predecessor = predecessorsByPath.get(diskPath);
+    if (predecessor == null || fileSystem.statPath(predecessor.diskPath()) == null) {
+      return false;
+    }
+    fileSystem.inheritAccess(
+        entryPath,
+        predecessor.diskPath(),
+        keepRestrictions(getShownPermissions(next), predecessor.file()));
+    return true;
   }
 
   private boolean hasInheritableAccess(String directory) throws IOException {

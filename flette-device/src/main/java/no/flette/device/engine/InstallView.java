@@ -12,6 +12,7 @@ import no.flette.device.filter.PathFilter;
 import no.flette.device.index.Entry;
 import no.flette.device.index.FolderIndex;
 import no.flette.device.index.LocalFile;
+import no.flette.device.index.MergedMoves;
 import no.flette.device.reconcile.InstallFacts;
 import no.flette.device.reconcile.LocalState;
 import no.flette.device.reconcile.Operation;
@@ -222,6 +223,7 @@ final class InstallView implements InstallFacts {
   public Optional<String> findSwapPrerequisite() {
     Operation.Target target = getOperation().target();
     return findRelative(relative -> relative.status == PathTask.Status.SWAPPING)
+        .or(this::findSwappingDirectory)
         .or(() -> target == null ? Optional.empty() : findChangedConflictCopy(target));
   }
 
@@ -234,6 +236,20 @@ final class InstallView implements InstallFacts {
             .filter(relative -> !relative.equals(task) && filter.test(relative))
             .map(relative -> relative.path)
             .findFirst();
+  }
+
+  /** The new path of a renamed directory reads the access rights that the old path changes. */
+  private Optional<String> findSwappingDirectory() {
+    Operation.Target target = getOperation().target();
+    if (!entry.isLocalDirectory() && (target == null || !target.isDirectory())) {
+      return Optional.empty();
+    }
+    MergedMoves moves = new MergedMoves(index);
+    return Stream.concat(
+            Stream.ofNullable(moves.findTarget(task.path)),
+            Stream.ofNullable(moves.findSource(entry)))
+        .filter(table::isSwapping)
+        .findFirst();
   }
 
   /** The main file stays while the user's change of a conflict copy is pending. */

@@ -21,11 +21,13 @@ final class RemovedFiles {
   private static final long MAX_BYTES = 256 << 20;
 
   private final FolderContext context;
+  private final PathTable table;
   private final Map<String, InstallAccess.Predecessor> filesByPath = new HashMap<>();
   private final List<String> expiredPaths = new ArrayList<>();
   private long totalBytes;
 
-  RemovedFiles(FolderContext context) {
+  RemovedFiles(FolderContext context, PathTable table) {
+    this.table = table;
     this.context = context;
   }
 
@@ -52,12 +54,24 @@ final class RemovedFiles {
     return filesByPath.get(path);
   }
 
+  private boolean isDownloading(String path) {
+    PathTask task = table.findTask(path);
+    return task != null
+        && task.change == null
+        && context.index().getEntry(path).local() == null
+        && context.index().getEntry(path).hasLiveFile();
+  }
+
   private void scheduleExpiry(String path, InstallAccess.Predecessor removed, long size) {
     context
         .getScheduler()
         .scheduleTask(
             RETENTION,
             () -> {
+              if (removed.equals(filesByPath.get(path)) && isDownloading(path)) {
+                scheduleExpiry(path, removed, size);
+                return;
+              }
               filesByPath.remove(path, removed);
               totalBytes -= size;
               if (expiredPaths.isEmpty()) {

@@ -7,7 +7,6 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
@@ -32,6 +31,7 @@ import no.flette.device.work.SaveTrace;
 import no.flette.device.work.Slices;
 import no.flette.platform.Lane;
 import no.flette.platform.Scheduler;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Runs {@link Step.Swap} in batches, in an order that survives a power loss at any point:
@@ -55,6 +55,7 @@ final class SwapSteps {
   private final PathTable table;
   private final SwapRecorder recorder;
   private final RemovedFiles removedFiles;
+  private final ReplacedDirectories replacedDirectories;
   private final LoadedDocuments documents;
   private final LaneBatches<Swap> batches;
 
@@ -63,7 +64,8 @@ final class SwapSteps {
     this.index = context.index();
     this.table = state.table();
     this.recorder = new SwapRecorder(state);
-    this.removedFiles = new RemovedFiles(context);
+    this.removedFiles = new RemovedFiles(context, table);
+    this.replacedDirectories = new ReplacedDirectories(context);
     this.documents = state.loadedDocuments();
     this.batches =
         new LaneBatches<>(
@@ -132,7 +134,13 @@ final class SwapSteps {
                     copy.path(), index.getDiskPath(copy.path()), file.snapshot(), isPromoted));
       }
     }
-    Map<String, InstallAccess.Predecessor> predecessors = findPredecessors(swaps);
+    Map<String, InstallAccess.Predecessor> predecessors = new HashMap<>();
+    Map<String, String> modelPaths = new HashMap<>();
+    for (Swap swap : swaps) {
+      predecessors.compute(swap.intent().diskPath(), (_, _) -> findPredecessor(swap));
+      modelPaths.compute(
+          swap.intent().diskPath(), (_, _) -> replacedDirectories.reserveModel(swap.intent()));
+    }
     Set<String> restrictedPaths =
         intents.stream()
             .filter(intent -> intent.next() != null && intent.next().isDirectory())
@@ -150,34 +158,38 @@ final class SwapSteps {
                           context.workingCopy(),
                           filter,
                           context.lockNames(),
-                          new InstallAccess(context.getFileSystem(), predecessors, restrictedPaths))
+                          new InstallAccess(
+                              context.getFileSystem(), predecessors, modelPaths, restrictedPaths))
                       .executeIntents(intents, conflictCopies, attempt + retryCount > 0);
                 })
         .thenCompose(results -> recordResults(lane, swaps, results, attempt));
   }
 
-  /** A renamed directory is created anew, and a renamed file may be copied. */
-  private Map<String, InstallAccess.Predecessor> findPredecessors(List<Swap> swaps) {
-    Map<String, InstallAccess.Predecessor> predecessors = new HashMap<>();
-    for (Swap swap : swaps) {
-      Intent intent = swap.intent();
-      if (intent.previous() == null && intent.next() != null) {
-        String movedPath = new MergedMoves(index).findSource(index.getEntry(intent.path()));
-        String sourcePath = movedPath != null ? movedPath : swap.task().install.contentSourcePath;
-        LocalFile source = sourcePath == null ? null : index.getEntry(sourcePath).getMain();
-        if (sourcePath != null
-            && source != null
-            && source.isDirectory() == intent.next().isDirectory()) {
-          predecessors.put(
-              intent.diskPath(),
-              new InstallAccess.Predecessor(index.getDiskPath(sourcePath), source));
-        } else if (intent.next().snapshot().isFile()) {
-          Optional.ofNullable(removedFiles.findFile(intent.path()))
-              .ifPresent(removed -> predecessors.put(intent.diskPath(), removed));
-        }
-      }
+  /** A renamed directory is created anew or takes an existing one, and a file may be copied. */
+  private InstallAccess.@Nullable Predecessor findPredecessor(Swap swap) {
+    Intent intent = swap.intent();
+    LocalFile next = intent.next();
+    if (next == null
+        || (intent.previous() != null && !ReplacedDirectories.replacesDirectory(intent))) {
+      return null;
     }
-    return predecessors;
+    String movedPath = new MergedMoves(index).findSource(index.getEntry(intent.path()));
+    String sourcePath = movedPath != null ? movedPath : swap.task().install.contentSourcePath;
+    LocalFile source = sourcePath == null ? null : index.getEntry(sourcePath).getMain();
+    if (sourcePath != null
+        && source != null
+        && source.isDirectory() == next.isDirectory()
+        && (movedPath != null || hasSameModifiedTime(source, next))) {
+      return new InstallAccess.Predecessor(index.getDiskPath(sourcePath), source);
+    }
+    return next.snapshot().isFile()
+        ? removedFiles.findFile(intent.path())
+        : replacedDirectories.findModel(intent);
+  }
+
+  /** A rename preserves the time, and so tells a renamed file from another with equal content. */
+  private static boolean hasSameModifiedTime(LocalFile source, LocalFile next) {
+    return source.snapshot().stat().modifiedNanos() == next.snapshot().stat().modifiedNanos();
   }
 
   private CompletableFuture<Void> recordResults(
@@ -195,6 +207,8 @@ final class SwapSteps {
           SwapExecutor.Result result = remaining.next();
           if (result.outcome().kind() == Outcome.Kind.UNKNOWN) {
             unknown.add(swap);
+          } else if (result.outcome().kind() == Outcome.Kind.APPLIED) {
+            replacedDirectories.releaseModel(swap.intent(), garbage);
           }
           recorder.recordResult(swap.task(), swap.intent(), result, garbage);
           LocalFile previous = swap.intent().previous();

@@ -157,6 +157,9 @@ public final class SwapExecutor {
       if (failure != null) {
         return new Result(failure);
       }
+      if (intent.previous() != null) {
+        access.saveModel(intent.diskPath(), intent.previous());
+      }
       if (isRebase(intent)) {
         return new Result(Outcome.of(Kind.APPLIED), updateDirectory(intent), null);
       }

@@ -67,8 +67,12 @@ final class LinuxAccess {
   /** Ignores failures: FAT and CIFS have no modes, and only its owner may change a directory. */
   static void makePrivate(Descriptor directory) throws IOException {
     Syscall.FCHMOD.invoke(directory.number(), 0700);
+    removeAcl(directory, DEFAULT_ACL);
+  }
+
+  private static void removeAcl(Descriptor entry, String name) throws IOException {
     Syscall.FREMOVEXATTR.invoke(
-        directory.number(), NativeBuffers.getForThread().secondPath.putString(DEFAULT_ACL));
+        entry.number(), NativeBuffers.getForThread().secondPath.putString(name));
   }
 
   /** Returns null if the entry at the absolute {@code path} has no such list. */
@@ -109,6 +113,9 @@ final class LinuxAccess {
       byte[] acl = readAcl(oldPath, name);
       if (acl != null) {
         writeAcl(entry, name, acl);
+      } else if (old.getType() == FileStat.Type.DIRECTORY) {
+        // An existing directory can have a list of its own.
+        removeAcl(entry, name);
       }
     }
     if (old.userId() != staged.userId()) {

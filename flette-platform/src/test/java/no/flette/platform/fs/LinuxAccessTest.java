@@ -79,6 +79,14 @@ class LinuxAccessTest {
   }
 
   @Test
+  void existingDirectoryLosesTheAclsThatItsModelLacks() throws IOException {
+    writeAcl("team", LinuxAccess.ACCESS_ACL, 5);
+    fileSystem.createDirectory("model");
+    fileSystem.inheritAccess("team", "model", Permissions.DEFAULT);
+    assertThat(readAccess("team")).isEqualTo(readAccess("model"));
+  }
+
+  @Test
   void privateDirectoryPassesNothingOn() throws IOException {
     fileSystem.makePrivate("team");
     Files.createFile(root.resolve("team/file"));

@@ -1,0 +1,118 @@
+package no.flette.testkit.scenario;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.time.Duration;
+import java.util.HexFormat;
+import java.util.Map;
+import java.util.Objects;
+import no.flette.core.PathKeys;
+import no.flette.simulation.DelayRange;
+import no.flette.simulation.FileSystemProfile;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Local access rights, here those of a umask on {@code gamma}, follow a colleague's renames. */
+class RenamedAccessScenarioTest extends BaseScenarioTest {
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "Public>Old Payroll>Public",
+        "Payroll>Old Public>Payroll",
+        "Public>Old Payroll>Public Old>Payroll",
+        "Public>Old Payroll>Public Old>Public/Old"
+      })
+  void directoryThatTakesTheNameOfAnotherKeepsItsOwnRights(String renames) throws IOException {
+    writeRestricted("Payroll/salaries", "salaries");
+    writeAndSync(alpha, "Public/menu", "menu");
+    runFor(3);
+    setPaused(gamma, true);
+    for (String rename : renames.split(" ", -1)) {
+      String[] paths = rename.split(">", -1);
+      alpha.getDisk().renamePath(paths[0], paths[1]);
+      runFor(4);
+    }
+    setPaused(gamma, false);
+    syncAfterDelay();
+
+    assertEverywhere(alpha.readAllTexts());
+    assertThat(isParentOwnerOnly("salaries")).isTrue();
+    assertThat(isParentOwnerOnly("menu")).isFalse();
+  }
+
+  @Test
+  void directoryWhoseNameIsReusedKeepsItsRightsInEveryOrder() throws IOException {
+    for (int seed = 1; seed <= 12; seed++) {
+      startCluster(seed, SERVER_COUNT, FileSystemProfile.LINUX);
+      writeRestricted("Payroll/salaries", "salaries");
+      runFor(3);
+      setPaused(gamma, true);
+      alpha.getDisk().renamePath("Payroll", "Payroll 2026");
+      runFor(3);
+      alpha.writeText("Payroll/budget", "budget");
+      alpha.awaitAcknowledged();
+      gamma.getNode().setWorkDelay(DelayRange.of(Duration.ofNanos(1000), Duration.ofMillis(50)));
+      setPaused(gamma, false);
+      cluster.awaitSynced();
+
+      assertThat(isParentOwnerOnly("salaries")).as("seed %d", seed).isTrue();
+    }
+  }
+
+  @Test
+  void newFileTakesNoRightsFromADeletedOneWithEqualContent() throws IOException {
+    writeRestricted("first.txt", "template");
+    runFor(3);
+    // The two changes share the segment that follows a slow one.
+    cluster.getWorld().getNetwork().limitUplink(alpha.getNode(), 100_000);
+    alpha.writeText("slow", HexFormat.of().formatHex(createRandomBytes(100_000, 1)));
+    cluster.getWorld().runFor(Duration.ofMillis(100));
+    alpha.getDisk().deleteFile("first.txt");
+    alpha.writeText("second.txt", "template");
+    cluster.awaitSynced();
+    alpha.getDisk().deleteFile("slow");
+
+    assertEverywhere(Map.of("second.txt", "template"));
+    assertThat(isOwnerOnly("second.txt")).isFalse();
+  }
+
+  @Test
+  void fileWithANewExtensionKeepsItsRights() throws IOException {
+    writeRestricted("salaries.txt", "salaries");
+    runFor(3);
+    alpha.getDisk().renamePath("salaries.txt", "salaries.csv");
+
+    assertEverywhere(Map.of("salaries.csv", "salaries"));
+    assertThat(isOwnerOnly("salaries.csv")).isTrue();
+  }
+
+  @Test
+  void recreatedFileKeepsItsRightsDuringALongDownload() throws IOException {
+    writeRestricted("salaries", "first");
+    cluster.getWorld().getNetwork().limitDownlink(gamma.getNode(), 50_000);
+    alpha.getDisk().deleteFile("salaries");
+    waitUntil(() -> !gamma.listEntries().containsKey("salaries"));
+    alpha.getDisk().writeFile("salaries", createRandomBytes(2_500_000, 1));
+    runFor(35);
+    assertThat(gamma.listEntries()).doesNotContainKey("salaries");
+    runFor(120);
+
+    assertThat(isOwnerOnly("salaries")).isTrue();
+  }
+
+  private void writeRestricted(String path, String text) throws IOException {
+    gamma.getDisk().restrictUmask();
+    writeAndSync(alpha, path, text);
+    gamma.getDisk().resetUmask();
+  }
+
+  private boolean isParentOwnerOnly(String text) throws IOException {
+    return isOwnerOnly(PathKeys.getParent(findPath(gamma, text)));
+  }
+
+  private boolean isOwnerOnly(String path) {
+    return Objects.requireNonNull(gamma.listEntries().get(path)).permissions().isOwnerOnly();
+  }
+}
