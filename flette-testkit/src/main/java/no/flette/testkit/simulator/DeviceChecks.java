@@ -178,8 +178,7 @@ final class DeviceChecks {
     return workstation.publishedSequences.entrySet().stream()
         .anyMatch(published ->
             published.getValue() > callSequence
-                && (context.history.hasInvalidIgnoreRule
-                    || context.ignoreActions.mayBeIgnored(published.getKey())));
+                && context.ignoreActions.mayBeIgnored(published.getKey()));
   }
 
   private void completeWait(long callSequence, boolean isSynced, List<BlockedPath> unreadable)

@@ -23,9 +23,6 @@ final class History {
   final List<Omission> omissions = new ArrayList<>();
   final RenameGraph renames = new RenameGraph();
 
-  /** Whether an ignore file may have been invalid. A device then publishes no move. */
-  boolean hasInvalidIgnoreRule;
-
   private final List<Write> writes = new ArrayList<>();
   private final Map<String, List<Write>> writesByPath = new TreeMap<>();
   private final LongSupplier getNanos;

@@ -64,7 +64,6 @@ final class IgnoreActions {
       return;
     }
     hasDirectoryRule |= rule.equals(DIRECTORY_RULE);
-    context.history.hasInvalidIgnoreRule |= rule.equals(INVALID_RULE);
     context.workstations.forEach(Workstation::excuseHiddenDeletes);
     String rules = readRules(workstation);
     rules = rules.contains(rule) ? rules.replace(rule, "") : rules + rule;

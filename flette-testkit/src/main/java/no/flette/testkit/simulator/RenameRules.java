@@ -32,7 +32,6 @@ final class RenameRules {
     if (rename == null
         || rename.isAmbiguous
         || rename.isUntraceable
-        || history.hasInvalidIgnoreRule
         || target.isOptional
         || target.renameSources.size() != 1
         || target.timeNanos - target.renameSources.getFirst().timeNanos < MIN_SOURCE_AGE.toNanos()
