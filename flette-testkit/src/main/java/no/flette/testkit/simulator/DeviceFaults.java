@@ -81,7 +81,6 @@ final class DeviceFaults {
     SimulatedDisk disk = workstation.disk;
     Duration maxDelay = context.sampleDuration(0.01, 10);
     workstation.hasWatcherFaults = true;
-    workstation.hasLateWatcher = maxDelay.toSeconds() >= 1;
     disk.setWatcherFaults(
         new WatcherFaults(
             DelayRange.of(Duration.ZERO, maxDelay),
@@ -91,7 +90,6 @@ final class DeviceFaults {
     injector.recoverLater(() -> {
       disk.setWatcherFaults(WatcherFaults.NONE);
       workstation.hasWatcherFaults = false;
-      workstation.hasLateWatcher = false;
     });
   }
 

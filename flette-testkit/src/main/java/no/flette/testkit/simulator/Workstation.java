@@ -67,12 +67,7 @@ final class Workstation {
   boolean hasWatcherFaults;
   boolean hasCoarseTimestamps;
 
-  /** Whether events can be later than the delay of a delete, so that no scan finds a new name. */
-  boolean hasLateWatcher;
-
-  /**
-   * The former selections, until a wait shows that the device has scanned under the present one.
-   */
+  /** The former selections, until a wait shows that a scan under the present one is durable. */
   final Set<SelectedPaths> formerSelections = new HashSet<>();
 
   private SelectedPaths selection = SelectedPaths.ALL;
@@ -170,8 +165,7 @@ final class Workstation {
 
   /** Records that the device may have no watcher events for its unacknowledged renames. */
   void recordLostEvents() {
-    if (hasLateWatcher
-        || disk.listRecursively().values().stream().allMatch(stat -> stat.inode() == 0)) {
+    if (disk.listRecursively().values().stream().allMatch(stat -> stat.inode() == 0)) {
       for (Write write : context.history.listUnacknowledged(name)) {
         if (write.rename != null) {
           write.rename.isUntraceable = true;
