@@ -85,6 +85,12 @@ record Race(String setupSteps, String steps, List<String> acceptedTrees) {
     return steps.startsWith("0 mv D/a.dwg c.dwg; 0 write c.dwg");
   }
 
+  /** Also accepts both edits of such a race as two files. */
+  Race allowEditAtOldName() {
+    return new Race(
+        setupSteps, steps, List.of(acceptedTrees.getFirst(), "D/a.dwg=y D/b.dwg=b c.dwg=x"));
+  }
+
   boolean movesFileOverAnother() {
     return steps.contains("D/a.dwg D/b.dwg");
   }

@@ -34,6 +34,8 @@ final class RaceRunner {
       Race race = context.chooseElement(Race.ALL);
       if (!canRun(race)) {
         continue;
+      } else if (race.needsInodeNumbers() && !canIdentifyChangedFile()) {
+        race = race.allowEditAtOldName();
       }
       String directory = ScriptedPhase.getPath("race-" + index);
       racesByDirectory.put(directory, race);
@@ -142,15 +144,14 @@ final class RaceRunner {
     }
   }
 
-  /**
-   * Without inode numbers and exact birth times, nothing identifies a file that is renamed and
-   * edited. Clones have one device name, so both keep the same side of a conflict.
-   */
-  private boolean canRun(Race race) throws IOException {
+  /** Without inode numbers and exact birth times, nothing identifies a renamed and edited file. */
+  private boolean canIdentifyChangedFile() throws IOException {
+    return hasInodeNumbers(0) && !phase.actors.getFirst().hasCoarseTimestamps;
+  }
+
+  /** Clones have one device name, so both keep the same side of a conflict. */
+  private boolean canRun(Race race) {
     SimulatedDevice first = phase.actors.get(0).device;
-    if (race.needsInodeNumbers()) {
-      return hasInodeNumbers(0) && !phase.actors.getFirst().hasCoarseTimestamps;
-    }
     return !race.steps().contains("rm-copies")
         || !first.getDeviceName().equals(phase.actors.get(1).device.getDeviceName());
   }
