@@ -208,8 +208,9 @@ final class Ancestry {
     for (Version alias : listAliases(version)) {
       if (!alias.equals(version)) {
         alias.displacers.stream()
-            .filter(
-                displacer -> canFollowRename(displacer, alias, writer) || hasFollowingEdit(version))
+            .filter(displacer ->
+                canFollowRename(displacer, alias, writer)
+                    || hasFollowingEdit(version, alias, displacer))
             .forEach(aliasDisplacers::add);
       }
       // A rename keeps the version, so whatever displaced it before the rename counts too.
@@ -280,9 +281,16 @@ final class Ancestry {
                 : isFileRenamed || displacer.getKind() == OperationKind.DELETE_DIRECTORY);
   }
 
-  /** A renamed file needs no protection from a delete if an edit has followed to its new name. */
-  private boolean hasFollowingEdit(Version renamed) {
-    return listVersions(renamed.key.file()).stream().anyMatch(other -> other.hasFollowedRename);
+  /**
+   * A renamed file needs no protection from {@code delete} if an edit of {@code oldName} that the
+   * delete had not seen has followed to its new name.
+   */
+  private boolean hasFollowingEdit(Version renamed, Version oldName, Operation delete) {
+    return listVersions(renamed.key.file()).stream()
+        .filter(other -> other.hasFollowedRename)
+        .map(other -> versions.get(new FileContent(oldName.key.file(), other.key.contentId())))
+        .anyMatch(edit ->
+            edit != null && !edit.displacers.contains(delete) && !isAncestor(edit, oldName));
   }
 
   private Version addVersion(FileContent key, Operation writer) {

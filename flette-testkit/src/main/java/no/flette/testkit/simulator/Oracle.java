@@ -156,9 +156,7 @@ final class Oracle {
         return true;
       }
       for (Write child : alias.possibleChildren) {
-        if ((alias.equals(write)
-                || canFollowRename(child, write)
-                || (child.pairedWrite == null && survivesAsEdit(write, shown)))
+        if ((alias.equals(write) || canFollowRename(child, write))
             && isAccountedFor(child, shown, visited)) {
           return true;
         }
@@ -181,18 +179,6 @@ final class Oracle {
         && (newName == null
             || !newName.isAcknowledged()
             || !RenameGraph.listAliases(version).contains(newName));
-  }
-
-  /** A renamed file needs no protection from a delete if an edit has followed to its new name. */
-  private boolean survivesAsEdit(Write target, Set<VersionKey> shown) {
-    RenameGraph.Rename rename = target.rename;
-    return rename != null
-        && history.getWrites(rename.source).stream()
-            .anyMatch(edit ->
-                !edit.machine.equals(target.machine)
-                    && shown.stream()
-                        .anyMatch(
-                            key -> !key.path().equals(rename.source) && isShownAs(edit, key)));
   }
 
   private boolean isShownAs(Write version, VersionKey key) {

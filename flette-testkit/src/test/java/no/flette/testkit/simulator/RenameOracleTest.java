@@ -121,6 +121,26 @@ class RenameOracleTest {
     assertAccepted(new VersionKey("c.dwg", 3));
   }
 
+  @Test
+  void renamedVersionMustSurviveADeleteBesideAnotherVersion() {
+    history.addWrite("z", new VersionKey(PATH, 2), List.of());
+    renamePath("x", PATH, "b.dwg");
+    changeOriginal("y", Write.NO_CONTENT);
+    assertAccepted(new VersionKey("b.dwg", 1), new VersionKey("b.dwg", 2));
+    assertRejected(Invariant.P5_VISIBLE, new VersionKey("b.dwg", 2));
+  }
+
+  @Test
+  void queuedDeleteMovesOnlyWithALaterDirectoryRenameOfItsOwnUser() {
+    renamePath("x", "draft", "final");
+    Write delete = changeOriginal("y", Write.NO_CONTENT);
+    history.moveQueuedWrites("z", "draft", "issued");
+    history.moveQueuedWrites("y", "draft", "sent");
+    assertThat(List.of("draft", "final", "issued", "sent/a.dwg", "sent/b.dwg"))
+        .filteredOn(delete::mayBeQueuedAt)
+        .containsExactly("draft", "sent/a.dwg");
+  }
+
   /** Records an unacknowledged rename of {@code source}, and returns the write of its new name. */
   private Write renameFile(String machine, VersionKey source, String targetPath) {
     Write delete =
