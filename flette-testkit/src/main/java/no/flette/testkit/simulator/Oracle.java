@@ -103,7 +103,7 @@ final class Oracle {
       }
       for (VersionKey key : shown) {
         if (isShownAs(write, key)
-            && !movedWithOwnerDuringDelete(write, key.path())
+            && !RenameRules.survivesAsCopy(history, write, key.path())
             && history.findVersions(key).stream()
                 .allMatch(version -> replaced.contains(version) && !version.isRepeatable)) {
           throw new Violation(
@@ -113,18 +113,6 @@ final class Oracle {
         }
       }
     }
-  }
-
-  /** A conflict moves as a whole, so its copy may survive another user's delete of the old name. */
-  private static boolean movedWithOwnerDuringDelete(Write version, String shownPath) {
-    return version.ownerTargets.stream()
-        .filter(target -> target.path.equals(shownPath))
-        .anyMatch(target ->
-            version.possibleChildren.stream()
-                .allMatch(child ->
-                    child.isDelete()
-                        && !child.path.equals(shownPath)
-                        && !child.machine.equals(target.machine)));
   }
 
   /** An optional write counts once a write that took effect has seen it. */

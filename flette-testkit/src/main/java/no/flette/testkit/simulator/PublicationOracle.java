@@ -92,8 +92,7 @@ record PublicationOracle(
     if (causes.isEmpty()) {
       throw createViolation("a delete", path);
     }
-    if (causes.stream()
-        .allMatch(write -> RenameRules.awaitsNewName(history, write, mayBeIgnored))) {
+    if (causes.stream().allMatch(write -> RenameRules.awaitsNewName(write, mayBeIgnored))) {
       throw new Violation(
           Invariant.RENAME,
           "%s publishes a delete at %s before the new name %s"
@@ -106,8 +105,8 @@ record PublicationOracle(
     if (WorkingCopyReader.isRecorded(path)
         && listWrites(write ->
                 contentIds.contains(write.contentId)
-                    && (RenameRules.mayBeRepublished(write)
-                        || RenameRules.isCopyOfRenamedFile(history, write)))
+                    && (RenameRules.isRenameAgainstDelete(write)
+                        || RenameRules.mayReturnAsCopy(history, write, path)))
             .isEmpty()) {
       throw createViolation("the deleted content " + contentIds, path);
     }

@@ -221,6 +221,7 @@ final class RecordedEditor {
     Write write =
         recordWrite(new VersionKey(seen.key().path(), Write.NO_CONTENT), List.of(seen.key()));
     if (seen.role() == Role.CONFLICT_COPY) {
+      write.isCopyDelete = true;
       ShownVersion main =
           workstation.wasOpenSince(seen.key().path(), Long.MAX_VALUE - 1)
               ? null

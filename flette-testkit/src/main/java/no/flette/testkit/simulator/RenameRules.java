@@ -1,7 +1,6 @@
 package no.flette.testkit.simulator;
 
 import java.time.Duration;
-import java.util.Set;
 import java.util.function.Predicate;
 
 /** Decides, from a {@link History} alone, what a device must publish for a rename. */
@@ -12,7 +11,7 @@ final class RenameRules {
   private RenameRules() {}
 
   /** Returns whether publishing {@code write} now would leave a renamed file under neither name. */
-  static boolean awaitsNewName(History history, Write write, Predicate<String> mayBeIgnored) {
+  static boolean awaitsNewName(Write write, Predicate<String> mayBeIgnored) {
     Write target = write.pairedWrite;
     return target != null
         && target.rename != null
@@ -22,8 +21,7 @@ final class RenameRules {
         && !target.isPublished()
         && !target.isAcknowledged()
         && !target.isOptional
-        && target.possibleChildren.isEmpty()
-        && !isReplacedByDirectory(history, write);
+        && target.possibleChildren.isEmpty();
   }
 
   /** Returns whether {@code target} is the new name in a rename that edits must follow. */
@@ -56,40 +54,34 @@ final class RenameRules {
                     || (descendant.isDelete() && !write.equals(descendant.pairedWrite)));
   }
 
-  /** The move of a file with an unpublished edit protects the version that the edit replaces. */
-  static boolean mayBeRepublished(Write version) {
-    Set<Write> descendants =
-        RenameGraph.computeClosure(version, write -> write.possibleChildren.stream());
-    return isRenameAgainstDelete(version)
-        || descendants.stream()
-            .anyMatch(edit ->
-                edit.renameTargets.stream()
-                    .anyMatch(target ->
-                        target.machine.equals(edit.machine)
-                            && target.sequence < edit.publishedSequence
-                            && descendants.stream()
-                                .anyMatch(delete ->
-                                    delete.isDelete() && !delete.machine.equals(target.machine))));
+  /**
+   * Returns whether {@code version} may be published again at {@code path}: it was a conflict copy
+   * beside a file that one user renamed to there, while another deleted the file.
+   */
+  static boolean mayReturnAsCopy(History history, Write version, String path) {
+    return version.possibleChildren.stream()
+        .anyMatch(child -> losesToOwnerRename(history, version, child, path));
   }
 
-  /** The rename of a file in conflict also protects its copies from a delete. */
-  static boolean isCopyOfRenamedFile(History history, Write version) {
-    return version.possibleChildren.stream().anyMatch(Write::isDelete)
-        && history.getWrites().stream()
-            .anyMatch(target ->
-                target.rename != null
-                    && target.sequence > version.sequence
-                    && history.renames.canAppearAt(version, target.rename.source)
-                    && isRenameAgainstDelete(target));
+  /** Like {@link #mayReturnAsCopy}, if nothing else has replaced {@code version}. */
+  static boolean survivesAsCopy(History history, Write version, String path) {
+    return !version.possibleChildren.isEmpty()
+        && version.possibleChildren.stream()
+            .allMatch(child -> losesToOwnerRename(history, version, child, path));
   }
 
-  /** A directory at the old name replaces the file, as a save there does. */
-  private static boolean isReplacedByDirectory(History history, Write delete) {
-    return history.getWrites().stream()
-        .anyMatch(later ->
-            later.sequence > delete.sequence
-                && later.machine.equals(delete.machine)
-                && later.path.startsWith(delete.path + "/"));
+  /** The delete of a copy alone is a resolution, which no rename undoes. */
+  private static boolean losesToOwnerRename(
+      History history, Write version, Write change, String path) {
+    return change.isDelete()
+        && !change.path.equals(path)
+        && RenameGraph.listAliases(version).stream()
+            .flatMap(alias -> alias.ownerTargets.stream())
+            .filter(target -> !target.machine.equals(change.machine))
+            .filter(target -> !change.isCopyDelete || isRenameAgainstDelete(target))
+            .flatMap(target ->
+                RenameGraph.computeClosure(target, name -> name.renameTargets.stream()).stream())
+            .anyMatch(target -> history.renames.canAppearAt(target, path));
   }
 
   /** A device publishes the net effect of the changes that it has not published yet. */

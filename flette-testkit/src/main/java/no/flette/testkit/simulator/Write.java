@@ -65,6 +65,9 @@ final class Write {
 
   boolean isResolution;
 
+  /** Whether it removed a conflict copy, as opposed to a main file. */
+  boolean isCopyDelete;
+
   Write(long sequence, long timeNanos, String machine, String path, int contentId) {
     this.sequence = sequence;
     completedSequence = sequence;

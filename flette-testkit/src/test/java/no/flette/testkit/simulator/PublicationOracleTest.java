@@ -106,6 +106,38 @@ class PublicationOracleTest {
   }
 
   @Test
+  void baseOfARenamedEditIsNotRepublished() {
+    history.addWrite("x", KEY, List.of());
+    Write edit = history.addWrite("y", new VersionKey("a.dwg", 2), List.of(KEY));
+    renameFile(edit.getKey());
+    history.addWrite("x", new VersionKey("a.dwg", Write.NO_CONTENT), List.of(KEY));
+    assertUnexplained(() -> createOracle("z").checkRepublication("b.dwg", List.of(1)));
+  }
+
+  @Test
+  void movedCopyIsRepublishedOnlyAtItsOwnersTargetAndAfterTheDeleteOfAMainFile() {
+    history.addWrite("y", KEY, List.of());
+    Write copy = history.addWrite("x", new VersionKey("a.dwg", 2), List.of());
+    Write target = renameFile();
+    Write delete =
+        history.addWrite("x", new VersionKey("a.dwg", Write.NO_CONTENT), List.of(copy.getKey()));
+    assertUnexplained(() -> createOracle("z").checkRepublication("b.dwg", List.of(2)));
+    copy.ownerTargets.add(target);
+    createOracle("z").checkRepublication("b.dwg", List.of(2));
+    assertUnexplained(() -> createOracle("z").checkRepublication("a.dwg", List.of(2)));
+    delete.isCopyDelete = true;
+    assertUnexplained(() -> createOracle("z").checkRepublication("b.dwg", List.of(2)));
+  }
+
+  @Test
+  void directoryAtTheOldNameWaitsForTheNewName() {
+    history.addWrite("x", KEY, List.of());
+    renameFile();
+    history.addWrite("y", new VersionKey("a.dwg/x.txt", 2), List.of());
+    assertViolation(Invariant.RENAME, () -> createOracle("y").checkDelete("a.dwg", false));
+  }
+
+  @Test
   void deleteOfARenameWaitsForTheNewName() {
     history.addWrite("x", KEY, List.of());
     history.forgetBase(renameFile());
@@ -122,8 +154,13 @@ class PublicationOracleTest {
   }
 
   private Write renameFile() {
-    Write delete = history.addWrite("y", new VersionKey("a.dwg", Write.NO_CONTENT), List.of(KEY));
-    Write target = history.addWrite("y", new VersionKey("b.dwg", 1), List.of());
+    return renameFile(KEY);
+  }
+
+  private Write renameFile(VersionKey source) {
+    Write delete =
+        history.addWrite("y", new VersionKey("a.dwg", Write.NO_CONTENT), List.of(source));
+    Write target = history.addWrite("y", new VersionKey("b.dwg", source.contentId()), List.of());
     history.pairWrites(history.renames.addRename("a.dwg", "b.dwg", false), delete, target);
     return target;
   }
