@@ -215,7 +215,7 @@ final class DeviceChecks {
                     && !workstation.wasOpenSince(write.path, callSequence)
                     && !context.ignoreActions.mayBeIgnored(write.path)
                     && unreadable.stream()
-                        .noneMatch(b -> b.path().isEmpty() || mayBeQueuedAt(write, b.path())));
+                        .noneMatch(b -> b.path().isEmpty() || write.mayBeQueuedAt(b.path())));
     if (context.history.listUnacknowledged(workstation.name).isEmpty()) {
       workstation.acknowledgedSequence = Math.max(workstation.acknowledgedSequence, callSequence);
     }
@@ -232,28 +232,6 @@ final class DeviceChecks {
                   || context.ignoreActions.mayBeIgnored(path));
       workstation.isIndexLost = false;
     }
-  }
-
-  /**
-   * A queued delete or a replaced save moves with the rename of its directory, which records no
-   * write for it. The delete of a conflict copy is recorded at its owner's path.
-   */
-  private boolean mayBeQueuedAt(Write write, String blockedPath) {
-    boolean isReplaced =
-        write.possibleChildren.stream()
-            .anyMatch(later ->
-                later.pairedWrite == null
-                    && later.machine.equals(write.machine)
-                    && later.path.equals(write.path));
-    Set<String> paths =
-        write.isDelete() || isReplaced
-            ? context.history.renames.listConnectedPaths(write.path)
-            : Set.of(write.path);
-    return paths.stream()
-        .anyMatch(path ->
-            Oracle.areRelated(blockedPath, path)
-                || (write.isDelete()
-                    && WorkingCopyReader.removeCopyMarkers(blockedPath).equals(path)));
   }
 
   /** Returns whether {@code file} has the name of a copy, but is an ordinary file. */

@@ -77,6 +77,24 @@ final class History {
     }
   }
 
+  /**
+   * Records that the queued deletes and replaced saves of {@code machine} move with a directory.
+   * Call before adding the rename's own writes, which stand for the files that are present.
+   */
+  void moveQueuedWrites(String machine, String source, String target) {
+    for (Write write : listUnacknowledged(machine)) {
+      if (write.isDelete()
+          || write.possibleChildren.stream()
+              .anyMatch(later -> later.pairedWrite == null && later.machine.equals(machine))) {
+        write.queuedPaths.addAll(
+            write.queuedPaths.stream()
+                .filter(path -> path.startsWith(source + "/"))
+                .map(path -> target + path.substring(source.length()))
+                .toList());
+      }
+    }
+  }
+
   /** A delete and a later save at its path can be published as one edit. */
   boolean mayBecomeEdit(Write delete) {
     return getWrites(delete.path).stream()

@@ -189,13 +189,17 @@ final class RecordedEditor {
     // A device that crashed inside an install leaves a visible but volatile entry. The move of that
     // entry is recorded as durable, so the user must make it so.
     workstation.disk.syncPaths(listDirectories(target));
+    context.history.moveQueuedWrites(workstation.name, source, target);
     Map<Write, Write> savesByDelete = new LinkedHashMap<>();
     for (ShownVersion version : moved) {
       if (version.role() == Role.CONFLICT_COPY) {
         context.republishableCopyNames.add(PathKeys.getName(version.diskPath()));
       }
       String path = target + version.key().path().substring(source.length());
-      savesByDelete.put(recordDelete(version), recordSave(path, version.key().contentId(), null));
+      Write delete = recordDelete(version);
+      Write save = recordSave(path, version.key().contentId(), null);
+      save.queuedPaths.add(target + version.diskPath().substring(source.length()));
+      savesByDelete.put(delete, save);
     }
     RenameGraph.Rename rename = addRename(source, target, true);
     savesByDelete.forEach((delete, save) -> context.history.pairWrites(rename, delete, save));
@@ -220,6 +224,7 @@ final class RecordedEditor {
   Write recordDelete(ShownVersion seen) throws IOException {
     Write write =
         recordWrite(new VersionKey(seen.key().path(), Write.NO_CONTENT), List.of(seen.key()));
+    write.queuedPaths.add(seen.diskPath());
     if (seen.role() == Role.CONFLICT_COPY) {
       write.isCopyDelete = true;
       ShownVersion main =

@@ -37,6 +37,12 @@ final class Write {
   /** The new names of the main files that were renamed beside this version's conflict copy. */
   final List<Write> ownerTargets = new ArrayList<>();
 
+  /**
+   * The paths at which its device may have queued it: its own, that of its conflict copy, and those
+   * to which its user has moved it with a directory.
+   */
+  final Set<String> queuedPaths = new HashSet<>();
+
   /** The rename that gave this version its path. */
   RenameGraph.@Nullable Rename rename;
 
@@ -75,6 +81,7 @@ final class Write {
     this.machine = machine;
     this.path = path;
     this.contentId = contentId;
+    queuedPaths.add(path);
   }
 
   boolean isDelete() {
@@ -87,6 +94,11 @@ final class Write {
 
   boolean isPublished() {
     return publishedSequence != Long.MAX_VALUE;
+  }
+
+  /** Returns whether a wait that names {@code blockedPath} may leave this write unacknowledged. */
+  boolean mayBeQueuedAt(String blockedPath) {
+    return queuedPaths.stream().anyMatch(queued -> Oracle.areRelated(queued, blockedPath));
   }
 
   VersionKey getKey() {
