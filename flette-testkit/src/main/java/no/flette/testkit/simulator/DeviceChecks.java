@@ -73,6 +73,7 @@ final class DeviceChecks {
     if (!workstation.isAccessible()) {
       return;
     }
+    workstation.observeFirstScan();
     // Listing the versions checks that a user saved each of them.
     listIdleVersions();
     List<Integer> contentIds = workstation.reader.listAllContentIds();

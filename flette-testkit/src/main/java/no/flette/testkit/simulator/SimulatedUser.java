@@ -83,6 +83,7 @@ final class SimulatedUser {
     if (!canAct()) {
       return;
     }
+    workstation.observeFirstScan();
     if (kind == ActionKind.SAVE_WITHOUT_SYNC) {
       workstation.runUnsyncedStep(() -> dispatchAction(kind));
     } else {

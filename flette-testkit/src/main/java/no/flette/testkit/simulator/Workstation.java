@@ -70,6 +70,9 @@ final class Workstation {
   /** The former selections, until a wait shows that a scan under the present one is durable. */
   final Set<SelectedPaths> formerSelections = new HashSet<>();
 
+  /** Whether the running process has scanned under the present selection, and read every change. */
+  private boolean hasScanned;
+
   private SelectedPaths selection = SelectedPaths.ALL;
   private long lastUnsyncedSequence;
 
@@ -103,6 +106,7 @@ final class Workstation {
     user = new SimulatedUser(context, this);
     device.getNode().addExitListener(() -> isResolving = false);
     device.getNode().addExitListener(this::recordLostEvents);
+    device.getNode().addExitListener(this::forgetScan);
     context.workstations.add(this);
   }
 
@@ -156,10 +160,34 @@ final class Workstation {
       if (write.isDelete()
           && (restrictedSequence > 0
               || !isSelected(write.path)
-              || !formerSelections.stream().allMatch(former -> isSelected(write.path, former))
+              || !(hasScanned
+                  || formerSelections.stream().allMatch(former -> isSelected(write.path, former)))
               || context.ignoreActions.mayBeIgnored(write.path))) {
         context.history.markOptional(write);
       }
+    }
+  }
+
+  /**
+   * Ends the effect of the former selections if the first scan is complete. Call between events.
+   */
+  void observeFirstScan() {
+    if (!hasScanned
+        && !formerSelections.isEmpty()
+        && device.isRunning()
+        && device.getProgram().awaitFirstScans().isDone()) {
+      DeviceApi.FolderStatus status = device.getFolderStatus();
+      hasScanned =
+          status.queuedCount() + status.downloadCount() + status.blockedCount() == 0
+              && status.problems().isEmpty();
+    }
+  }
+
+  /** A crash can undo what the scan has written to the index. */
+  private void forgetScan() {
+    hasScanned = false;
+    if (!formerSelections.isEmpty()) {
+      excuseHiddenDeletes();
     }
   }
 
