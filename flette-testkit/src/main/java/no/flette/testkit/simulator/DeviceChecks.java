@@ -86,6 +86,7 @@ final class DeviceChecks {
         throw new Violation(
             Invariant.P2_REPLACED, workstation.name + " discarded the bases in its index");
       }
+      workstation.listWithheldPaths().forEach(this::checkWithheldPath);
       for (DeviceApi.Conflict conflict : workstation.device.listConflicts()) {
         context.oracle.checkConflictIsConcurrent(workstation.name, identifyBySize(conflict));
       }

@@ -2,6 +2,7 @@ package no.flette.testkit.simulator;
 
 import java.io.IOException;
 import java.util.List;
+import java.util.Objects;
 import no.flette.core.PathKeys;
 
 /** Users' edits of the ignore file, and files that its rules must keep off the grid. */
@@ -15,6 +16,14 @@ final class IgnoreActions {
 
   private final RunContext context;
   private boolean hasDirectoryRule;
+
+  /** Unlike {@link #hasDirectoryRule}, this is never reset. */
+  private boolean hadDirectoryRule;
+
+  /** Whether an ignore file was deleted, or saved with an older time than an earlier one. */
+  private boolean hasLostVersion;
+
+  private long maxModifiedNanos = Long.MIN_VALUE;
 
   IgnoreActions(RunContext context) {
     this.context = context;
@@ -33,9 +42,31 @@ final class IgnoreActions {
    * Returns whether some device may have a rule that hides {@code path}, under any of its names.
    */
   boolean mayBeIgnored(String path) {
-    return hasDirectoryRule
-        && context.history.renames.listConnectedPaths(path).stream()
-            .anyMatch(name -> PathKeys.isWithin(name, IGNORED_DIRECTORY));
+    return hasDirectoryRule && isCoveredByRule(path);
+  }
+
+  /** Returns whether {@code path} may have been ignored by a rule that no user has edited away. */
+  boolean mayBeUncovered(String path) {
+    boolean mayHaveLostRule =
+        hasLostVersion
+            || context.workstations.stream()
+                .anyMatch(other ->
+                    other.indexResetSequence > 0
+                        || other.removedDirectories.contains(IGNORED_DIRECTORY));
+    return mayHaveLostRule && (isSecret(path) || (hadDirectoryRule && isCoveredByRule(path)));
+  }
+
+  private void writeRules(Workstation workstation, String rules) throws IOException {
+    workstation.device.writeText(FILE_NAME, rules);
+    long modifiedNanos =
+        Objects.requireNonNull(workstation.disk.statPath(FILE_NAME)).modifiedNanos();
+    hasLostVersion |= modifiedNanos < maxModifiedNanos;
+    maxModifiedNanos = Math.max(maxModifiedNanos, modifiedNanos);
+  }
+
+  private boolean isCoveredByRule(String path) {
+    return context.history.renames.listConnectedPaths(path).stream()
+        .anyMatch(name -> PathKeys.isWithin(name, IGNORED_DIRECTORY));
   }
 
   /** Creates a file that a rule on this disk ignores. No user ever removes such a rule. */
@@ -45,7 +76,7 @@ final class IgnoreActions {
     int id = context.contents.allocateId();
     String rule = SECRET_PREFIX + id + "-*";
     if (secretRules.isEmpty() || context.drawChance(0.5)) {
-      workstation.device.writeText(FILE_NAME, rules + rule + "\n");
+      writeRules(workstation, rules + rule + "\n");
     } else {
       rule = context.chooseElement(secretRules);
       // The device may have installed the rule without a sync so far.
@@ -68,7 +99,8 @@ final class IgnoreActions {
     String rules = readRules(workstation);
     rules = rules.contains(rule) ? rules.replace(rule, "") : rules + rule;
     context.world.traceMessage(workstation.name + " sets the rules " + rules.lines().toList());
-    workstation.device.writeText(FILE_NAME, rules);
+    writeRules(workstation, rules);
+    hadDirectoryRule |= hasDirectoryRule;
   }
 
   /** Deletes the secrets whose rule a restored backup has overwritten. */
@@ -90,6 +122,7 @@ final class IgnoreActions {
           context.world.traceMessage(workstation.name + " deletes " + path);
           workstation.runStep(() -> workstation.disk.deleteFile(path));
           hasDeleted = true;
+          hasLostVersion = true;
         }
       }
     }

@@ -306,13 +306,10 @@ public final class Simulation {
 
   private void checkConverged() throws IOException {
     context.workstations.forEach(workstation -> workstation.setTrafficPaused(false));
-    if (scenario.hasShortRetention()) {
-      context.workstations.forEach(Workstation::publishWithheldFiles);
-    }
     if (context.ignoreActions.deleteOwnFiles()) {
       throw new Violation(Invariant.P2_REPLACED, "a deleted ignore file keeps returning");
     }
-    context.workstations.forEach(Workstation::publishUncoveredFiles);
+    context.workstations.forEach(Workstation::publishWithheldFiles);
     Workstation first = context.workstations.getFirst();
     Set<String> expected = first.checks.checkConverged();
     for (Workstation workstation : context.workstations.subList(1, context.workstations.size())) {

@@ -7,7 +7,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.function.Predicate;
+import no.flette.device.DeviceApi;
 import no.flette.device.work.BlockedPath;
 import no.flette.simulation.SimulatedDisk;
 
@@ -267,21 +267,18 @@ final class Workstation {
     }
   }
 
-  /** A file that is saved before a join, and is older than the history, needs this command. */
+  List<BlockedPath> listWithheldPaths() {
+    return device.getFolderStatus().blocked().stream()
+        .filter(blocked -> blocked.kind() == BlockedPath.Kind.WITHHELD)
+        .toList();
+  }
+
+  /** Releases the withheld files, after checking that each may be withheld. */
   void publishWithheldFiles() {
-    publishWithheldFiles(_ -> true);
-  }
-
-  /** A file that was ignored until the ignore file was deleted or restored needs it too. */
-  void publishUncoveredFiles() {
-    publishWithheldFiles(blocked -> blocked.reason().contains(IgnoreActions.FILE_NAME));
-  }
-
-  private void publishWithheldFiles(Predicate<BlockedPath> isExpected) {
     runOnDevice(() -> {
-      if (device.getFolderStatus().blocked().stream()
-          .anyMatch(
-              blocked -> blocked.kind() == BlockedPath.Kind.WITHHELD && isExpected.test(blocked))) {
+      List<BlockedPath> withheld = listWithheldPaths();
+      withheld.forEach(checks::checkWithheldPath);
+      if (!withheld.isEmpty()) {
         context.world.traceMessage(name + " releases its withheld files");
         device
             .getEnvironment()
