@@ -12,7 +12,6 @@ import java.util.function.Consumer;
 import no.flette.core.PathKeys;
 import no.flette.device.BlockedPathsException;
 import no.flette.device.DeviceApi;
-import no.flette.device.history.HistoryApi;
 import no.flette.device.work.BlockedPath;
 import no.flette.platform.fs.FileStat;
 import no.flette.simulation.SimulatedDisk;
@@ -99,12 +98,29 @@ final class DeviceChecks {
    */
   void awaitAcknowledgedVersions(SimulatedDisk.Action safetyCheck) throws IOException {
     try {
-      context.waitUntilPasses(() -> checkAcknowledgedVersions(List.of()), safetyCheck);
+      context.waitUntilPasses(
+          () -> context.oracle.checkAcknowledgedReadable(workstation.name, listShownKeys()),
+          safetyCheck);
     } catch (Violation violation) {
       if (violation.getInvariant() != Invariant.P1_DURABLE) {
         throw violation;
       }
-      checkAcknowledgedVersions(listDeletedRenameTargets());
+      // The audit's wait must not cause the installs that were due without it.
+      Set<VersionKey> readable = new HashSet<>(listShownKeys());
+      readable.addAll(new HistoryAudit(context, workstation.device).listRestorableVersions());
+      context.oracle.checkAcknowledgedReadable(workstation.name, readable);
+    }
+  }
+
+  /**
+   * A device may withhold a file that was ignored until its rule was lost, and one that predates a
+   * join and is older than the history.
+   */
+  void checkWithheldPath(BlockedPath withheld) {
+    if (!(withheld.reason().contains(IgnoreActions.FILE_NAME)
+        ? context.ignoreActions.mayBeUncovered(withheld.path())
+        : context.scenario.hasShortRetention())) {
+      throw new Violation(Invariant.P6_INTACT, workstation.name + " withholds " + withheld);
     }
   }
 
@@ -147,32 +163,8 @@ final class DeviceChecks {
     return summary;
   }
 
-  private void checkAcknowledgedVersions(List<VersionKey> retained) throws IOException {
-    Set<VersionKey> readable = new HashSet<>(retained);
-    readable.addAll(WorkingCopyReader.collectKeys(workstation.reader.listVersions(_ -> true)));
-    context.oracle.checkAcknowledgedReadable(workstation.name, readable);
-  }
-
-  private List<VersionKey> listDeletedRenameTargets() throws IOException {
-    List<Write> targets =
-        context.history.getWrites().stream().filter(RenameRules::isRenameAgainstDelete).toList();
-    if (targets.isEmpty()) {
-      return List.of();
-    }
-    HistoryApi history = workstation.device.getProgram().getHistory(SimulatedCluster.FOLDER);
-    List<Long> sizes =
-        workstation
-            .device
-            .awaitResult(() -> history.readHistory("", HistoryApi.MAX_HISTORY_LIMIT))
-            .versions()
-            .stream()
-            .filter(entry -> !entry.isLive())
-            .map(HistoryApi.HistoryEntry::size)
-            .toList();
-    return targets.stream()
-        .filter(write -> sizes.contains((long) context.contents.getBytes(write.contentId).length))
-        .map(Write::getKey)
-        .toList();
+  private Set<VersionKey> listShownKeys() throws IOException {
+    return WorkingCopyReader.collectKeys(workstation.reader.listVersions(_ -> true));
   }
 
   /** A wait does not cover a file that a later change of the ignore rules releases. */
