@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import no.flette.core.PathKeys;
 import no.flette.platform.fs.FileHandle;
 import no.flette.platform.fs.FileStat;
@@ -167,6 +168,7 @@ final class RecordedEditor {
   /** An inherited write at either path is an unpublished change, like one of the user's own. */
   private RenameGraph.Rename addRename(String source, String target, boolean isDirectory) {
     RenameGraph.Rename rename = context.history.renames.addRename(source, target, isDirectory);
+    rename.machine = workstation.name;
     rename.isAmbiguous =
         listQueuedInheritedWrites().stream()
             .anyMatch(write ->
@@ -225,6 +227,7 @@ final class RecordedEditor {
     Write write =
         recordWrite(new VersionKey(seen.key().path(), Write.NO_CONTENT), List.of(seen.key()));
     write.queuedPaths.add(seen.diskPath());
+    write.isOptional |= isShownAtNewPath(seen.key());
     if (seen.role() == Role.CONFLICT_COPY) {
       write.isCopyDelete = true;
       ShownVersion main =
@@ -237,6 +240,24 @@ final class RecordedEditor {
       }
     }
     return write;
+  }
+
+  /**
+   * A device copies a renamed file whose old path is in use, and removes that one later. Until
+   * then, removing it is the removal of a duplicate.
+   */
+  private boolean isShownAtNewPath(VersionKey key) throws IOException {
+    Set<String> newPaths = context.history.renames.listNewPaths(key.path(), workstation.name);
+    for (String diskPath : workstation.device.listEntries().keySet()) {
+      String path = WorkingCopyReader.removeCopyMarkers(diskPath);
+      if (newPaths.contains(path)
+          && !path.equals(key.path())
+          && RenameGraph.hasSameExtension(path, key.path())
+          && workstation.reader.identifyContent(diskPath) == key.contentId()) {
+        return true;
+      }
+    }
+    return false;
   }
 
   /** Runs {@code action} between two system calls of the device, which may be inside that move. */

@@ -22,6 +22,9 @@ final class RenameGraph {
     final String target;
     final boolean isDirectory;
 
+    /** The machine whose user made it. */
+    String machine = "";
+
     /**
      * Whether an application used its paths, the device could not read them, or they had an
      * inherited change, before its acknowledgement.
@@ -55,6 +58,16 @@ final class RenameGraph {
   /** Returns {@code path} and every path that renames connect it with, in either direction. */
   Set<String> listConnectedPaths(String path) {
     return listConnectedPaths(path, renames);
+  }
+
+  /** Returns {@code path} and where the renames of others than {@code machine} lead from it. */
+  Set<String> listNewPaths(String path, String machine) {
+    return computeClosure(
+        path,
+        name ->
+            renames.stream()
+                .filter(rename -> !rename.machine.equals(machine))
+                .flatMap(rename -> rename.mapPath(name, rename.source, rename.target)));
   }
 
   boolean isInRenamedDirectory(String path) {
