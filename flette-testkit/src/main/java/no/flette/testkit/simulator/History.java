@@ -110,6 +110,7 @@ final class History {
   Write addWrite(String machine, VersionKey key, Collection<VersionKey> seen) {
     Write write =
         new Write(advanceSequence(), getNanos.getAsLong(), machine, key.path(), key.contentId());
+    write.replacesFile = !seen.isEmpty();
     for (VersionKey seenKey : seen) {
       addPossibleParents(write, seenKey);
       List<Write> candidates = findVersions(seenKey);

@@ -97,8 +97,10 @@ final class RenameGraph {
           .forEach(target -> usable.remove(target.rename));
     }
     Set<String> connected = listConnectedPaths(version.path, usable);
+    // Only as an edit of a file that another user has renamed can it return to a former path.
     listRenameAncestors(version).stream()
         .filter(ancestor -> ancestor.path.equals(path))
+        .filter(ancestor -> !version.replacesFile || ancestor.machine.equals(version.machine))
         .forEach(ancestor -> usable.remove(ancestor.rename));
     return usable.stream()
         .flatMap(rename -> rename.mapPath(path, rename.target, rename.source))

@@ -71,6 +71,9 @@ final class Write {
 
   boolean isResolution;
 
+  /** Whether its user saw a file at its path. */
+  boolean replacesFile;
+
   /** Whether it removed a conflict copy, as opposed to a main file. */
   boolean isCopyDelete;
 

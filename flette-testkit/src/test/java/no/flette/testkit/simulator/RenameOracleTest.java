@@ -141,6 +141,16 @@ class RenameOracleTest {
         .containsExactly("draft", "sent/a.dwg");
   }
 
+  @Test
+  void versionReturnsToAFormerPathOnlyAsAnEditOfAnotherFile() {
+    renamePath("x", "draft", "final");
+    VersionKey moved = new VersionKey("final/a.dwg", 1);
+    Write target = renameFile("y", moved, PATH);
+    assertThat(history.findVersions(moved)).doesNotContain(target);
+    target.replacesFile = true;
+    assertThat(history.findVersions(moved)).contains(target);
+  }
+
   /** Records an unacknowledged rename of {@code source}, and returns the write of its new name. */
   private Write renameFile(String machine, VersionKey source, String targetPath) {
     Write delete =
