@@ -382,7 +382,10 @@ record PublishView(EngineState state, PathTask task, Entry entry) implements Pub
           .findFirst()
           .orElse(null);
     }
-    for (PathTask target : state.renameCandidates().listTargets(entry)) {
+    for (PathTask target :
+        entry.isLocalDirectory()
+            ? state.renameCandidates().listReplacedFileTargets(entry)
+            : state.renameCandidates().listTargets(entry)) {
       if (!awaitsDelete(target, task.path)) {
         return new Partner(target.path, false, target.isExempt);
       }
@@ -433,6 +436,9 @@ record PublishView(EngineState state, PathTask task, Entry entry) implements Pub
 
   private Stream<PathTask> streamPredecessorTargets(PathTask member) {
     Entry memberEntry = state.context().index().getEntry(member.path);
+    if (memberEntry.isLocalDirectory()) {
+      return state.renameCandidates().listReplacedFileTargets(memberEntry).stream();
+    }
     LocalFile file = memberEntry.local();
     return file == null || file.version() == null
         ? Stream.empty()

@@ -17,6 +17,7 @@ import java.util.SequencedSet;
 import java.util.TreeMap;
 import java.util.stream.Stream;
 import no.flette.core.Hash;
+import no.flette.core.Item;
 import no.flette.core.MoveRules;
 import no.flette.core.PathKeys;
 import no.flette.device.filter.PathFilter;
@@ -112,7 +113,10 @@ final class RenameCandidates {
           && vanishedDirectories.size() > MAX_CANDIDATE_COUNT) {
         vanishedDirectories.pollFirstEntry();
       }
-    } else if (file != null && (stat == null || stat.inode() != file.snapshot().stat().inode())) {
+    } else if (file != null
+        && (stat == null
+            || stat.type() == FileStat.Type.DIRECTORY
+            || stat.inode() != file.snapshot().stat().inode())) {
       addSource(
           Key.of(Objects.requireNonNullElse(task.vanishedStat, file.snapshot().stat()), task.path),
           new Source(task.path, file));
@@ -201,6 +205,23 @@ final class RenameCandidates {
   List<PathTask> listTargets(Entry entry) {
     FileStat stat = findFormerStat(entry);
     return stat == null || entry.isLocalDirectory() ? List.of() : listTargets(entry.path(), stat);
+  }
+
+  /** The same for a file whose row a new directory has taken over. Omits the files inside it. */
+  List<PathTask> listReplacedFileTargets(Entry entry) {
+    LocalFile row = entry.local();
+    if (row == null
+        || !row.isDirectory()
+        || row.version() == null
+        || row.version().item() instanceof Item.Directory) {
+      return List.of();
+    }
+    return sourceKeysByPath.getOrDefault(entry.path(), List.of()).stream()
+        .map(sources::get)
+        .filter(Objects::nonNull)
+        .flatMap(source -> listTargets(entry.path(), source.file().snapshot().stat()).stream())
+        .filter(target -> !PathKeys.isWithin(target.path, entry.path()))
+        .toList();
   }
 
   /** The same for a file that had {@code stat} at {@code path}. */

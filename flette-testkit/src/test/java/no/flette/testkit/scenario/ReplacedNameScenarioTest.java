@@ -6,6 +6,8 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.Map;
+import no.flette.platform.fs.FileHandle;
+import no.flette.platform.fs.FileSystem.OpenMode;
 import no.flette.testkit.simulator.SimulatedDevice;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -46,6 +48,24 @@ class ReplacedNameScenarioTest extends BaseScenarioTest {
       assertPresentFor(Duration.ofSeconds(3), text, beta);
       assertThat(beta.readText("archived" + round + ".old")).isEqualTo(text);
     }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void fileWhoseOldNameBecomesADirectoryIsNeverAbsent(boolean removesDirectory) throws IOException {
+    writeAndSync(alpha, "plan", "original");
+    runFor(3);
+    alpha.getDisk().renamePath("plan", "archived.old");
+    try (FileHandle _ = alpha.getDisk().openFile("archived.old", OpenMode.READ_WRITE)) {
+      alpha.getDisk().createDirectory("plan");
+      assertPresentFor(Duration.ofMillis(500), "original", beta, gamma);
+      if (removesDirectory) {
+        alpha.getDisk().deleteRecursively("plan");
+      }
+      assertPresentFor(Duration.ofSeconds(5), "original", beta, gamma);
+    }
+    assertPresentFor(Duration.ofSeconds(5), "original", beta, gamma);
+    assertEverywhere(Map.of("archived.old", "original"));
   }
 
   @Test
