@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.function.Predicate;
 import no.flette.testkit.simulator.Violation.Invariant;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Checks that a user's action explains each edit, move and delete that {@code machine} publishes.
@@ -38,7 +39,10 @@ record PublicationOracle(
         .anyMatch(write -> write.isRepeatable || followsForgottenRename(write, path))) {
       return;
     }
-    Write save = takeUnusedWrite(saves, "the content " + contentIds, path);
+    Write save = assignWrite(saves, path, new HashSet<>());
+    if (save == null) {
+      throw createViolation("the content " + contentIds, path);
+    }
     if (RenameRules.requiresMove(history, save)
         && !removedDirectories.contains(path)
         && !RenameRules.isRenameAgainstDelete(save)
@@ -120,14 +124,23 @@ record PublicationOracle(
             .anyMatch(write -> write.isDelete() && isQueued(write) && paths.contains(write.path));
   }
 
-  private Write takeUnusedWrite(List<Write> writes, String change, String path) {
-    Write unused =
-        writes.stream()
-            .filter(write -> !write.hasExplainedRecord)
-            .min(Comparator.comparing(write -> !write.path.equals(path)))
-            .orElseThrow(() -> createViolation(change, path));
-    unused.hasExplainedRecord = true;
-    return unused;
+  /**
+   * Assigns one of {@code writes} to a record, if necessary by assigning another write to an
+   * earlier record. Segments are not checked in the order of their seals.
+   */
+  private static @Nullable Write assignWrite(List<Write> writes, String path, Set<Write> visited) {
+    Comparator<Write> order =
+        Comparator.comparing((Write write) -> !write.recordCandidates.isEmpty())
+            .thenComparing(write -> !write.path.equals(path));
+    for (Write write : writes.stream().sorted(order).toList()) {
+      if (visited.add(write)
+          && (write.recordCandidates.isEmpty()
+              || assignWrite(write.recordCandidates, write.path, visited) != null)) {
+        write.recordCandidates = writes;
+        return write;
+      }
+    }
+    return null;
   }
 
   private void markPublished(Write write) {

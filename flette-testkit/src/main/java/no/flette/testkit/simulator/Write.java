@@ -57,8 +57,10 @@ final class Write {
   /** When a segment with its content or, for a rename, its move was first committed. */
   long publishedSequence = Long.MAX_VALUE;
 
-  /** Whether {@link PublicationOracle} has attributed a record to this write. */
-  boolean hasExplainedRecord;
+  /**
+   * If {@link PublicationOracle} has attributed a record to it, the writes that could explain that.
+   */
+  List<Write> recordCandidates = List.of();
 
   /** Whether the write may never take effect, such as an unacknowledged one on a wiped disk. */
   boolean isOptional;

@@ -58,6 +58,16 @@ class PublicationOracleTest {
   }
 
   @Test
+  void twoSavesExplainTwoRecordsInAnyOrder() {
+    history.addWrite("x", KEY, List.of());
+    PublicationOracle earlierSegment = createOracle("x");
+    history.addWrite("x", KEY, List.of(KEY));
+    createOracle("x").checkEdit("a.dwg", List.of(1));
+    earlierSegment.checkEdit("a.dwg", List.of(1));
+    assertUnexplained(() -> createOracle("x").checkEdit("a.dwg", List.of(1)));
+  }
+
+  @Test
   void saveExplainsADeleteOnlyOnceItIsPublished() {
     history.addWrite("x", KEY, List.of());
     assertUnexplained(() -> createOracle("x").checkDelete("a.dwg", false));
