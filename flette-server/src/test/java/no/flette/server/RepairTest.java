@@ -45,6 +45,19 @@ class RepairTest {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {8, 9, 10})
+  void shareCountIsALowerBoundAfterTooManyHoldersAreLost(int lostCount) throws IOException {
+    TestGrid grid = TestGrid.startGrid(21, FAST_REPAIR);
+    TestSegment segment = grid.writeRandomSegments(1).getFirst();
+    grid.runForSeconds(5);
+
+    grid.crashServers(segment.getHolders().subList(0, lostCount));
+    grid.runForSeconds(120);
+
+    assertThat(grid.readStatus().minShareCount()).isLessThanOrEqualTo(10 - lostCount);
+  }
+
   @Test
   void missingServersAreReplacedAndSurplusIsTrimmedAfterTheyReturn() throws IOException {
     TestGrid grid = TestGrid.startGrid(14, FAST_REPAIR);

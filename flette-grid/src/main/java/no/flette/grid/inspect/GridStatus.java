@@ -64,10 +64,12 @@ public record GridStatus(int minShareCount, List<Server> servers) {
     List<Server> reachable =
         servers.stream().filter(server -> server.state() != State.UNREACHABLE).toList();
     long incompleteCount = reachable.stream().filter(Server::mayLackShares).count();
+    // Substitutes cannot know of a version whose holders are all unreachable.
+    boolean mayMissVersions = servers.size() - reachable.size() >= Placement.HOLDER_COUNT;
     long unreplacedCount =
         servers.stream()
             .filter(server -> server.state() == State.UNREACHABLE)
-            .filter(server -> !isReplaced(server, reachable))
+            .filter(server -> mayMissVersions || !isReplaced(server, reachable))
             .count();
     // A full or draining server keeps its shares, but substitutes for no other.
     long writableCount =
