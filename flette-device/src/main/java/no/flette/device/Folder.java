@@ -106,21 +106,26 @@ final class Folder implements Closeable {
   DeviceApi.FolderStatus getStatus() {
     return sync != null
         ? omitIdleWriteProblem(sync.getStatus())
-        : new DeviceApi.FolderStatus(
-            countStoredChanges(),
-            index.getCount(Counter.UNSETTLED),
-            index.getCount(Counter.CONFLICTS),
-            0,
-            index.getCount(Counter.FILES),
-            List.of(problem),
-            List.of(),
-            0,
-            List.of(),
-            List.of());
+        : readStoredStatus(index).withProblem(problem);
+  }
+
+  /** Returns the counts of a folder that is not running. */
+  static DeviceApi.FolderStatus readStoredStatus(FolderIndex index) {
+    return new DeviceApi.FolderStatus(
+        countStoredChanges(index),
+        index.getCount(Counter.UNSETTLED),
+        index.getCount(Counter.CONFLICTS),
+        0,
+        index.getCount(Counter.FILES),
+        List.of(),
+        List.of(),
+        0,
+        List.of(),
+        List.of());
   }
 
   /** Returns a lower bound of the queue, because the working copy cannot be scanned. */
-  private long countStoredChanges() {
+  private static long countStoredChanges(FolderIndex index) {
     Journal journal = index.getJournal();
     long pathCount =
         Stream.concat(

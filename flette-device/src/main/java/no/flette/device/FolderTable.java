@@ -2,6 +2,9 @@ package no.flette.device;
 
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -16,6 +19,7 @@ import no.flette.device.index.DamagedStores;
 import no.flette.device.index.FolderIndex;
 import no.flette.device.transfer.TransferProgress;
 import no.flette.device.work.WriteAccess;
+import no.flette.grid.FolderId;
 import no.flette.grid.trust.FolderAccess;
 import no.flette.grid.trust.Identity;
 import no.flette.grid.trust.MembershipStore;
@@ -26,7 +30,10 @@ import org.jspecify.annotations.Nullable;
 /** A device's folders. One that is not shared with the device opens when a grant arrives. */
 final class FolderTable {
   private record PendingFolder(
-      FileSystem root, SelectionSetting selection, CompletableFuture<Folder> opened) {}
+      FileSystem root,
+      SelectionSetting selection,
+      DeviceApi.FolderStatus status,
+      CompletableFuture<Folder> opened) {}
 
   private final Folder.Shared shared;
   private final Identity identity;
@@ -85,8 +92,15 @@ final class FolderTable {
     }
     writeAccessByName.put(name, new WriteAccess(shared.environment().scheduler(), settings, name));
     updateWriteAccess();
-    PendingFolder folder = new PendingFolder(root, selection, new CompletableFuture<>());
     FolderAccess access = accessByName.get(name);
+    PendingFolder folder =
+        new PendingFolder(
+            root,
+            selection,
+            access == null && suspensionReason == null
+                ? readStoredStatus(name)
+                : DeviceApi.FolderStatus.EMPTY,
+            new CompletableFuture<>());
     if (access == null || suspensionReason != null) {
       pendingFolders.put(name, folder);
     } else {
@@ -108,7 +122,7 @@ final class FolderTable {
   Map<String, DeviceApi.FolderStatus> getStatuses() {
     Map<String, DeviceApi.FolderStatus> statuses = new TreeMap<>();
     openFolders.forEach((name, folder) -> statuses.put(name, folder.getStatus()));
-    pendingFolders.keySet().forEach(name -> statuses.put(name, DeviceApi.FolderStatus.EMPTY));
+    pendingFolders.forEach((name, folder) -> statuses.put(name, folder.status()));
     statuses.replaceAll(
         (name, status) -> findAccessProblem(name).map(status::withProblem).orElse(status));
     return statuses;
@@ -170,12 +184,41 @@ final class FolderTable {
     return transfers;
   }
 
+  /** A folder to which the access has ended may still have unsaved changes. */
+  private DeviceApi.FolderStatus readStoredStatus(String name) throws IOException {
+    byte[] id = settings.getValue(getIdKey(name));
+    if (id == null) {
+      return DeviceApi.FolderStatus.EMPTY;
+    }
+    FolderIndex index = openIndex(new FolderId(ByteBuffer.wrap(id).getLong()));
+    DeviceApi.FolderStatus status = Folder.readStoredStatus(index);
+    index.close();
+    return status;
+  }
+
+  /** Without access, the membership does not tell which folder has the name. */
+  private void saveFolderId(FolderAccess access) {
+    byte[] id = ByteBuffer.allocate(Long.BYTES).putLong(access.id().value()).array();
+    if (!Arrays.equals(id, settings.getValue(getIdKey(access.name())))) {
+      settings.putValue(getIdKey(access.name()), id);
+      settings.commitWrites();
+    }
+  }
+
+  private static byte[] getIdKey(String name) {
+    return ("v1/folder-id/" + name).getBytes(StandardCharsets.UTF_8);
+  }
+
+  private FolderIndex openIndex(FolderId id) throws IOException {
+    return new FolderIndex(
+        shared.environment().scheduler(),
+        DamagedStores.openIndexStore(stores, Device.getStoreName(id)),
+        shared.budgets().cachedEntries());
+  }
+
   private void openFolder(FolderAccess access, PendingFolder pending) throws IOException {
-    FolderIndex index =
-        new FolderIndex(
-            shared.environment().scheduler(),
-            DamagedStores.openIndexStore(stores, Device.getStoreName(access.id())),
-            shared.budgets().cachedEntries());
+    saveFolderId(access);
+    FolderIndex index = openIndex(access.id());
     DeleteLog deleteLog =
         new DeleteLog(
             shared.environment(),

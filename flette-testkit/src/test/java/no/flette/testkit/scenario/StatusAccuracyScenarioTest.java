@@ -43,6 +43,26 @@ class StatusAccuracyScenarioTest extends BaseHistoryScenarioTest {
   }
 
   @Test
+  void countsAQueuedSaveOfAnUnsharedFolderAfterARestart() throws IOException {
+    writeAndSync(alpha, "plan", "first");
+    setPaused(alpha, true);
+    alpha.writeText("plan", "offline");
+    runFor(10);
+    beta.awaitResult(() ->
+        cluster
+            .changeMembership(
+                beta, edit -> edit.revokeAccess(alpha.getNode().getName(), getFolderId()))
+            .thenApply(_ -> true));
+    setPaused(alpha, false);
+    runFor(30);
+    alpha.restartProcess();
+    runFor(10);
+
+    assertThat(alpha.getFolderStatus().problems().toString()).contains("not shared");
+    assertThat(alpha.getFolderStatus().queuedCount()).isOne();
+  }
+
+  @Test
   void undoesAMassDeleteThatWasQueuedForLongerThanTheRetention() throws IOException {
     createSheets(Duration.ofSeconds(60));
     setPaused(alpha, true);
