@@ -14,4 +14,6 @@ copies included (`LostContent`).
 
 **Cost.** The new version has a new dot. An edit of the old one on another device that is still cut off becomes a conflict.
 
+[A later fix](republished-version-conflicts-with-successor.md) limits that.
+
 **Test.** `RemovedServerScenarioTest` and `DrainTest.removedServerLearnsOfItsRemovalAndTellsItsClients`.

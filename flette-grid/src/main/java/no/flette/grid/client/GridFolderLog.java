@@ -1,6 +1,7 @@
 package no.flette.grid.client;
 
 import com.google.protobuf.ByteString;
+import java.io.IOException;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
@@ -12,6 +13,7 @@ import java.util.function.Supplier;
 import no.flette.core.DotSet;
 import no.flette.core.LogRecord;
 import no.flette.core.ServerSet;
+import no.flette.core.Version;
 import no.flette.grid.checkpoint.BaseCheckpoints;
 import no.flette.grid.checkpoint.CheckpointCatalog;
 import no.flette.grid.checkpoint.CheckpointReader;
@@ -156,11 +158,7 @@ final class GridFolderLog implements FolderLog, ServerPool.Listener {
             knowledge,
             // The source has one view at a time.
             () -> upgradeCheck.thenCompose(_ -> awaitBarrier()),
-            () ->
-                verifier
-                    .verifyIndex(source)
-                    .thenCompose(new UnreadableVersions(pool, permissions.getFolderId())::findDots)
-                    .thenCompose(source::republishVersions),
+            () -> checkIndex(verifier, source),
             () ->
                 new CheckpointUpload(pool, identity, permissions, transfer, verifier, source)
                     .startUpload());
@@ -279,6 +277,39 @@ final class GridFolderLog implements FolderLog, ServerPool.Listener {
     if (reader != null) {
       reader.feeds().acceptNotification(server, notification);
     }
+  }
+
+  /** Fails if the index is wrong, or has a live version that no other device could download. */
+  private CompletableFuture<Void> checkIndex(StateVerifier verifier, CheckpointSource source) {
+    UnreadableVersions unreadable = new UnreadableVersions(pool, permissions.getFolderId());
+    return verifier
+        .verifyIndex(source)
+        .thenCompose(lostVersions ->
+            lostVersions.isEmpty()
+                ? CompletableFuture.completedFuture(DotSet.EMPTY)
+                : unreadable
+                    .findDots(lostVersions.stream().filter(this::mayRepublishVersion).toList())
+                    .thenCompose(source::republishVersions)
+                    .thenCompose(_ -> verifier.verifyIndex(source))
+                    .thenCompose(unreadable::findDots))
+        .thenCompose(dots -> {
+          if (dots.isEmpty()) {
+            return CompletableFuture.completedFuture(null);
+          }
+          // An immediate retry would only repeat the verification.
+          Objects.requireNonNull(checkpointWriter).notifyLostDots(DotSet.EMPTY);
+          return CompletableFuture.failedFuture(
+              new IOException("no reachable server has the content of " + dots));
+        });
+  }
+
+  /** Written-off servers may still have another device's version, and what has replaced it. */
+  private boolean mayRepublishVersion(Version version) {
+    return listOmittedServers().isEmpty()
+        || permissions
+            .findDevice()
+            .filter(device -> device.name().equals(version.author()))
+            .isPresent();
   }
 
   private StateVerifier createVerifier() {

@@ -107,6 +107,65 @@ class RemovedServerScenarioTest {
   }
 
   @Test
+  void laptopRevivesNoVersionThatTheBranchHasReplacedSince() throws IOException {
+    partitionBranch();
+    startColleagueInBranch();
+    colleague.writeText("plan", "version 2");
+    colleague.writeText("survey", "survey");
+    colleague.awaitAcknowledged();
+    cluster.getWorld().runFor(Duration.ofSeconds(10));
+    assertThat(laptop.readText("survey")).isEqualTo("survey");
+    moveLaptopToOffice();
+    colleague.writeText("plan", "version 3");
+    colleague.getDisk().deleteFile("survey");
+    colleague.awaitAcknowledged();
+
+    cluster.getWorld().getNetwork().healPartitions();
+    cluster.getWorld().runFor(Duration.ofSeconds(60));
+    cluster.awaitSynced();
+    assertThat(desktop.readAllTexts()).isEqualTo(Map.of("plan", "version 3"));
+  }
+
+  @Test
+  @ExpectedFailure(messagePart = "files after the return of the branch")
+  void ownSaveThatTheBranchHasReplacedSinceIsNoConflict() throws IOException {
+    saveInBranch(false);
+    startColleagueInBranch();
+    cluster.getWorld().runFor(Duration.ofSeconds(10));
+    assertThat(colleague.readText("plan")).isEqualTo("version 2");
+    moveLaptopToOffice();
+    colleague.writeText("plan", "version 3");
+    colleague.awaitAcknowledged();
+
+    cluster.getWorld().getNetwork().healPartitions();
+    cluster.getWorld().runFor(Duration.ofSeconds(60));
+    cluster.awaitSynced();
+    assertThat(desktop.readAllTexts())
+        .as("files after the return of the branch")
+        .isEqualTo(Map.of("plan", "version 3", "survey", "survey"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void checkpointReplacesNoVersionByOneThatNobodyCanRead(boolean isRemoved) throws IOException {
+    BaseScenarioTest.restartWithSelection(laptop, List.of(), List.of("plan"));
+    laptop.awaitSynced();
+    partitionBranch();
+    startColleagueInBranch();
+    colleague.writeText("plan", "version 2");
+    colleague.awaitAcknowledged();
+    cluster.getWorld().runFor(Duration.ofSeconds(10));
+    colleague.getNode().crashNode();
+    if (isRemoved) {
+      removeBranchServers();
+    }
+    moveToOffice();
+
+    assertThat(desktop.readAllTexts()).isEqualTo(Map.of("plan", "version 1"));
+    assertThat(desktop.getFolderStatus().blocked()).isEmpty();
+  }
+
+  @Test
   void syncWaitWarnsThatItOmitsWrittenOffServers() throws IOException {
     saveInBranch(false);
 
@@ -129,13 +188,33 @@ class RemovedServerScenarioTest {
     assertThat(desktop.readText("plan")).as("the plan after a sync wait").isEqualTo("version 2");
   }
 
-  private void saveInBranch(boolean isRemoved) throws IOException {
+  private void startColleagueInBranch() throws IOException {
+    listOfficeServers().forEach(server -> partitionNodes(colleague, server));
+    colleague.startProcess();
+  }
+
+  private void moveLaptopToOffice() throws IOException {
+    separateBranchServers();
+    listOfficeServers().forEach(server -> partitionNodes(colleague, server));
+    listBranchServers().forEach(server -> partitionNodes(laptop, server));
+    cluster.getWorld().runFor(Duration.ofSeconds(90));
+  }
+
+  private void separateBranchServers() {
     cluster.getWorld().getNetwork().healPartitions();
     for (SimulatedServer branchServer : listBranchServers()) {
       partitionNodes(desktop, branchServer);
       listOfficeServers().forEach(server -> partitionNodes(branchServer, server));
     }
+  }
+
+  private void partitionBranch() {
+    separateBranchServers();
     listOfficeServers().forEach(server -> partitionNodes(laptop, server));
+  }
+
+  private void saveInBranch(boolean isRemoved) throws IOException {
+    partitionBranch();
     if (isRemoved) {
       removeBranchServers();
     }
