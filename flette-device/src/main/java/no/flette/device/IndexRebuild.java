@@ -4,7 +4,6 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
-import no.flette.core.DotSet;
 import no.flette.device.engine.FolderEngine;
 import no.flette.device.index.Counter;
 import no.flette.device.index.FolderIndex;
@@ -178,7 +177,7 @@ final class IndexRebuild {
       scans.scanTree("", Lane.BULK, Generations.OLDEST);
     }
     if (proposer.hasLostChanges()) {
-      rebuild.replay().setHiddenDots(DotSet.EMPTY);
+      rebuild.replay().setChangeRecords(ShownVersionTable.EMPTY);
       engine.requestSweep(Generations.OLDEST);
     }
     rebuild.scope().finishSearch(roots);

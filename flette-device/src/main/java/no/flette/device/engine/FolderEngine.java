@@ -9,6 +9,7 @@ import no.flette.core.DotSet;
 import no.flette.core.FileId;
 import no.flette.core.FileMove;
 import no.flette.core.Segment;
+import no.flette.device.filter.PathFilter;
 import no.flette.device.index.Counter;
 import no.flette.device.index.Entry;
 import no.flette.device.index.FolderIndex;
@@ -311,6 +312,14 @@ public final class FolderEngine {
 
   /** Reports the watch event of a removal, whose scan a full queue may defer. */
   public void reportRemoval(Entry entry) {
+    LocalFile lostRow = state.rebuild().matcher().findLostRow(entry);
+    if (lostRow != null
+        && !table.isSwapping(entry.path())
+        && context.filter().classifyEntry(entry) == PathFilter.Verdict.SYNCED) {
+      // The rebuild had yet to hash the file, and would download it again.
+      table.setRow(entry.path(), lostRow);
+      entry = index.getEntry(entry.path());
+    }
     LocalFile file = entry.local();
     if (isFull() && file != null && !file.isRemoved() && !table.isSwapping(entry.path())) {
       recordRemoval(file);

@@ -47,10 +47,10 @@ public final class FileMatcher {
 
   public void setShownVersions(ShownVersionTable table) {
     shownVersions = table;
-    replay.setHiddenDots(
+    replay.setChangeRecords(
         index.getMetadata().isRootIntact() || index.getMetadata().isRootCurrentCopy()
-            ? table.getChangedDots()
-            : DotSet.EMPTY);
+            ? table
+            : ShownVersionTable.EMPTY);
   }
 
   /** Returns whether the file that the hashing has yet to reach had the live version. */

@@ -4,6 +4,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.Stream;
+import no.flette.core.Dot;
 import no.flette.core.DotSet;
 import no.flette.core.FileState;
 import no.flette.core.PathState;
@@ -13,6 +14,7 @@ import no.flette.device.index.Entry;
 import no.flette.device.index.FolderIndex;
 import no.flette.device.index.LocalFile;
 import no.flette.device.index.MergedMoves;
+import no.flette.device.recovery.ShownVersionTable;
 import no.flette.platform.Clock;
 
 /**
@@ -28,6 +30,7 @@ public final class LogReplay {
   private final long minTimeMillis;
   private DotSet newDots = DotSet.EMPTY;
   private DotSet lastLiveDots = DotSet.EMPTY;
+  private ShownVersionTable changeRecords = ShownVersionTable.EMPTY;
   private DotSet hiddenDots = DotSet.EMPTY;
   private long visibleAfterMillis = Long.MAX_VALUE;
   private boolean isFinished;
@@ -49,10 +52,24 @@ public final class LogReplay {
   public void addSegment(Segment segment, boolean isLive) {
     lastLiveDots = isLive ? segment.getDots() : DotSet.EMPTY;
     if (!isFinished
-        && ((isLive && segment.records().getFirst().timeMillis() >= minTimeMillis)
+        && ((isLive && isRecent(segment.records().getFirst().timeMillis()))
             || !newDots.computeDifference(segment.context()).equals(newDots))) {
       newDots = newDots.computeUnion(segment.getDots());
     }
+  }
+
+  /** Returns whether a version of {@code timeMillis} was written around the start, or later. */
+  public boolean isRecent(long timeMillis) {
+    return timeMillis >= minTimeMillis;
+  }
+
+  /** Returns false if the replay did not hide {@code dot}. */
+  public boolean tryShowVersion(Dot dot) {
+    if (isFinished || newDots.containsDot(dot)) {
+      return false;
+    }
+    newDots = newDots.computeUnion(DotSet.of(dot));
+    return true;
   }
 
   /**
@@ -87,9 +104,10 @@ public final class LogReplay {
     return !hiddenDots.isEmpty();
   }
 
-  /** Sets the versions that the user may have removed, which the rebuild does not download. */
-  public void setHiddenDots(DotSet dots) {
-    hiddenDots = dots;
+  /** Sets the records of the versions that the user may have removed, which are not downloaded. */
+  public void setChangeRecords(ShownVersionTable records) {
+    changeRecords = records;
+    hiddenDots = records.getChangedDots();
   }
 
   /** Returns {@code entry} with only the versions that are safe to install or already shown. */
@@ -123,16 +141,25 @@ public final class LogReplay {
     return entry.withState(new PathState(visible, entry.state().pending()));
   }
 
-  /** The user may have removed the conflict copy of such a version. */
+  /**
+   * The user may have removed the conflict copy of such a version, or renamed it over the main
+   * file.
+   */
   private Entry hideResolvedVersions(Entry entry) {
     if (hiddenDots.isEmpty() || entry.getLive().size() < 2) {
       return entry;
     }
     DotSet missingDots =
         hiddenDots.computeDifference(new MergedMoves(index).getShownDots(entry.path()));
+    LocalFile main = entry.getMain();
+    DotSet movedDots = main == null ? DotSet.EMPTY : hiddenDots.intersect(main.base());
     List<Version> visible =
         entry.getLive().stream()
             .filter(version -> !missingDots.containsDot(version.dot()))
+            .filter(version ->
+                movedDots.isEmpty()
+                    || movedDots.containsDot(version.dot())
+                    || !changeRecords.wasShowing(entry.path(), version.dot()))
             .toList();
     return visible.isEmpty()
         ? entry

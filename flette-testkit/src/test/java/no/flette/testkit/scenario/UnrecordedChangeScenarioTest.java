@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.Map;
+import no.flette.simulation.DelayRange;
 import no.flette.simulation.FileSystemProfile;
 import no.flette.simulation.SimulatedNode;
 import no.flette.testkit.ExpectedFailure;
@@ -91,6 +92,43 @@ class UnrecordedChangeScenarioTest extends BaseScenarioTest {
     assertEverywhere(Map.of("Project/plan", "plan", "Project/d/site", "site"));
     assertThat(alpha.listEntries()).doesNotContainKey("Mistake");
     assertThat(gamma.listEntries()).doesNotContainKey("Mistake");
+  }
+
+  @Test
+  void copyThatWasMovedOverItsMainFileSurvivesALostIndex() throws IOException {
+    createConflict("plan.dwg");
+    String keptText = gamma.readText("plan.dwg").equals("from beta") ? "from alpha" : "from beta";
+    setPaused(gamma, true);
+    gamma.getDisk().replaceFile(findPath(gamma, keptText), "plan.dwg", ".flette/replaced");
+    gamma.getDisk().deleteFile(".flette/replaced");
+    loseIndex();
+
+    startGamma();
+
+    assertEverywhere(Map.of("plan.dwg", keptText));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"d/150", "d"})
+  void deleteBeforeTheHashingReachesItsFileIsPublished(String path) throws IOException {
+    for (int index = 0; index < 200; index++) {
+      alpha.writeText("d/" + index, "text " + index);
+    }
+    // The first scan needs 20 s for this tree, and current files are hashed after it.
+    writeAndSync(alpha, "e/".repeat(100) + "plan", "plan");
+    loseIndex();
+    gamma.getNode().setWorkDelay(DelayRange.of(Duration.ofMillis(200), Duration.ofMillis(200)));
+    gamma.startProcess();
+    runFor(15);
+
+    assertThat(gamma.isAdopting()).isTrue();
+    gamma.getDisk().deleteRecursively(path);
+    syncAfterDelay();
+
+    assertThat(alpha.listEntries()).doesNotContainKey(path);
+    assertThat(gamma.readAllTexts())
+        .isEqualTo(alpha.readAllTexts())
+        .hasSize(path.equals("d") ? 1 : 200);
   }
 
   /** It cannot be told from a file that was lost with the index; see journal/lost-deletes.md. */
