@@ -1,11 +1,14 @@
-"""In a folder of 133,000 files, a rebuilding and a new device each show a colleague's saves within 60 s of their acknowledgement."""
+"""In a folder of 133,000 files, a rebuilding and a new device each show a colleague's saves within 60 s of their acknowledgement.
+
+Argument `slow` limits each connection of that device to 8 KiB/s meanwhile, so that its backlog needs minutes.
+"""
 import glob
 
 from harness import *
 
 counts = [int(argument) for argument in sys.argv[1:] if argument.isdigit()]
 FILE_COUNT, DEADLINE_SECONDS, SAVE_INTERVAL_SECONDS, ROUND_COUNT = counts[0] if counts else 133000, 60, 10, 6
-violations = []
+IS_SLOW, violations = "slow" in sys.argv[1:], []
 get_path = lambda index: f"projects/{index // 5000}/{index // 100}/{index}.txt"
 
 
@@ -18,12 +21,14 @@ def save_files(colleague, label, index):
     return [(path, label.encode(), get_time()) for path in paths]
 
 
-def measure_delays(colleague, device, first_index):
+def measure_delays(cluster, colleague, device, first_index):
     """Starts `device` after round 0 of the saves, and logs each save's delay until it is in the working copy."""
     pending = save_files(colleague, f"{device.name}-0", first_index)
+    if IS_SLOW:
+        cluster.set_link_mode("slow", [device.name], cluster.servers, "rate:8192")
     device.start_daemon()
     start_time, round_index = get_time(), 1
-    while (pending or round_index < ROUND_COUNT) and get_time() - start_time < 300:
+    while (pending or round_index < ROUND_COUNT) and get_time() - start_time < 130:
         if round_index < ROUND_COUNT and get_time() - start_time > round_index * SAVE_INTERVAL_SECONDS:
             pending += save_files(colleague, f"{device.name}-{round_index}", first_index - round_index * (FILE_COUNT // 7))
             round_index += 1
@@ -35,11 +40,12 @@ def measure_delays(colleague, device, first_index):
                 violations.append(message)
         time.sleep(0.1)
     violations.extend(f"{device.name} lacks {save[0]}" for save in pending)
+    cluster.clear_link_mode("slow")
     assert device.wait_for_state("synced", 400)
     log_message(f"{device.name} is synced")
 
 
-with Cluster("large-backlog", 19700, server_count=10, device_count=3) as cluster:
+with Cluster("large-backlog", 19700, server_count=10, device_count=3, use_proxy=IS_SLOW) as cluster:
     colleague, rebuilding_device, new_device = cluster.devices
     assert start_nodes(cluster.servers + [colleague, rebuilding_device])
     for index in range(FILE_COUNT):
@@ -51,6 +57,6 @@ with Cluster("large-backlog", 19700, server_count=10, device_count=3) as cluster
     rebuilding_device.stop_daemon(signal.SIGTERM)
     for index_path in glob.glob(f"{rebuilding_device.home}/state/folder-*"):
         os.remove(index_path)
-    measure_delays(colleague, rebuilding_device, FILE_COUNT - 1)
-    measure_delays(colleague, new_device, FILE_COUNT - 2)
+    measure_delays(cluster, colleague, rebuilding_device, FILE_COUNT - 1)
+    measure_delays(cluster, colleague, new_device, FILE_COUNT - 2)
     exit_with_result(violations + cluster.list_exited_nodes())

@@ -57,7 +57,7 @@ final class FolderSync implements Closeable {
     this.engine =
         new FolderEngine(context, scans, rebuildState, search, uploadSlots, downloadSlots);
     this.monitor = new ChangeMonitor(context, engine, scans);
-    this.receiver = new LogReceiver(context, engine, rebuildState.replay());
+    this.receiver = new LogReceiver(context, engine, rebuildState);
     DisplacedFileRecovery displacedFiles = engine.createDisplacedFileRecovery();
     this.statusReporter =
         new FolderStatusReporter(

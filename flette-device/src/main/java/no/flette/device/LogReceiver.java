@@ -11,6 +11,7 @@ import no.flette.device.checkpoint.CheckpointMerger;
 import no.flette.device.engine.FolderEngine;
 import no.flette.device.index.FolderIndex;
 import no.flette.device.rebuild.LogReplay;
+import no.flette.device.rebuild.Rebuild;
 import no.flette.device.work.FolderContext;
 import no.flette.device.work.SaveTrace;
 import no.flette.grid.checkpoint.CheckpointReader;
@@ -23,14 +24,16 @@ final class LogReceiver implements FolderLog.Listener {
   private final FolderContext context;
   private final FolderEngine engine;
   private final LogReplay replay;
+  private final HiddenSaves hiddenSaves;
   private final FolderIndex index;
   private final PostponedInstalls postponed;
   private final CheckpointMerger merger;
 
-  LogReceiver(FolderContext context, FolderEngine engine, LogReplay replay) {
+  LogReceiver(FolderContext context, FolderEngine engine, Rebuild rebuild) {
     this.context = context;
     this.engine = engine;
-    this.replay = replay;
+    this.replay = rebuild.replay();
+    this.hiddenSaves = new HiddenSaves(context, engine, rebuild);
     this.index = context.index();
     this.postponed = new PostponedInstalls(context, engine);
     this.merger = new CheckpointMerger(context, this::installCheckpoint);
@@ -62,6 +65,9 @@ final class LogReceiver implements FolderLog.Listener {
         committed, path -> engine.requestInstall(path, isUrgent ? Lane.INTERACTIVE : Lane.BULK));
     context.filterLoader().refreshRules();
     engine.linkRenames(segment);
+    if (isSave) {
+      hiddenSaves.addSegment(segment);
+    }
     segment
         .records()
         .forEach(record -> SaveTrace.MERGED.recordStage(context, record.getWrittenPath()));

@@ -24,6 +24,7 @@ public final class AnnouncedSegment {
   private final SignedCommit commit;
   private final boolean isUrgent;
   private final boolean isLive;
+  private final boolean isExpedited;
   private final List<ReceivedShare> inlineShares = new ArrayList<>(FRAGMENT_COUNT);
 
   /**
@@ -34,9 +35,20 @@ public final class AnnouncedSegment {
    *     backlog
    */
   public AnnouncedSegment(SignedCommit commit, boolean isUrgent, boolean isLive) {
+    this(commit, isUrgent, isLive, false);
+  }
+
+  private AnnouncedSegment(
+      SignedCommit commit, boolean isUrgent, boolean isLive, boolean isExpedited) {
+    this.isExpedited = isExpedited;
     this.isLive = isLive;
     this.commit = commit;
     this.isUrgent = isUrgent && commit.body().size() == 1;
+  }
+
+  /** Returns an urgent segment that the feeds may also announce in their backlog. */
+  static AnnouncedSegment ofExpedited(SignedCommit commit) {
+    return new AnnouncedSegment(commit, true, false, true);
   }
 
   /** Parses only enough to drop a duplicate. Returns nothing if the commit is malformed. */
@@ -75,6 +87,10 @@ public final class AnnouncedSegment {
 
   boolean isLive() {
     return isLive;
+  }
+
+  boolean isExpedited() {
+    return isExpedited;
   }
 
   long getBodyBytes() {

@@ -19,6 +19,7 @@ import no.flette.grid.proto.Barrier;
 import no.flette.grid.proto.CheckpointStatus;
 import no.flette.grid.proto.FeedBatch;
 import no.flette.grid.proto.FeedCredit;
+import no.flette.grid.proto.GetCommits;
 import no.flette.grid.proto.Notification;
 import no.flette.grid.proto.Request;
 import no.flette.grid.proto.Response;
@@ -39,6 +40,9 @@ public final class FeedSet {
 
   /** Above this a feed gets no credit. The backlog that is in flight at a pause stays below it. */
   private static final int MAX_UNSETTLED_COUNT = 3072;
+
+  /** Most backlogs are merged within this time, and in causal order. */
+  private static final Duration NEWEST_SAVES_DELAY = Duration.ofSeconds(10);
 
   private static final Duration HEADER_RETRY_DELAY = Duration.ofSeconds(2);
 
@@ -107,8 +111,21 @@ public final class FeedSet {
             returnCredit();
             follower.requestMissingDots();
             onSubscribed.run();
+            scheduler.scheduleTask(NEWEST_SAVES_DELAY, this::requestNewestSaves);
           },
           _ -> retryTimer.scheduleRetry());
+    }
+
+    /** A long backlog or a checkpoint must not delay the saves that just preceded the feed (P5). */
+    private void requestNewestSaves() {
+      if (channel.isOpen() && (inbox.isAwaitingCheckpoint() || unsettledCount > 0)) {
+        scheduler.observeFuture(
+            sendRequest(
+                Request.newBuilder()
+                    .setGetCommits(GetCommits.newBuilder().setIsForNewestSaves(true))),
+            response -> inbox.expediteCommits(server.getNumber(), response.getCommits()),
+            _ -> {}); // The backlog has them too.
+      }
     }
 
     /** Returns the server's newest checkpoint, and starts its merge if that is worth it. */

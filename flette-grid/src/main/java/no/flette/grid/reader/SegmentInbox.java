@@ -45,10 +45,13 @@ public final class SegmentInbox implements SegmentLoader.Listener {
   /** Checking a signature takes about as long as decoding this much content. */
   private static final long VERIFICATION_COST_BYTES = 32 << 10;
 
-  /** Includes the signature, so that a forged copy cannot shadow the real commit. */
-  private record Key(ByteString payload, ByteString signature) {
-    Key(Signed signed) {
-      this(signed.getPayload(), signed.getSignature());
+  /**
+   * Includes the signature, so that a forged copy cannot shadow the real commit. An expedited
+   * commit has a second entry, because the read for its first may be queued behind the backlog.
+   */
+  private record Key(ByteString payload, ByteString signature, boolean isExpedited) {
+    Key(Signed signed, boolean isExpedited) {
+      this(signed.getPayload(), signed.getSignature(), isExpedited);
     }
   }
 
@@ -183,7 +186,7 @@ public final class SegmentInbox implements SegmentLoader.Listener {
         entries.size() + batch.getAnnouncementsCount() <= MAX_STEADY_STATE_COUNT;
     List<AnnouncedSegment> added = new ArrayList<>();
     for (Announcement announcement : batch.getAnnouncementsList()) {
-      Entry entry = entries.get(new Key(announcement.getCommit()));
+      Entry entry = entries.get(new Key(announcement.getCommit(), false));
       if (entry == null) {
         Optional<SignedCommit> commit = parseIfNew(serverNumber, announcement);
         if (commit.isEmpty()) {
@@ -191,13 +194,15 @@ public final class SegmentInbox implements SegmentLoader.Listener {
           continue;
         }
         boolean isLive = announcement.getIsLive();
+        // The large segments of a short backlog would occupy the interactive lane.
+        boolean isSmall = commit.get().getDots().countDots() <= FolderLog.MAX_SAVE_RECORD_COUNT;
         boolean isUrgent =
-            isSteadyState
+            (isSteadyState && (isLive || isSmall))
                 || announcement.hasBodyShare()
                 || (isLive && liveEntryCount < MAX_STEADY_STATE_COUNT);
         entry = new Entry(new AnnouncedSegment(commit.get(), isUrgent, isLive), new ArrayList<>());
         liveEntryCount += isLive ? 1 : 0;
-        entries.put(new Key(commit.get().signed()), entry);
+        entries.put(new Key(commit.get().signed(), false), entry);
         added.add(entry.segment());
       }
       entry.settleCallbacks().add(onSettled);
@@ -211,6 +216,23 @@ public final class SegmentInbox implements SegmentLoader.Listener {
     }
     verifyCommits(Lane.INTERACTIVE, added.stream().filter(AnnouncedSegment::isUrgent).toList());
     verifyCommits(Lane.BULK, added.stream().filter(segment -> !segment.isUrgent()).toList());
+  }
+
+  /** Loads the unmerged commits of {@code batch} at once, ahead of the backlog. */
+  void expediteCommits(int serverNumber, FeedBatch batch) {
+    List<AnnouncedSegment> added = new ArrayList<>();
+    for (Announcement announcement : batch.getAnnouncementsList()) {
+      Key key = new Key(announcement.getCommit(), true);
+      if (!entries.containsKey(key)) {
+        parseIfNew(serverNumber, announcement)
+            .map(AnnouncedSegment::ofExpedited)
+            .ifPresent(segment -> {
+              entries.put(key, new Entry(segment, List.of()));
+              added.add(segment);
+            });
+      }
+    }
+    verifyCommits(Lane.INTERACTIVE, added);
   }
 
   @Override
@@ -332,7 +354,7 @@ public final class SegmentInbox implements SegmentLoader.Listener {
   }
 
   private void settleEntry(AnnouncedSegment segment) {
-    Entry entry = entries.remove(new Key(segment.getCommit().signed()));
+    Entry entry = entries.remove(new Key(segment.getCommit().signed(), segment.isExpedited()));
     liveEntryCount -= segment.isLive() ? 1 : 0;
     loader.releaseSegment(segment);
     Objects.requireNonNull(entry).settleCallbacks().forEach(Runnable::run);

@@ -6,7 +6,9 @@ import java.util.PriorityQueue;
 import no.flette.core.Dot;
 import no.flette.core.DotSet;
 import no.flette.grid.FolderId;
+import no.flette.grid.log.FolderLog;
 import no.flette.server.store.CommitIndex;
+import no.flette.server.store.CommitKey;
 import no.flette.server.store.StoredCommit;
 
 /**
@@ -15,6 +17,9 @@ import no.flette.server.store.StoredCommit;
  * costs one index seek per commit and per interval of the set.
  */
 public final class Backlog {
+  private static final int NEWEST_ROW_COUNT = 4096;
+  private static final int NEWEST_SAVE_COUNT = 64;
+
   private record Head(StoredCommit stored, List<DotSet.Interval> intervals) {}
 
   private final CommitIndex commits;
@@ -53,6 +58,18 @@ public final class Backlog {
       }
     }
     return backlog;
+  }
+
+  /** Adds the folder's newest commits of ordinary saves to {@code batch}, newest first. */
+  public static void addNewestSaves(CommitIndex commits, FolderId folderId, BatchBuilder batch) {
+    long firstSequence = Math.max(0, commits.getHead().getSequence() - NEWEST_ROW_COUNT) + 1;
+    commits.listFolderLog(folderId, firstSequence, NEWEST_ROW_COUNT).reversed().stream()
+        .map(row -> commits.getCommit(CommitKey.of(row)).commit())
+        .filter(commit ->
+            !commit.isImport() && commit.getDots().countDots() <= FolderLog.MAX_SAVE_RECORD_COUNT)
+        .limit(NEWEST_SAVE_COUNT)
+        .takeWhile(_ -> !batch.isFull())
+        .forEach(batch::addCommit);
   }
 
   boolean isEmpty() {

@@ -193,7 +193,11 @@ final class SegmentService {
         "interval count", request.getDots().getReplicaIdsCount(), 0, MAX_LOOKUP_INTERVAL_COUNT);
     DotSet dots = WireTypes.fromProto(request.getDots());
     BatchBuilder batch = new BatchBuilder();
-    Backlog.findContaining(store.getCommits(), folderId, dots).fillBatch(batch);
+    if (request.getIsForNewestSaves()) {
+      Backlog.addNewestSaves(store.getCommits(), folderId, batch);
+    } else {
+      Backlog.findContaining(store.getCommits(), folderId, dots).fillBatch(batch);
+    }
     return Response.newBuilder().setCommits(batch.buildBatch()).build();
   }
 

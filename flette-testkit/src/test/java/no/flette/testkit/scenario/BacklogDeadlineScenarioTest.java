@@ -5,8 +5,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.HexFormat;
-import no.flette.testkit.ExpectedFailure;
+import no.flette.simulation.FileSystemProfile;
+import no.flette.testkit.simulator.SimulatedCluster;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The 60 s of P5 also apply to a version that was acknowledged just before a device started. */
 class BacklogDeadlineScenarioTest extends BaseScenarioTest {
@@ -14,7 +17,6 @@ class BacklogDeadlineScenarioTest extends BaseScenarioTest {
   private static final int BYTES_PER_SECOND = 1 << 10;
 
   @Test
-  @ExpectedFailure(messagePart = "recent version listed within 60 s")
   void newDeviceListsARecentVersionBeforeItsBacklog() throws IOException {
     gamma.getNode().wipeDisks();
     // Random names do not compress, so the metadata needs minutes on the slow link.
@@ -34,5 +36,44 @@ class BacklogDeadlineScenarioTest extends BaseScenarioTest {
     cluster.awaitSynced();
     assertThat(gamma.readText("plan")).isEqualTo("recent");
     assertThat(isListed).as("recent version listed within 60 s").isTrue();
+  }
+
+  /** The checkpoint that follows the backlog also covers the recent saves. */
+  @ParameterizedTest
+  @ValueSource(strings = {"new", "rebuilding", "far behind"})
+  void deviceListsRecentSavesBeforeACheckpoint(String kind) throws IOException {
+    startCluster(
+        new SimulatedCluster(1, SERVER_COUNT, 3, Duration.ofSeconds(40)), FileSystemProfile.LINUX);
+    writeAndSync(alpha, "d/plan", "original");
+    runFor(5);
+    switch (kind) {
+      case "new" -> gamma.getNode().wipeDisks();
+      case "rebuilding" -> gamma.getNode().wipeStores();
+      default -> gamma.getNode().crashNode();
+    }
+    runFor(5);
+    alpha.writeText("d/plan", "recent edit");
+    alpha.writeText("notes", "recent file");
+    alpha.awaitAcknowledged();
+    for (int index = 0; index < BACKLOG_FILE_COUNT; index++) {
+      alpha.writeText("backlog/" + HexFormat.of().formatHex(createRandomBytes(120, index)), "");
+    }
+    alpha.awaitAcknowledged();
+    runFor(20);
+    cluster.getWorld().getNetwork().limitConnections(gamma.getNode(), BYTES_PER_SECOND);
+
+    gamma.startProcess();
+
+    assertThat(
+            cluster
+                .getWorld()
+                .runUntil(
+                    () -> containsText(gamma, "recent edit") && containsText(gamma, "recent file"),
+                    Duration.ofSeconds(35)))
+        .isTrue();
+    cluster.getWorld().getNetwork().healPartitions();
+    cluster.awaitSynced();
+    assertThat(gamma.readAllTexts()).isEqualTo(alpha.readAllTexts());
+    assertThat(gamma.listConflicts()).isEmpty();
   }
 }
