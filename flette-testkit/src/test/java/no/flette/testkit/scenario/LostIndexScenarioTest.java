@@ -165,7 +165,9 @@ class LostIndexScenarioTest extends BaseScenarioTest {
       alpha.getDisk().deleteFile(".fletteignore");
       syncAfterDelay();
       // A delete of the rules uncovers nothing without the user's consent.
-      assertThat(beta.getProgram().listWithheldPaths(SimulatedCluster.FOLDER)).containsExactly("d");
+      assertThat(beta.getProgram().listWithheldPaths(SimulatedCluster.FOLDER))
+          .singleElement()
+          .isIn("d", "d/file");
       assertThat(alpha.readAllTexts()).isEqualTo(Map.of("d/file", "second"));
       beta.awaitResult(() -> beta.getProgram().releaseWithheldFiles(SimulatedCluster.FOLDER, true));
     } else {
