@@ -9,6 +9,12 @@ Where the system reports no reads, as on macOS and Windows, two histories leave 
 2. The new version is installed, the editor loads it, and the editor saves. That must be an ordinary edit.
 
 Flagging both would make a conflict of every edit that follows a colleague's. On Linux the evidence exists, and is used for the `lockless_types`.
-Using it for every type was not tried: a program that overwrites a file without reading it would then make conflicts. Other types can be added to that setting.
+For other types it does not suffice there either. inotify does not name the reader, so a read, an install and a write are both of these:
+
+1. The first history above.
+2. A backup or an indexer reads the old version, the new one is installed, and a user copies or exports a file over it. The version was in the
+   working copy, so that must be an ordinary edit (P2).
+
+Only the user knows which programs open a type, and `lockless_types` is how to say it.
 
 Expected failures: `staleSaveOfAnotherTypeIsAConflict` and `staleSaveWhereNoReadIsReportedIsAConflict` of `LocklessEditorScenarioTest`.

@@ -20,7 +20,8 @@ public final class MoveRules {
     String extension = PathKeys.getExtension(source);
     String stem = source.substring(0, source.length() - extension.length());
     return !extension.equals(PathKeys.getExtension(target))
-        || (target.length() > source.length() && target.startsWith(stem + "."));
+        || (target.length() > source.length()
+            && (target.startsWith(stem + ".") || target.startsWith(stem + "~")));
   }
 
   /** Returns the unpublished location of {@code id} after a move, combined with any earlier one. */

@@ -64,7 +64,7 @@ public final class LockNames {
           Set<String> retained = new HashSet<>(names);
           known.stream()
               .filter(name -> !retained.contains(name))
-              .forEach(name -> releases.addRelease(PathKeys.joinPath(directory, name)));
+              .forEach(name -> releases.addLockRelease(directory, name));
           return names.isEmpty() ? null : names;
         });
   }

@@ -3,8 +3,10 @@ package no.flette.device.disk;
 import java.time.Duration;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.Optional;
 import java.util.SequencedMap;
+import java.util.SequencedSet;
 import java.util.Set;
 import no.flette.core.IgnoreRules;
 import no.flette.core.PathKeys;
@@ -24,6 +26,9 @@ public final class RecentReleases {
 
   private static final int MAX_VACANCY_COUNT = 4096;
 
+  private static final int MAX_LOCK_DIRECTORY_COUNT = 1024;
+  private static final int MAX_FORMER_LOCK_COUNT = 64;
+
   private record Vacancy(FileStat formerStat, long startNanos) {}
 
   private final Clock clock;
@@ -36,6 +41,10 @@ public final class RecentReleases {
 
   /** When each lock file was found absent, or each document closed. Oldest first. */
   private final SequencedMap<String, Long> releaseNanosByPath = new LinkedHashMap<>();
+
+  /** The lock files that have vanished at any time since the start. Oldest first. */
+  private final SequencedMap<String, SequencedSet<String>> formerLockNamesByDirectory =
+      new LinkedHashMap<>();
 
   RecentReleases(Clock clock) {
     this.clock = clock;
@@ -81,7 +90,28 @@ public final class RecentReleases {
         .map(Vacancy::formerStat);
   }
 
-  synchronized void addRelease(String path) {
+  /** Returns whether the document at {@code path} has had a lock file, however long ago. */
+  public synchronized boolean wasLocked(String path) {
+    SequencedSet<String> names = formerLockNamesByDirectory.get(PathKeys.getParent(path));
+    return names != null
+        && names.stream().anyMatch(name -> IgnoreRules.isLockFor(name, PathKeys.getName(path)));
+  }
+
+  synchronized void addLockRelease(String directory, String lockName) {
+    addRelease(PathKeys.joinPath(directory, lockName));
+    SequencedSet<String> names =
+        formerLockNamesByDirectory.getOrDefault(directory, new LinkedHashSet<>());
+    names.addLast(lockName);
+    formerLockNamesByDirectory.putLast(directory, names);
+    if (names.size() > MAX_FORMER_LOCK_COUNT) {
+      names.removeFirst();
+    }
+    if (formerLockNamesByDirectory.size() > MAX_LOCK_DIRECTORY_COUNT) {
+      formerLockNamesByDirectory.pollFirstEntry();
+    }
+  }
+
+  private void addRelease(String path) {
     removeExpired();
     releaseNanosByPath.putLast(path, clock.getMonotonicNanos());
   }

@@ -32,8 +32,8 @@ import org.slf4j.LoggerFactory;
  * Gives the save of a document of the {@link LocklessTypes} the base that its editor has loaded, if
  * no process has read the version that was installed since (P3). A document counts as loaded once
  * another process has read or written it, or if events about it may have been lost. An editor saves
- * to a path, so the record stays at the old path of a move and is copied to the new one. See
- * journal/open-files.md.
+ * to a path, so the record stays at the old path of a move and is copied to the new one. The {@link
+ * UnlockedDocuments} are protected in the same way. See journal/open-files.md.
  */
 public final class LoadedDocuments implements Closeable {
   /** A backup program reads every document. The least recently read ones are forgotten. */
@@ -52,6 +52,7 @@ public final class LoadedDocuments implements Closeable {
   private final Journal journal;
   private final PathTable table;
   private final LocklessTypes types;
+  private final UnlockedDocuments unlocked = new UnlockedDocuments();
   private final ReadMonitor monitor;
   private final SequencedMap<String, LoadedDocument> documentsByPath = new LinkedHashMap<>();
 
@@ -71,7 +72,10 @@ public final class LoadedDocuments implements Closeable {
     this.monitor =
         context
             .getFileSystem()
-            .createReadMonitor(context.getScheduler(), types::matchesPath, this::handleEvent);
+            .createReadMonitor(
+                context.getScheduler(),
+                path -> isDocument(path) || unlocked.mayBeLockPath(path),
+                this::handleEvent);
     long bootMillis = context.index().getMetadata().getBootMillis();
     for (LoadedDocument document : journal.listLoaded()) {
       if (document.readMillis() < bootMillis || !isMonitored(document.path())) {
@@ -91,7 +95,7 @@ public final class LoadedDocuments implements Closeable {
    */
   public void watchDirectory(String diskDirectory, Stream<String> names) {
     try {
-      if (names.anyMatch(types::matchesPath)) {
+      if (names.anyMatch(this::isDocument)) {
         monitor.addDirectory(diskDirectory);
       }
     } catch (NoSuchFileException _) {
@@ -116,8 +120,15 @@ public final class LoadedDocuments implements Closeable {
   }
 
   void beginSwap(Intent intent) {
-    if (isMonitored(intent)) {
+    boolean isUnlocked = replacesUnlockedDocument(intent);
+    if (isUnlocked || isMonitored(intent)) {
       monitor.deliverEvents();
+    }
+    if (isUnlocked && !unlocked.containsPath(intent.path())) {
+      unlocked.addPath(intent.path());
+      putDocument(intent.path(), intent.previous());
+    }
+    if (isMonitored(intent)) {
       if (intent.previous() == null) {
         beginCreation(intent.path(), Objects.requireNonNull(intent.next()));
       } else {
@@ -131,7 +142,27 @@ public final class LoadedDocuments implements Closeable {
     if (isMonitored(intent)) {
       monitor.deliverEvents();
       endChange(intent.path(), isApplied && intent.next() != null);
+      if (unlocked.containsPath(intent.path())
+          && (isApplied ? !isReadable(intent.next()) : !hasOutdatedPin(intent.path()))) {
+        removeDocument(intent.path());
+      }
     }
+  }
+
+  private boolean replacesUnlockedDocument(Intent intent) {
+    LocalFile previous = intent.previous();
+    return !monitor.equals(ReadMonitor.NONE)
+        && previous != null
+        && previous.copy() == null
+        && previous.snapshot().isFile()
+        && !SwapExecutor.isRebase(intent)
+        && !types.matchesPath(intent.path())
+        && context.lockNames().getReleases().wasLocked(intent.path());
+  }
+
+  /** The load of an empty file causes no event. */
+  private static boolean isReadable(@Nullable LocalFile file) {
+    return file != null && file.snapshot().isFile() && file.snapshot().stat().size() > 0;
   }
 
   /** Call before a merged move is applied to the disk. */
@@ -183,8 +214,16 @@ public final class LoadedDocuments implements Closeable {
     }
   }
 
-  /** Returns whether the row at {@code path} is a later version than the one that was loaded. */
+  /** Returns whether an editor may be about to save an earlier version than the row's. */
   boolean hasUnreadVersion(String path) {
+    return mayBeOpen(path) && hasOutdatedPin(path);
+  }
+
+  private boolean mayBeOpen(String path) {
+    return !unlocked.containsPath(path) || unlocked.isRelocked(path);
+  }
+
+  private boolean hasOutdatedPin(String path) {
     LocalFile pinned = findPinned(path);
     LocalFile installed = pinned == null ? null : findDocumentRow(path);
     return pinned != null && installed != null && isOutdated(pinned, installed);
@@ -210,7 +249,7 @@ public final class LoadedDocuments implements Closeable {
     LocalFile pinned = findPinned(task.path);
     boolean isOverwritten = phasesByPath.get(task.path) == Phase.OVERWRITTEN;
     if (pinned != null && installed != null) {
-      if (isOverwritten && isOutdated(pinned, installed)) {
+      if (isOverwritten && hasUnreadVersion(task.path)) {
         table.setRow(task, createConcurrentRow(task.path, pinned, installed));
       } else if (!isOverwritten
           && capture.hash() == null
@@ -289,6 +328,10 @@ public final class LoadedDocuments implements Closeable {
     Phase phase = phasesByPath.getOrDefault(path, Phase.INSTALLED);
     if (event.kind() == ReadMonitor.Kind.OVERFLOW) {
       recoverLostEvents();
+    } else if (!isDocument(path)) {
+      if (event.kind() == ReadMonitor.Kind.WRITTEN) {
+        unlocked.recordLock(path, document -> phasesByPath.get(document) != Phase.OVERWRITTEN);
+      }
     } else if (event.kind() == ReadMonitor.Kind.WRITTEN) {
       advancePhase(path);
       if (documentsByPath.containsKey(path)
@@ -316,7 +359,7 @@ public final class LoadedDocuments implements Closeable {
    * no later read of that save passes for a read of the version.
    */
   private void verifyPhase(String path) {
-    if (hasUnreadVersion(path) && !table.isSwapping(path)) {
+    if (hasOutdatedPin(path) && !table.isSwapping(path)) {
       LocalFile installed = Objects.requireNonNull(findDocumentRow(path));
       watchDocument(context.index().getDiskPath(path));
       if (!isOnDisk(path, installed.snapshot().stat())) {
@@ -352,7 +395,12 @@ public final class LoadedDocuments implements Closeable {
 
   /** Where no read is reported, a reload could never end a pin. */
   private boolean isMonitored(String path) {
-    return !monitor.equals(ReadMonitor.NONE) && types.matchesPath(path);
+    return !monitor.equals(ReadMonitor.NONE) && isDocument(path);
+  }
+
+  /** Thread-safe. */
+  private boolean isDocument(String path) {
+    return types.matchesPath(path) || unlocked.containsPath(path);
   }
 
   private @Nullable LocalFile findPinned(String path) {
@@ -366,6 +414,10 @@ public final class LoadedDocuments implements Closeable {
   }
 
   private void putDocument(String path, @Nullable LocalFile pinned) {
+    if (pinned == null && unlocked.containsPath(path)) {
+      removeDocument(path);
+      return;
+    }
     long wallMillis = context.environment().clock().getWallMillis();
     LoadedDocument known = documentsByPath.get(path);
     LoadedDocument document =
@@ -380,6 +432,7 @@ public final class LoadedDocuments implements Closeable {
   }
 
   private void removeDocument(String path) {
+    unlocked.removePath(path);
     phasesByPath.remove(path);
     if (documentsByPath.remove(path) != null) {
       journal.removeLoaded(path);

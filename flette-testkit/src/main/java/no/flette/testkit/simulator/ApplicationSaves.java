@@ -90,6 +90,9 @@ final class ApplicationSaves {
             + path.substring(nameStart)
             + WorkingCopyReader.LOCK_SUFFIX;
     beginSequence(path, lock, new byte[] {1});
+    try (FileHandle file = workstation.disk.openFile(path, OpenMode.READ)) {
+      file.readBytes(0, new byte[1], 0, 1);
+    }
     workstation.continueLater(10, () -> saveOrClose(document, lock));
   }
 

@@ -9,6 +9,8 @@ import no.flette.platform.fs.FileHandle;
 import no.flette.platform.fs.FileSystem.OpenMode;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Saves during which an open document lacks its lock file, its descriptor or its name. */
 class LockGapScenarioTest extends BaseScenarioTest {
@@ -45,6 +47,55 @@ class LockGapScenarioTest extends BaseScenarioTest {
     runFor(5);
 
     assertSaveConflictsWith("second");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void saveAfterALongGapOfTheLockFileIsAConflict(boolean isHeldFirst) throws IOException {
+    installInLongGap(isHeldFirst);
+
+    beta.writeText(LOCK_PATH, "lock");
+
+    assertSaveConflictsWith("second");
+  }
+
+  @Test
+  void saveAfterReopeningReplaces() throws IOException {
+    installInLongGap(true);
+
+    beta.writeText(LOCK_PATH, "lock");
+    try (FileHandle file = beta.getDisk().openFile(PATH, OpenMode.READ)) {
+      file.readBytes(0, new byte[1], 0, 1);
+    }
+    beta.writeText(PATH, "from beta");
+    beta.getDisk().deleteFile(LOCK_PATH);
+
+    assertEverywhere(Map.of(PATH, "from beta"));
+  }
+
+  @Test
+  void overwriteOfAClosedDocumentReplaces() throws IOException {
+    installInLongGap(true);
+
+    beta.writeText(PATH, "from beta");
+    beta.writeText(LOCK_PATH, "lock");
+    runFor(5);
+    beta.getDisk().deleteFile(LOCK_PATH);
+
+    assertEverywhere(Map.of(PATH, "from beta"));
+  }
+
+  private void installInLongGap(boolean isHeldFirst) throws IOException {
+    writeAndSync(beta, LOCK_PATH, "lock");
+    if (isHeldFirst) {
+      writeAndSync(alpha, PATH, "second");
+    }
+    beta.getDisk().deleteFile(LOCK_PATH);
+    runFor(600);
+    if (!isHeldFirst) {
+      writeAndSync(alpha, PATH, "second");
+    }
+    assertThat(beta.readText(PATH)).isEqualTo("second");
   }
 
   @Test

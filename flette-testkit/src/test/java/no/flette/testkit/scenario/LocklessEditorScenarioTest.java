@@ -298,6 +298,29 @@ class LocklessEditorScenarioTest extends BaseScenarioTest {
   }
 
   @Test
+  @ExpectedFailure(messagePart = "files on d000")
+  void saveThatVacatesTheNameForAMinuteIsAConflict() throws IOException {
+    installAfterLoad(PATH);
+    beta.getDisk().deleteFile(PATH);
+    runFor(60);
+
+    beta.writeText(PATH, "from beta");
+
+    assertConflictEverywhere(PATH, "second", "from beta");
+  }
+
+  @Test
+  void slowSaveWithATildeBackupIsAConflict() throws IOException {
+    installAfterLoad("house.skp");
+    beta.getDisk().renamePath("house.skp", "house~.skp");
+    runFor(4);
+
+    beta.writeText("house.skp", "from beta");
+
+    assertConflictEverywhere("house.skp", "second", "second", "from beta");
+  }
+
+  @Test
   void deleteOfAnUnreadVersionIsPublished() throws IOException {
     installAfterLoad(PATH);
 
