@@ -177,12 +177,14 @@ final class PublishSteps {
       // A resolution publishes a file that has not changed.
       return Math.max(changeMillis, detectionMillis);
     }
-    // A new file keeps its change time when its directory is moved into the folder.
-    return file != null && file.isPublished() && change.renamedFrom == null
-        ? changeMillis
-        : Math.max(
-            changeMillis,
-            Math.min(detectionMillis, estimateArrivalMillis(PathKeys.getParent(task.path))));
+    // A file keeps its change time when its directory is moved into the folder or over another.
+    String directory = PathKeys.getParent(task.path);
+    long arrivalMillis =
+        TimeUnit.NANOSECONDS.toMillis(index.getMoves().inodes().getReplacementNanos(directory));
+    if (file == null || !file.isPublished() || change.renamedFrom != null) {
+      arrivalMillis = Math.max(arrivalMillis, estimateArrivalMillis(directory));
+    }
+    return Math.max(changeMillis, Math.min(detectionMillis, arrivalMillis));
   }
 
   /** Returns a time at which {@code directory} was in the folder; the maximum if none is known. */

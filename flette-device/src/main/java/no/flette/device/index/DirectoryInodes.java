@@ -1,8 +1,11 @@
 package no.flette.device.index;
 
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import no.flette.core.PathKeys;
 import no.flette.platform.store.KeyValueStore;
 import org.jspecify.annotations.Nullable;
 
@@ -16,6 +19,7 @@ public final class DirectoryInodes {
 
   private final KeyValueStore store;
   private final Transactions transactions;
+  private final Map<String, Long> replacementNanosByPath = new HashMap<>();
 
   DirectoryInodes(KeyValueStore store, Transactions transactions) {
     this.store = store;
@@ -47,6 +51,24 @@ public final class DirectoryInodes {
     store.putValue(getKey(directory.path()), inodeRow.toBytes());
     transactions.markDirty();
     return !isKnown && !previous.isEmpty();
+  }
+
+  /**
+   * Remembers for this run that another directory had taken {@code path} by {@code changeNanos}.
+   */
+  public void recordReplacement(String path, long changeNanos) {
+    if (changeNanos > getReplacementNanos(path)) {
+      replacementNanosByPath.put(path, changeNanos);
+    }
+  }
+
+  /** Returns when the directory {@code path} or an ancestor last replaced another; 0 if unknown. */
+  public long getReplacementNanos(String path) {
+    return path.isEmpty() || replacementNanosByPath.isEmpty()
+        ? 0
+        : Math.max(
+            replacementNanosByPath.getOrDefault(path, 0L),
+            getReplacementNanos(PathKeys.getParent(path)));
   }
 
   public boolean containsPath(String path) {

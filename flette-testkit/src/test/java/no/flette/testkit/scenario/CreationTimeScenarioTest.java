@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.within;
 import java.io.IOException;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A new file has the time at which it came into the folder. */
@@ -40,6 +41,31 @@ class CreationTimeScenarioTest extends BaseHistoryScenarioTest {
 
     assertThat(listVersions(alpha, "tree/sub/survey").getFirst().timeMillis())
         .isGreaterThanOrEqualTo(moveMillis - 3000);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"plan, false", "sub/plan, false", "sub/plan, true", "sub/survey, false"})
+  void fileInADirectoryThatReplacesAnotherHasTheTimeOfTheMove(String name, boolean isStopped)
+      throws IOException {
+    writeAndSync(beta, ".fletteignore", "outside/\n");
+    beta.writeText("outside/tree/" + name, "replacement");
+    writeAndSync(beta, "tree/plan", "approved");
+    writeAndSync(beta, "tree/sub/plan", "approved");
+    runFor(300);
+    if (isStopped) {
+      beta.getNode().crashNode();
+    }
+    long moveMillis = getWallMillis();
+    beta.getDisk().deleteRecursively("tree");
+    beta.getDisk().renamePath("outside/tree", "tree");
+    if (isStopped) {
+      runFor(300);
+      beta.restartProcess();
+    }
+    cluster.awaitSynced();
+
+    assertThat(listVersions(alpha, "tree/" + name).getFirst().timeMillis())
+        .isCloseTo(moveMillis, within(3000L));
   }
 
   private long getWallMillis() {
