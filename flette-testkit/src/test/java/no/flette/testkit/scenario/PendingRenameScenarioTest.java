@@ -6,10 +6,37 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import no.flette.device.history.HistoryApi;
+import no.flette.testkit.simulator.SimulatedCluster;
 import org.junit.jupiter.api.Test;
 
 /** What reaches the old path between a rename and the move of its rows was not renamed. */
 class PendingRenameScenarioTest extends BaseScenarioTest {
+  @Test
+  void saveAtTheOldPathDuringAStalledCommitIsANewFile() throws IOException {
+    writeAndSync(alpha, "Draft/plan", "1");
+    runFor(3);
+    alpha.setIsolated(true);
+    alpha.writeText("Draft/plan", "22");
+    cluster.getWorld().runFor(Duration.ofMillis(300));
+    alpha.getDisk().renamePath("Draft", "Final");
+    runFor(2);
+    alpha.writeText("Draft/plan", "333");
+    runFor(30);
+    alpha.setIsolated(false);
+    syncAfterDelay();
+
+    assertEverywhere(Map.of("Final/plan", "22", "Draft/plan", "333"));
+    assertThat(
+            beta.awaitResult(() ->
+                    beta.getProgram()
+                        .getHistory(SimulatedCluster.FOLDER)
+                        .readHistory("Final/plan", 10))
+                .versions())
+        .extracting(HistoryApi.HistoryEntry::size)
+        .doesNotContain(3L);
+  }
+
   @Test
   void unselectedFileThatIsCreatedAfterARenameStaysDeleted() throws IOException {
     writeFiles(beta, Map.of("Draft/plan", "plan", "Draft/Scans/first", "first"));
