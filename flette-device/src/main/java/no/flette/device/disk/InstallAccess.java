@@ -8,6 +8,7 @@ import java.util.Set;
 import no.flette.core.KeptSave;
 import no.flette.core.PathKeys;
 import no.flette.core.Permissions;
+import no.flette.core.Version;
 import no.flette.device.index.LocalFile;
 import no.flette.device.index.Snapshot;
 import no.flette.platform.fs.FileOperations;
@@ -71,11 +72,8 @@ public final class InstallAccess {
     }
     Permissions permissions = getShownPermissions(next);
     if (previous != null) {
-      permissions = keepRestrictions(permissions, previous);
-      if (isRestrictedByChmod(previous) && !previous.snapshot().hasContentOf(next.snapshot())) {
-        // An edit replaces a concurrent chmod, which its author has not seen.
-        permissions = Permissions.of(permissions.bits() | Permissions.OWNER_ONLY);
-      }
+      permissions =
+          keepRestrictions(next, previous, previous.snapshot().hasContentOf(next.snapshot()));
     } else if (next.copy() == null
         && next.snapshot().isFile()
         && next.snapshot().stat().permissions().equals(permissions)
@@ -136,7 +134,7 @@ public final class InstallAccess {
     fileSystem.inheritAccess(
         entryPath,
         predecessor.diskPath(),
-        keepRestrictions(getShownPermissions(next), predecessor.file()));
+        keepRestrictions(next, predecessor.file(), /* mayBeChmod= */ false));
     return true;
   }
 
@@ -149,16 +147,27 @@ public final class InstallAccess {
     return hasAccess;
   }
 
-  private static boolean isRestrictedByChmod(LocalFile file) {
-    KeptSave kept = file.version() == null ? null : file.version().lineage().keptSave();
-    return kept != null
+  /** Returns whether {@code file} is owner-only by a chmod that {@code next} may not have seen. */
+  private static boolean isRestrictedByChmod(LocalFile file, LocalFile next) {
+    Version chmod = file.version();
+    KeptSave kept = chmod == null ? null : chmod.lineage().keptSave();
+    return chmod != null
+        && kept != null
         && kept.replacedDot() != null
-        && file.snapshot().stat().permissions().isOwnerOnly();
+        && file.snapshot().stat().permissions().isOwnerOnly()
+        && (next.version() == null || !next.version().author().equals(chmod.author()));
   }
 
-  private static Permissions keepRestrictions(Permissions permissions, LocalFile replaced) {
-    return permissions.keepLocalRestrictions(
-        replaced.snapshot().stat().permissions(), getShownPermissions(replaced));
+  /** An edit or a rename replaces a concurrent chmod, but only another chmod lifts it. */
+  private static Permissions keepRestrictions(
+      LocalFile next, LocalFile replaced, boolean mayBeChmod) {
+    Permissions permissions =
+        getShownPermissions(next)
+            .keepLocalRestrictions(
+                replaced.snapshot().stat().permissions(), getShownPermissions(replaced));
+    return !mayBeChmod && isRestrictedByChmod(replaced, next)
+        ? Permissions.of(permissions.bits() | Permissions.OWNER_ONLY)
+        : permissions;
   }
 
   private static Permissions getShownPermissions(@Nullable LocalFile local) {

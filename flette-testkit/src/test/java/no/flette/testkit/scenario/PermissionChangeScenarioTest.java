@@ -30,6 +30,18 @@ class PermissionChangeScenarioTest extends BaseSpoolScenarioTest {
   }
 
   @Test
+  void saveLiftsTheRestrictionOfItsOwnAuthor() throws IOException {
+    writeAndSync(alpha, "offer", "draft");
+    alpha.getDisk().setPermissions("offer", Permissions.of(Permissions.OWNER_ONLY));
+    cluster.awaitSynced();
+    alpha.writeText("offer.tmp", "final");
+    alpha.getDisk().renameReplacing("offer.tmp", "offer");
+
+    assertEverywhere(Map.of("offer", "final"));
+    assertThat(beta.listEntries().get("offer").permissions()).isEqualTo(Permissions.DEFAULT);
+  }
+
+  @Test
   void concurrentEditDoesNotLiftAnOwnerOnlyRestriction() throws IOException {
     Permissions ownerOnly = Permissions.of(Permissions.OWNER_ONLY);
     writeAndSync(alpha, "salaries", "first");
