@@ -149,7 +149,11 @@ final class MovePublisher {
                   path, index.getDiskPath(PathKeys.getAncestor(path, depth)), ""));
         }
       }
-      if (main != null && main.isRemoved()) {
+      if (main != null
+          && context.filter().classifyEntry(index.getEntry(path)) == PathFilter.Verdict.IGNORED) {
+        // No scan marks the removal of an ignored file.
+        removed.add(new RenameProbe.Descendant(path, index.getDiskPath(path), ""));
+      } else if (main != null && main.isRemoved()) {
         index.listFiles(path).stream()
             .map(FileState::findUnpublishedLocation)
             .filter(Objects::nonNull)
@@ -267,7 +271,7 @@ final class MovePublisher {
   }
 
   /**
-   * Returns the moved versions whose file is now deleted, ignored, or replaced by a resolution or a
+   * Returns the moved versions whose file is now deleted, or replaced by a resolution or a
    * directory.
    */
   private DotSet getDroppedDots(FileState file, Set<String> deletedPaths) {
@@ -280,8 +284,9 @@ final class MovePublisher {
       return DotSet.EMPTY;
     } else if (main.isDeleteSettled()) {
       return getMovedDots(file);
-    } else if ((main.isRemoved() && deletedPaths.contains(entry.path()))
-        || context.filter().classifyEntry(entry) == PathFilter.Verdict.IGNORED) {
+    } else if (deletedPaths.contains(entry.path())
+        && (main.isRemoved()
+            || context.filter().classifyEntry(entry) == PathFilter.Verdict.IGNORED)) {
       return main.base();
     } else if (main.isUnpublished()) {
       return main.base().computeDifference(DotSet.of(main.version().dot()));
