@@ -83,8 +83,8 @@ final class RenameCandidates {
   /** The keys in {@link #sources} of each unfinished path. */
   private final Map<String, List<Key>> sourceKeysByPath = new HashMap<>();
 
-  /** By the path of a delete that outlived its index, a new file with the same content. */
-  private final Map<String, String> recoveredTargetsByPath = new HashMap<>();
+  /** The paths of the new files that a rebuild has left without a base, by their content. */
+  private final Map<Hash, String> recoveredTargetsByHash = new HashMap<>();
 
   /** The other keys, oldest first. */
   private final SequencedSet<Key> finishedSourceKeys = new LinkedHashSet<>();
@@ -143,6 +143,13 @@ final class RenameCandidates {
       return;
     }
     task.getChange().scannedStat = stat;
+    if (file != null
+        && file.hasUnknownBase()
+        && !index.getMetadata().isRebuilding()
+        && recoveredTargetsByHash.size() < MAX_SOURCE_COUNT) {
+      // A restart has lost the result of addRecoveredTarget.
+      recoveredTargetsByHash.putIfAbsent(file.snapshot().hash(), task.path);
+    }
     if (file == null || !Key.of(stat, "").equals(Key.of(file.snapshot().stat(), ""))) {
       task.getChange().newFileStat = stat;
       targets.put(Key.of(stat, task.path), task);
@@ -170,20 +177,32 @@ final class RenameCandidates {
   }
 
   void addRecoveredTarget(String removedPath, String targetPath) {
-    recoveredTargetsByPath.put(removedPath, targetPath);
+    recoveredTargetsByHash.put(
+        Objects.requireNonNull(index.getEntry(removedPath).local()).snapshot().hash(), targetPath);
   }
 
-  /** Returns the target of {@link #addRecoveredTarget} until it is committed. */
+  /** Returns the uncommitted new file that a delete which outlived its index must follow. */
   @Nullable String findRecoveredTarget(String removedPath) {
-    return recoveredTargetsByPath.computeIfPresent(
-        removedPath,
-        (_, targetPath) -> {
-          LocalFile file = index.getEntry(targetPath).local();
-          return file != null && file.hasUnknownBase() ? targetPath : null;
-        });
+    LocalFile removed = index.getEntry(removedPath).local();
+    String targetPath =
+        removed == null ? null : recoveredTargetsByHash.get(removed.snapshot().hash());
+    // The row of such a delete describes its version, and no file that the disk had.
+    return targetPath != null
+            && hasUnknownBase(targetPath)
+            && removed != null
+            && removed.version() != null
+            && removed.snapshot().equals(Snapshot.ofItem(removed.version().item()))
+        ? targetPath
+        : null;
+  }
+
+  private boolean hasUnknownBase(String path) {
+    LocalFile file = index.getEntry(path).local();
+    return file != null && file.hasUnknownBase();
   }
 
   void removeFinishedSources() {
+    recoveredTargetsByHash.values().removeIf(path -> !hasUnknownBase(path));
     while (!finishedSourceKeys.isEmpty()) {
       sources.remove(finishedSourceKeys.removeFirst());
     }
