@@ -1,13 +1,17 @@
-# A renamed file is unreadable from 3 of the servers of its move
+# A renamed file was unreadable from 3 of its listed servers
 
-Found while reviewing the limits of renames, and shown on real processes by an independent tester (a model).
+**Found by.** A review of the limits of renames, and an independent tester (a model) on real processes.
 
-**How it shows.** A file is renamed while 3 of its holders are down, so 3 others take the move. A new device that reaches only those 3 has the
-name and no content.
+**Symptom.** A file is renamed while 3 of its holders are down, so 3 others take the move. `history` listed those, and a new device that
+reached only them had no file.
 
 **Cause.** A move references no content. It prefers the content's holders, but needs any 10.
 
-**Open.** Only a copy of the content on the move's holders would fix it. A rename of a directory would then copy all its files, and wait for
-that. This was not attempted. No version is at risk: all 10 holders of the content must be unreachable.
+**Fix.** For a file's move, `history` lists the servers that hold both. Any 3 of them serve the file under its new name.
 
-**Test.** `regressions/load/rename_with_three_servers.py`, which is expected to fail.
+**Open.** A device that reaches only holders of the content, and fewer than 3 of the move, shows the old name until the next checkpoint. No
+version is at risk. Copying the content to the move's holders would not be enough: the reader also needs the content's record, and
+publishing that again would conflict with concurrent edits. Waiting for the content's holders would stop renames while any server is down.
+
+**Test.** `ThreeServersScenarioTest.servesAFileThatIsRenamedDuringAnOutage` and `rename_with_three_servers.py`. The expected failure is
+`holdersOfTheContentThatMissedARenameShowTheNewName`.

@@ -26,6 +26,7 @@ import no.flette.core.Hash;
 import no.flette.core.Item;
 import no.flette.core.PathKeys;
 import no.flette.core.PathState;
+import no.flette.core.ServerSet;
 import no.flette.core.Version;
 import no.flette.device.engine.Restorations;
 import no.flette.device.index.LocalFile;
@@ -334,7 +335,11 @@ public final class FolderHistory implements HistoryApi {
             return failedFuture(
                 new IOException(
                     "version %s is a %s; choose an earlier version"
-                        .formatted(dot, describeChange(change, null, change.getPath()).kind())));
+                        .formatted(
+                            dot,
+                            describeChange(
+                                    change, listServers(change, null), null, change.getPath())
+                                .kind())));
           }
           if (version.item() instanceof Item.Directory) {
             run.addWarning("a directory's version has no files; restore to a time to get them");
@@ -422,10 +427,15 @@ public final class FolderHistory implements HistoryApi {
         .changes()
         .forEach(change -> lastPathsByFile.putIfAbsent(change.getFileId(), change.getPath()));
     List<HistoryEntry> entries = new ArrayList<>();
+    Map<FileId, ServerSet> contentHoldersByFile = new HashMap<>();
     for (PathChange change : changes.changes().reversed()) {
+      if (change.item() instanceof Item.File) {
+        contentHoldersByFile.put(change.getFileId(), change.holders());
+      }
       entries.add(
           describeChange(
               change,
+              listServers(change, contentHoldersByFile.get(change.getFileId())),
               change.item() instanceof Item.File file
                   ? firstAuthors.putIfAbsent(
                       new FileContent(change.homePath(), file.content().hash()), change.author())
@@ -441,8 +451,30 @@ public final class FolderHistory implements HistoryApi {
         changes.problems());
   }
 
+  /**
+   * Returns the servers of which any 3 serve {@code change}. A moved file needs its move and its
+   * content, whose holders are {@code contentHolders} if the listed history includes them.
+   */
+  private List<Integer> listServers(PathChange change, @Nullable ServerSet contentHolders) {
+    List<Integer> servers = change.holders().numbers();
+    if (!(change.item() instanceof Item.Location move)) {
+      return servers;
+    }
+    List<Integer> contentServers =
+        contentHolders != null
+            ? contentHolders.numbers()
+            : context.index().getHomeState(change.homePath()).live().stream()
+                .filter(version ->
+                    version.item() instanceof Item.File
+                        && move.shownDots().containsDot(version.dot()))
+                .map(version -> version.holders().numbers())
+                .findFirst()
+                .orElse(servers);
+    return servers.stream().filter(contentServers::contains).toList();
+  }
+
   private HistoryEntry describeChange(
-      PathChange change, @Nullable String originalDevice, String lastPath) {
+      PathChange change, List<Integer> servers, @Nullable String originalDevice, String lastPath) {
     Item.File file = change.item() instanceof Item.File item ? item : null;
     return new HistoryEntry(
         change.dot().toString(),
@@ -462,7 +494,7 @@ public final class FolderHistory implements HistoryApi {
         file == null ? 0 : file.content().size(),
         file == null ? null : TimeUnit.NANOSECONDS.toMillis(file.modifiedNanos()),
         change.item() != null && !(change.item() instanceof Item.Attribute) && isLive(change),
-        change.holders().numbers());
+        servers);
   }
 
   /** A version that the device has not merged is live unless it is known to be replaced. */

@@ -10,6 +10,7 @@ import java.util.stream.IntStream;
 import no.flette.device.history.HistoryApi.HistoryEntry;
 import no.flette.simulation.FileSystemProfile;
 import no.flette.simulation.SimulatedNode;
+import no.flette.testkit.ExpectedFailure;
 import no.flette.testkit.simulator.SimulatedCluster;
 import no.flette.testkit.simulator.SimulatedServer;
 import org.junit.jupiter.api.BeforeEach;
@@ -56,6 +57,37 @@ class ThreeServersScenarioTest extends BaseHistoryScenarioTest {
   }
 
   @Test
+  void servesAFileThatIsRenamedDuringAnOutage() throws IOException {
+    byte[] content = createRandomBytes(5000, 8);
+    saveFile("draft.dwg", content);
+    stopHolders("draft.dwg", 3);
+    alpha.getDisk().renamePath("draft.dwg", "plan.dwg");
+    alpha.awaitAcknowledged();
+
+    assertReadableFromAnyThree("plan.dwg", content, 7);
+  }
+
+  @Test
+  @ExpectedFailure(messagePart = "plan.dwg")
+  void holdersOfTheContentThatMissedARenameShowTheNewName() throws IOException {
+    saveFile("draft.dwg", createRandomBytes(5000, 9));
+    List<Integer> stopped = listVersions(alpha, "draft.dwg").getFirst().servers().subList(0, 3);
+    stopHolders("draft.dwg", 3);
+    alpha.getDisk().renamePath("draft.dwg", "plan.dwg");
+    alpha.awaitAcknowledged();
+    cluster.getDevices().forEach(device -> device.getNode().crashNode());
+    cluster.getServers().forEach(server -> server.getNode().crashNode());
+    for (int number : stopped) {
+      cluster.getServer(number).startProcess();
+    }
+    gamma.getNode().wipeDisks();
+    gamma.startProcess();
+    runFor(60);
+
+    assertThat(gamma.listEntries().keySet()).containsExactly("plan.dwg");
+  }
+
+  @Test
   void servesAVersionWrittenDuringAnOutage() throws IOException {
     saveFile("plan.dwg", createRandomBytes(5000, 4));
     for (int number : listVersions(alpha, "plan.dwg").getFirst().servers().subList(0, 6)) {
@@ -95,15 +127,21 @@ class ThreeServersScenarioTest extends BaseHistoryScenarioTest {
   }
 
   private void assertReadableFromAnyThree(String path, byte[] expected) throws IOException {
+    assertReadableFromAnyThree(path, expected, 10);
+  }
+
+  private void assertReadableFromAnyThree(String path, byte[] expected, int serverCount)
+      throws IOException {
     HistoryEntry newest = listVersions(alpha, path).getFirst();
-    assertThat(newest.servers()).hasSize(10);
+    assertThat(newest.servers()).hasSize(serverCount);
     cluster.getDevices().forEach(device -> device.getNode().crashNode());
     cluster.getServers().forEach(server -> server.getNode().losePower());
     List<SimulatedServer> holders = newest.servers().stream().map(cluster::getServer).toList();
     List<SimulatedNode.Snapshot> snapshots =
         holders.stream().map(server -> server.getNode().takeSnapshot()).toList();
-    int[] masks = IntStream.range(0, 1 << 10).filter(mask -> Integer.bitCount(mask) == 3).toArray();
-    assertThat(masks).hasSize(120);
+    int[] masks =
+        IntStream.range(0, 1 << serverCount).filter(mask -> Integer.bitCount(mask) == 3).toArray();
+    assertThat(masks).hasSize(serverCount * (serverCount - 1) * (serverCount - 2) / 6);
     for (int mask : masks) {
       for (int index = 0; index < holders.size(); index++) {
         if ((mask >> index & 1) == 1) {
