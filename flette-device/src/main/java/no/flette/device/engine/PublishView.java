@@ -420,7 +420,9 @@ record PublishView(EngineState state, PathTask task, Entry entry) implements Pub
         path = PathKeys.getParent(path)) {
       PathTask ancestor = state.table().findTask(path);
       LocalFile row =
-          ancestor == null || ancestor.change == null
+          ancestor == null
+                  || ancestor.change == null
+                  || ancestor.isWaitingFor(WaitCondition.CHILD_CHANGES)
               ? null
               : state.context().index().getEntry(path).local();
       if (row != null
