@@ -52,7 +52,7 @@ final class IgnoreActions {
             || context.workstations.stream()
                 .anyMatch(other ->
                     other.indexResetSequence > 0
-                        || other.removedDirectories.contains(IGNORED_DIRECTORY));
+                        || other.removedDirectories.stream().anyMatch(this::isCoveredByRule));
     return mayHaveLostRule && (isSecret(path) || (hadDirectoryRule && isCoveredByRule(path)));
   }
 
