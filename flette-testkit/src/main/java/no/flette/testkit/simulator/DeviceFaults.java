@@ -272,10 +272,12 @@ final class DeviceFaults {
     boolean includesWorkingCopy = state == null || context.drawChance(0.5);
     Action restoreWorkingCopy = includesWorkingCopy ? backUpWorkingCopy(workstation) : () -> {};
     injector.recoverLater(() -> {
-      // An index beside a wiped root looks like an unmounted disk, which stops the folder.
+      // An index beside a root without a marker looks like an unmounted disk, which stops the
+      // folder.
       if (workstation.isAccessible()
           && (includesWorkingCopy
-              || workstation.disk.listRecursively().containsKey(PathKeys.METADATA_DIRECTORY))) {
+              || workstation.disk.listRecursively().keySet().stream()
+                  .anyMatch(path -> path.startsWith(PathKeys.METADATA_DIRECTORY + "/root-")))) {
         workstation.finishApplications();
         if (state != null || context.drawChance(0.5)) {
           node.crashNode();
