@@ -103,8 +103,10 @@ record ReusedDirectories(EngineState state, FolderIndex index) {
           && task.change != null
           && entry.isLocalDirectory()
           && Objects.requireNonNull(entry.local()).hasUnknownBase()) {
-        // The directory may itself wait for the moves.
-        if (task.isStalled() || new PublishView(state, task, entry).hasUnpublishedMove()) {
+        // The directory may itself wait for the moves or, if it was removed, for this entry.
+        if (task.isStalled()
+            || task.isWaitingFor(WaitCondition.CHILD_CHANGES)
+            || new PublishView(state, task, entry).hasUnpublishedMove()) {
           return false;
         }
         isPending = true;

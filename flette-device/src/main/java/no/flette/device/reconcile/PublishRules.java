@@ -146,7 +146,13 @@ final class PublishRules {
     LocalFile file = facts.getLocalState().file();
     Step children = present.isDirectory() ? null : DeleteRules.decideChildren(facts, file);
     if (children != null) {
-      return spoolBefore(children, facts, present);
+      // The children may wait for the path's spooled delete, which the next read selects.
+      return spoolBefore(
+          facts.hasSpooledDelete() && facts.canWrite()
+              ? new Step.Wait(WaitCondition.SETTLING, DeleteRules.RENAME_POLL_INTERVAL)
+              : children,
+          facts,
+          present);
     }
     if (facts.getVerdict() == PathFilter.Verdict.IGNORED) {
       return new Step.UpdateRow(file == null ? null : getIgnoredRow(facts, file));

@@ -175,6 +175,13 @@ class ReconcilerTest {
     assertThat(describeStep(decideStep(factNames))).isEqualTo(expected);
   }
 
+  /** Nothing wakes the old path of an owner that was renamed, when its change ends. */
+  @Test
+  void deleteOfACopyPollsItsChangingOwner() {
+    assertThat(decideStep("copy removed absent owner-swapping"))
+        .isInstanceOfSatisfying(Step.Wait.class, wait -> assertThat(wait.timeout()).isNotNull());
+  }
+
   /** I8 and I10, over every combination of one fact from each group. */
   @Test
   void destroysOnlyAcknowledgedBytesAndDeletesOnlyOnFreshEvidence() {
