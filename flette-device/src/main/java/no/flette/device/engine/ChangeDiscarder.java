@@ -13,6 +13,7 @@ import no.flette.core.PathKeys;
 import no.flette.device.disk.DiscardedFiles;
 import no.flette.device.filter.OsMetadata;
 import no.flette.device.filter.PathFilter;
+import no.flette.device.index.LocalFile;
 import no.flette.device.index.Snapshot;
 import no.flette.device.index.SpooledFile;
 import no.flette.device.install.OpenDocuments;
@@ -142,9 +143,16 @@ public final class ChangeDiscarder {
         PathKeys.joinPath("save-" + file.sequence(), file.path()));
   }
 
-  private static boolean hasEdit(PathTask task) {
+  private boolean hasEdit(PathTask task) {
     return task.change != null
-        && (task.change.isModified || task.isWaitingFor(WaitCondition.WRITABLE_FOLDER));
+        && (task.change.isModified
+            || task.isWaitingFor(WaitCondition.WRITABLE_FOLDER)
+            || hasSettledDelete(task.path));
+  }
+
+  private boolean hasSettledDelete(String path) {
+    LocalFile row = context.index().getEntry(path).local();
+    return row != null && row.isDeleteSettled();
   }
 
   private CompletableFuture<Void> discardChange(PathTask task) {
@@ -166,6 +174,10 @@ public final class ChangeDiscarder {
               result.failuresByPath().remove(path);
               LocalChange change =
                   state.table().requestRead(path, task.lane, generation).getChange();
+              LocalFile row = context.index().getEntry(path).local();
+              if (row != null && row.isDeleteSettled()) {
+                state.table().setRow(path, row.withDeletedLevels(0));
+              }
               // No scan reports a file that was already absent.
               if (change.getState() instanceof DiskState.Queued) {
                 change.setHint(new DiskState.Suspected(), context.getMonotonicNanos());

@@ -141,7 +141,9 @@ public final class DeleteRules {
     return !file.base().isEmpty()
         && !facts.isRemovedByRestore()
         && facts.getVerdict() != PathFilter.Verdict.IGNORED
+        // A delete settles only while the device may write.
         && (file.presence() == Presence.UNSHARED
+            || file.isDeleteSettled()
             || (facts.mayDelete() && (file.isRemoved() || facts.findPartner() != null)));
   }
 
@@ -203,7 +205,9 @@ public final class DeleteRules {
     if (file.copy() != null && !file.copy().isIncoming() && facts.findPartner() == null) {
       PublishFacts.Owner owner = facts.getOwner();
       if (owner == PublishFacts.Owner.CHANGING) {
-        return new Step.Wait(WaitCondition.SETTLING, List.of(file.copy().ownerPath()));
+        // It polls, because a renamed owner's change ends at another path.
+        return new Step.Wait(
+            WaitCondition.SETTLING, List.of(file.copy().ownerPath()), RENAME_POLL_INTERVAL, null);
       } else if (owner == PublishFacts.Owner.OTHER_VERSION) {
         return new Step.Resolve();
       }
