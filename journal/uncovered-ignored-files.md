@@ -11,7 +11,7 @@ Keeping the rules until a release was rejected, because files that are created l
 an edit publishes those, and they cannot cover a directory. Skipping the file in `restore` would not have covered a backup tool.
 
 Costs: a new index table and one more scan. A colleague's files at a withheld path are not installed until the release. An edit on a device whose
-clock is behind the previous edit looks like a restore. The list survives a rebuild of the index, but not its loss.
+clock is behind the previous edit looks like a restore.
 
 Tests: `UncoveredFileScenarioTest`, and the scripts `root_restore_publishes_ignored_files` and `ignore_file_briefly_absent`.
 

@@ -1,5 +1,6 @@
 package no.flette.device;
 
+import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.Collections;
 import java.util.HashSet;
@@ -20,7 +21,9 @@ import no.flette.device.disk.RootEvidence;
 import no.flette.device.disk.RootMarker;
 import no.flette.device.disk.SharedFileSystem;
 import no.flette.device.disk.WorkingCopy;
+import no.flette.device.filter.IgnoreStateFile;
 import no.flette.device.index.FolderIndex;
+import no.flette.device.index.IgnoreTable;
 import no.flette.device.index.IndexMetadata;
 import no.flette.device.index.SpooledFile;
 import no.flette.device.recovery.MarkerRotation;
@@ -146,6 +149,7 @@ final class FolderOpener {
     return index
         .getTransactions()
         .syncStore(Lane.INTERACTIVE)
+        .thenCompose(_ -> restoreIgnoreState())
         .thenCompose(_ ->
             scheduler.offloadWork(
                 Lane.INTERACTIVE,
@@ -171,6 +175,24 @@ final class FolderOpener {
           metadata.setMarkerBirthNanos(marker.getBirthNanos());
           new MarkerRotation(scheduler, index, marker).startRotations();
           return workingCopy;
+        });
+  }
+
+  /** An index that was lost has neither the withheld paths nor the rules that were in force. */
+  private CompletableFuture<Void> restoreIgnoreState() {
+    IgnoreTable table = index.getIgnoreTable();
+    if (!table.isEmpty() || !metadata.isRebuilding()) {
+      return CompletableFuture.completedFuture(null);
+    }
+    return scheduler
+        .offloadWork(Lane.INTERACTIVE, () -> IgnoreStateFile.readRows(root))
+        .thenCompose(rows -> {
+          try {
+            table.importRows(rows);
+            return CompletableFuture.<Void>completedFuture(null);
+          } catch (IOException e) {
+            return CompletableFuture.failedFuture(e);
+          }
         });
   }
 

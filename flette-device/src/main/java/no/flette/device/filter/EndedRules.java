@@ -57,6 +57,7 @@ final class EndedRules {
 
   private final FolderIndex index;
   private final IgnoreTable table;
+  private final Runnable onChange;
   private final NavigableMap<String, Boolean> isDirectoryByPath;
   private final List<Ended> ended = new ArrayList<>();
   private List<Source> sources = new ArrayList<>();
@@ -76,7 +77,9 @@ final class EndedRules {
   /** How many of {@code ended} precede the running scan. */
   private int scannedCount;
 
-  EndedRules(FolderIndex index) {
+  /** {@code onChange} runs with each write of the {@link IgnoreTable}. */
+  EndedRules(FolderIndex index, Runnable onChange) {
+    this.onChange = onChange;
     this.index = index;
     this.table = index.getIgnoreTable();
     this.isDirectoryByPath = new TreeMap<>(table.listPaths());
@@ -209,6 +212,7 @@ final class EndedRules {
     for (String path : paths) {
       isDirectoryByPath.remove(path);
       table.removePath(path);
+      onChange.run();
     }
     pathsByIdentity.values().removeIf(path -> !isDirectoryByPath.containsKey(path));
   }
@@ -216,6 +220,7 @@ final class EndedRules {
   private void putPath(String path, boolean isDirectory) {
     isDirectoryByPath.put(path, isDirectory);
     table.putPath(path, isDirectory);
+    onChange.run();
   }
 
   /** A restore keeps the modification time of its version, and so does a conflict's resolution. */
@@ -265,6 +270,7 @@ final class EndedRules {
   }
 
   private void storeRules() {
+    onChange.run();
     table.putRules(
         Stream.concat(
                 sources.stream()

@@ -47,6 +47,7 @@ public final class FilterLoader {
   private final SelectionMoves selectionMoves;
   private final IgnoreFileVersions versions;
   private final EndedRules endedRules;
+  private final IgnoreStateFile stateFile;
 
   private PathFilter filter;
 
@@ -83,7 +84,8 @@ public final class FilterLoader {
     index.getMoves().vacatedPaths().setObserver(this::followMove);
     this.matcher = new SelectionMatcher(index);
     this.selectionMoves = new SelectionMoves(scheduler, index);
-    this.endedRules = new EndedRules(index);
+    this.stateFile = new IgnoreStateFile(scheduler, fileSystem, index.getIgnoreTable());
+    this.endedRules = new EndedRules(index, stateFile::scheduleWrite);
     this.versions =
         new IgnoreFileVersions(scheduler, fileSystem, index, content, this::reloadRules);
     this.filter = new PathFilter(setting.getSelection(), false, List.of(), true);
@@ -100,6 +102,9 @@ public final class FilterLoader {
   public void startLoading(Consumer<Boolean> listener) {
     reloadRules();
     onChange = listener;
+    if (!index.getIgnoreTable().isEmpty()) {
+      stateFile.scheduleWrite(); // The previous run may have ended before its write.
+    }
   }
 
   /** {@code listener} runs when ended rules need the scan that {@link #beginScan} announces. */

@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import no.flette.grid.format.FormatException;
 import no.flette.platform.store.KeyValueStore;
 
 /** The ignore rules that were last in force, and the paths that are withheld since theirs ended. */
@@ -76,6 +77,34 @@ public final class IgnoreTable {
   public void removePath(String path) {
     store.deleteKey(getPathKey(path));
     transactions.markDirty();
+  }
+
+  public boolean isEmpty() {
+    return store
+        .scanRows(Table.IGNORE_STATE.getStartKey(), Table.IGNORE_STATE.getEndKey(), 1)
+        .isEmpty();
+  }
+
+  /** Returns the key and the value of each row, with their lengths. */
+  public byte[] exportRows() {
+    RowWriter writer = new RowWriter();
+    for (KeyValueStore.Row row : Table.IGNORE_STATE.scanAll(store)) {
+      writer.writeBytes(row.key());
+      writer.writeBytes(row.value());
+    }
+    return writer.toBytes();
+  }
+
+  public void importRows(byte[] exported) throws FormatException {
+    for (RowReader reader = new RowReader(exported); reader.hasRemaining(); ) {
+      byte[] key = reader.readBytes();
+      byte[] value = reader.readBytes();
+      if (key.length == 0 || key[0] != Table.IGNORE_STATE.getStartKey()[0]) {
+        throw new FormatException("the copy of the ignore state has a row of another table");
+      }
+      store.putValue(key, value);
+      transactions.markDirty();
+    }
   }
 
   private static byte[] getPathKey(String path) {

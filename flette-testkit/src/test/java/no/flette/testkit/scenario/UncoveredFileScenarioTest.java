@@ -11,6 +11,8 @@ import no.flette.testkit.simulator.SimulatedCluster;
 import no.flette.testkit.simulator.SimulatedDevice;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Ignored files whose rule ends without an edit that removes it. */
 class UncoveredFileScenarioTest extends BaseHistoryScenarioTest {
@@ -48,6 +50,28 @@ class UncoveredFileScenarioTest extends BaseHistoryScenarioTest {
     assertWithheld(DIRECTORY);
 
     releaseFiles(true);
+
+    assertPublished(PATH);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void lostIndexPublishesNoUncoveredFile(boolean isWithheldBefore) throws IOException {
+    if (isWithheldBefore) {
+      deleteIgnoreFile(alpha);
+    }
+    beta.getNode().wipeStores();
+    if (!isWithheldBefore) {
+      beta.getDisk().deleteFile(IGNORE_FILE);
+      alpha.getDisk().deleteFile(IGNORE_FILE);
+    }
+    beta.startProcess();
+    assertWithheld(DIRECTORY);
+
+    releaseFiles(true);
+    assertPublished(PATH);
+    beta.getNode().wipeStores();
+    beta.startProcess();
 
     assertPublished(PATH);
   }
