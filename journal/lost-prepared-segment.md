@@ -6,7 +6,7 @@ Found by an independent tester (a model).
 
 **Cause.** Only a checkpoint ends that wait, and none was due.
 
-**Fix.** A lost segment makes a checkpoint due at once. A restart of the writer in the seconds before it still leaves that to the next regular one.
+**Fix.** A lost segment makes a checkpoint due at once. Its dots are in the index until then, because at first a restart of the writer forgot them.
 
 **Cost.** One checkpoint.
 

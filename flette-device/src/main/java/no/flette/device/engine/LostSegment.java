@@ -7,16 +7,20 @@ import no.flette.core.FileMove;
 import no.flette.core.FileState;
 import no.flette.core.Hash;
 import no.flette.core.Version;
+import no.flette.device.disk.DiscardedFiles;
 import no.flette.device.filter.PathFilter;
 import no.flette.device.index.Entry;
 import no.flette.device.index.LocalFile;
 import no.flette.device.index.OutboxCommit;
 import no.flette.device.index.Snapshot;
+import no.flette.device.index.SpooledFile;
 import no.flette.device.publish.Spool;
 import no.flette.device.work.Backoff;
 import no.flette.device.work.FolderContext;
 import no.flette.device.work.Generations;
+import no.flette.platform.Futures;
 import no.flette.platform.Lane;
+import no.flette.platform.Scheduler;
 import no.flette.platform.fs.FileStat;
 import org.slf4j.LoggerFactory;
 
@@ -31,6 +35,7 @@ record LostSegment(
     PathTable table,
     Spool spool,
     MovePublisher publisher,
+    AutomaticBackups backups,
     DotSet dots,
     OutboxCommit commit) {
   /** The index has forgotten what a deleted file was. This matches nothing on disk. */
@@ -59,11 +64,13 @@ record LostSegment(
   /** Repeats, because a swap owns its row, and a blocked path ends its wait without a commit. */
   private void republishIdlePaths(List<String> paths, int attempt, CompletableFuture<Void> result) {
     List<String> swapping = paths.stream().filter(table::isSwapping).toList();
-    paths.stream().filter(path -> !table.isSwapping(path)).forEach(this::republishPath);
+    List<CompletableFuture<Void>> discards =
+        paths.stream().filter(path -> !table.isSwapping(path)).map(this::republishPath).toList();
     context
         .getScheduler()
         .observeFuture(
-            context.generations().awaitWork(Generations.Kind.PUBLICATION),
+            Futures.awaitAll(discards)
+                .thenCompose(_ -> context.generations().awaitWork(Generations.Kind.PUBLICATION)),
             _ -> {
               if (swapping.isEmpty() && commit.paths().stream().noneMatch(this::hasLostVersion)) {
                 result.complete(null);
@@ -77,7 +84,9 @@ record LostSegment(
             });
   }
 
-  private void republishPath(String path) {
+  /** Completes when the spool has released the path's saves that are not published again. */
+  private CompletableFuture<Void> republishPath(String path) {
+    CompletableFuture<Void> discarded = CompletableFuture.completedFuture(null);
     Entry entry = context.index().getEntry(path);
     LocalFile main = entry.getMain();
 
@@ -90,8 +99,7 @@ record LostSegment(
         && spool.requeueCommitted(commit, path, isInMain ? null : dots)) {
       requestRead(path);
     } else {
-      spool.deleteFiles(
-          spool.listCommitted(commit).stream().filter(file -> file.path().equals(path)).toList());
+      discarded = discardReplacedSaves(path, 0);
       if (entry.local() == null
           && context.filter().classifyEntry(entry) != PathFilter.Verdict.SYNCED) {
         entry.getLive().stream()
@@ -110,6 +118,46 @@ record LostSegment(
       table.setRow(
           requestRead(path), deleted.markRemoved(context.environment().clock().getWallMillis()));
     }
+    return discarded;
+  }
+
+  /** A colleague has replaced these saves, and the history lacks their bytes (I8). */
+  private CompletableFuture<Void> discardReplacedSaves(String path, int attempt) {
+    List<SpooledFile> saves =
+        spool.listCommitted(commit).stream().filter(file -> file.path().equals(path)).toList();
+    CompletableFuture<Void> result = new CompletableFuture<>();
+    if (saves.isEmpty()) {
+      result.complete(null);
+      return result;
+    }
+    Scheduler scheduler = context.getScheduler();
+    scheduler.observeFuture(
+        backups.runBackup(
+            Lane.BULK,
+            directory -> {
+              for (SpooledFile save : saves) {
+                DiscardedFiles.keepPrivateFile(
+                    context.workingCopy(), save.spoolPath(), directory, path);
+              }
+            }),
+        _ -> {
+          // A rename may have given them other paths meanwhile.
+          List<SpooledFile> current =
+              spool.listCommitted(commit).stream()
+                  .filter(
+                      file -> saves.stream().anyMatch(save -> save.sequence() == file.sequence()))
+                  .toList();
+          spool.deleteFiles(current);
+          current.forEach(file -> requestRead(file.path()));
+          result.complete(null);
+        },
+        _ ->
+            scheduler.scheduleTask(
+                Backoff.getDelay(attempt),
+                () ->
+                    scheduler.observeFuture(
+                        discardReplacedSaves(path, attempt + 1), result::complete)));
+    return result;
   }
 
   private void republishMoves(String path) {

@@ -39,6 +39,7 @@ final class Outbox {
   private final Journal journal;
   private final PathTable table;
   private final Spool spool;
+  private final AutomaticBackups backups;
   private final Supplier<MovePublisher> publisher;
   private final RecentSaves recentSaves = new RecentSaves();
   private final Map<String, Integer> commitCountsByPath = new HashMap<>();
@@ -47,7 +48,13 @@ final class Outbox {
   private long nextSequence;
   private @Nullable String lastFailure;
 
-  Outbox(FolderContext context, PathTable table, Spool spool, Supplier<MovePublisher> publisher) {
+  Outbox(
+      FolderContext context,
+      PathTable table,
+      Spool spool,
+      AutomaticBackups backups,
+      Supplier<MovePublisher> publisher) {
+    this.backups = backups;
     this.publisher = publisher;
     this.context = context;
     this.generations = context.generations();
@@ -185,7 +192,7 @@ final class Outbox {
   /** The commit stays in the outbox until the segments that replace it are acknowledged. */
   private CompletableFuture<Void> replaceLostSegment(OutboxCommit commit, Throwable error) {
     return Futures.requireIoException(error) instanceof SegmentLostException lost
-        ? new LostSegment(context, table, spool, publisher.get(), lost.getDots(), commit)
+        ? new LostSegment(context, table, spool, publisher.get(), backups, lost.getDots(), commit)
             .republishPaths()
             .thenCompose(_ -> generations.awaitWork(TRANSMISSION))
         : CompletableFuture.failedFuture(error);

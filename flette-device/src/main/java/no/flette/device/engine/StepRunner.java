@@ -70,7 +70,7 @@ final class StepRunner {
             scans,
             new PathPlans(context, table, spool, rebuild),
             spool,
-            new Outbox(context, table, spool, this::getMovePublisher),
+            new Outbox(context, table, spool, automaticBackups, this::getMovePublisher),
             new RenameCandidates(context.index(), table),
             new Suspensions(scans),
             new CatchUp(context),

@@ -15,6 +15,7 @@ import no.flette.platform.store.KeyValueStore;
 record CommitTable(KeyValueStore store, Transactions transactions) implements CommitStore {
   private static final int PAGE_ROW_COUNT = 1024;
   private static final byte[] CHECKPOINT_DOTS_KEY = Table.VERIFICATION.getKey("dots");
+  private static final byte[] LOST_DOTS_KEY = Table.VERIFICATION.getKey("lost");
   private static final byte[] CHECKED_KEY = Table.VERIFICATION.getKey("checked");
 
   @Override
@@ -43,7 +44,24 @@ record CommitTable(KeyValueStore store, Transactions transactions) implements Co
 
   @Override
   public DotSet getCheckpointDots() {
-    byte[] bytes = LargeValues.getValue(store, CHECKPOINT_DOTS_KEY);
+    return readDots(CHECKPOINT_DOTS_KEY);
+  }
+
+  @Override
+  public DotSet getLostSegmentDots() {
+    return readDots(LOST_DOTS_KEY);
+  }
+
+  @Override
+  public void setLostSegmentDots(DotSet dots) {
+    if (!dots.equals(getLostSegmentDots())) {
+      LargeValues.putValue(store, LOST_DOTS_KEY, WireTypes.toProto(dots).toByteArray());
+      transactions.markDirty();
+    }
+  }
+
+  private DotSet readDots(byte[] key) {
+    byte[] bytes = LargeValues.getValue(store, key);
     return RowCodec.parseRow(() -> WireTypes.fromProto(DotSetProto.parseFrom(bytes)));
   }
 

@@ -25,6 +25,7 @@ import no.flette.grid.checkpoint.UnreadableVersions;
 import no.flette.grid.content.Upload;
 import no.flette.grid.format.ParsedCheckpoint;
 import no.flette.grid.format.SignedCommit;
+import no.flette.grid.log.CommitStore;
 import no.flette.grid.log.FolderLog;
 import no.flette.grid.log.SegmentLostException;
 import no.flette.grid.pool.GridServer;
@@ -68,7 +69,6 @@ final class GridFolderLog implements FolderLog, ServerPool.Listener {
   private final Identity identity;
   private final CheckpointCatalog catalog;
   private final BaseCheckpoints baseCheckpoints;
-  private DotSet lostSegmentDots = DotSet.EMPTY;
   private @Nullable Reader reader;
   private @Nullable CheckpointWriter checkpointWriter;
   private @Nullable LostCommitRepair lostCommitRepair;
@@ -163,6 +163,7 @@ final class GridFolderLog implements FolderLog, ServerPool.Listener {
                 new CheckpointUpload(pool, identity, permissions, transfer, verifier, source)
                     .startUpload());
     checkpointWriter.notifyChange();
+    reportLostDots(DotSet.EMPTY);
     Supplier<CompletableFuture<Void>> commitBarrier =
         () -> source.awaitCommits().thenCompose(_ -> awaitBarrier());
     lostCommitRepair =
@@ -342,12 +343,18 @@ final class GridFolderLog implements FolderLog, ServerPool.Listener {
 
   /** Servers may announce its commit, and readers wait for that until a checkpoint covers it. */
   private void reportLostSegment(DotSet dots) {
-    lostSegmentDots = lostSegmentDots.computeUnion(dots);
-    reportLostDots(DotSet.EMPTY);
+    if (reader != null) {
+      CommitStore store = reader.listener().getCommitStore();
+      store.setLostSegmentDots(store.getLostSegmentDots().computeUnion(dots));
+      reportLostDots(DotSet.EMPTY);
+    }
   }
 
   private void reportLostDots(DotSet lostCommitDots) {
-    lostSegmentDots = lostSegmentDots.computeDifference(catalog.getCoveredDots());
+    CommitStore store = getReader().listener().getCommitStore();
+    DotSet lostSegmentDots =
+        store.getLostSegmentDots().computeDifference(store.getCheckpointDots());
+    store.setLostSegmentDots(lostSegmentDots);
     if (checkpointWriter != null) {
       checkpointWriter.notifyLostDots(
           lostCommitDots.computeUnion(

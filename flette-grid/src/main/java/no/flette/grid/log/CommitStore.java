@@ -22,6 +22,11 @@ public interface CommitStore {
   /** Returns the union of the arguments of {@link #deleteCommits}. */
   DotSet getCheckpointDots();
 
+  /** Returns the dots of this device's lost segments that still need a checkpoint. */
+  DotSet getLostSegmentDots();
+
+  void setLostSegmentDots(DotSet dots);
+
   /** Returns whether {@link #markIndexChecked} was called since the index was created. */
   boolean isIndexChecked();
 

@@ -48,6 +48,7 @@ final class TestClient implements FolderLog.Listener, CommitStore {
   private final Map<Dot, ByteString> savedCommits = new TreeMap<>();
   private final SimulatedWorld world;
   private DotSet knowledge = DotSet.EMPTY;
+  private DotSet lostSegmentDots = DotSet.EMPTY;
   private DotSet checkpointDots = DotSet.EMPTY;
 
   /** Starts a client with empty knowledge and waits until it reaches every running server. */
@@ -150,6 +151,16 @@ final class TestClient implements FolderLog.Listener, CommitStore {
   @Override
   public DotSet getCheckpointDots() {
     return checkpointDots;
+  }
+
+  @Override
+  public DotSet getLostSegmentDots() {
+    return lostSegmentDots;
+  }
+
+  @Override
+  public void setLostSegmentDots(DotSet dots) {
+    lostSegmentDots = dots;
   }
 
   @Override

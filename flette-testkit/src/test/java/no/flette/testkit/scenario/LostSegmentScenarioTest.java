@@ -5,11 +5,14 @@ import java.util.Map;
 import no.flette.simulation.FileSystemProfile;
 import no.flette.testkit.simulator.SimulatedServer;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** {@code alpha} stops before it sends a commit, and the servers lose the prepared segment. */
 class LostSegmentScenarioTest extends BaseScenarioTest {
-  @Test
-  void readersDoNotWaitForTheCommitThatTwoHoldersAnnounce() throws IOException {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void readersDoNotWaitForTheCommitThatTwoHoldersAnnounce(boolean isRestarted) throws IOException {
     startCluster(1, 10, FileSystemProfile.LINUX);
     writeAndSync(alpha, "old", "old");
     runFor(300);
@@ -23,6 +26,13 @@ class LostSegmentScenarioTest extends BaseScenarioTest {
 
     alpha.startProcess();
     alpha.awaitAcknowledged();
+    if (isRestarted) {
+      alpha.setIsolated(true);
+      runFor(5);
+      alpha.getNode().crashNode();
+      alpha.setIsolated(false);
+      alpha.restartProcess();
+    }
     runFor(60);
 
     beta.awaitSynced();
