@@ -9,4 +9,9 @@ import org.jspecify.annotations.Nullable;
  *     conflict copy beside it were changed. An edit or delete of that version then replaces this
  *     one too.
  */
-public record KeptSave(String author, long timeMillis, @Nullable Dot replacedDot) {}
+public record KeptSave(String author, long timeMillis, @Nullable Dot replacedDot) {
+  /** Returns whether {@code version} has the content of this save, or keeps it too. */
+  public boolean isSaveOf(Version version) {
+    return author.equals(version.getSaveAuthor()) && timeMillis == version.getSaveMillis();
+  }
+}

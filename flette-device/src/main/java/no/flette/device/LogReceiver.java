@@ -54,6 +54,7 @@ final class LogReceiver implements FolderLog.Listener {
     boolean isUrgent = isSave && (isLive || engine.hasSpareInteractiveCapacity());
     engine.getRestoreDetector().observeSegment(committed);
     engine.getForgottenMoves().addSegment(committed);
+    engine.observeSuccessors(committed);
     replay.addSegment(segment, isLive);
     // A sweep follows the checkpoint, which the installs of an import would delay.
     if (!isSave && (index.isMergingCheckpoint() || (!isLive && postponed.tryPostpone(segment)))) {

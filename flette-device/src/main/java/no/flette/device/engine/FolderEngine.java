@@ -5,6 +5,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
+import no.flette.core.CommittedSegment;
 import no.flette.core.DotSet;
 import no.flette.core.FileId;
 import no.flette.core.FileMove;
@@ -361,6 +362,17 @@ public final class FolderEngine {
   /** Returns whether older saves can use the interactive lane and leave capacity for new ones. */
   public boolean hasSpareInteractiveCapacity() {
     return countInteractiveInstalls() < MAX_INTERACTIVE_INSTALL_COUNT / 2;
+  }
+
+  /**
+   * Reports a segment before it is merged, while the index still has the versions that it replaces.
+   */
+  public void observeSuccessors(CommittedSegment committed) {
+    if (!index.getKnowledge().containsAll(committed.segment().getDots())) {
+      new ConcurrentChoices(table, index).observeSegment(committed);
+      new ObsoleteSubstitutes(context, runner.getMovePublisher().getVersionPublisher())
+          .observeSegment(committed);
+    }
   }
 
   /** Reports a merged segment, after the installs of its paths were requested. */

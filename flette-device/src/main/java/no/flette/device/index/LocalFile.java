@@ -230,6 +230,12 @@ public record LocalFile(
         deletedLevels);
   }
 
+  /** Returns this unchanged main file without its pending substitute or republication. */
+  public LocalFile markPublished() {
+    return new LocalFile(null, getOwnBase(), version, snapshot, diskName, false)
+        .withPresence(presence);
+  }
+
   /** Returns whether only changes of conflict copies have made this file unpublished. */
   public boolean replacesCopies() {
     return copy == null && isUnpublished && !isRemoved() && !chosenBase.isEmpty();

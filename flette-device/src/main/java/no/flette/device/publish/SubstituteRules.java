@@ -5,10 +5,12 @@ import java.util.List;
 import java.util.Objects;
 import no.flette.core.DotSet;
 import no.flette.core.FileState;
+import no.flette.core.KeptSave;
 import no.flette.core.Version;
 import no.flette.device.index.Entry;
 import no.flette.device.index.FolderIndex;
 import no.flette.device.index.LocalFile;
+import no.flette.device.index.Snapshot;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -53,8 +55,19 @@ record SubstituteRules(FolderIndex index) {
     }
     List<Version> live = listLiveVersions(path, file);
     DotSet ownDots = DotSet.of(shown.dot());
+    DotSet base = file.base();
+    // A substitute names only its predecessor, which may be another substitute.
+    for (Version version : live) {
+      KeptSave kept = version.lineage().keptSave();
+      if (kept != null
+          && kept.replacedDot() != null
+          && kept.isSaveOf(shown)
+          && Snapshot.getHash(version.item()).equals(Snapshot.getHash(shown.item()))) {
+        base = base.computeUnion(DotSet.of(version.dot()));
+      }
+    }
     // The substitute of a rejected version stays if its author has rejected this one.
-    return addSubstitutes(file.base(), live, isLive(live, ownDots) ? file.base() : ownDots);
+    return addSubstitutes(base, live, isLive(live, ownDots) ? file.base() : ownDots);
   }
 
   /**

@@ -4,21 +4,23 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
 import java.util.HashSet;
+import java.util.Map;
 import java.util.Set;
+import no.flette.core.Permissions;
 import no.flette.grid.proto.Frame;
 import no.flette.grid.proto.PutCommit;
 import no.flette.grid.proto.Request;
-import no.flette.testkit.ExpectedFailure;
 import no.flette.testkit.simulator.SimulatedDevice;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
-/** Open bugs: a version is published again although an edit has replaced it. Nothing is lost. */
+/** A version that is published again must not return beside, or after, its successor. */
 class ConcurrentRepublicationScenarioTest extends BaseScenarioTest {
   private static final String PATH = "plan.dwg";
   private static final String FALSE_CONFLICT = "versions beside the edit";
 
   @Test
-  @ExpectedFailure(messagePart = FALSE_CONFLICT)
   void editReplacesASubstituteThatWasSealedButNotSent() throws IOException {
     createConflict(PATH);
     runFor(5);
@@ -31,25 +33,17 @@ class ConcurrentRepublicationScenarioTest extends BaseScenarioTest {
     editAndRestart();
   }
 
-  @Test
-  @ExpectedFailure(messagePart = FALSE_CONFLICT)
-  void offlineCopyDeleteYieldsToTheSameChoiceAndALaterEdit() throws IOException {
-    createConflict(PATH);
-    runFor(5);
-    setPaused(alpha, true);
-    alpha.getDisk().deleteFile(findPath(alpha, "from beta"));
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void offlineCopyDeleteYieldsToTheSameChoiceAndALaterEdit(boolean isStopped) throws IOException {
+    deleteCopyOffline(isStopped);
     resolveConflict(gamma, PATH, findPath(gamma, "from alpha"));
-    runFor(5);
-    gamma.writeText(PATH, "edit");
-    runFor(5);
-    setPaused(alpha, false);
-    syncAfterDelay();
+    editAndReconnect();
 
     assertThat(gamma.readAllTexts().values()).as(FALSE_CONFLICT).containsExactly("edit");
   }
 
   @Test
-  @ExpectedFailure(messagePart = FALSE_CONFLICT)
   void editReplacesARepublicationThatWasSealedButNotSent() throws IOException {
     writeAndSync(alpha, PATH, "original");
     runFor(3);
@@ -62,6 +56,91 @@ class ConcurrentRepublicationScenarioTest extends BaseScenarioTest {
     crashAtCommit(alpha, 2);
 
     editAndRestart();
+  }
+
+  @Test
+  void offlineCopyDeleteConflictsWithTheOppositeChoiceAndALaterEdit() throws IOException {
+    deleteCopyOffline(false);
+    resolveConflict(gamma, PATH, findPath(gamma, "from beta"));
+    editAndReconnect();
+
+    assertConflictEverywhere(PATH, "from alpha", "edit");
+  }
+
+  @Test
+  void substituteThatWasSealedButNotSentConflictsWithTheOppositeChoice() throws IOException {
+    createConflict(PATH);
+    runFor(5);
+    alpha.getDisk().deleteFile(findPath(alpha, "from beta"));
+    crashAtCommit(alpha, 1);
+    beta.getDisk().deleteFile(findPath(beta, "from alpha"));
+    setPaused(beta, true);
+    runFor(5);
+    beta.writeText(PATH, "edit");
+    setPaused(beta, false);
+    beta.awaitAcknowledged();
+    cluster.startAll();
+    syncAfterDelay();
+
+    assertConflictEverywhere(PATH, "from alpha", "edit");
+  }
+
+  @Test
+  void editReplacesAPermissionChangeThatWasSealedButNotSent() throws IOException {
+    writeAndSync(alpha, PATH, "original");
+    runFor(5);
+    alpha.getDisk().setPermissions(PATH, Permissions.of(Permissions.OWNER_ONLY));
+    crashAtCommit(alpha, 1);
+
+    editAndRestart();
+    assertThat(alpha.listEntries().get(PATH).permissions().isOwnerOnly()).isTrue();
+  }
+
+  @Test
+  void offlineEditReplacesTwoPermissionChanges() throws IOException {
+    writeAndSync(alpha, PATH, "original");
+    setPaused(gamma, true);
+    for (int bits : new int[] {Permissions.EXECUTABLE, Permissions.OWNER_ONLY}) {
+      runFor(5);
+      alpha.getDisk().setPermissions(PATH, Permissions.of(bits));
+      alpha.awaitAcknowledged();
+    }
+
+    editAndRestart();
+  }
+
+  @Test
+  void deletesOfBothMainFilesDeleteBothVersions() throws IOException {
+    createConflict(PATH);
+    runFor(5);
+    setPaused(beta, true);
+    alpha.getDisk().deleteFile(PATH);
+    beta.getDisk().deleteFile(PATH);
+    runFor(5);
+    setPaused(beta, false);
+    syncAfterDelay();
+
+    assertEverywhere(Map.of());
+  }
+
+  private void deleteCopyOffline(boolean isStopped) throws IOException {
+    createConflict(PATH);
+    runFor(5);
+    if (isStopped) {
+      alpha.getNode().crashNode();
+    } else {
+      setPaused(alpha, true);
+    }
+    alpha.getDisk().deleteFile(findPath(alpha, "from beta"));
+  }
+
+  private void editAndReconnect() throws IOException {
+    runFor(5);
+    gamma.writeText(PATH, "edit");
+    runFor(5);
+    cluster.startAll();
+    setPaused(alpha, false);
+    syncAfterDelay();
   }
 
   private void editAndRestart() throws IOException {
