@@ -97,7 +97,7 @@ public final class RepairServices {
             fromKey -> !store.getPins().listSubstitutes(fromKey, 1).isEmpty(),
             trimmer::trimSegments);
     scrubber = new Scrubber(scheduler, clock, store, scrubLimiter, config.scrubInterval());
-    failureMonitor = new FailureMonitor(scheduler, peers, store, this::updateDiskState);
+    failureMonitor = new FailureMonitor(scheduler, peers, store, this::handleFailurePoll);
     commitLog.addListener(this::handleCommit);
     checkpointLog.addListener(_ -> notifier.reportChange());
     checkpointLog.addListener(_ -> segmentRepairer.resumeRepairs());
@@ -110,7 +110,12 @@ public final class RepairServices {
     recovery.startRecovery();
     scrubber.startScrubbing();
     store.getVerifier().startPeriodicPasses();
-    store.getSpaceMonitor().startMonitoring(this::updateDiskState);
+    store
+        .getSpaceMonitor()
+        .startMonitoring(() -> {
+          updateDiskState();
+          failureMonitor.requestCheck();
+        });
     peers.startLinks(
         new Peers.Listener() {
           @Override
@@ -237,6 +242,12 @@ public final class RepairServices {
 
   public DiskState getDiskState() {
     return peers.getDiskState(peers.getSelfNumber());
+  }
+
+  /** Repair pauses while the index is read-only. */
+  private void handleFailurePoll() {
+    updateDiskState();
+    segmentRepairer.resumeRepairs();
   }
 
   private void updateDiskState() {

@@ -6,9 +6,11 @@ import com.google.protobuf.Parser;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import no.flette.platform.Errors;
@@ -34,7 +36,7 @@ public final class Index {
   private KeyValueStore store;
   private @Nullable IOException failure;
   private @Nullable IOException reopenFailure;
-  private Runnable failureListener = () -> {};
+  private final List<Runnable> failureListeners = new ArrayList<>();
   private Consumer<UncheckedIOException> damageListener = _ -> {};
   private int generation;
 
@@ -48,9 +50,14 @@ public final class Index {
     return failure != null;
   }
 
+  Optional<String> findWriteProblem() {
+    return Optional.ofNullable(failure)
+        .map(cause -> "the index cannot be written: " + cause.getMessage());
+  }
+
   public void requireWritable() throws IOException {
     if (failure != null) {
-      throw new IOException("the index cannot be written: " + failure.getMessage(), failure);
+      throw new IOException(findWriteProblem().orElseThrow(), failure);
     }
   }
 
@@ -156,13 +163,13 @@ public final class Index {
       }
       failure = e.getCause();
       LOGGER.error("The index is read-only until the disk has space: {}", e.getMessage());
-      failureListener.run();
+      failureListeners.forEach(Runnable::run);
     }
   }
 
-  /** Sets the callback that runs after a failed commit, whose rows reads may no longer see. */
-  void setFailureListener(Runnable listener) {
-    failureListener = listener;
+  /** Adds a callback that runs after a failed commit, whose rows reads may no longer see. */
+  void addFailureListener(Runnable listener) {
+    failureListeners.add(listener);
   }
 
   /** Sets the callback that runs before an exception about damage is thrown. */

@@ -53,7 +53,7 @@ final class RecordIndexer {
         || isIndexAhead(Lane.INTERACTIVE)) {
       IndexFormat.resetIndex(index, serverNumber);
     }
-    index.setFailureListener(tables::loadCachedRows);
+    index.addFailureListener(tables::loadCachedRows);
   }
 
   IndexTables getTables() {

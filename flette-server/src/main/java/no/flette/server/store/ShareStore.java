@@ -121,6 +121,7 @@ public final class ShareStore implements Closeable {
     indexer.replayVolumes();
     // Inside a future, the exception would fail only one request and cause no restart.
     index.setDamageListener(this::stopServer);
+    index.addFailureListener(() -> diskProblemListener.run());
     this.quota =
         new SpaceQuota(index, environment.clock(), indexer.getTables().extents(), reservedBytes);
     this.spaceMonitor = new SpaceMonitor(scheduler, fileSystem, reservedBytes);
@@ -204,13 +205,18 @@ public final class ShareStore implements Closeable {
                 .filter(_ -> !spaceMonitor.isFull())
                 .flatMap(queue -> queue.findFailure().stream())
                 .map(failure -> "writing fails: " + Errors.describeError(failure))
-                .findFirst());
+                .findFirst())
+        .or(() -> index.findWriteProblem().filter(_ -> !spaceMonitor.isFull()));
   }
 
-  /** Writes to each lane whose last write failed, so that an idle disk can show that it works. */
+  /**
+   * Writes to each lane whose last write failed, so that an idle disk can show that it works. Such
+   * a write also reopens an index whose commit has failed.
+   */
   public void retryFailedLanes() {
     for (Lane lane : Lane.values()) {
-      if (getQueue(lane).isIdle() && getQueue(lane).findFailure().isPresent()) {
+      if (getQueue(lane).isIdle()
+          && (getQueue(lane).findFailure().isPresent() || index.isReadOnly())) {
         scheduler.observeFuture(startVolume(lane), _ -> {}, _ -> {});
       }
     }
