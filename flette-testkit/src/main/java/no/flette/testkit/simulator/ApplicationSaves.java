@@ -2,6 +2,10 @@ package no.flette.testkit.simulator;
 
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import no.flette.platform.fs.FileHandle;
 import no.flette.platform.fs.FileStat;
@@ -66,6 +70,10 @@ final class ApplicationSaves {
         workstation.disk.openFile(path, seen == null ? OpenMode.CREATE_NEW : OpenMode.READ_WRITE);
     file.truncateFile(0);
     file.writeBytes(0, ByteBuffer.wrap(bytes, 0, half));
+    List<String> openPaths = new ArrayList<>(List.of(path));
+    if (workstation.editor.isRacing()) {
+      context.scheduleAction(Duration.ZERO, () -> followOpenFile(file, openPaths));
+    }
     workstation.continueLater(
         4,
         () -> {
@@ -75,9 +83,26 @@ final class ApplicationSaves {
             context.history.removeWrite(truncation);
           }
           workstation.editor.recordSave(path, contentId, seen);
-          workstation.setBusy(path, false);
-          workstation.writeHandleSequences.put(path, context.history.advanceSequence());
+          for (String openPath : openPaths) {
+            workstation.setBusy(openPath, false);
+            workstation.writeHandleSequences.put(openPath, context.history.advanceSequence());
+          }
+          openPaths.clear();
         });
+  }
+
+  /** The system call that a save races with may rename its file, which is then open there. */
+  private void followOpenFile(FileHandle file, List<String> openPaths) throws IOException {
+    if (openPaths.isEmpty() || workstation.disk.statPath(openPaths.getFirst()) != null) {
+      return;
+    }
+    for (Map.Entry<String, FileStat> entry : workstation.device.listEntries().entrySet()) {
+      if (entry.getValue().equals(file.getStat())) {
+        openPaths.add(entry.getKey());
+        workstation.setBusy(entry.getKey(), true);
+        workstation.writeHandleSequences.put(entry.getKey(), Long.MAX_VALUE);
+      }
+    }
   }
 
   /** Creates a lock file and loads the document, which must then keep its bytes until closed. */

@@ -260,6 +260,10 @@ final class RecordedEditor {
     return false;
   }
 
+  boolean isRacing() {
+    return isRacing;
+  }
+
   /** Runs {@code action} between two system calls of the device, which may be inside that move. */
   void runRacing(SimulatedDisk.Action action) throws IOException {
     isRacing = true;
