@@ -21,14 +21,23 @@ import org.jspecify.annotations.Nullable;
 final class IndirectRemovals {
   private final Map<String, ShownVersion> recordsByPath = new HashMap<>();
 
+  /** A merge changes an entry without a report, so its former records cannot be derived again. */
+  private final Map<String, List<ShownVersion>> recordsByOwner = new HashMap<>();
+
   /** Reports a change of an entry. Returns the other paths whose records may have changed. */
   Set<String> updateEntry(Entry before, Entry after) {
     Set<String> paths = new LinkedHashSet<>();
-    for (ShownVersion record : listRecords(before)) {
+    List<ShownVersion> records = listRecords(after);
+    List<ShownVersion> previous =
+        records.isEmpty()
+            ? recordsByOwner.remove(after.path())
+            : recordsByOwner.put(after.path(), records);
+    // After a start, the log has records that are not in memory.
+    for (ShownVersion record : previous != null ? previous : listRecords(before)) {
       recordsByPath.remove(record.path());
       paths.add(record.path());
     }
-    for (ShownVersion record : listRecords(after)) {
+    for (ShownVersion record : records) {
       recordsByPath.put(record.path(), record);
       paths.add(record.path());
     }

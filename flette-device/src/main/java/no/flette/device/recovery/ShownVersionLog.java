@@ -72,6 +72,9 @@ public final class ShownVersionLog {
   /** Starts recording. The result has the earlier records if the index is being rebuilt. */
   public CompletableFuture<ShownVersionTable> openLog() {
     index.addLocalObserver(this::recordChange);
+    index.listConflictPaths("", Integer.MAX_VALUE).stream()
+        .map(index::getEntry)
+        .forEach(entry -> indirectRemovals.updateEntry(entry, entry));
     CompletableFuture<ShownVersionTable> table = new CompletableFuture<>();
     long expectedSize = index.getMetadata().getShownLogSize();
     if (index.getMetadata().isRebuilding()) {

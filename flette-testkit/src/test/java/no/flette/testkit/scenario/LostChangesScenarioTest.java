@@ -165,6 +165,25 @@ class LostChangesScenarioTest extends BaseScenarioTest {
     assertThat(alpha.readAllTexts()).containsValue("text");
   }
 
+  @Test
+  void publishedResolutionLeavesNoRecordOfARemoval() throws IOException {
+    createConflict("plan.dwg");
+    String keptText = gamma.readText("plan.dwg");
+    resolveConflict(gamma, "plan.dwg", "plan.dwg");
+    syncAfterDelay();
+    loseIndex();
+    // This version arrives without a record.
+    alpha.writeText("plan.bak", keptText);
+    alpha.awaitAcknowledged();
+    gamma.writeText("plan.bak", keptText);
+    alpha.writeText("plan.bak", "successor");
+    alpha.awaitAcknowledged();
+
+    startGamma();
+
+    assertEverywhere(Map.of("plan.dwg", keptText, "plan.bak", "successor"));
+  }
+
   private void loseIndex() {
     runFor(5);
     gamma.getNode().wipeStores();
