@@ -5,6 +5,8 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import no.flette.device.filter.PathFilter;
+import no.flette.device.index.Entry;
+import no.flette.device.index.LocalFile;
 import no.flette.device.publish.CaptureReader;
 import no.flette.device.publish.Spool;
 import no.flette.device.reconcile.DiskState;
@@ -30,6 +32,7 @@ final class SpoolSteps {
     table.startStep(task, PathTask.Status.RUNNING);
     LocalChange change = task.getChange();
     change.hasUnreadSave = false;
+    markInScope(task);
     task.hasUncopiedSave &= !content.stat().equals(task.savedStat);
     return copySave(task, content, () -> true)
         .thenAccept(failure -> {
@@ -46,6 +49,17 @@ final class SpoolSteps {
           change.setResult(new DiskState.Queued(), context.getMonotonicNanos());
           table.finishStep(task);
         });
+  }
+
+  /** The file is present at a synced path, so its later absence is a delete. */
+  private void markInScope(PathTask task) {
+    Entry entry = context.index().getEntry(task.path);
+    LocalFile file = entry.local();
+    if (file != null
+        && file.presence() == LocalFile.Presence.OUT_OF_SCOPE
+        && context.filter().classifyEntry(entry) == PathFilter.Verdict.SYNCED) {
+      context.index().setLocal(task.path, file.withPresence(LocalFile.Presence.IN_SCOPE));
+    }
   }
 
   /** Makes a copy that is published only if the save is overwritten or removed before that. */

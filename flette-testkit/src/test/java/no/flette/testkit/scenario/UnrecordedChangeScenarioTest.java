@@ -144,6 +144,26 @@ class UnrecordedChangeScenarioTest extends BaseScenarioTest {
     assertEverywhere(Map.of("kept", "2"));
   }
 
+  @Test
+  void deleteAfterAnOfflineSaveOfAFormerlyIgnoredFileIsPublished() throws IOException {
+    writeAndSync(alpha, "plan", "first");
+    writeAndSync(alpha, ".fletteignore", "plan\n");
+    runFor(5);
+    gamma.setIsolated(true);
+    gamma.getNode().crashNode();
+    gamma.writeText(".fletteignore", "");
+    gamma.startProcess();
+    gamma.writeText("plan", "second");
+    runFor(30);
+    gamma.getDisk().deleteFile("plan");
+    runFor(5);
+
+    gamma.setIsolated(false);
+    syncAfterDelay();
+
+    assertEverywhere(Map.of(".fletteignore", ""));
+  }
+
   private Backup takeBackup() throws IOException {
     runFor(5);
     return new Backup(BackupScenarioTest.readFiles(gamma), gamma.getNode().takeSnapshot());
