@@ -404,6 +404,9 @@ final class RenameDetector {
   }
 
   private void moveRows(Rename rename) {
+    if (rename.targetStat != null) {
+      rowMover.getForgottenMoves().observeTarget(rename.targetStat);
+    }
     MoveJournal.Move move =
         new MoveJournal.Move(rename.sources.getFirst().path(), rename.targetPath);
     rowMover.moveRows(

@@ -19,6 +19,7 @@ import no.flette.device.index.MoveJournal;
 import no.flette.device.index.Snapshot;
 import no.flette.device.publish.RenameProbe;
 import no.flette.device.reconcile.LocalState;
+import no.flette.device.recovery.ForgottenMoves;
 import no.flette.device.work.Generations;
 import no.flette.platform.Lane;
 import org.jspecify.annotations.Nullable;
@@ -73,6 +74,10 @@ final class RowMover {
     this.state = state;
     this.index = state.context().index();
     this.publisher = publisher;
+  }
+
+  ForgottenMoves getForgottenMoves() {
+    return publisher.getForgottenMoves();
   }
 
   boolean isBusy() {

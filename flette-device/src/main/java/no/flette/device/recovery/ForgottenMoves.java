@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.concurrent.TimeUnit;
 import no.flette.core.CommittedSegment;
 import no.flette.core.FileId;
 import no.flette.core.FileMove;
@@ -17,6 +18,7 @@ import no.flette.core.Version;
 import no.flette.device.index.Counter;
 import no.flette.device.work.FolderContext;
 import no.flette.device.work.Generations;
+import no.flette.platform.fs.FileStat;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -38,7 +40,7 @@ public final class ForgottenMoves {
 
   private boolean isFirstScanRunning = true;
 
-  /** The lowest time of a move that followed the first scan, and so is in no image. */
+  /** The lowest time of a move that followed the start or the first scan, and so is in no image. */
   private long firstNewMoveMillis = Long.MAX_VALUE;
 
   public ForgottenMoves(FolderContext context) {
@@ -77,6 +79,14 @@ public final class ForgottenMoves {
                     location.depth(),
                     record.rank()));
       }
+    }
+  }
+
+  /** Notes a renamed entry before its locations are created. A rename sets its change time. */
+  public void observeTarget(FileStat stat) {
+    if (TimeUnit.NANOSECONDS.toMillis(stat.changeNanos()) > startMillis) {
+      firstNewMoveMillis =
+          Math.min(firstNewMoveMillis, context.environment().clock().getWallMillis());
     }
   }
 

@@ -3,6 +3,7 @@ package no.flette.testkit.scenario;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
+import java.time.Duration;
 import java.util.Map;
 import no.flette.simulation.SimulatedNode;
 import org.junit.jupiter.api.BeforeEach;
@@ -82,6 +83,18 @@ class RolledBackRenameScenarioTest extends BaseScenarioTest {
     laterRenameIsKept(isIndexed, false, "first");
     beta.getDisk().renamePath("first", "second");
     assertDirectoryEverywhere("second");
+  }
+
+  @Test
+  void renameDuringTheFirstScanAfterTheRollbackIsPublished() throws IOException {
+    takeImageAfterRename(false);
+    reconnectBeta();
+    restoreImage();
+    cluster.getWorld().runFor(Duration.ofMillis(700));
+
+    beta.getDisk().renamePath("second", "third");
+
+    assertDirectoryEverywhere("third");
   }
 
   /** The merged state is the same as after a catch-up from a checkpoint, which has no segments. */
