@@ -1,8 +1,10 @@
 package no.flette.device.engine;
 
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import no.flette.core.FileState;
@@ -460,15 +462,20 @@ record PublishView(EngineState state, PathTask task, Entry entry) implements Pub
    * A file that replaces a directory waits for the deletes below it, and so for their successors.
    */
   private boolean awaitsDelete(PathTask target, String deletedPath) {
+    return awaitsDelete(target, deletedPath, new HashSet<>());
+  }
+
+  /** A child can wait for the delete of its own directory, so the dependencies have cycles. */
+  private boolean awaitsDelete(PathTask target, String deletedPath, Set<String> visitedPaths) {
     for (String path = PathKeys.getParent(deletedPath);
-        !path.isEmpty();
+        !path.isEmpty() && visitedPaths.add(path);
         path = PathKeys.getParent(path)) {
       if (path.equals(target.path)
           || state.table().listDependents(path).stream()
               .filter(other ->
                   other.isWaitingFor(WaitCondition.RENAME_PARTNER)
                       && other.getChange().partner == null)
-              .anyMatch(other -> awaitsDelete(target, other.path))) {
+              .anyMatch(other -> awaitsDelete(target, other.path, visitedPaths))) {
         return true;
       }
     }

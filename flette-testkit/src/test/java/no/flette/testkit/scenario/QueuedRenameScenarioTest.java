@@ -51,6 +51,26 @@ class QueuedRenameScenarioTest extends BaseScenarioTest {
   }
 
   @Test
+  void deletesInAReusedDirectoryWithABlockedNewNameDoNotHaltTheDaemon() throws IOException {
+    alpha.getDisk().createDirectories("Draft/empty");
+    writeAndSync(alpha, "Draft/plan", "plan");
+    writeAndSync(alpha, ".fletteignore", "*.bak, *.skb\n");
+    runFor(3);
+    setPaused(alpha, true);
+    alpha.getDisk().renamePath("Draft", "Final");
+    runFor(40);
+    alpha.writeText("Draft/plan", "new");
+    runFor(5);
+    setPaused(alpha, false);
+    runFor(20);
+    alpha.writeText(".fletteignore", "# none\n");
+    runFor(10);
+
+    assertEverywhere(
+        Map.of("Draft/plan", "new", "Final/plan", "plan", ".fletteignore", "# none\n"));
+  }
+
+  @Test
   void concurrentChangeOfTheExtensionDoesNotLiftAnOwnerOnlyRestriction() throws IOException {
     writeAndSync(alpha, "salaries.txt", "salaries");
     runFor(3);
