@@ -9,6 +9,9 @@
 **Fix.** A device needs no such guess about itself, because it has the row of its new directory. It therefore moves the entry if the
 two moves have its name but different replicas. Comparing only replicas would be wrong: a large rename spans both lanes.
 
+`ReusedDirectories` made the same comparison, so a clone's new file stayed too. It now counts only renames that predate the index, and a
+recovered rename marks the directory at its old path as new at once.
+
 **Cost.** Only the clones publish this follow-up.
 
-**Test.** `FollowUpScenarioTest.moveByACloneOfTheRenamerFollowsTheRename`.
+**Test.** `FollowUpScenarioTest.moveByACloneOfTheRenamerFollowsTheRename` and `newFileOfACloneOfTheRenamerFollowsTheRename`.

@@ -74,6 +74,7 @@ final class MovePublisher {
         MoveRules.createUnpublishedLocation(
             index, id, move, context.deviceName(), context.environment().clock().getWallMillis());
     forgottenMoves.observeLocation(id, location);
+    new ReusedDirectories(state, index).separateSource(id, move, moveGeneration);
     index.setUnpublishedLocation(id, location, path -> requestInstall(path, moveGeneration));
     resumePublishing(moveGeneration);
   }

@@ -6,6 +6,8 @@ import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
+import no.flette.core.FileId;
+import no.flette.core.FileMove;
 import no.flette.core.FileState;
 import no.flette.core.MoveRules;
 import no.flette.core.PathKeys;
@@ -77,14 +79,35 @@ record ReusedDirectories(EngineState state, FolderIndex index) {
           && (task.status == PathTask.Status.RUNNING || task.status == PathTask.Status.SWAPPING)) {
         isIdle = false;
       } else {
-        state
-            .table()
-            .setRow(
-                state.table().requestRead(ancestor, Lane.INTERACTIVE, generation),
-                LocalFile.ofUnpublished(row.snapshot(), row.diskName()));
+        markNew(ancestor, row, generation);
       }
     }
     return isIdle;
+  }
+
+  /**
+   * Makes the directory at the source of a user's {@code move} a new one, if its row still shows
+   * {@code id}. A rebuild has then matched it by its name before it recovered the move.
+   */
+  void separateSource(FileId id, FileMove move, long generation) {
+    String path = move.sourcePath();
+    LocalFile row = move.shownDots().isEmpty() ? null : index.getEntry(path).getMain();
+    if (row != null
+        && row.isDirectory()
+        && !row.isRemoved()
+        && row.version() != null
+        && row.version().getFileId(path).equals(id)
+        && !state.table().isSwapping(path)) {
+      markNew(path, row, generation);
+    }
+  }
+
+  private void markNew(String path, LocalFile directory, long generation) {
+    state
+        .table()
+        .setRow(
+            state.table().requestRead(path, Lane.INTERACTIVE, generation),
+            LocalFile.ofUnpublished(directory.snapshot(), directory.diskName()));
   }
 
   /** Returns whether a new directory above {@code path} is about to be published first. */
@@ -143,10 +166,14 @@ record ReusedDirectories(EngineState state, FolderIndex index) {
             || !state.plans().needsTask(index.getEntry(moved.getPath())));
   }
 
-  /** What is at {@code path} is then another directory, which a rebuild has matched by its name. */
+  /**
+   * What is at {@code path} is then another directory, which a rebuild has matched by its name. A
+   * later rename with this device's name that has left the row there is that of a clone.
+   */
   private boolean wasRenamedByUser(FileState directory, String path) {
     return directory.listLocations().stream()
         .filter(location -> location.author().equals(state.context().deviceName()))
+        .filter(location -> location.timeMillis() < index.getMetadata().getRebuildStartMillis())
         .map(FileState::getMove)
         .anyMatch(move -> move.sourcePath().equals(path) && !move.shownDots().isEmpty());
   }

@@ -86,6 +86,20 @@ class FollowUpScenarioTest extends BaseScenarioTest {
     assertEverywhere(Map.of("Final/site", "plan", "Final/notes", "notes"));
   }
 
+  @Test
+  void newFileOfACloneOfTheRenamerFollowsTheRename() throws IOException {
+    writeAndSync(alpha, "Draft/plan", "plan");
+    SimulatedDevice clone = cluster.cloneDevice(alpha);
+    cluster.startAll();
+    syncAfterDelay();
+    setPaused(clone, true);
+    clone.writeText("Draft/notes", "notes");
+    renameAndSettle(alpha, "Draft", "Final");
+    setPaused(clone, false);
+    syncAfterDelay();
+    assertEverywhere(Map.of("Final/plan", "plan", "Final/notes", "notes"));
+  }
+
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void newFileInARetainedDirectoryStays(boolean isStopped) throws IOException {
