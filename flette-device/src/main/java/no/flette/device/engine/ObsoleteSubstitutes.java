@@ -1,6 +1,7 @@
 package no.flette.device.engine;
 
 import java.util.List;
+import java.util.Objects;
 import no.flette.core.CommittedSegment;
 import no.flette.core.Dot;
 import no.flette.core.DotSet;
@@ -57,8 +58,9 @@ record ObsoleteSubstitutes(FolderContext context, VersionPublisher publisher) {
     boolean mayRejectOriginal =
         lineage.originalDot() == null
             && edit.colocated().isEmpty()
-            && edit.item() instanceof Item item
-            && item.permissions().equals(version.item().permissions());
+            && Objects.requireNonNull(edit.item())
+                .permissions()
+                .equals(version.item().permissions());
     return merge.isReplacedBy(originalDot, edit)
         && !mayRejectOriginal
         && file.listContentVersions().stream()
