@@ -27,18 +27,9 @@ independently of its author, and so were the four changes before it. "Verified" 
 | Disk images of any age, restores into running devices, random lost rows, the download with slow servers, slow root removals, `BackupScenarioTest`, `DeviceRestoreTest`, the bounds of resumed transfers | Stricter. |
 | `CollectedVersionScenarioTest` with a damaged log, `RetentionBudgetTest`, rows of `ReconcilerTest`, `HostFileSystemContract`, `RootIdentityTest`, `FolderIndexTest`, `RunningTransfersTest`, birth times in disk images | As exact, for new rules. |
 | `MoveDevice` | It follows the new republication. The oracle beside it is unchanged. |
+| `FormatFixtureTest` accepts a repeated directory delete | The claim is right: the fixture of 9c818263 has the delete of `mass-delete` twice. But the check was looser, because it took the repetitions from the history under test, for any path and fixture. It now expects exactly that one. |
 
 ## Exemptions in the oracles
 
-A second reviewer read the changes of the oracles themselves. They gained [several checks](stricter-oracles.md), but these
-exemptions are looser than what they replace, and most have no unit test. Narrow them before relying on a clean sweep.
-
-| Exemption | What it can hide |
-|---|---|
-| `Ancestry.hasFollowingEdit`, `Oracle.survivesAsEdit` | The loss of a renamed version to a delete, whenever any edit has followed to that path. |
-| `RenameRules.isCopyOfRenamedFile` | A deleted conflict copy that returns after its file's rename. This accepts the device's behaviour. |
-| `RenameRules.mayBeRepublished` | The return of the base of a moved, unpublished edit. This too accepts the device's behaviour. |
-| `History.hasInvalidIgnoreRule` | Every missed move in a run that once had an invalid rule. |
-| `hasLateWatcher`, `hasCoarseTimestamps` | Missed renames after late events, and the race of a rename and a write with 1 s timestamps. |
-| `Workstation.formerSelections` | A delete that is undone because it precedes the first completed wait under a wider selection. |
-| The audit's use of the history | A renamed file that stays absent. It matches versions by size only. |
+A second reviewer found seven exemptions that were looser than what they replaced. [narrowed-exemptions.md](narrowed-exemptions.md) has what
+became of them.
