@@ -23,6 +23,11 @@ abstract class AdminChangeCommand extends AdminSessionCommand {
     return false;
   }
 
+  /** Returns whether a server answers at an address that only this command knows. */
+  boolean reachesNewAddress(AdminSession session) throws IOException {
+    return false;
+  }
+
   /** Returns whether the changes in {@code editor} are refused unless most servers answer. */
   boolean needsMajority(GridEditor editor) {
     return editor.needsMajority();
@@ -31,7 +36,7 @@ abstract class AdminChangeCommand extends AdminSessionCommand {
   @Override
   final void runInSession(AdminSession session) throws IOException {
     boolean isOffline = isOfflineAllowed && !session.isCurrent();
-    if (session.isDisconnected() && !isOfflineAllowed) {
+    if (session.isDisconnected() && !isOfflineAllowed && !reachesNewAddress(session)) {
       throw createRefusal(session);
     }
     GridEditor editor = session.createEditor(isOffline);

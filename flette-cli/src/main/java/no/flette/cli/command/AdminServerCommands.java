@@ -97,5 +97,10 @@ final class AdminServerCommands {
     void editGrid(GridEditor editor, AdminSession session) throws IOException {
       editor.setServerAddress(number, address);
     }
+
+    @Override
+    boolean reachesNewAddress(AdminSession session) throws IOException {
+      return session.tryAddress(number, address);
+    }
   }
 }

@@ -20,6 +20,7 @@ import no.flette.grid.trust.Membership;
 import no.flette.grid.trust.MembershipStore;
 import no.flette.grid.trust.ServerInfo;
 import no.flette.platform.fs.FileSystems;
+import no.flette.platform.net.Address;
 
 /** One administrative command: it fetches the newest statements, and may publish a change. */
 public final class AdminSession implements Closeable {
@@ -107,6 +108,17 @@ public final class AdminSession implements Closeable {
   /** Returns whether the grid has servers and none of them answered. */
   public boolean isDisconnected() {
     return lastExchange.reachedServers().isEmpty() && !lastExchange.failures().isEmpty();
+  }
+
+  /** Exchanges statements with server {@code number} at {@code address}; false if that fails. */
+  public boolean tryAddress(int number, Address address) throws IOException {
+    List<ServerInfo> moved =
+        getPublishedMembership().findServer(number).stream()
+            .map(server ->
+                new ServerInfo(
+                    number, address, server.fingerprint(), server.isDraining(), server.site()))
+            .toList();
+    return !connection.exchangeWithServers(moved).reachedServers().isEmpty();
   }
 
   public Map<String, DeviceContact> readContacts() throws IOException {
