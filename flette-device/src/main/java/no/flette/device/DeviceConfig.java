@@ -1,6 +1,8 @@
 package no.flette.device;
 
+import java.util.List;
 import java.util.Map;
+import no.flette.device.filter.FormerSelection;
 import no.flette.device.filter.LocklessTypes;
 import no.flette.device.filter.Selection;
 import no.flette.device.filter.SelectionSetting;
@@ -16,7 +18,8 @@ public record DeviceConfig(
     Map<String, Selection> selectionsByFolderName,
     LocklessTypes locklessTypes,
     SelectionSetting.Writer selectionWriter,
-    int changeLimit) {
+    int changeLimit,
+    Map<String, List<FormerSelection>> formerSelectionsByFolderName) {
   public static final DeviceConfig DEFAULT = new DeviceConfig(Map.of());
 
   public DeviceConfig(
@@ -24,6 +27,19 @@ public record DeviceConfig(
       LocklessTypes locklessTypes,
       SelectionSetting.Writer selectionWriter) {
     this(selectionsByFolderName, locklessTypes, selectionWriter, QueueBudgets.DEFAULT_CHANGE_LIMIT);
+  }
+
+  public DeviceConfig(
+      Map<String, Selection> selectionsByFolderName,
+      LocklessTypes locklessTypes,
+      SelectionSetting.Writer selectionWriter,
+      int changeLimit) {
+    this(selectionsByFolderName, locklessTypes, selectionWriter, changeLimit, Map.of());
+  }
+
+  public DeviceConfig withFormerSelections(Map<String, List<FormerSelection>> selections) {
+    return new DeviceConfig(
+        selectionsByFolderName, locklessTypes, selectionWriter, changeLimit, selections);
   }
 
   /** Creates settings that exist only in memory. */
@@ -35,6 +51,7 @@ public record DeviceConfig(
     return new SelectionSetting(
         folderName,
         selectionsByFolderName.getOrDefault(folderName, Selection.ALL),
+        formerSelectionsByFolderName.getOrDefault(folderName, List.of()),
         selectionWriter);
   }
 }

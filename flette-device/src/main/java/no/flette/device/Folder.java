@@ -15,6 +15,7 @@ import no.flette.device.disk.LockNames;
 import no.flette.device.disk.PrivateArea;
 import no.flette.device.disk.WorkingCopy;
 import no.flette.device.filter.FilterLoader;
+import no.flette.device.filter.FormerSelection;
 import no.flette.device.filter.LocklessTypes;
 import no.flette.device.filter.SelectionSetting;
 import no.flette.device.history.FolderHistory;
@@ -94,8 +95,16 @@ final class Folder implements Closeable {
     scheduler.observeFuture(
         new FolderOpener(shared.environment(), root, access, index)
             .openWorkingCopy(reason -> problem = reason),
-        this::startSync,
+        this::applyFormerSelections,
         error -> retryLater(error, this::openFolder));
+  }
+
+  private void applyFormerSelections(WorkingCopy workingCopy) {
+    Scheduler scheduler = shared.environment().scheduler();
+    scheduler.observeFuture(
+        FormerSelection.applySelections(selection.listFormerSelections(), scheduler, index),
+        _ -> startSync(workingCopy),
+        error -> retryLater(error, () -> applyFormerSelections(workingCopy)));
   }
 
   /** Completes when the root is verified and the folder is running. */

@@ -128,6 +128,18 @@ public record DeviceSettings(
    */
   public static Selection changeSelection(Home home, String name, UnaryOperator<Selection> change)
       throws IOException {
+    return changeSelection(home, name, change, false);
+  }
+
+  /** Like {@link #changeSelection}, for a command whose daemon may not be running. */
+  public static Selection replaceSelection(Home home, String name, UnaryOperator<Selection> change)
+      throws IOException {
+    return changeSelection(home, name, change, true);
+  }
+
+  private static Selection changeSelection(
+      Home home, String name, UnaryOperator<Selection> change, boolean keepsFormerSelection)
+      throws IOException {
     Selection[] changed = {Selection.ALL};
     runLocked(
         home,
@@ -150,6 +162,9 @@ public record DeviceSettings(
             throw new IOException(error.getMessage(), error);
           }
           if (!values.isEmpty()) {
+            if (keepsFormerSelection) {
+              FormerSelectionFiles.saveSelection(home, name, stored);
+            }
             replaceValues(home, name, values);
           }
         });
@@ -162,19 +177,21 @@ public record DeviceSettings(
    *
    * @param onSelectionChange runs when the device's selection departs from these settings
    */
-  public DeviceConfig toDeviceConfig(Home home, Runnable onSelectionChange) {
+  public DeviceConfig toDeviceConfig(Home home, Runnable onSelectionChange) throws IOException {
     Map<String, Selection> stored = new ConcurrentHashMap<>(selectionsByFolderName);
     return new DeviceConfig(
-        selectionsByFolderName,
-        locklessTypes,
-        (name, selection) -> {
-          onSelectionChange.run();
-          Selection expected = stored.getOrDefault(name, Selection.ALL);
-          if (changeSelection(home, name, actual -> actual.equals(expected) ? selection : actual)
-              .equals(selection)) {
-            stored.put(name, selection);
-          }
-        });
+            selectionsByFolderName,
+            locklessTypes,
+            (name, selection) -> {
+              onSelectionChange.run();
+              Selection expected = stored.getOrDefault(name, Selection.ALL);
+              if (changeSelection(
+                      home, name, actual -> actual.equals(expected) ? selection : actual)
+                  .equals(selection)) {
+                stored.put(name, selection);
+              }
+            })
+        .withFormerSelections(FormerSelectionFiles.loadSelections(home));
   }
 
   /** Removes the keys of a folder from the configuration file. */

@@ -54,7 +54,7 @@ public record SelectionEditor(Home home, String folderName, Path root, Selection
   }
 
   private Selection changeSelection(UnaryOperator<Selection> change) throws IOException {
-    Selection changed = DeviceSettings.changeSelection(home, folderName, change);
+    Selection changed = DeviceSettings.replaceSelection(home, folderName, change);
     new DeviceClient(home).reloadSettings();
     return changed;
   }

@@ -1,6 +1,7 @@
 package no.flette.device.filter;
 
 import java.io.IOException;
+import java.util.List;
 import no.flette.platform.Errors;
 import org.slf4j.LoggerFactory;
 
@@ -12,13 +13,23 @@ public final class SelectionSetting {
   }
 
   private final String folderName;
+  private final List<FormerSelection> formerSelections;
   private final Writer writer;
   private Selection selection;
 
-  public SelectionSetting(String folderName, Selection selection, Writer writer) {
+  public SelectionSetting(
+      String folderName,
+      Selection selection,
+      List<FormerSelection> formerSelections,
+      Writer writer) {
+    this.formerSelections = formerSelections;
     this.folderName = folderName;
     this.selection = selection;
     this.writer = writer;
+  }
+
+  public List<FormerSelection> listFormerSelections() {
+    return formerSelections;
   }
 
   Selection getSelection() {

@@ -1,0 +1,56 @@
+package no.flette.cli.home;
+
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.DirectoryStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.UUID;
+import no.flette.device.filter.FormerSelection;
+import no.flette.device.filter.Selection;
+
+/** Keeps each selection that a command has replaced, until the daemon has applied it. */
+final class FormerSelectionFiles {
+  private static final String PREFIX = "former-selection-v1-";
+  private static final String SUFFIX = ".json";
+
+  private record StoredSelection(String folder, List<String> include, List<String> exclude) {}
+
+  private FormerSelectionFiles() {}
+
+  /** Has no effect on a device that has never run, or for a selection of everything. */
+  static void saveSelection(Home home, String folderName, Selection selection) throws IOException {
+    if (!selection.isAll() && Files.isDirectory(home.getStateDirectory())) {
+      StoredSelection stored =
+          new StoredSelection(
+              folderName, selection.getIncludedPaths(), selection.getExcludedPaths());
+      DurableFiles.writeFile(
+          home.getStateDirectory().resolve(PREFIX + UUID.randomUUID() + SUFFIX),
+          Json.formatValue(stored).getBytes(StandardCharsets.UTF_8));
+    }
+  }
+
+  /** Returns the selections by folder name. */
+  static Map<String, List<FormerSelection>> loadSelections(Home home) throws IOException {
+    Map<String, List<FormerSelection>> selections = new HashMap<>();
+    if (Files.isDirectory(home.getStateDirectory())) {
+      try (DirectoryStream<Path> files =
+          Files.newDirectoryStream(home.getStateDirectory(), PREFIX + "*" + SUFFIX)) {
+        for (Path file : files) {
+          StoredSelection stored = Json.parseValue(Files.readString(file), StoredSelection.class);
+          selections
+              .computeIfAbsent(stored.folder(), _ -> new ArrayList<>())
+              .add(
+                  new FormerSelection(
+                      new Selection(stored.include(), stored.exclude()),
+                      () -> Files.deleteIfExists(file)));
+        }
+      }
+    }
+    return selections;
+  }
+}
