@@ -9,6 +9,7 @@ import java.util.stream.Stream;
 import no.flette.core.FileId;
 import no.flette.core.FileMove;
 import no.flette.core.FileState;
+import no.flette.core.Item;
 import no.flette.core.MoveRules;
 import no.flette.core.PathKeys;
 import no.flette.device.index.Entry;
@@ -72,7 +73,7 @@ record ReusedDirectories(EngineState state, FolderIndex index) {
     for (String ancestor : ancestors) {
       LocalFile row = index.getEntry(ancestor).getMain();
       PathTask task = state.table().findTask(ancestor);
-      if (row == null || !row.isDirectory() || row.isRemoved() || row.hasUnknownBase()) {
+      if (row == null || !row.isDirectory() || row.isRemoved() || isNewDirectory(row)) {
         continue;
       }
       if (task != null
@@ -102,6 +103,12 @@ record ReusedDirectories(EngineState state, FolderIndex index) {
     }
   }
 
+  /** A directory that replaces a file is new too, and its base is that file's pending delete. */
+  private static boolean isNewDirectory(LocalFile row) {
+    return row.hasUnknownBase()
+        || (row.version() != null && !(row.version().item() instanceof Item.Directory));
+  }
+
   private void markNew(String path, LocalFile directory, long generation) {
     state
         .table()
@@ -125,7 +132,7 @@ record ReusedDirectories(EngineState state, FolderIndex index) {
       if (task != null
           && task.change != null
           && entry.isLocalDirectory()
-          && Objects.requireNonNull(entry.local()).hasUnknownBase()) {
+          && isNewDirectory(Objects.requireNonNull(entry.local()))) {
         // The directory may itself wait for the moves or, if it was removed, for this entry.
         if (task.isStalled()
             || task.isWaitingFor(WaitCondition.CHILD_CHANGES)
