@@ -230,16 +230,26 @@ final class RecordedEditor {
     write.isOptional |= isShownAtNewPath(seen.key());
     if (seen.role() == Role.CONFLICT_COPY) {
       write.isCopyDelete = true;
-      ShownVersion main =
-          workstation.wasOpenSince(seen.key().path(), Long.MAX_VALUE - 1)
-              ? null
-              : workstation.reader.findVersion(seen.key().path());
+      ShownVersion main = findMainFile(seen.key().path());
       write.isOptional |= isRacing || (main != null && main.key().equals(seen.key()));
       if (main != null) {
         recordWrite(main.key(), List.of(main.key())).isOptional = true;
       }
     }
     return write;
+  }
+
+  /** The device may have applied a colleague's rename to the main file, but not yet to its copy. */
+  private @Nullable ShownVersion findMainFile(String ownerPath) throws IOException {
+    for (String path : context.history.renames.listNewPaths(ownerPath, workstation.name)) {
+      if (RenameGraph.hasSameExtension(path, ownerPath)
+          && workstation.disk.statPath(path) != null) {
+        return workstation.wasOpenSince(path, Long.MAX_VALUE - 1)
+            ? null
+            : workstation.reader.findVersion(path);
+      }
+    }
+    return null;
   }
 
   /**
