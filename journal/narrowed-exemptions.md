@@ -7,7 +7,7 @@ A model traced the failing seeds of 9c818263, and read each exemption. Each chan
 
 | Exemption | Now |
 |---|---|
-| Any edit of the old path excused the loss of a renamed version | Removed from the simulator. The promise checker requires an edit of that name which the delete had not seen. |
+| Any edit of the old path excused the loss of a renamed version | Only an edit that the delete had not seen, at the rename's target. Removing it failed seed 31923 of e8c020f3: the merged state is the same as if the edit had replaced the version. |
 | A deleted conflict copy could return after any rename of its file | Only at its owner's new name, and only after another user's delete of the file. |
 | The base of a renamed edit could return | Removed. |
 | One invalid ignore rule excused every move and wait of the run | Only a directory's rename, on a device that reports the rule: [an open bug](rename-with-invalid-rules.md). |

@@ -4,6 +4,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import no.flette.testkit.simulator.Violation.Invariant;
 
 /** Judges what a device shows against a {@link History}. Each check throws a {@link Violation}. */
@@ -145,7 +146,9 @@ final class Oracle {
         return true;
       }
       for (Write child : alias.possibleChildren) {
-        if ((alias.equals(write) || canFollowRename(child, write))
+        if ((alias.equals(write)
+                || canFollowRename(child, write)
+                || survivesAsEdit(write, child, shown))
             && isAccountedFor(child, shown, visited)) {
           return true;
         }
@@ -168,6 +171,32 @@ final class Oracle {
         && (newName == null
             || !newName.isAcknowledged()
             || !RenameGraph.listAliases(version).contains(newName));
+  }
+
+  /**
+   * A renamed file needs no protection from {@code delete} if another version of it, which the
+   * delete has not replaced, is at the new name. The merged state is the same as if that had
+   * replaced it.
+   */
+  private boolean survivesAsEdit(Write target, Write delete, Set<VersionKey> shown) {
+    RenameGraph.Rename rename = target.rename;
+    return rename != null
+        && history.getWrites(rename.source).stream()
+            .filter(edit -> !edit.isDelete() && !delete.hasCertainAncestor(edit))
+            .filter(edit -> !target.renameSources.contains(edit))
+            .flatMap(edit ->
+                RenameGraph.computeClosure(
+                    edit,
+                    write ->
+                        Stream.concat(
+                            write.possibleChildren.stream(), write.renameTargets.stream()))
+                    .stream())
+            .anyMatch(edit ->
+                shown.stream()
+                    .anyMatch(key ->
+                        !key.path().equals(rename.source)
+                            && isShownAs(edit, key)
+                            && history.renames.canAppearAt(target, key.path())));
   }
 
   private boolean isShownAs(Write version, VersionKey key) {

@@ -122,12 +122,14 @@ class RenameOracleTest {
   }
 
   @Test
-  void renamedVersionMustSurviveADeleteBesideAnotherVersion() {
+  void renamedVersionMayLoseToADeleteOnlyIfAnotherVersionIsAtItsNewName() {
     history.addWrite("z", new VersionKey(PATH, 2), List.of());
     renamePath("x", PATH, "b.dwg");
     changeOriginal("y", Write.NO_CONTENT);
-    assertAccepted(new VersionKey("b.dwg", 1), new VersionKey("b.dwg", 2));
-    assertRejected(Invariant.P5_VISIBLE, new VersionKey("b.dwg", 2));
+    assertAccepted(new VersionKey("b.dwg", 2));
+    assertRejected(Invariant.P5_VISIBLE, new VersionKey(PATH, 2));
+    renameFile("z", new VersionKey(PATH, 2), "c.txt");
+    assertRejected(Invariant.P5_VISIBLE, new VersionKey("c.txt", 2));
   }
 
   @Test
