@@ -28,6 +28,7 @@ import no.flette.platform.Errors;
 import no.flette.platform.fs.FileHandle;
 import no.flette.platform.fs.FileStat;
 import no.flette.platform.fs.FileSystem;
+import no.flette.platform.fs.InvalidLinkTargetException;
 import no.flette.platform.fs.PartialSyncException;
 import org.jspecify.annotations.Nullable;
 
@@ -76,7 +77,9 @@ public final class CaptureReader {
       } catch (NoSuchFileException _) {
         captures.add(new DiskState.Unsettled(RACE_RETRY_DELAY));
       } catch (IOException e) {
-        captures.add(new DiskState.Unreadable(Errors.describeError(e), true));
+        captures.add(
+            new DiskState.Unreadable(
+                Errors.describeError(e), !(e instanceof InvalidLinkTargetException)));
       }
     }
     reader.syncHashedFiles(requests, captures);

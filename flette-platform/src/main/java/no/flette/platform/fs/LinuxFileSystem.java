@@ -4,7 +4,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
-import java.nio.file.FileSystemException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -121,8 +120,7 @@ final class LinuxFileSystem implements FileSystem {
                     directory, name, buffer.address(), NativeBuffers.MAX_PATH_BYTES));
     String target = PathRules.decodeUtf8(buffer.getStringBytes(0, (int) length));
     if (target == null) {
-      throw new FileSystemException(
-          root.resolvePath(path), null, "the link target is not valid UTF-8");
+      throw new InvalidLinkTargetException(root.resolvePath(path));
     }
     return target;
   }

@@ -63,6 +63,15 @@ class BlockedWorkCommandTest extends SharedGridTest {
     grid.syncDevices(OWNER);
   }
 
+  @Test
+  void linkTargetThatIsNotValidUnicodeIsOnlyListed() throws Exception {
+    runShell("ln -s \"$(printf 'plan-\\345.txt')\" link");
+    assertThat(runAsOwner("wait", "--until", "acknowledged", "--timeout", "60")).isZero();
+    assertThat(grid.runCommand(OWNER, "status")).contains("not valid UTF-8");
+    Files.delete(ownerRoot.resolve("link"));
+    grid.syncDevices(OWNER);
+  }
+
   /** Java cannot name a file whose name is not valid UTF-8. */
   private void runShell(String command) throws Exception {
     assertThat(
