@@ -8,7 +8,6 @@ upgrade from 0.1.0.
 **Fix.** That version is a substitute for its base, so a merged edit or delete of the base replaces it. It is not published if its
 content is no longer live.
 
-**Cost.** The permissions are not carried over to the edit on other devices. A chmod and an edit that are both sealed before
-either is merged still conflict, and so does an edit whose base is two permission changes old.
+**Cost.** The permissions are not carried over to the edit on other devices. [Another entry](substitute-against-concurrent-edit.md) covers a chmod and an edit that are both sealed.
 
 **Test.** `PermissionChangeScenarioTest`; the regression case `chmod_against_edit`.

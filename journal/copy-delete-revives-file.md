@@ -12,8 +12,7 @@ looks for its vanished copies.
 
 **Rejected:** A plain delete with a repair afterwards needs the first device to stay online, and loses a version if it does not.
 
-**Cost:** One `stat` per copy and save; a flag in the index and a dot in the log. An extra conflict or version remains if both
-devices seal before either has merged the other's record, or if the colleague both resolved and edited: the merged state does not
-tell that from the opposite choice. It loses nothing.
+**Cost:** One `stat` per copy and save; a flag in the index and a dot in the log. [Another entry](substitute-against-concurrent-edit.md) covers the
+races that remained.
 
 **Test:** `CopyChangeScenarioTest`.

@@ -11,6 +11,6 @@ not wait for the catch-up.
 **Fix:** An edit that was saved during an absence waits for the logs of the reachable servers.
 
 **Cost:** Up to 10 s for such an edit behind a backlog. If both devices seal before either has merged the other's record, the
-conflict remains; it loses nothing.
+renamer [deletes its version](substitute-against-concurrent-edit.md).
 
 **Test:** `MissingRenameScenarioTest.editReplacesAVersionThatARenameHasRepublished`, `replaced_version_returns_as_conflict.py`.

@@ -3,6 +3,7 @@ package no.flette.device.engine;
 import java.util.List;
 import java.util.Objects;
 import no.flette.core.CommittedSegment;
+import no.flette.core.Dot;
 import no.flette.core.DotSet;
 import no.flette.core.KeptSave;
 import no.flette.core.LogRecord;
@@ -21,9 +22,26 @@ record ConcurrentChoices(PathTable table, FolderIndex index) {
   void observeSegment(CommittedSegment committed) {
     for (LogRecord record : committed.segment().records()) {
       KeptSave save = record.lineage().keptSave();
-      if (save != null) {
+      Dot originalDot = record.lineage().originalDot();
+      if (originalDot != null) {
+        observeRepublication(record.getWrittenPath(), originalDot);
+      } else if (save != null) {
         observeChoice(record, save, new SegmentMerge(committed, index.getKnowledge()));
       }
+    }
+  }
+
+  private void observeRepublication(String path, Dot originalDot) {
+    LocalFile main = index.getEntry(path).getMain();
+    Version shown = main == null ? null : main.version();
+    if (main != null
+        && shown != null
+        && main.isUnpublished()
+        && !main.isRemoved()
+        && main.base().equals(DotSet.of(originalDot))
+        && main.snapshot().hasContentOf(shown.item())
+        && !table.isSwapping(path)) {
+      table.setRow(path, main.markPublished());
     }
   }
 

@@ -2,6 +2,7 @@ package no.flette.testkit.scenario;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.util.HashSet;
 import java.util.Map;
@@ -107,6 +108,39 @@ class ConcurrentRepublicationScenarioTest extends BaseScenarioTest {
     }
 
     editAndRestart();
+  }
+
+  @Test
+  void returningRenamerDoesNotReviveAFileThatWasRepublishedAndDeleted() throws IOException {
+    writeAndSync(alpha, PATH, "original");
+    runFor(3);
+    setPaused(alpha, true);
+    alpha.getDisk().renamePath(PATH, "site.dwg");
+    beta.getDisk().deleteFile(PATH);
+    runFor(5);
+    // The renamer publishes its move, and loses its link before the republication.
+    Set<ByteString> headers = new HashSet<>();
+    cluster
+        .getWorld()
+        .getNetwork()
+        .addFrameObserver((sender, _, _, message) -> {
+          Request request = ((Frame) message).getRequest();
+          if (sender.equals(alpha.getNode())
+              && request.hasPrepare()
+              && headers.add(request.getPrepare().getHeader())
+              && headers.size() == 2) {
+            alpha.setIsolated(true);
+          }
+        });
+    setPaused(alpha, false);
+    runFor(60);
+    gamma.getDisk().deleteFile("site.dwg");
+    gamma.awaitAcknowledged();
+
+    alpha.setIsolated(false);
+    syncAfterDelay();
+
+    assertEverywhere(Map.of());
   }
 
   @Test
