@@ -262,7 +262,7 @@ final class InstallView implements InstallFacts {
       LocalFile file = Objects.requireNonNull(index.getEntry(path).local());
       if (copy != null
           && copy.change != null
-          && (file.isConflictCopyOf(target.base())
+          && (file.isConflictCopyOf(target.base(), target.version())
               || (file.isConflictCopy() && file.isRemoved()))) {
         return Optional.of(path);
       }

@@ -126,7 +126,9 @@ final class SwapSteps {
       SaveTrace.JOURNALED.recordStage(context, intent.path());
       for (Entry copy : recorder.listConflictCopies(intent)) {
         LocalFile file = Objects.requireNonNull(copy.local());
-        boolean isPromoted = intent.next() != null && file.isConflictCopyOf(intent.next().base());
+        boolean isPromoted =
+            intent.next() != null
+                && file.isConflictCopyOf(intent.next().base(), intent.next().version());
         conflictCopies
             .computeIfAbsent(intent.path(), _ -> new ArrayList<>())
             .add(

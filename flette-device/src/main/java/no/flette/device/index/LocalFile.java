@@ -165,9 +165,14 @@ public record LocalFile(
     return copy != null && !copy.isIncoming();
   }
 
-  /** Returns whether this is a conflict copy that shows some of {@code dots}. */
-  public boolean isConflictCopyOf(DotSet dots) {
-    return isConflictCopy() && !base.computeDifference(dots).equals(base);
+  /**
+   * Returns whether this is a conflict copy that shows some of {@code dots}, or the content that
+   * {@code kept} publishes again.
+   */
+  public boolean isConflictCopyOf(DotSet dots, @Nullable Version kept) {
+    return isConflictCopy()
+        && (!base.computeDifference(dots).equals(base)
+            || (kept != null && snapshot.hasContentOf(kept.item())));
   }
 
   public LocalFile withSnapshot(Snapshot newSnapshot) {

@@ -112,6 +112,28 @@ class CopyChangeScenarioTest extends BaseHistoryScenarioTest {
     assertEverywhere(Map.of(PATH, keptText));
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void slowUploadOfAnEditedCopyStillConflictsWithTheOppositeChoice(boolean isStopped)
+      throws IOException {
+    if (isStopped) {
+      alpha.getNode().crashNode();
+    } else {
+      setPaused(alpha, true);
+    }
+    alpha.getDisk().writeFile(findPath(alpha, "from beta"), createRandomBytes(3 << 20, 1));
+    beta.getDisk().deleteFile(findPath(beta, "from alpha"));
+    runFor(5);
+
+    cluster.getWorld().getNetwork().limitUplink(alpha.getNode(), 1 << 20);
+    cluster.startAll();
+    setPaused(alpha, false);
+    syncAfterDelay();
+
+    assertThat(gamma.listConflicts()).hasSize(1);
+    assertThat(alpha.readText(PATH)).isEqualTo("from alpha");
+  }
+
   @Test
   void touchedCopyWithAnIgnoredNameIsRemoved() throws IOException {
     writeAndSync(alpha, ".fletteignore", "*.conflict-*\n");
