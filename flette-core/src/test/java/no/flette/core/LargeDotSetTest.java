@@ -68,16 +68,20 @@ class LargeDotSetTest {
     DotSet base = DotSet.ofIntervals(intervals);
     DotSet knowledge = DotSet.ofIntervals(intervals);
     ThreadMXBean threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
+    long[] missingCounts = new long[mergeCount];
     long startBytes = threads.getCurrentThreadAllocatedBytes();
-    for (Interval interval : intervals.subList(0, mergeCount)) {
+    for (int index = 0; index < mergeCount; index++) {
+      Interval interval = intervals.get(index);
       DotSet context = base.computeUnion(DotSet.ofRange(interval.replicaId(), 301, 302));
       knowledge = knowledge.computeUnion(DotSet.ofRange(interval.replicaId(), 301, 301));
-      assertThat(context.computeDifference(knowledge).countDots()).isEqualTo(1);
+      missingCounts[index] = context.computeDifference(knowledge).countDots();
     }
+    // The first assertion in a JVM loads classes, which must not count.
+    long allocatedBytes = threads.getCurrentThreadAllocatedBytes() - startBytes;
 
+    assertThat(missingCounts).containsOnly(1);
     // One copy would take 10 bytes per replica.
-    assertThat((threads.getCurrentThreadAllocatedBytes() - startBytes) / mergeCount)
-        .isLessThan(replicaCount / 2);
+    assertThat(allocatedBytes / mergeCount).isLessThan(replicaCount / 2);
   }
 
   /** A segment's context refers to the intervals of its base vector by these indexes. */
