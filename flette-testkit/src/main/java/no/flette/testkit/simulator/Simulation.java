@@ -70,7 +70,7 @@ public final class Simulation {
     Throwable failure = null;
     try {
       simulation.runPhases();
-    } catch (IOException | RuntimeException | AssertionError e) {
+    } catch (IOException | RuntimeException | AssertionError | StackOverflowError e) {
       failure = e;
       context.workstations.forEach(Workstation::printState);
     }
