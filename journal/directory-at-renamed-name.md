@@ -9,7 +9,8 @@ until the new name is published, which takes as long as its upload, or as it sta
 **Cause.** A new directory takes over the row of the file that it replaces. The row then has no inode number that leads to the new
 name, so neither the directory nor its later delete waited for that.
 
-**Fix.** `RenameCandidates.listReplacedFileTargets` finds the new name from the source that the scan recorded.
+**Fix.** `RenameCandidates.listReplacedFileTargets` finds the new name from the source that the scan recorded. The directory also
+waits for its acknowledgement, because the commits of two lanes can arrive in either order; a row of `ReconcilerTest` has that.
 
 **Cost.** Such a directory and the files in it wait up to 30 s. The source is in memory, so a restart in between ends the wait.
 

@@ -103,6 +103,10 @@ final class PublishRules {
       return new Step.Wait(
           WaitCondition.NEW_NAME, List.of(target.get()), DeleteRules.RENAME_POLL_INTERVAL, null);
     }
+    // The commits of two lanes can arrive in either order.
+    if (file != null && file.isDirectory() && facts.isSuccessorUnacknowledged()) {
+      return new Step.Wait(WaitCondition.UPLOAD_RETRY, DeleteRules.RENAME_POLL_INTERVAL);
+    }
     // The log may have a republication of the base, or show that the file needs no substitute.
     if (file != null
         && (file.replacesCopies()

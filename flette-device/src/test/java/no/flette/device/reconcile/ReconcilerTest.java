@@ -62,6 +62,7 @@ class ReconcilerTest {
           removed absent before-barrier | Wait DETECTION_BARRIER
           stored young renamed-predecessor | Wait NEW_NAME
           stored renamed-predecessor | Seal
+          directory stored successor-committed | Wait UPLOAD_RETRY
           edited offline | Spool
           edited offline bulk | Spool
           edited offline offered| Wait WRITABLE_FOLDER
