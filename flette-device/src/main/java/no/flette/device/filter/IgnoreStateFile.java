@@ -8,7 +8,6 @@ import java.util.Arrays;
 import no.flette.core.Hash;
 import no.flette.core.PathKeys;
 import no.flette.device.index.IgnoreTable;
-import no.flette.device.work.Backoff;
 import no.flette.platform.Errors;
 import no.flette.platform.Lane;
 import no.flette.platform.Scheduler;
@@ -24,6 +23,7 @@ import org.slf4j.LoggerFactory;
 public final class IgnoreStateFile {
   private static final String PATH = PathKeys.METADATA_DIRECTORY + "/ignored-v1";
   private static final Duration WRITE_DELAY = Duration.ofMillis(50);
+  private static final Duration RETRY_DELAY = Duration.ofSeconds(5);
 
   private final Scheduler scheduler;
   private final FileSystem fileSystem;
@@ -62,7 +62,7 @@ public final class IgnoreStateFile {
     if (!isWriting) {
       isWriting = true;
       scheduler.scheduleTask(
-          failureCount == 0 ? WRITE_DELAY : Backoff.getDelay(failureCount), this::writeRows);
+          failureCount == 0 ? WRITE_DELAY : RETRY_DELAY, this::writeRows);
     }
   }
 
