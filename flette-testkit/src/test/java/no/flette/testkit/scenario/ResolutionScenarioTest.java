@@ -134,6 +134,7 @@ class ResolutionScenarioTest extends BaseHistoryScenarioTest {
   void resolutionAtAnIgnoredPathIsRefused() throws IOException {
     createConflict(PATH);
     writeAndSync(beta, ".fletteignore", "*.dwg\n");
+    runFor(1); // The read that follows an install counts as queued.
 
     assertThatThrownBy(() -> resolveConflict(alpha, PATH, PATH)).hasMessageContaining("ignored");
 
