@@ -17,8 +17,7 @@ replacement time. A file beyond the retention is published again if this device'
 its path while fewer than 10 servers are up. Moving it inside the swap removes the evidence that crash recovery reads.
 
 **Cost:** A barrier, and a pass over the index if any path is unsettled, every 3.75 days at the default retention. After an
-absence of 26 to 30 days, or in the first minutes after an upgrade, files are kept although the history has them. The bound relies
-on the device's clock, and misses a retention that was lowered and raised again during the absence. One new index row and one
+absence of 26 to 30 days, or in the first minutes after an upgrade, files are kept although the history has them. One new index row and one
 flag.
 
 **Test:** `LastCopyScenarioTest`, `renamed_conflict_after_retention.py`, `renamed_version_with_sibling.py`.

@@ -36,7 +36,7 @@ final class LogReceiver implements FolderLog.Listener {
     this.hiddenSaves = new HiddenSaves(context, engine, rebuild);
     this.index = context.index();
     this.postponed = new PostponedInstalls(context, engine);
-    this.merger = new CheckpointMerger(context, this::installCheckpoint);
+    this.merger = new CheckpointMerger(context, engine::reportTruncation, this::installCheckpoint);
   }
 
   @Override

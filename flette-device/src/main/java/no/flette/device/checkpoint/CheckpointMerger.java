@@ -36,14 +36,25 @@ import org.slf4j.LoggerFactory;
  */
 public final class CheckpointMerger {
 
+  public interface TruncationListener {
+    /**
+     * Reports the dots whose segments the servers may have dropped.
+     *
+     * @param hasMissedChanges whether the index has versions, and lacked some of {@code baseDots}
+     */
+    void reportTruncation(DotSet baseDots, boolean hasMissedChanges);
+  }
+
   private static final int SLICE_ENTRY_COUNT = 256;
   private static final int DECODED_PAGE_COUNT = 3;
+  private static final Duration BASE_LISTING_TIMEOUT = Duration.ofSeconds(3);
 
   private final FolderContext context;
   private final Scheduler scheduler;
   private final FolderIndex index;
   private final StagedCheckpoint staged;
 
+  private final TruncationListener onTruncation;
   private final Consumer<List<String>> onMerged;
 
   // The progress of the latest download, which a retry of the same checkpoint continues.
@@ -55,11 +66,14 @@ public final class CheckpointMerger {
   /**
    * Creates an idle merger.
    *
+   * @param onTruncation runs before each merge
    * @param onMerged receives the paths of the {@link MergedSaves} after each merge, and must finish
    *     it in the {@code MergeGate}. Installing during the application would compete with it for
    *     the event loop, and so prolong the time in which nothing is sealed.
    */
-  public CheckpointMerger(FolderContext context, Consumer<List<String>> onMerged) {
+  public CheckpointMerger(
+      FolderContext context, TruncationListener onTruncation, Consumer<List<String>> onMerged) {
+    this.onTruncation = onTruncation;
     this.context = context;
     this.scheduler = context.getScheduler();
     this.index = context.index();
@@ -87,10 +101,15 @@ public final class CheckpointMerger {
       lastStagedPath = "";
     }
     remainingEntryCount = reader.getCheckpoint().entryCount();
+    DotSet knowledge = index.getKnowledge();
+    CompletableFuture<DotSet> truncation = findBaseDots(reader.getVector());
     return trackMerge(
         reader
             .readPages(stagedPageCount, lastStagedPath, this::stagePage)
-            .thenCompose(_ -> {
+            .thenCompose(_ -> truncation)
+            .thenCompose(baseDots -> {
+              onTruncation.reportTruncation(
+                  baseDots, !knowledge.isEmpty() && !knowledge.containsAll(baseDots));
               stagedId = null;
               staged.startMerge(reader.getVector(), reader.getPageCount());
               return new Application().startMerge();
@@ -105,6 +124,21 @@ public final class CheckpointMerger {
 
   public long getRemainingEntryCount() {
     return Math.max(0, remainingEntryCount);
+  }
+
+  /** Completes with the dots of the base checkpoints or, without an answer, with {@code bound}. */
+  private CompletableFuture<DotSet> findBaseDots(DotSet bound) {
+    CompletableFuture<DotSet> result = new CompletableFuture<>();
+    scheduler.scheduleTask(BASE_LISTING_TIMEOUT, () -> result.complete(bound));
+    scheduler.observeFuture(
+        context.log().listBaseCheckpoints(),
+        bases ->
+            result.complete(
+                bases.stream()
+                    .map(CheckpointReader::getVector)
+                    .reduce(DotSet.EMPTY, DotSet::computeUnion)),
+        _ -> result.complete(bound));
+    return result;
   }
 
   private CompletableFuture<Void> trackMerge(CompletableFuture<Void> merge) {

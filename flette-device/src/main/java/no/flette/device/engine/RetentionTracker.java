@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import no.flette.core.Dot;
 import no.flette.core.DotSet;
@@ -23,6 +24,9 @@ import org.jspecify.annotations.Nullable;
  * Decides whether the grid still has the bytes of a local file (I8). The servers keep a version for
  * the retention after its replacement, so this needs a lower bound of that time. Periodic checks
  * provide it: a version that is live after a barrier is replaced later than that barrier began.
+ *
+ * <p>Neither the clock nor the retention is known for the time of an absence. The servers collect
+ * nothing before they have truncated the log, so {@link #reportTruncation} covers that time.
  */
 final class RetentionTracker {
   private static final int CHECKS_PER_RETENTION = 8;
@@ -42,6 +46,12 @@ final class RetentionTracker {
 
   private long storedMillis;
 
+  /** Includes the dots that were below a base checkpoint when this index merged them. */
+  private DotSet truncatedDots;
+
+  /** A check that overlaps an adjustment of the groups is repeated. */
+  private int adjustmentCount;
+
   /**
    * Without a disconnection or a suspend since the last barrier, the feeds have kept the index
    * current.
@@ -51,6 +61,7 @@ final class RetentionTracker {
   RetentionTracker(FolderContext context) {
     this.context = context;
     this.index = context.index();
+    this.truncatedDots = index.getCommitStore().getCheckpointDots();
     this.groups = index.getJournal().listReplacedDots();
     if (groups.isEmpty()) {
       // An index of an earlier release may have merged its last segment at any time.
@@ -78,21 +89,52 @@ final class RetentionTracker {
     needsBarrier = true;
   }
 
+  /**
+   * Reports the base checkpoints before a merge. If that has changes below them, what those replace
+   * may be collected, however recent the last check seems.
+   */
+  void reportTruncation(DotSet baseDots, boolean hasMissedChanges) {
+    truncatedDots = truncatedDots.computeUnion(baseDots);
+    if (hasMissedChanges) {
+      needsBarrier = true;
+      expireGroups();
+    }
+  }
+
+  private void expireGroups() {
+    adjustGroups(group -> new ReplacedDots(0, 0, group.dots()));
+  }
+
+  private void adjustGroups(UnaryOperator<ReplacedDots> adjustment) {
+    List<ReplacedDots> adjusted = groups.stream().map(adjustment).toList();
+    if (!adjusted.equals(groups)) {
+      adjustmentCount++;
+      groups = adjusted;
+      index.getJournal().putReplacedDots(adjusted);
+    }
+  }
+
   private boolean isWithinRetention(LocalFile file) {
     Version version = file.version();
     if (version == null) {
-      // The checks do not cover the time before a rebuild, and a version is younger than its mtime.
+      // The checks do not cover the time before a rebuild, and a copy can have any mtime.
       long modifiedMillis = TimeUnit.NANOSECONDS.toMillis(file.snapshot().stat().modifiedNanos());
       long ageMillis = getWallMillis() - modifiedMillis;
-      return !file.isWithheld() && ageMillis >= 0 && ageMillis < getRetentionMillis();
+      return !file.isWithheld()
+          && truncatedDots.intersect(file.base()).isEmpty()
+          && ageMillis >= 0
+          && ageMillis < getRetentionMillis();
     }
     ReplacedDots group =
         groups.stream()
             .filter(candidate -> candidate.dots().containsDot(version.dot()))
             .findFirst()
             .orElse(groups.getLast());
-    return getWallMillis() - Math.max(group.afterMillis(), version.timeMillis())
-        < Math.min(group.retentionMillis(), getRetentionMillis());
+    long retentionMillis = Math.min(group.retentionMillis(), getRetentionMillis());
+    // A check in the future shows that the clock was set back.
+    return retentionMillis > 0
+        && group.afterMillis() <= getWallMillis() + MAX_POLL_MILLIS
+        && getWallMillis() - Math.max(group.afterMillis(), version.timeMillis()) < retentionMillis;
   }
 
   private boolean isLive(String ownerPath, LocalFile file) {
@@ -119,7 +161,17 @@ final class RetentionTracker {
         .scheduleTask(
             Duration.ofMillis(delayMillis),
             () -> {
-              needsBarrier |= Math.abs(getWallMillis() - dueMillis) > delayMillis;
+              long stepMillis = getWallMillis() - dueMillis;
+              needsBarrier |= Math.abs(stepMillis) > delayMillis;
+              if (stepMillis < -delayMillis) {
+                expireGroups();
+              }
+              // Raising the retention again brings no history back.
+              adjustGroups(group ->
+                  new ReplacedDots(
+                      group.afterMillis(),
+                      Math.min(group.retentionMillis(), getRetentionMillis()),
+                      group.dots()));
               checkIfDue();
             });
   }
@@ -131,6 +183,7 @@ final class RetentionTracker {
       return;
     }
     List<Dot> replaced = new ArrayList<>();
+    int previousAdjustmentCount = adjustmentCount;
     CompletableFuture<Void> merged =
         needsBarrier || context.log().getUnmergedRecordCount() > 0 || index.isMergingCheckpoint()
             ? context.log().awaitBarrier()
@@ -144,7 +197,11 @@ final class RetentionTracker {
                         context.getScheduler()::executeDeferred,
                         () -> index.getCount(Counter.UNSETTLED) > 0,
                         entry -> addIfReplaced(entry, replaced)))
-            .thenRun(() -> recordCheck(DotSet.ofDots(replaced), next));
+            .thenRun(() -> {
+              if (adjustmentCount == previousAdjustmentCount) {
+                recordCheck(DotSet.ofDots(replaced), next);
+              }
+            });
     context
         .getScheduler()
         .observeFuture(

@@ -10,6 +10,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import no.flette.device.filter.PathWarning;
+import no.flette.grid.FolderId;
 import no.flette.platform.fs.FileHandle;
 import no.flette.platform.fs.FileStat;
 import no.flette.platform.fs.FileSystem;
@@ -52,6 +53,79 @@ class LastCopyScenarioTest extends BaseHistoryScenarioTest {
     gamma.getDisk().deleteRecursively(".flette/discarded");
     runFor(15);
     assertThat(gamma.getFolderStatus().warningCount()).isZero();
+  }
+
+  @Test
+  void collectedVersionIsKeptAlthoughTheClockWasSetBack() throws IOException {
+    startShortRetentionCluster();
+    writeAndSync(alpha, "plan", "only copy");
+    runFor(5);
+    gamma.getNode().crashNode();
+    alpha.getDisk().deleteFile("plan");
+    runFor(COLLECTION_SECONDS);
+    gamma.getNode().shiftWallClock(Duration.ofSeconds(-COLLECTION_SECONDS));
+    gamma.startProcess();
+
+    assertEverywhere(Map.of());
+    runFor(2);
+    assertThat(readDiscardedTexts(gamma)).containsExactly("only copy");
+  }
+
+  @Test
+  void versionThatATemporaryRetentionCollectedDuringAnAbsenceIsKept() throws IOException {
+    writeAndSync(alpha, "plan", "only copy");
+    runFor(5);
+    gamma.getNode().crashNode();
+    alpha.getDisk().deleteFile("plan");
+    collectWithTemporaryRetention();
+    gamma.startProcess();
+
+    assertEverywhere(Map.of());
+    runFor(2);
+    assertThat(readDiscardedTexts(gamma)).containsExactly("only copy");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void openDocumentIsKeptAfterAChangeOfTheClockOrTheRetention(boolean isClockSetBack)
+      throws IOException {
+    if (isClockSetBack) {
+      startShortRetentionCluster();
+    }
+    writeAndSync(alpha, "plan.odt", "old");
+    gamma.writeText(".~lock.plan.odt#", "lock");
+    runFor(2);
+    alpha.writeText("plan.odt", "new");
+    if (isClockSetBack) {
+      runFor(COLLECTION_SECONDS);
+      gamma.getNode().shiftWallClock(Duration.ofSeconds(-COLLECTION_SECONDS));
+      runFor(2);
+    } else {
+      collectWithTemporaryRetention();
+    }
+    gamma.getDisk().deleteFile(".~lock.plan.odt#");
+    runFor(2);
+
+    assertEverywhere(Map.of("plan.odt", "new"));
+    runFor(2);
+    assertThat(readDiscardedTexts(gamma)).containsExactly("old");
+  }
+
+  @Test
+  void collectedVersionIsKeptAfterACopyWithoutTimestamps() throws IOException {
+    startShortRetentionCluster();
+    writeFiles(alpha, Map.of("plan", "only copy", "kept", "kept"));
+    runFor(5);
+    gamma.getNode().wipeStores();
+    alpha.getDisk().deleteFile("plan");
+    runFor(COLLECTION_SECONDS);
+    gamma.writeText("plan", "only copy");
+    runFor(1);
+    gamma.startProcess();
+
+    assertEverywhere(Map.of("kept", "kept"));
+    runFor(2);
+    assertThat(readDiscardedTexts(gamma)).containsExactly("only copy");
   }
 
   @Test
@@ -235,6 +309,14 @@ class LastCopyScenarioTest extends BaseHistoryScenarioTest {
 
     assertConflictEverywhere("plan", "second", "from beta");
     assertThat(beta.listOrphanPaths()).isEmpty();
+  }
+
+  private void collectWithTemporaryRetention() throws IOException {
+    FolderId folderId = cluster.getInitialMembership().listFolders().getFirst().id();
+    changeMembership(edit -> edit.setRetention(folderId, RETENTION));
+    runFor(4 * COLLECTION_SECONDS);
+    changeMembership(edit -> edit.setRetention(folderId, SimulatedCluster.DEFAULT_RETENTION));
+    runFor(15);
   }
 
   private void startShortRetentionCluster() throws IOException {
