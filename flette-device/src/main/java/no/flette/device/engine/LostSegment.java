@@ -1,6 +1,9 @@
 package no.flette.device.engine;
 
+import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import no.flette.core.DotSet;
 import no.flette.core.FileMove;
@@ -17,7 +20,6 @@ import no.flette.device.index.SpooledFile;
 import no.flette.device.publish.Spool;
 import no.flette.device.work.Backoff;
 import no.flette.device.work.FolderContext;
-import no.flette.device.work.Generations;
 import no.flette.platform.Futures;
 import no.flette.platform.Lane;
 import no.flette.platform.Scheduler;
@@ -38,6 +40,8 @@ record LostSegment(
     AutomaticBackups backups,
     DotSet dots,
     OutboxCommit commit) {
+  private static final Duration POLL_INTERVAL = Duration.ofMillis(250);
+
   /** The index has forgotten what a deleted file was. This matches nothing on disk. */
   private static final Snapshot UNKNOWN_FILE =
       new Snapshot(
@@ -57,31 +61,48 @@ record LostSegment(
     List<String> paths =
         context.index().getKnowledge().containsAll(dots) ? commit.paths() : List.of();
     CompletableFuture<Void> result = new CompletableFuture<>();
-    republishIdlePaths(paths, 0, result);
+    republishIdlePaths(paths, new HashMap<>(), result);
     return result;
   }
 
-  /** Repeats, because a swap owns its row, and a blocked path ends its wait without a commit. */
-  private void republishIdlePaths(List<String> paths, int attempt, CompletableFuture<Void> result) {
+  /**
+   * Repeats, because a swap owns its row. Awaits only these paths, because the changes of others
+   * can wait for this commit to leave the outbox.
+   */
+  private void republishIdlePaths(
+      List<String> paths, Map<String, LocalChange> changesByPath, CompletableFuture<Void> result) {
     List<String> swapping = paths.stream().filter(table::isSwapping).toList();
     List<CompletableFuture<Void>> discards =
         paths.stream().filter(path -> !table.isSwapping(path)).map(this::republishPath).toList();
-    context
-        .getScheduler()
-        .observeFuture(
-            Futures.awaitAll(discards)
-                .thenCompose(_ -> context.generations().awaitWork(Generations.Kind.PUBLICATION)),
-            _ -> {
-              if (swapping.isEmpty() && commit.paths().stream().noneMatch(this::hasLostVersion)) {
-                result.complete(null);
-              } else {
-                context
-                    .getScheduler()
-                    .scheduleTask(
-                        Backoff.getDelay(attempt),
-                        () -> republishIdlePaths(swapping, attempt + 1, result));
-              }
-            });
+    for (String path : paths) {
+      PathTask task = table.findTask(path);
+      if (task != null && task.change != null) {
+        changesByPath.put(path, task.change);
+      }
+    }
+    Scheduler scheduler = context.getScheduler();
+    scheduler.observeFuture(
+        Futures.awaitAll(discards),
+        _ -> {
+          changesByPath.entrySet().removeIf(entry -> !isPending(entry.getKey(), entry.getValue()));
+          if (swapping.isEmpty()
+              && changesByPath.isEmpty()
+              && commit.paths().stream().noneMatch(this::awaitsReplacement)) {
+            result.complete(null);
+          } else {
+            scheduler.scheduleTask(
+                POLL_INTERVAL, () -> republishIdlePaths(swapping, changesByPath, result));
+          }
+        });
+  }
+
+  private boolean isPending(String path, LocalChange change) {
+    PathTask task = table.findTask(path);
+    return task != null && change.equals(task.change) && !task.isExempt;
+  }
+
+  private boolean awaitsReplacement(String path) {
+    return hasLostVersion(path) || context.index().getEntry(path).hasUnpublishedMove();
   }
 
   /** Completes when the spool has released the path's saves that are not published again. */

@@ -1,7 +1,12 @@
 package no.flette.testkit.scenario;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import java.io.IOException;
+import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicBoolean;
+import no.flette.grid.proto.Frame;
 import no.flette.simulation.FileSystemProfile;
 import no.flette.testkit.simulator.SimulatedServer;
 import org.junit.jupiter.api.Test;
@@ -37,6 +42,74 @@ class LostSegmentScenarioTest extends BaseScenarioTest {
 
     beta.awaitSynced();
     assertEverywhere(Map.of("old", "old", "plan", "plan"));
+  }
+
+  @Test
+  void spooledSaveThatAColleagueHasReplacedMovesToTheDiscardedFiles() throws IOException {
+    startCluster(1, 10, FileSystemProfile.LINUX);
+    writeAndSync(alpha, "old", "old");
+    setPaused(alpha, true);
+    for (String text : List.of("save 1", "save 2")) {
+      alpha.writeText("plan", text);
+      runFor(5);
+    }
+    AtomicBoolean hasCrashed = new AtomicBoolean();
+    cluster
+        .getWorld()
+        .getNetwork()
+        .addFrameObserver((sender, _, _, message) -> {
+          if (((Frame) message).getRequest().hasPutCommit() && !hasCrashed.getAndSet(true)) {
+            sender.setPaused(true);
+          }
+        });
+    setPaused(alpha, false);
+    waitUntil(() -> beta.listEntries().containsKey("plan"));
+    alpha.getNode().crashNode();
+    beta.writeText("plan", "from beta");
+    beta.awaitAcknowledged();
+    cluster.getServers().forEach(server -> server.getNode().wipeDisks());
+    cluster.startServers();
+    runFor(120);
+
+    // While 3 servers are down, alpha merges the edit, and cannot know that its segment is lost.
+    cluster.getServers().subList(0, 3).forEach(server -> server.getNode().crashNode());
+    alpha.startProcess();
+    runFor(30);
+    cluster.startServers();
+    runFor(120);
+
+    assertThat(alpha.getDisk().listRecursively().keySet())
+        .filteredOn(path -> path.matches("\\.flette/discarded/.*/plan"))
+        .map(alpha::readText)
+        .containsExactly("save 1");
+  }
+
+  @Test
+  void segmentThatAQueuedDeleteWaitsForIsPublishedAgain() throws IOException {
+    writeAndSync(alpha, "plan.dwg", "version 1");
+    runFor(5);
+    setPaused(alpha, true);
+    alpha.getDisk().renamePath("plan.dwg", "plan.bak");
+    runFor(5);
+    alpha.writeText("plan.dwg", "version 2");
+    runFor(5);
+    AtomicBoolean isCutOff = new AtomicBoolean();
+    cluster
+        .getWorld()
+        .getNetwork()
+        .addFrameObserver((_, _, _, message) -> {
+          if (((Frame) message).getRequest().hasPutCommit() && !isCutOff.getAndSet(true)) {
+            alpha.setIsolated(true);
+          }
+        });
+    setPaused(alpha, false);
+    waitUntil(isCutOff::get);
+    wipeServersSequentially();
+
+    alpha.setIsolated(false);
+    runFor(60);
+
+    assertEverywhere(Map.of("plan.bak", "version 1", "plan.dwg", "version 2"));
   }
 
   @Test
