@@ -64,7 +64,9 @@ public final class FolderEngine {
     this.state = runner.getState();
     this.table = state.table();
     this.ignoredTrees = new IgnoredTrees(context, state.deleteBurst());
-    this.renames = new RenameDetector(state, new RowMover(state, runner.getMovePublisher()));
+    this.renames =
+        new RenameDetector(
+            state, new RowMover(state, runner.getMovePublisher()), runner::interruptTransfers);
     this.republisher =
         new Republisher(context, search, runner.getMovePublisher().getVersionPublisher());
     this.followUps = new FollowUps(context, runner.getMovePublisher(), republisher);
@@ -373,6 +375,11 @@ public final class FolderEngine {
       new ObsoleteSubstitutes(context, runner.getMovePublisher().getVersionPublisher())
           .observeSegment(committed);
     }
+  }
+
+  /** Reports what the servers have truncated, before the merge of a checkpoint. */
+  public void reportTruncation(DotSet baseDots, boolean hasMissedChanges) {
+    state.retentionTracker().reportTruncation(baseDots, hasMissedChanges);
   }
 
   /** Reports a merged segment, after the installs of its paths were requested. */

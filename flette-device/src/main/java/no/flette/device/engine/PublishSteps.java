@@ -3,6 +3,7 @@ package no.flette.device.engine;
 import java.io.IOException;
 import java.nio.file.FileSystemException;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -41,6 +42,9 @@ final class PublishSteps {
   private final FolderIndex index;
   private final PathTable table;
   private final SpoolSteps spoolSteps;
+
+  /** Identifies the running upload of each path. The result of any other is dropped. */
+  private final Map<String, Object> attemptsByPath = new HashMap<>();
 
   // The steps that were decided for the batch that has just been read.
 
@@ -223,10 +227,16 @@ final class PublishSteps {
     for (List<UploadBatch.Source> group : groups.values()) {
       Set<String> pathsToSync = new LinkedHashSet<>();
       group.forEach(source -> addPathsToSync(getTask(source.path()), source, pathsToSync));
+      Object attempt = new Object();
+      group.forEach(source -> attemptsByPath.put(source.path(), attempt));
       boolean isRetry =
           group.stream().anyMatch(source -> getTask(source.path()).getChange().failureCount > 0);
       for (var results : UploadBatch.storeChanges(context, priority, group, pathsToSync, isRetry)) {
-        futures.add(results.thenAccept(list -> list.forEach(this::recordUpload)));
+        futures.add(
+            results.thenAccept(list ->
+                list.stream()
+                    .filter(result -> attemptsByPath.remove(result.path(), attempt))
+                    .forEach(this::recordUpload)));
       }
     }
     sources.clear();
@@ -249,6 +259,15 @@ final class PublishSteps {
       String directory = PathKeys.getParent(changed.path);
       pathsToSync.add(index.getDiskPath(directory));
       changed = table.findTask(directory);
+    }
+  }
+
+  /** Ends the running upload of {@code task}, if it has one. Its file is read again. */
+  void interruptUpload(PathTask task) {
+    if (attemptsByPath.remove(task.path) != null) {
+      task.getChange().setHint(new DiskState.Suspected(), context.getMonotonicNanos());
+      table.wakeDependents(task.path);
+      table.finishStep(task);
     }
   }
 

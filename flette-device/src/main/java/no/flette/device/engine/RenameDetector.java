@@ -11,6 +11,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 import no.flette.core.DotSet;
 import no.flette.core.Item;
@@ -58,6 +59,9 @@ final class RenameDetector {
 
   private static final Duration BUSY_POLL_INTERVAL = Duration.ofMillis(100);
 
+  /** A suspended save is not spooled, so a rename waits only this many polls for the servers. */
+  private static final int MAX_TRANSFER_POLL_COUNT = 3;
+
   /** One possible rename. It has a single source once the first probe has identified it. */
   private final class Rename {
     final String targetPath;
@@ -74,6 +78,7 @@ final class RenameDetector {
     boolean hasSettled;
     boolean isTargetAbsent;
     int failureCount;
+    int busyPollCount;
     RenameProbe.@Nullable Successor successor;
 
     Rename(
@@ -103,13 +108,16 @@ final class RenameDetector {
   private final FolderIndex index;
   private final PathTable table;
   private final RowMover rowMover;
+  private final Consumer<List<PathTask>> interruptTransfers;
   private final RecentInodes recentInodes;
   private final BatchQueue<Rename> probes;
 
   /** New directories that are no rename, until their next scan. */
   private final Set<String> rejectedDirectories = new HashSet<>();
 
-  RenameDetector(EngineState state, RowMover rowMover) {
+  RenameDetector(
+      EngineState state, RowMover rowMover, Consumer<List<PathTask>> interruptTransfers) {
+    this.interruptTransfers = interruptTransfers;
     this.state = state;
     this.context = state.context();
     this.index = context.index();
@@ -396,6 +404,9 @@ final class RenameDetector {
             .toList();
     // An upload can take hours, and continues under the new path.
     busyTasks.forEach(task -> context.transfers().getUploader().interruptUpload(task.path));
+    if (!busyTasks.isEmpty() && rename.busyPollCount++ >= MAX_TRANSFER_POLL_COUNT) {
+      interruptTransfers.accept(busyTasks);
+    }
     if (rowMover.isBusy() || !busyTasks.isEmpty()) {
       context.getScheduler().scheduleTask(BUSY_POLL_INTERVAL, () -> awaitIdlePaths(rename, action));
     } else {

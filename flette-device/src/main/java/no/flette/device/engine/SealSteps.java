@@ -1,5 +1,6 @@
 package no.flette.device.engine;
 
+import java.io.InterruptedIOException;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -7,6 +8,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import java.util.Queue;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import no.flette.core.CommittedSegment;
@@ -67,6 +69,19 @@ final class SealSteps {
     queue.scheduleSealing();
   }
 
+  /** Ends the seals of {@code paths} without a commit. A segment fails for its other paths too. */
+  void interruptSeals(Set<String> paths) {
+    for (LaneQueue queue : List.of(interactive, bulk)) {
+      queue
+          .units
+          .removeUnits(draft -> paths.contains(draft.path()))
+          .forEach(draft -> table.finishStep(getTask(draft)));
+      if (queue.sealingDrafts.stream().anyMatch(draft -> paths.contains(draft.path()))) {
+        context.log().cancelPreparation(queue.lane);
+      }
+    }
+  }
+
   private CompletableFuture<Void> sealSegment(Lane lane, List<Draft> drafts) {
     Sealer sealer = new Sealer(index, drafts, context.environment().clock().getWallMillis());
     if (sealer.getRecords().size() > Segment.MAX_RECORD_COUNT && drafts.size() > 1) {
@@ -91,7 +106,9 @@ final class SealSteps {
               done.complete(null);
             },
             error -> {
-              state.outbox().setLastFailure(error);
+              if (!(error instanceof InterruptedIOException)) {
+                state.outbox().setLastFailure(error);
+              }
               for (Draft draft : drafts) {
                 getTask(draft)
                     .getChange()
@@ -222,6 +239,7 @@ final class SealSteps {
     /** The two sources alternate, so that neither starves. */
     private boolean wereUnitsLast;
 
+    private List<Draft> sealingDrafts = List.of();
     private boolean isBusy;
     private boolean isLingering;
 
@@ -260,9 +278,11 @@ final class SealSteps {
             });
       }
       wereUnitsLast = segments.isEmpty() || (!wereUnitsLast && !units.isEmpty());
+      sealingDrafts = wereUnitsLast ? units.takeSegment() : List.of();
       scheduler.observeFuture(
-          wereUnitsLast ? sealSegment(lane, units.takeSegment()) : segments.remove().get(),
+          wereUnitsLast ? sealSegment(lane, sealingDrafts) : segments.remove().get(),
           _ -> {
+            sealingDrafts = List.of();
             isBusy = false;
             scheduleSealing();
           });

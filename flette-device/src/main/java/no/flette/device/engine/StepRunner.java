@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
 import no.flette.core.PathKeys;
 import no.flette.device.index.Entry;
 import no.flette.device.index.LocalFile;
@@ -114,6 +115,12 @@ final class StepRunner {
 
   SaveMonitor getSaveMonitor() {
     return saveMonitor;
+  }
+
+  /** Ends the steps of {@code tasks} that wait for the servers. */
+  void interruptTransfers(List<PathTask> tasks) {
+    tasks.forEach(publications::interruptUpload);
+    seals.interruptSeals(tasks.stream().map(task -> task.path).collect(Collectors.toSet()));
   }
 
   void recoverIntents() {

@@ -7,6 +7,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Objects;
 import java.util.SequencedMap;
+import java.util.function.Predicate;
 import no.flette.core.Item;
 import no.flette.core.ServerSet;
 import no.flette.grid.content.Upload;
@@ -51,6 +52,19 @@ public final class SealQueue {
             .findFirst()
             .orElse(ServerSet.EMPTY);
     unitsByHolders.computeIfAbsent(holders, _ -> new ArrayDeque<>()).add(unit);
+  }
+
+  /**
+   * Removes the drafts that {@code isSelected} accepts, with their units, and returns all those.
+   */
+  public List<Draft> removeUnits(Predicate<Draft> isSelected) {
+    List<Draft> removed = new ArrayList<>(retriedDeletes.stream().filter(isSelected).toList());
+    retriedDeletes.removeIf(isSelected);
+    for (Deque<List<Draft>> units : unitsByHolders.values()) {
+      units.removeIf(unit -> unit.stream().anyMatch(isSelected) && removed.addAll(unit));
+    }
+    unitsByHolders.values().removeIf(Deque::isEmpty);
+    return removed;
   }
 
   /** Returns whether the next segment would have the maximum size. */

@@ -232,6 +232,11 @@ final class GridFolderLog implements FolderLog, ServerPool.Listener {
   }
 
   @Override
+  public void cancelPreparation(Lane lane) {
+    Objects.requireNonNull(writers.get(lane)).cancelPreparation();
+  }
+
+  @Override
   public CompletableFuture<Void> publishCommit(ByteString commit) {
     notifyCheckpointWriter();
     return publisher

@@ -121,6 +121,12 @@ public interface FolderLog {
   }
 
   /**
+   * Fails the {@link #prepareSegment} call of {@code lane} with an {@link
+   * java.io.InterruptedIOException}, if it has assigned its dots and is still in progress.
+   */
+  void cancelPreparation(Lane lane);
+
+  /**
    * Publishes a commit that the caller has made durable. Completes when 10 servers durably hold the
    * commit and everything it references. Retries and substitutes until then, across outages. Fails
    * with a {@link SegmentLostException} if the servers no longer have the segment.

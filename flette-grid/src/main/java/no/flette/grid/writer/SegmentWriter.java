@@ -1,6 +1,7 @@
 package no.flette.grid.writer;
 
 import java.io.IOException;
+import java.io.InterruptedIOException;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -60,7 +61,7 @@ public final class SegmentWriter {
   private final ShareTransfer transfer;
   private final boolean isImport;
   private @Nullable ReplicaHead currentHead;
-  private boolean isPreparing;
+  private @Nullable Preparation currentPreparation;
 
   public SegmentWriter(
       ServerPool pool,
@@ -87,7 +88,7 @@ public final class SegmentWriter {
   /** Implements {@code FolderLog.prepare}. */
   public CompletableFuture<PreparedSegment> prepareSegment(
       DotSet context, List<LogRecord> records, List<Upload> uploads, ServerSet defaultHolders) {
-    if (isPreparing) {
+    if (currentPreparation != null) {
       throw new IllegalStateException("prepare was called while another call is in progress");
     }
     Preparation preparation;
@@ -100,12 +101,19 @@ public final class SegmentWriter {
     } catch (IOException e) {
       return CompletableFuture.failedFuture(e);
     }
-    isPreparing = true;
+    currentPreparation = preparation;
     if (!isImport) {
       pool.getScheduler(Direction.UPLOAD).recordSave();
     }
     preparation.encodeSegment();
     return preparation.result;
+  }
+
+  /** Fails the running preparation, if any. Its segment is aborted once the servers answer. */
+  public void cancelPreparation() {
+    if (currentPreparation != null) {
+      currentPreparation.discardSegment(new InterruptedIOException("the segment was cancelled"));
+    }
   }
 
   public boolean isCurrentReplica(long replicaId) {
@@ -236,7 +244,7 @@ public final class SegmentWriter {
       Commits.Draft commit =
           head.draftCommit(
               permissions.getFolderId(), segment.records().size(), draft, holders, isImport);
-      if (isContinuous && head.equals(currentHead)) {
+      if (!result.isDone() && isContinuous && head.equals(currentHead)) {
         // Signing takes less time than the round trip to a worker.
         SignedCommit signed = Commits.signCommit(identity, commit);
         head.appendCommit(signed, pool.getConnectionCount());
@@ -252,7 +260,7 @@ public final class SegmentWriter {
     }
 
     private void completeSegment(SignedCommit commit, SegmentDraft draft) {
-      isPreparing = false;
+      currentPreparation = null;
       transfer.getBaseVectors().addVector(draft.baseVector());
       result.complete(
           new PreparedSegment(
@@ -266,9 +274,11 @@ public final class SegmentWriter {
     }
 
     private void discardSegment(IOException cause) {
-      isPreparing = false;
-      currentHead = null;
-      result.completeExceptionally(cause);
+      if (!result.isDone()) {
+        currentPreparation = null;
+        currentHead = null;
+        result.completeExceptionally(cause);
+      }
     }
   }
 }
