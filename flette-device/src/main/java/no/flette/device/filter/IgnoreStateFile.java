@@ -61,8 +61,7 @@ public final class IgnoreStateFile {
     isOutdated = true;
     if (!isWriting) {
       isWriting = true;
-      scheduler.scheduleTask(
-          failureCount == 0 ? WRITE_DELAY : RETRY_DELAY, this::writeRows);
+      scheduler.scheduleTask(failureCount == 0 ? WRITE_DELAY : RETRY_DELAY, this::writeRows);
     }
   }
 
