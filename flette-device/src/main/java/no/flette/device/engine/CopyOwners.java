@@ -58,6 +58,18 @@ record CopyOwners(EngineState state) {
         .toList();
   }
 
+  /** Returns the copies that {@code owner} replaces, and whose new names are not committed yet. */
+  Stream<PathTask> streamRenamedCopies(Entry owner) {
+    LocalFile main = owner.getMain();
+    return main == null || !main.replacesCopies()
+        ? Stream.empty()
+        : listCopyPaths(owner).stream()
+            .filter(
+                path -> getRow(path).isRemoved() && main.base().containsAll(getRow(path).base()))
+            .map(state.table()::findTask)
+            .filter(Objects::nonNull);
+  }
+
   PublishFacts.Owner classifyOwner(LocalFile copy) {
     String ownerPath = findOwnerPath(copy);
     PathTask task = state.table().findTask(ownerPath);

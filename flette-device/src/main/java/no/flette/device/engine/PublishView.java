@@ -402,11 +402,14 @@ record PublishView(EngineState state, PathTask task, Entry entry) implements Pub
   @Override
   public Optional<String> findPrecedingPath() {
     // Either half of a pair seals both.
-    return Stream.concat(Stream.of(task), Stream.ofNullable(task.getChange().partner))
-        .filter(member -> member.vanishedStat == null)
-        .flatMap(member ->
-            Stream.concat(
-                streamPredecessorTargets(member), Stream.ofNullable(findReplacingAncestor(member))))
+    Stream<PathTask> newNames =
+        Stream.concat(Stream.of(task), Stream.ofNullable(task.getChange().partner))
+            .filter(member -> member.vanishedStat == null)
+            .flatMap(member ->
+                Stream.concat(
+                    streamPredecessorTargets(member),
+                    Stream.ofNullable(findReplacingAncestor(member))));
+    return Stream.concat(newNames, new CopyOwners(state).streamRenamedCopies(entry))
         .filter(target ->
             !target.equals(task)
                 && !target.equals(task.getChange().partner)

@@ -6,6 +6,8 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicBoolean;
+import no.flette.grid.proto.Frame;
 import no.flette.simulation.SimulatedDisk;
 import no.flette.testkit.simulator.SimulatedDevice;
 import org.junit.jupiter.api.BeforeEach;
@@ -132,6 +134,34 @@ class CopyChangeScenarioTest extends BaseHistoryScenarioTest {
 
     assertThat(gamma.listConflicts()).hasSize(1);
     assertThat(alpha.readText(PATH)).isEqualTo("from alpha");
+  }
+
+  @Test
+  void renamedCopyKeepsANameIfItsFirstSegmentFails() throws IOException {
+    AtomicBoolean hasLostLink = new AtomicBoolean();
+    cluster
+        .getWorld()
+        .getNetwork()
+        .addFrameObserver((sender, _, _, message) -> {
+          if (sender.equals(alpha.getNode())
+              && ((Frame) message).getRequest().hasPrepare()
+              && !hasLostLink.getAndSet(true)) {
+            alpha.setIsolated(true);
+          }
+        });
+    alpha.getDisk().renamePath(findPath(alpha, "from beta"), "site.dwg");
+    waitUntil(hasLostLink::get);
+    runFor(30);
+
+    alpha.setIsolated(false);
+    alpha.restartProcess();
+
+    assertThat(
+            cluster
+                .getWorld()
+                .runUntil(() -> !containsText(gamma, "from beta"), Duration.ofSeconds(20)))
+        .isFalse();
+    assertEverywhere(Map.of(PATH, "from alpha", "site.dwg", "from beta"));
   }
 
   @Test
