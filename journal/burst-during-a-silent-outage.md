@@ -19,4 +19,4 @@ such save is uploaded, where formerly only the newest was. `ImportScenarioTest.u
 reads, and now omits the delayed reads that have left a copy in the spool.
 
 **Test.** `SlowLinkSaveScenarioTest`, `QueuedSaveScenarioTest.burstsOfNewFilesBeforeALostLinkIsDetectedAreKept` and
-`burstsOfSavesBeforeALostLinkIsDetectedAreKept`, `burst_during_silent_outage.py`.
+`burstsOfSavesBeforeALostLinkIsDetectedAreKept`, `burst_during_silent_outage.py`, `recreation_during_silent_outage.py`.
