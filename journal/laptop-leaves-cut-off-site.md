@@ -7,6 +7,7 @@ waits timed out until the site returned.
 
 **Cause.** The laptop replaced the commits, which no reachable server had, by a checkpoint. That copies no content.
 
-**Fix and cost.** As for [removed servers](save-on-removed-servers.md): the content is uploaded again before the checkpoint.
+**Fix and cost.** At first the content was uploaded again, as for [removed servers](save-on-removed-servers.md). That
+[revived replaced versions](republished-version-conflicts-with-successor.md), so the laptop now writes no checkpoint until the site returns or is removed.
 
 **Test.** `RemovedServerScenarioTest.saveThatOnlyTheBranchHoldsIsUploadedAgain`.

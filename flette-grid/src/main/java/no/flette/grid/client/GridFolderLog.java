@@ -13,7 +13,6 @@ import java.util.function.Supplier;
 import no.flette.core.DotSet;
 import no.flette.core.LogRecord;
 import no.flette.core.ServerSet;
-import no.flette.core.Version;
 import no.flette.grid.checkpoint.BaseCheckpoints;
 import no.flette.grid.checkpoint.CheckpointCatalog;
 import no.flette.grid.checkpoint.CheckpointReader;
@@ -294,7 +293,8 @@ final class GridFolderLog implements FolderLog, ServerPool.Listener {
             lostVersions.isEmpty()
                 ? CompletableFuture.completedFuture(DotSet.EMPTY)
                 : unreadable
-                    .findDots(lostVersions.stream().filter(this::mayRepublishVersion).toList())
+                    // Written-off servers may return with a version and its successor.
+                    .findDots(listOmittedServers().isEmpty() ? lostVersions : List.of())
                     .thenCompose(source::republishVersions)
                     .thenCompose(_ -> verifier.verifyIndex(source))
                     .thenCompose(unreadable::findDots))
@@ -307,15 +307,6 @@ final class GridFolderLog implements FolderLog, ServerPool.Listener {
           return CompletableFuture.failedFuture(
               new IOException("no reachable server has the content of " + dots));
         });
-  }
-
-  /** Written-off servers may still have another device's version, and what has replaced it. */
-  private boolean mayRepublishVersion(Version version) {
-    return listOmittedServers().isEmpty()
-        || permissions
-            .findDevice()
-            .filter(device -> device.name().equals(version.author()))
-            .isPresent();
   }
 
   private StateVerifier createVerifier() {

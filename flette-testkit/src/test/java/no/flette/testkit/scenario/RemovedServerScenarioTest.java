@@ -70,6 +70,12 @@ class RemovedServerScenarioTest {
   void saveThatOnlyTheBranchHoldsIsUploadedAgain(boolean isRemoved) throws IOException {
     saveInBranch(isRemoved);
     moveToOffice();
+    if (!isRemoved) {
+      assertThat(desktop.readAllTexts()).isEqualTo(Map.of("plan", "version 1"));
+      assertThat(laptop.getFolderStatus().warnings().toString()).contains("are written off");
+      removeBranchServers();
+      moveToOffice();
+    }
 
     assertThat(desktop.readAllTexts())
         .isEqualTo(Map.of("plan", "version 2", "survey", "survey"))
@@ -127,7 +133,6 @@ class RemovedServerScenarioTest {
   }
 
   @Test
-  @ExpectedFailure(messagePart = "files after the return of the branch")
   void ownSaveThatTheBranchHasReplacedSinceIsNoConflict() throws IOException {
     saveInBranch(false);
     startColleagueInBranch();
