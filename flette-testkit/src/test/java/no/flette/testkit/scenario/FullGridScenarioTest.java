@@ -75,13 +75,6 @@ class FullGridScenarioTest {
   @ParameterizedTest
   @ValueSource(ints = {RESERVED_BYTES, RESERVED_BYTES * 3 / 4})
   void fullGridRecoversAfterALossAndRestarts(int usableBytes) throws IOException {
-    // A save needs 10 servers, so 2 can be nearly empty. No collection frees what is taken from
-    // those.
-    List<SimulatedServer> spareServers =
-        cluster.getServers().stream()
-            .filter(server -> server.getVolumeBytes() < FREE_BYTES / 2)
-            .toList();
-    assertThat(spareServers).hasSizeLessThanOrEqualTo(2);
     cluster.getServers().forEach(server -> server.getDisk().setUsableBytes(usableBytes));
     cluster.getServer(0).getNode().crashNode();
     for (SimulatedServer server : cluster.getServers().subList(1, SERVER_COUNT)) {
@@ -97,7 +90,6 @@ class FullGridScenarioTest {
     assertThat(bulkWriter.listEntries()).isEmpty();
     assertThat(cluster.getServers().subList(1, SERVER_COUNT))
         .allMatch(server -> server.getVolumeBytes() < FREE_BYTES / 16);
-    spareServers.forEach(server -> server.getDisk().setUsableBytes(RESERVED_BYTES + FREE_BYTES));
     assertThat(trySave(bulkWriter, "large.bin", 4_000_000)).isTrue();
   }
 
