@@ -188,6 +188,10 @@ final class FolderSync implements Closeable {
       if (context.index().getMetadata().isHashing()) {
         throw new IOException("the index is being rebuilt, which has priority");
       }
+      context
+          .index()
+          .getKnowledgeTable()
+          .timestampLatestDots(context.environment().clock().getWallMillis());
       return context.index().openView();
     }
 

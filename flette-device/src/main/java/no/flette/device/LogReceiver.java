@@ -2,6 +2,7 @@ package no.flette.device;
 
 import com.google.protobuf.ByteString;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import no.flette.core.CommittedSegment;
@@ -15,6 +16,7 @@ import no.flette.device.rebuild.Rebuild;
 import no.flette.device.work.FolderContext;
 import no.flette.device.work.SaveTrace;
 import no.flette.grid.checkpoint.CheckpointReader;
+import no.flette.grid.format.LatestDot;
 import no.flette.grid.log.CommitStore;
 import no.flette.grid.log.FolderLog;
 import no.flette.platform.Lane;
@@ -76,6 +78,9 @@ final class LogReceiver implements FolderLog.Listener {
 
   @Override
   public CompletableFuture<Void> mergeCheckpoint(CheckpointReader checkpoint) {
+    Map<String, LatestDot> latestDots = checkpoint.getParsedCheckpoint().latestDotsByDevice();
+    engine.getRestoreDetector().observeCheckpoint(latestDots);
+    index.getKnowledgeTable().addLatestDots(latestDots);
     return merger.mergeCheckpoint(checkpoint);
   }
 

@@ -160,6 +160,13 @@ record PublishView(EngineState state, PathTask task, Entry entry) implements Pub
   }
 
   @Override
+  public boolean mayBeObsolete(SpooledFile spooled) {
+    return state
+        .restoreDetector()
+        .mayBeObsolete(task, entry, spooled.snapshot().stat(), spooled.snapshot().hash());
+  }
+
+  @Override
   public boolean hasObstructingSave() {
     SpooledFile oldest = state.spool().findOldest(task.path);
     if (oldest == null || !oldest.isPredecessor() || !task.getChange().isGridFull) {

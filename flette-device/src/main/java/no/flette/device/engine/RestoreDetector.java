@@ -2,11 +2,15 @@ package no.flette.device.engine;
 
 import java.time.Duration;
 import java.util.HashSet;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import no.flette.core.CommittedSegment;
 import no.flette.core.Dot;
+import no.flette.core.FileState;
+import no.flette.core.Hash;
 import no.flette.core.PathKeys;
+import no.flette.core.Version;
 import no.flette.device.index.Entry;
 import no.flette.device.index.LocalFile;
 import no.flette.device.index.Snapshot;
@@ -23,6 +27,7 @@ import no.flette.device.recovery.RestoreBurst.Sign;
 import no.flette.device.recovery.RestoredBackup;
 import no.flette.device.recovery.ShownVersionTable;
 import no.flette.device.work.FolderContext;
+import no.flette.grid.format.LatestDot;
 import no.flette.platform.fs.FileStat;
 import org.jspecify.annotations.Nullable;
 
@@ -75,6 +80,11 @@ public final class RestoreDetector {
     forgottenSaves.addSegment(committed);
   }
 
+  /** Notes the latest dots of a checkpoint that is about to be merged. */
+  public void observeCheckpoint(Map<String, LatestDot> latestDotsByDevice) {
+    forgottenSaves.addCheckpoint(latestDotsByDevice);
+  }
+
   /** Returns whether the file of {@code entry} has a content that was replaced at its path. */
   public boolean hasFormerContent(Entry entry) {
     LocalFile file = entry.local();
@@ -89,18 +99,40 @@ public final class RestoreDetector {
   }
 
   boolean needsHash(String path) {
-    return backup.isExpected(path) || forgottenSaves.containsPath(path);
+    return backup.isExpected(path) || forgottenSaves.needsHash(path);
   }
 
   /** Returns whether a save must wait for the log, because an earlier run may have published it. */
   boolean awaitsLog(FileStat stat, CatchUp catchUp) {
-    return catchUp.isRunning() && forgottenSaves.predatesRun(stat);
+    return (catchUp.isRunning() && forgottenSaves.predatesRun(stat))
+        || (forgottenSaves.isAwaitingCheckpoint()
+            && forgottenSaves.mayBeCollected(stat, Long.MIN_VALUE));
   }
 
   boolean isPublished(SpooledFile spooled) {
     return forgottenSaves.findDot(
             spooled.path(), spooled.snapshot().stat(), spooled.snapshot().hash())
         != null;
+  }
+
+  /**
+   * Returns whether a save of a restored image may have been published and then replaced. It was
+   * not if its base is still live.
+   */
+  boolean mayBeObsolete(PathTask task, Entry entry, FileStat stat, Hash hash) {
+    if (task.getChange().renamedFrom != null
+        || !forgottenSaves.mayBeCollected(stat, task.createdNanos)) {
+      return false;
+    }
+    LocalFile row = entry.local();
+    Version base = row == null ? null : row.version();
+    FileState file =
+        row == null || base == null
+            ? null
+            : context.index().findFile(base.getFileId(row.getOwnerPath(entry.path())));
+    return (file == null || base == null || !file.getDots().containsDot(base.dot()))
+        && entry.getLive().stream()
+            .noneMatch(version -> Snapshot.getHash(version.item()).equals(hash));
   }
 
   /** Returns the delay of an open file that may be half restored, however long it is idle. */
@@ -230,7 +262,12 @@ public final class RestoreDetector {
                     entry,
                     LocalFile.ofUnpublished(present.toSnapshot(), task.getChange().diskName),
                     dot);
-    return match == null ? null : match.file();
+    if (match != null) {
+      return match.file();
+    }
+    return present.hash() != null && mayBeObsolete(task, entry, present.stat(), present.hash())
+        ? LocalFile.ofUnpublished(present.toSnapshot(), task.getChange().diskName).withoutVersion()
+        : null;
   }
 
   void addUsedDirectories(String path) {

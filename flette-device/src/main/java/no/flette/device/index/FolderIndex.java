@@ -23,6 +23,7 @@ import no.flette.core.SegmentMerge;
 import no.flette.core.SharedBudget;
 import no.flette.core.Version;
 import no.flette.grid.checkpoint.CheckpointSource;
+import no.flette.grid.format.LatestDot;
 import no.flette.grid.log.CommitStore;
 import no.flette.platform.Scheduler;
 import no.flette.platform.store.KeyValueStore;
@@ -257,6 +258,8 @@ public final class FolderIndex implements FolderState, Closeable {
    */
   public void mergeSegment(CommittedSegment committed, Consumer<String> onChange) {
     segmentObserver.accept(committed);
+    knowledgeTable.putLatestDot(
+        committed.author(), new LatestDot(committed.segment().firstDot(), 0));
     SegmentMerge merge = new SegmentMerge(committed, getKnowledge());
     List<LogRecord> records = committed.segment().records();
     for (int index = 0; index < records.size(); index++) {
@@ -313,7 +316,7 @@ public final class FolderIndex implements FolderState, Closeable {
     if (isMergingCheckpoint()) {
       throw new IOException("a checkpoint is being merged");
     }
-    view = new IndexView(entries, homeStates, getKnowledge());
+    view = new IndexView(entries, homeStates, getKnowledge(), knowledgeTable.getLatestDots());
     return view;
   }
 

@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import no.flette.core.CheckpointEntry;
@@ -11,6 +12,7 @@ import no.flette.core.DotSet;
 import no.flette.core.PathKeys;
 import no.flette.core.PathState;
 import no.flette.grid.checkpoint.CheckpointSource;
+import no.flette.grid.format.LatestDot;
 
 /**
  * The grid state of the index at one instant, read in index order while the index changes. It keeps
@@ -23,13 +25,19 @@ final class IndexView implements CheckpointSource.View {
   private final EntryTable entries;
   private final HomeStates homeStates;
   private final DotSet knowledge;
+  private final Map<String, LatestDot> latestDots;
   private final NavigableMap<String, CheckpointEntry> preImages =
       new TreeMap<>(PathKeys::compareInIndexOrder);
   private String cursor = "";
   private boolean isExhausted;
   private boolean isClosed;
 
-  IndexView(EntryTable entries, HomeStates homeStates, DotSet knowledge) {
+  IndexView(
+      EntryTable entries,
+      HomeStates homeStates,
+      DotSet knowledge,
+      Map<String, LatestDot> latestDots) {
+    this.latestDots = latestDots;
     this.homeStates = homeStates;
     this.entries = entries;
     this.knowledge = knowledge;
@@ -48,6 +56,11 @@ final class IndexView implements CheckpointSource.View {
   @Override
   public DotSet getKnowledge() {
     return knowledge;
+  }
+
+  @Override
+  public Map<String, LatestDot> getLatestDots() {
+    return latestDots;
   }
 
   @Override

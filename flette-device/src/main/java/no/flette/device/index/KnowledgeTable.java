@@ -2,9 +2,14 @@ package no.flette.device.index;
 
 import com.google.protobuf.ByteString;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import no.flette.core.Dot;
 import no.flette.core.DotSet;
+import no.flette.grid.format.LatestDot;
 import no.flette.grid.format.WireTypes;
 import no.flette.grid.proto.DotSetProto;
 import no.flette.platform.store.KeyValueStore;
@@ -32,6 +37,49 @@ public final class KnowledgeTable {
   public void setBaseVector(ByteString bytes) {
     LargeValues.putValue(store, Table.BASE_VECTOR.getStartKey(), bytes.toByteArray());
     transactions.markDirty();
+  }
+
+  /** Takes the latest dots of a checkpoint that is about to be merged, as far as they are new. */
+  public void addLatestDots(Map<String, LatestDot> dotsByDevice) {
+    dotsByDevice.forEach((device, latest) -> {
+      if (!knowledge.containsDot(latest.dot())) {
+        putLatestDot(device, latest);
+      }
+    });
+  }
+
+  /** Gives a time to the latest dots that no checkpoint has had yet. */
+  public void timestampLatestDots(long wallMillis) {
+    getLatestDots()
+        .forEach((device, latest) -> {
+          if (latest.checkpointMillis() == 0) {
+            putLatestDot(device, new LatestDot(latest.dot(), wallMillis));
+          }
+        });
+  }
+
+  void putLatestDot(String device, LatestDot latest) {
+    store.putValue(
+        Table.LATEST_DOTS.getKey(device),
+        ByteBuffer.allocate(3 * Long.BYTES)
+            .putLong(latest.dot().replicaId())
+            .putLong(latest.dot().counter())
+            .putLong(latest.checkpointMillis())
+            .array());
+    transactions.markDirty();
+  }
+
+  /** Omits the dots of a checkpoint whose merge has failed. */
+  Map<String, LatestDot> getLatestDots() {
+    Map<String, LatestDot> dotsByDevice = new TreeMap<>();
+    for (KeyValueStore.Row row : Table.LATEST_DOTS.scanAll(store)) {
+      ByteBuffer value = ByteBuffer.wrap(row.value());
+      Dot dot = new Dot(value.getLong(), value.getLong());
+      if (knowledge.containsDot(dot)) {
+        dotsByDevice.put(Table.readText(row.key(), 1), new LatestDot(dot, value.getLong()));
+      }
+    }
+    return dotsByDevice;
   }
 
   DotSet getKnowledge() {

@@ -16,6 +16,7 @@ enum Table {
   DELETES('E'),
   UNREAD_DOTS('N'),
   KNOWLEDGE('k'),
+  LATEST_DOTS('A'),
   PENDING_SETS('p'),
   PENDING_PATHS('q'),
   PENDING_PATH_COUNTS('n'),

@@ -4,6 +4,7 @@ import java.time.Duration;
 import java.util.Optional;
 import no.flette.device.filter.PathFilter;
 import no.flette.device.index.LocalFile;
+import no.flette.device.index.SpooledFile;
 import no.flette.platform.fs.FileStat;
 import org.jspecify.annotations.Nullable;
 
@@ -81,6 +82,9 @@ public interface PublishFacts {
    * removed the file or reduced it to less than half of that size.
    */
   boolean hasObstructingSave();
+
+  /** Returns whether this device may have published {@code spooled} before it was rolled back. */
+  boolean mayBeObsolete(SpooledFile spooled);
 
   /** Returns whether the spool has the delete of a former file at the path. */
   boolean hasSpooledDelete();

@@ -54,6 +54,9 @@ final class PublishRules {
     } else if (spooled.isDelete()) {
       return DeleteRules.decideSpooledDelete(facts);
     }
+    if (spooled.isPredecessor() && facts.mayBeObsolete(spooled)) {
+      return new Step.DiscardSpooled(spooled);
+    }
     Step children = spooled.isPredecessor() ? DeleteRules.decideChildren(facts, file) : null;
     if (children != null) {
       return children;

@@ -10,8 +10,11 @@ import no.flette.core.Dot;
 import no.flette.core.Hash;
 import no.flette.core.Item;
 import no.flette.core.LogRecord;
+import no.flette.device.index.IndexMetadata;
 import no.flette.device.index.Snapshot;
 import no.flette.device.work.FolderContext;
+import no.flette.device.work.Generations;
+import no.flette.grid.format.LatestDot;
 import no.flette.platform.fs.FileStat;
 import org.jspecify.annotations.Nullable;
 
@@ -29,6 +32,12 @@ public final class ForgottenSaves {
   private final FolderContext context;
   private final long startNanos;
   private Map<String, Map<Hash, Dot>> dotsByPath = new HashMap<>();
+
+  /** A dot of this device that only a checkpoint has shown, without the content of its segment. */
+  private @Nullable LatestDot checkpointDot;
+
+  /** The monotonic time by which every file of the rolled-back disk was detected. */
+  private long detectionEndNanos = Long.MAX_VALUE;
 
   public ForgottenSaves(FolderContext context) {
     this.context = context;
@@ -54,6 +63,47 @@ public final class ForgottenSaves {
     }
   }
 
+  /** Notes the latest dots of a checkpoint that is about to be merged. */
+  public void addCheckpoint(Map<String, LatestDot> latestDotsByDevice) {
+    LatestDot latest = latestDotsByDevice.get(context.deviceName());
+    IndexMetadata metadata = context.index().getMetadata();
+    if (latest != null
+        && checkpointDot == null
+        && !metadata.isRebuilding()
+        && !metadata.isAwaitingLog()
+        && !context.index().getKnowledge().containsDot(latest.dot())) {
+      checkpointDot = latest;
+      context
+          .getScheduler()
+          .observeFuture(
+              context.generations().awaitWork(Generations.Kind.DETECTION),
+              _ -> detectionEndNanos = context.getMonotonicNanos());
+    }
+  }
+
+  /** Returns whether a checkpoint with forgotten versions is not merged yet. */
+  public boolean isAwaitingCheckpoint() {
+    return checkpointDot != null
+        && !context.index().getKnowledge().containsDot(checkpointDot.dot());
+  }
+
+  /**
+   * Returns whether an earlier run may have published this file as a version that the grid has
+   * collected.
+   *
+   * @param detectionNanos the monotonic time at which this run found the file
+   */
+  public boolean mayBeCollected(FileStat stat, long detectionNanos) {
+
+    return checkpointDot != null
+        && detectionNanos <= detectionEndNanos
+        && stat.type() != FileStat.Type.DIRECTORY
+        && TimeUnit.NANOSECONDS.toMillis(stat.getLastChangeNanos())
+            < checkpointDot.checkpointMillis()
+        && TimeUnit.NANOSECONDS.toMillis(startNanos - stat.getLastChangeNanos())
+            > context.retention().get().toMillis();
+  }
+
   /**
    * Returns whether this device wrote {@code committed}, and an index that it has kept lacks it.
    */
@@ -68,8 +118,8 @@ public final class ForgottenSaves {
     return stat.getLastChangeNanos() < startNanos;
   }
 
-  public boolean containsPath(String path) {
-    return dotsByPath.containsKey(path);
+  public boolean needsHash(String path) {
+    return dotsByPath.containsKey(path) || checkpointDot != null;
   }
 
   /** Returns the version as which an earlier run published this file, if it did. */

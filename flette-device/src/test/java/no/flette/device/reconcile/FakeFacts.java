@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Optional;
 import no.flette.device.filter.PathFilter;
 import no.flette.device.index.LocalFile;
+import no.flette.device.index.SpooledFile;
 import no.flette.platform.Lane;
 import no.flette.platform.fs.FileStat;
 import org.jspecify.annotations.Nullable;
@@ -219,6 +220,11 @@ final class FakeFacts implements PublishFacts, InstallFacts {
   @Override
   public Optional<Duration> findRetryDelay() {
     return Optional.ofNullable(retryDelay);
+  }
+
+  @Override
+  public boolean mayBeObsolete(SpooledFile spooled) {
+    return false;
   }
 
   @Override

@@ -2,15 +2,20 @@ package no.flette.grid.checkpoint;
 
 import java.io.IOException;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import no.flette.core.CheckpointEntry;
 import no.flette.core.DotSet;
+import no.flette.grid.format.LatestDot;
 
 /** The device's state that checkpoints are written from. Confined to the event loop. */
 public interface CheckpointSource {
   /** The state at one instant, read in slices while merges continue. */
   interface View {
     DotSet getKnowledge();
+
+    /** Returns, by device name, the dot of the knowledge that was merged last. */
+    Map<String, LatestDot> getLatestDots();
 
     boolean isExhausted();
 

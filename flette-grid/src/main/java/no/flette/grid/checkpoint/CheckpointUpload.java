@@ -165,7 +165,8 @@ public final class CheckpointUpload {
 
   private CompletableFuture<ParsedCheckpoint> publishCheckpoint() {
     ByteString header =
-        ParsedCheckpoint.encodeHeader(view.getKnowledge(), referencePages, entryPages);
+        ParsedCheckpoint.encodeHeader(
+            view.getKnowledge(), referencePages, entryPages, view.getLatestDots());
     return signCheckpoint(header, 0, /* isVerified= */ false)
         .thenCompose(verifier::verifyCheckpoint)
         .thenCompose(_ -> gridClock.getOffsetMillis())

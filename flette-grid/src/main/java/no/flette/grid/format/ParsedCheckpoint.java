@@ -7,12 +7,15 @@ import com.google.protobuf.InvalidProtocolBufferException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.stream.Stream;
 import no.flette.core.ChunkRef;
 import no.flette.core.DotSet;
 import no.flette.core.Hash;
 import no.flette.core.PackRange;
 import no.flette.grid.proto.CheckpointHeader;
+import no.flette.grid.proto.LatestDotProto;
 import no.flette.grid.proto.PageProto;
 
 /** A checkpoint with its validated {@link CheckpointHeader}. Each page is a list of chunks. */
@@ -20,12 +23,29 @@ public record ParsedCheckpoint(
     SignedCheckpoint checkpoint,
     DotSet vector,
     List<List<ChunkRef>> referencePages,
-    List<List<ChunkRef>> entryPages) {
+    List<List<ChunkRef>> entryPages,
+    Map<String, LatestDot> latestDotsByDevice) {
   public static final int MAX_HEADER_BYTES = 15 << 20;
 
   public static ByteString encodeHeader(
       DotSet vector, List<List<ChunkRef>> referencePages, List<List<ChunkRef>> entryPages) {
-    return CheckpointHeader.newBuilder()
+    return encodeHeader(vector, referencePages, entryPages, Map.of());
+  }
+
+  public static ByteString encodeHeader(
+      DotSet vector,
+      List<List<ChunkRef>> referencePages,
+      List<List<ChunkRef>> entryPages,
+      Map<String, LatestDot> latestDotsByDevice) {
+    CheckpointHeader.Builder header = CheckpointHeader.newBuilder();
+    latestDotsByDevice.forEach((device, latest) ->
+        header.addLatestDots(
+            LatestDotProto.newBuilder()
+                .setDevice(device)
+                .setReplicaId(latest.dot().replicaId())
+                .setCounter(latest.dot().counter())
+                .setCheckpointMillis(latest.checkpointMillis())));
+    return header
         .setVector(WireTypes.toProto(vector))
         .addAllReferencePages(encodePages(referencePages))
         .addAllEntryPages(encodePages(entryPages))
@@ -46,11 +66,20 @@ public record ParsedCheckpoint(
     } catch (InvalidProtocolBufferException e) {
       throw new FormatException("checkpoint header is malformed: " + e.getMessage(), e);
     }
+    Map<String, LatestDot> latestDots = new TreeMap<>();
+    for (LatestDotProto latest : proto.getLatestDotsList()) {
+      latestDots.put(
+          latest.getDevice(),
+          new LatestDot(
+              WireTypes.toDot(latest.getReplicaId(), latest.getCounter()),
+              latest.getCheckpointMillis()));
+    }
     return new ParsedCheckpoint(
         checkpoint,
         WireTypes.fromProto(proto.getVector()),
         decodePages(proto.getReferencePagesList()),
-        decodePages(proto.getEntryPagesList()));
+        decodePages(proto.getEntryPagesList()),
+        latestDots);
   }
 
   /** Returns the union of the vectors of {@code checkpoints}. */

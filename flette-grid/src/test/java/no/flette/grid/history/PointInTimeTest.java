@@ -158,7 +158,11 @@ class PointInTimeTest {
               true);
       pagesByBase.put(
           new ParsedCheckpoint(
-              signed, state.knowledge, List.of(), Collections.nCopies(pages.size(), List.of())),
+              signed,
+              state.knowledge,
+              List.of(),
+              Collections.nCopies(pages.size(), List.of()),
+              Map.of()),
           pages);
     }
 
