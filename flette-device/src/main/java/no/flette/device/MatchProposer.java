@@ -9,6 +9,7 @@ import java.util.function.Consumer;
 import no.flette.core.PathKeys;
 import no.flette.core.Version;
 import no.flette.device.engine.FolderEngine;
+import no.flette.device.filter.PathFilter;
 import no.flette.device.index.Counter;
 import no.flette.device.index.Entry;
 import no.flette.device.index.FolderIndex;
@@ -119,6 +120,7 @@ final class MatchProposer {
             entry -> {
               if (engine.getLocalState(entry) instanceof LocalState.Unmatched(LocalFile file)) {
                 changes.addUnmatchedFile(entry.path(), file.snapshot());
+                proposeMatch(entry.path(), changes.findResolution(entry, file));
               }
             })
         .thenCompose(_ -> {
@@ -156,7 +158,10 @@ final class MatchProposer {
         entry.path(),
         rebuild
             .matcher()
-            .findLastMatch(entry, engine.getRestoreDetector().hasFormerContent(entry)));
+            .findLastMatch(
+                entry,
+                context.filter().classifyEntry(entry) == PathFilter.Verdict.SYNCED,
+                engine.getRestoreDetector().hasFormerContent(entry)));
     if (rebuild.matcher().mustWithhold(entry, historyStartMillis)) {
       // Its directories may have been deleted with it.
       for (String path = entry.path(); !path.isEmpty(); path = PathKeys.getParent(path)) {

@@ -1,6 +1,7 @@
 package no.flette.device.index;
 
 import java.util.List;
+import java.util.function.BiConsumer;
 import no.flette.device.proto.OutboxCommitProto;
 import no.flette.platform.store.KeyValueStore;
 
@@ -11,6 +12,7 @@ import no.flette.platform.store.KeyValueStore;
 public final class Journal {
   private final KeyValueStore store;
   private final Transactions transactions;
+  private BiConsumer<SpooledFile, Boolean> spoolObserver = (_, _) -> {};
 
   Journal(KeyValueStore store, Transactions transactions) {
     this.store = store;
@@ -67,10 +69,19 @@ public final class Journal {
 
   public void putSpooled(SpooledFile file) {
     putRow(Table.SPOOL.getKey(file.sequence()), RowCodec.encodeSpooled(file));
+    spoolObserver.accept(file, true);
+  }
+
+  /**
+   * {@code observer} receives each spooled file that is stored or removed, and which of the two.
+   */
+  public void setSpoolObserver(BiConsumer<SpooledFile, Boolean> observer) {
+    spoolObserver = observer;
   }
 
   public void removeSpooled(SpooledFile file) {
     removeRow(Table.SPOOL.getKey(file.sequence()));
+    spoolObserver.accept(file, false);
   }
 
   /** Returns the spooled files, oldest first. */

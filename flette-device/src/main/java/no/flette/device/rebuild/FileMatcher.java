@@ -6,6 +6,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
+import java.util.stream.Stream;
 import no.flette.core.CopyNames;
 import no.flette.core.Dot;
 import no.flette.core.DotSet;
@@ -151,7 +152,8 @@ public final class FileMatcher {
     return entry.getLive().stream()
         .filter(version ->
             !(version.item() instanceof Item.Directory)
-                && shownVersions.wasShowing(entry.path(), version.dot())
+                && (shownVersions.wasShowing(entry.path(), version.dot())
+                    || wasMovedOrRemoved(entry.path(), version))
                 && (isSavedDuringRebuild || !(isFormerContent || mayBeRestored(file, version))))
         .map(version ->
             new Step.Match(
@@ -165,6 +167,14 @@ public final class FileMatcher {
                 true))
         .findAny()
         .orElse(null);
+  }
+
+  private boolean wasMovedOrRemoved(String path, Version version) {
+    return Stream.of(ShownVersion.Kind.MOVED, ShownVersion.Kind.REMOVED)
+        .anyMatch(kind ->
+            version
+                .dot()
+                .equals(shownVersions.findDot(path, Snapshot.ofItem(version.item()), kind)));
   }
 
   /**
@@ -186,9 +196,12 @@ public final class FileMatcher {
    * move is not recovered. A backup's move may have been published or undone since, so its file
    * returns to the grid's path. A join leaves all but copies where they are.
    *
+   * @param isSynced if false, the recorded file may have been evicted, and this one is no edit of
+   *     it
    * @param isFormerContent whether the working copy had this content at the path and replaced it
    */
-  public Step.@Nullable Match findLastMatch(Entry entry, boolean isFormerContent) {
+  public Step.@Nullable Match findLastMatch(
+      Entry entry, boolean isSynced, boolean isFormerContent) {
     LocalFile file = entry.local();
     if (file == null || !file.hasUnknownBase()) {
       return null;
@@ -196,7 +209,7 @@ public final class FileMatcher {
     Dot movedDot = shownVersions.findDot(entry.path(), file.snapshot(), ShownVersion.Kind.MOVED);
     return CopyNames.hasMarker(PathKeys.getName(entry.path())) || (movedDot != null && isRestore())
         ? matchReplacedVersion(entry, file, movedDot)
-        : matchEdit(entry, file, isFormerContent);
+        : isSynced ? matchEdit(entry, file, isFormerContent) : null;
   }
 
   private boolean isRestore() {

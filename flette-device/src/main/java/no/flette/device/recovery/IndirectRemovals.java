@@ -12,14 +12,18 @@ import no.flette.core.Version;
 import no.flette.device.index.Entry;
 import no.flette.device.index.LocalFile;
 import no.flette.device.index.Snapshot;
+import no.flette.device.index.SpooledFile;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The records of the unpublished removals that no row at their own path shows: of a file that was
- * renamed and then removed, and of the versions that a resolution replaces.
+ * renamed and then removed, of one whose delete is in the spool, and of the versions that a
+ * resolution replaces.
  */
 final class IndirectRemovals {
   private final Map<String, ShownVersion> recordsByPath = new HashMap<>();
+
+  private final Map<String, ShownVersion> spooledRecordsByPath = new HashMap<>();
 
   /** A merge changes an entry without a report, so its former records cannot be derived again. */
   private final Map<String, List<ShownVersion>> recordsByOwner = new HashMap<>();
@@ -44,8 +48,20 @@ final class IndirectRemovals {
     return paths;
   }
 
+  /** Reports a change of the spool. Returns whether the record of its path may have changed. */
+  boolean updateSpool(SpooledFile file, boolean isStored) {
+    LocalFile removed = file.removal() == null ? null : file.getRemovedFile();
+    if (removed == null || removed.version() == null || !removed.isPublished()) {
+      return false;
+    } else if (isStored) {
+      spooledRecordsByPath.put(file.path(), createRecord(file.path(), removed.version()));
+      return true;
+    }
+    return file.isDelete() && spooledRecordsByPath.remove(file.path()) != null;
+  }
+
   @Nullable ShownVersion findRecord(String path) {
-    return recordsByPath.get(path);
+    return recordsByPath.getOrDefault(path, spooledRecordsByPath.get(path));
   }
 
   private static List<ShownVersion> listRecords(Entry entry) {

@@ -25,6 +25,7 @@ import no.flette.device.index.Entry;
 import no.flette.device.index.FolderIndex;
 import no.flette.device.index.LocalFile;
 import no.flette.device.index.Snapshot;
+import no.flette.device.reconcile.Step;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -106,10 +107,15 @@ public final class LostChanges {
     } else if (isChangedContent(snapshot)) {
       newPathsByHash.put(snapshot.hash(), path);
     }
-    Dot dot = records.findDot(path, snapshot, ShownVersion.Kind.MOVED);
+    Dot dot = records.findChangedDot(path);
     Version version = versionsByDot.get(dot);
     FileId id = idsByDot.get(dot);
-    if (version == null || id == null) {
+    // The file may have been edited since its move.
+    if (version == null
+        || id == null
+        || snapshot.stat().type() != Snapshot.getType(version.item())
+        || records.findDot(path, Snapshot.ofItem(version.item()), ShownVersion.Kind.MOVED)
+            == null) {
       return;
     }
     FileState file = index.findFile(id);
@@ -220,11 +226,40 @@ public final class LostChanges {
     return newPathsByHash.get(removed.snapshot().hash());
   }
 
+  /**
+   * The second pass: returns the resolution that keeps the file of {@code entry}, although its
+   * version is no longer live.
+   */
+  public Step.@Nullable Match findResolution(Entry entry, LocalFile file) {
+    if (!isChangedContent(file.snapshot()) || entry.getLive().isEmpty()) {
+      return null;
+    }
+    List<Version> resolved =
+        versionsByDot.values().stream()
+            .filter(version ->
+                !(version.item() instanceof Item.Directory) && isCopyRemoved(entry, version))
+            .toList();
+    DotSet base = DotSet.ofDots(resolved.stream().map(Version::dot).toList());
+    return resolved.stream()
+        .filter(version -> file.snapshot().hasContentOf(version.item()))
+        .findAny()
+        .map(version ->
+            new Step.Match(
+                new LocalFile(null, base, version, file.snapshot(), file.diskName(), true), true))
+        .orElse(null);
+  }
+
   /** The third pass: returns the versions that the user has resolved in favor of the main file. */
   public DotSet findResolvedDots(Entry entry) {
     LocalFile main = entry.getMain();
     if (main == null || !main.isPublished() || main.isRemoved() || entry.getLive().size() < 2) {
       return DotSet.EMPTY;
+    }
+    Version shown = main.version();
+    if (shown == null
+        || !(records.wasShowing(entry.path(), shown.dot())
+            || records.getChangedDots().containsDot(shown.dot()))) {
+      return DotSet.EMPTY; // The rebuild has installed a version that the user did not choose.
     }
     boolean isMovedCopy =
         entry.getLive().stream()

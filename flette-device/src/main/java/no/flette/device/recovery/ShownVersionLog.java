@@ -72,6 +72,17 @@ public final class ShownVersionLog {
   /** Starts recording. The result has the earlier records if the index is being rebuilt. */
   public CompletableFuture<ShownVersionTable> openLog() {
     index.addLocalObserver(this::recordChange);
+    index
+        .getJournal()
+        .listSpooled()
+        .forEach(spooled -> indirectRemovals.updateSpool(spooled, true));
+    index
+        .getJournal()
+        .setSpoolObserver((spooled, isStored) -> {
+          if (indirectRemovals.updateSpool(spooled, isStored)) {
+            addRecord(createRecord(index.getEntry(spooled.path())));
+          }
+        });
     index.listConflictPaths("", Integer.MAX_VALUE).stream()
         .map(index::getEntry)
         .forEach(entry -> indirectRemovals.updateEntry(entry, entry));

@@ -214,6 +214,12 @@ public final class ShownVersionTable {
     return offset != 0 && dot.equals(ShownVersion.readUncheckedDot(bytes, offset, true));
   }
 
+  /** Returns the version of an unpublished move or delete at {@code path}, whatever its content. */
+  public @Nullable Dot findChangedDot(String path) {
+    int offset = findOffset(path);
+    return offset == 0 ? null : ShownVersion.readUncheckedDot(bytes, offset, false);
+  }
+
   private int findOffset(String path) {
     return bytes.capacity() == 0 ? 0 : offsets[findSlot(path)];
   }

@@ -4,12 +4,18 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
+import no.flette.device.DeviceConfig;
 import no.flette.device.disk.RootMarker;
+import no.flette.device.filter.Selection;
 import no.flette.simulation.DelayRange;
+import no.flette.testkit.simulator.SimulatedCluster;
+import no.flette.testkit.simulator.SimulatedDevice;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** {@code gamma} loses its index while its user's renames and deletes are not published. */
 class LostChangesScenarioTest extends BaseScenarioTest {
@@ -182,6 +188,74 @@ class LostChangesScenarioTest extends BaseScenarioTest {
     startGamma();
 
     assertEverywhere(Map.of("plan.dwg", keptText, "plan.bak", "successor"));
+  }
+
+  @Test
+  void resolutionPublishesNoLaterVersionOfTheMainFile() throws IOException {
+    createConflict("plan.dwg");
+    SimulatedDevice author = gamma.readText("plan.dwg").equals("from beta") ? beta : alpha;
+    setPaused(gamma, true);
+    resolveConflict(gamma, "plan.dwg", "plan.dwg");
+    loseIndex();
+    author.writeText("plan.dwg", "later");
+    author.awaitAcknowledged();
+    gamma.getDisk().createDirectories("e/".repeat(100) + "e");
+    gamma.getNode().setWorkDelay(DelayRange.of(Duration.ofMillis(200), Duration.ofMillis(200)));
+
+    startGamma();
+
+    assertThat(alpha.readAllTexts()).hasSize(2).containsValue("later");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"delete", "rename", "recreate"})
+  void changeOfAFileWithAQueuedSaveIsRecovered(String change) throws IOException {
+    writeAndSync(alpha, "draft.txt", "first");
+    setPaused(gamma, true);
+    if (change.equals("rename")) {
+      gamma.getDisk().renamePath("draft.txt", "final.txt");
+    } else {
+      gamma.writeText("draft.txt", "second");
+      runFor(5);
+      gamma.getDisk().deleteFile("draft.txt");
+    }
+    runFor(5);
+    String path = change.equals("rename") ? "final.txt" : "draft.txt";
+    if (!change.equals("delete")) {
+      gamma.writeText(path, "third");
+    }
+    loseIndex();
+
+    startGamma();
+
+    assertEverywhere(change.equals("delete") ? Map.of() : Map.of(path, "third"));
+  }
+
+  @Test
+  void emptyDirectoryAtTheOldNameOfARenamedOneStays() throws IOException {
+    writeAndSync(alpha, "Inbox/letter", "letter");
+    setPaused(gamma, true);
+    gamma.getDisk().renamePath("Inbox", "Archive");
+    gamma.getDisk().createDirectories("Inbox");
+    loseIndex();
+
+    startGamma();
+
+    assertThat(alpha.listEntries()).containsOnlyKeys("Archive", "Archive/letter", "Inbox");
+  }
+
+  @Test
+  void newFileAtAnEvictedPathReplacesNothing() throws IOException {
+    writeAndSync(alpha, "d/plan", "first");
+    loseIndex();
+    // The eviction preceded the loss too closely to be recorded.
+    gamma.setConfig(
+        new DeviceConfig(Map.of(SimulatedCluster.FOLDER, new Selection(List.of(), List.of("d")))));
+    gamma.writeText("d/plan", "unrelated");
+
+    startGamma();
+
+    assertThat(alpha.readAllTexts().values()).containsExactlyInAnyOrder("first", "unrelated");
   }
 
   private void loseIndex() {
