@@ -12,10 +12,12 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import no.flette.core.ChunkRef;
+import no.flette.core.Dot;
 import no.flette.core.DotSet;
 import no.flette.core.FileId;
 import no.flette.core.Hash;
 import no.flette.core.Item;
+import no.flette.core.KeptSave;
 import no.flette.core.LogRecord;
 import no.flette.core.PackRange;
 import no.flette.core.Segment;
@@ -41,6 +43,9 @@ final class PublicationMonitor implements SimulatedNetwork.FrameObserver {
 
   private record PublishedMove(Workstation author, FileId fileId, String path) {}
 
+  /** A version that repeats another, which {@code holder} has not withdrawn. */
+  private record Substitute(Workstation holder, FileId fileId, Dot dot) {}
+
   private record StoredShare(SimulatedNode server, RangeProto range) {}
 
   private final RunContext context;
@@ -48,6 +53,7 @@ final class PublicationMonitor implements SimulatedNetwork.FrameObserver {
   private final Set<ByteString> committedIds = new HashSet<>();
   private final Set<FileId> directoryIds = new HashSet<>();
   private final Map<PublishedMove, Long> sealSequencesByMove = new HashMap<>();
+  private final Set<Substitute> substitutes = new HashSet<>();
   private final Set<StoredShare> storedShares = new HashSet<>();
   private final Map<String, Long> publishedBytesByPath = new HashMap<>();
   private final Map<Integer, FolderKeys> keysByEpoch = new HashMap<>();
@@ -120,11 +126,35 @@ final class PublicationMonitor implements SimulatedNetwork.FrameObserver {
         if (record.isCollection()) {
           recordReaction(prepared.author());
         } else if (record.isDelete() == isDelete) {
-          checkRecord(
-              prepared, record, record.lineage().getFileId(record.path(), segment.getDot(index)));
+          FileId fileId = record.lineage().getFileId(record.path(), segment.getDot(index));
+          checkRecord(prepared, record, fileId);
+          recordSubstitute(prepared.author(), record, fileId, segment.getDot(index));
         }
       }
     }
+  }
+
+  private void recordSubstitute(Workstation author, LogRecord record, FileId fileId, Dot dot) {
+    KeptSave kept = record.lineage().keptSave();
+    if (!record.isDelete()
+        && (record.lineage().originalDot() != null
+            || (kept != null && kept.replacedDot() != null))) {
+      context.workstations.stream()
+          .filter(other -> other.device.getDeviceName().equals(author.device.getDeviceName()))
+          .forEach(holder -> substitutes.add(new Substitute(holder, fileId, dot)));
+    }
+  }
+
+  /**
+   * Returns whether {@code delete} keeps another version in place of its author's own substitute. A
+   * device does that by itself, once, when a concurrent edit of the original arrives.
+   */
+  private boolean tryWithdrawSubstitute(Workstation author, LogRecord delete, FileId fileId) {
+    return delete.lineage().keptSave() != null
+        && substitutes.removeIf(substitute ->
+            substitute.holder().equals(author)
+                && substitute.fileId().equals(fileId)
+                && !delete.survivors().containsDot(substitute.dot()));
   }
 
   private void checkRecord(PreparedSegment segment, LogRecord record, FileId fileId) {
@@ -159,7 +189,9 @@ final class PublicationMonitor implements SimulatedNetwork.FrameObserver {
     }) {
       recordReaction(author);
     }
-    if (item == null) {
+    if (item == null && tryWithdrawSubstitute(author, record, fileId)) {
+      recordReaction(author);
+    } else if (item == null) {
       oracle.checkDelete(path, directoryIds.contains(fileId));
     } else if (item instanceof Item.Directory) {
       directoryIds.add(fileId);
