@@ -72,15 +72,18 @@ public record Version(
   /** Returns this version with another modification time, if it is a regular file. */
   public Version withModifiedNanos(long modifiedNanos) {
     return item instanceof Item.File file
-        ? new Version(
-            dot,
-            author,
-            timeMillis,
-            rank,
-            new Item.File(file.content(), modifiedNanos, file.permissions()),
-            holders,
-            lineage,
-            homePath)
+        ? withItem(new Item.File(file.content(), modifiedNanos, file.permissions()))
         : this;
+  }
+
+  /** Returns this version with other permissions, if it is a regular file. */
+  public Version withPermissions(Permissions permissions) {
+    return item instanceof Item.File file
+        ? withItem(new Item.File(file.content(), file.modifiedNanos(), permissions))
+        : this;
+  }
+
+  private Version withItem(Item newItem) {
+    return new Version(dot, author, timeMillis, rank, newItem, holders, lineage, homePath);
   }
 }

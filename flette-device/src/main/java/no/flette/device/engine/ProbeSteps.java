@@ -1,6 +1,7 @@
 package no.flette.device.engine;
 
 import java.io.IOException;
+import java.nio.file.FileSystemException;
 import java.text.Normalizer;
 import java.util.ArrayList;
 import java.util.List;
@@ -8,9 +9,12 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import no.flette.core.PathKeys;
+import no.flette.core.Permissions;
+import no.flette.core.Version;
 import no.flette.device.filter.OsMetadata;
 import no.flette.device.filter.PathFilter;
 import no.flette.device.index.LocalFile;
+import no.flette.device.index.Snapshot;
 import no.flette.device.install.OpenDocuments;
 import no.flette.device.reconcile.InstallFacts;
 import no.flette.device.reconcile.LocalState;
@@ -18,10 +22,12 @@ import no.flette.device.reconcile.Outcome;
 import no.flette.device.reconcile.Step;
 import no.flette.device.work.FolderContext;
 import no.flette.device.work.Slices;
+import no.flette.platform.Errors;
 import no.flette.platform.Lane;
 import no.flette.platform.fs.FileStat;
 import no.flette.platform.fs.FileSystem;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.LoggerFactory;
 
 /** Runs the steps that read only metadata: of matches, unscanned names and holds. */
 final class ProbeSteps {
@@ -59,13 +65,8 @@ final class ProbeSteps {
   }
 
   void verifyMatch(PathTask task, Step.Match match) {
-    Runnable accept =
-        () -> {
-          table.setRow(task, match.file());
-          table.requestInstall(task.path, task.lane, task.installGeneration);
-        };
     if (match.isProven()) {
-      accept.run();
+      acceptMatch(task, match.file());
       return;
     }
     String diskPath = context.index().getDiskPath(task.path);
@@ -74,13 +75,55 @@ final class ProbeSteps {
         task,
         () -> {
           FileStat stat = fileSystem.statPath(diskPath);
-          return stat != null && match.file().snapshot().hasSizeAndTimeOf(stat) ? accept : reject;
+          if (stat == null || !match.file().snapshot().hasSizeAndTimeOf(stat)) {
+            return reject;
+          }
+          LocalFile matched = addMissingPermissions(diskPath, stat, match.file());
+          return () -> acceptMatch(task, matched);
         },
         () -> {
           reject.run();
           state.rebuild().scope().addRoot(task.path);
           table.requireChange(task, context.getGeneration());
         });
+  }
+
+  private void acceptMatch(PathTask task, LocalFile matched) {
+    table.setRow(task, matched);
+    table.requestInstall(task.path, task.lane, task.installGeneration);
+  }
+
+  /**
+   * Blocking. A match compares only content, so the entry may predate a chmod of its version.
+   * Returns {@code matched} with the resulting snapshot.
+   */
+  private LocalFile addMissingPermissions(String diskPath, FileStat stat, LocalFile matched)
+      throws IOException {
+    Version version = matched.version();
+    int versionBits = version == null ? 0 : version.item().permissions().bits();
+    if ((versionBits & ~stat.permissions().bits()) == 0) {
+      return matched;
+    }
+    try {
+      fileSystem.setPermissions(diskPath, Permissions.of(stat.permissions().bits() | versionBits));
+    } catch (FileSystemException error) {
+      // Only its owner may change an entry, and some file systems have no modes.
+      LoggerFactory.getLogger(ProbeSteps.class)
+          .warn("cannot set the permissions of {}: {}", diskPath, Errors.describeError(error));
+      return matched;
+    }
+    FileStat current = fileSystem.statPath(diskPath);
+    if (current == null
+        || current.permissions().equals(stat.permissions())
+        || !matched.snapshot().hasSizeAndTimeOf(current)) {
+      return matched;
+    }
+    // After a power loss the former mode would be published as a chmod.
+    fileSystem.syncPaths(List.of(diskPath));
+    return matched.withSnapshot(
+        matched.isDirectory()
+            ? Snapshot.ofDirectory(current.permissions())
+            : new Snapshot(current, matched.snapshot().hash(), true));
   }
 
   void endProposal(PathTask task) {

@@ -132,7 +132,24 @@ public record Entry(
         live.size() == 1
             ? DotSet.of(live.getFirst().dot())
             : DotSet.ofDots(live.stream().map(Version::dot).toList());
-    return main.base().equals(dots) && (!live.isEmpty() || main.isDirectory()) && !lacksTouch(main);
+    return main.base().equals(dots)
+        && (!live.isEmpty() || main.isDirectory())
+        && !lacksTouch(main)
+        && !lacksRestriction(main);
+  }
+
+  /** Returns whether the version of {@code main} was made owner-only when it was sealed. */
+  private boolean lacksRestriction(LocalFile main) {
+    Version shown = main.version();
+    if (shown == null || shown.item().permissions().isOwnerOnly()) {
+      return false;
+    }
+    for (Version version : state.live()) {
+      if (version.dot().equals(shown.dot())) {
+        return version.item().permissions().isOwnerOnly();
+      }
+    }
+    return false;
   }
 
   /** Returns whether {@code main} has the live content with another modification time. */

@@ -159,9 +159,11 @@ public final class Sealer {
           previous.isUnpublished());
     }
     int position = Objects.requireNonNull(positionsByPath.get(draft.path()));
+    // The row lacks a restriction that the seal has added, so that an install applies it.
     Version version =
         Objects.requireNonNull(Objects.requireNonNull(merge).getVersion(position))
-            .changePath(records.get(position).path(), draft.path());
+            .changePath(records.get(position).path(), draft.path())
+            .withPermissions(Objects.requireNonNull(draft.item()).permissions());
     // A conflict that was resolved after sealing has added dots that still need replacing.
     DotSet unsealedBase =
         previous == null || previous.copy() != null
@@ -209,15 +211,12 @@ public final class Sealer {
     } else if (changesOnlyPermissions(draft, file)) {
       addPermissionChange(draft, file);
     } else if (file.copy() == null) {
-      if (draft.item() == null && !needsDelete(draft.path(), file)) {
-        return;
+      if (draft.item() != null) {
+        addMainEdit(draft, file);
+      } else if (needsDelete(draft.path(), file)) {
+        DotSet base = new SubstituteRules(index).getDeleteBase(draft.path(), file, file.base());
+        addEdit(draft.path(), new Edit(null, base, file.version(), draft.saveMillis()));
       }
-      SubstituteRules substitutes = new SubstituteRules(index);
-      DotSet base =
-          draft.item() == null
-              ? substitutes.getDeleteBase(draft.path(), file, file.base())
-              : substitutes.getEditBase(draft.path(), file);
-      addEdit(draft.path(), new Edit(draft.item(), base, file.version(), draft.saveMillis()));
     } else {
       if (file.isConflictCopy() && needsCopyDelete(draft, file)) {
         // Changing a conflict copy deletes its sibling, unless the main file shows that sibling
@@ -282,16 +281,18 @@ public final class Sealer {
     SubstituteRules substitutes = new SubstituteRules(index);
     if (substitutes.hasLiveContent(draft.path(), file)) {
       substitutedPaths.add(draft.path());
-      addEdit(
-          draft.path(),
-          new Edit(
-              draft.item(),
-              substitutes.getEditBase(draft.path(), file),
-              file.version(),
-              draft.saveMillis()));
+      addMainEdit(draft, file);
     } else {
       replacedPaths.add(draft.path());
     }
+  }
+
+  private void addMainEdit(Draft draft, LocalFile file) {
+    SubstituteRules substitutes = new SubstituteRules(index);
+    DotSet base = substitutes.getEditBase(draft.path(), file);
+    Item item =
+        substitutes.keepRestriction(draft.path(), file, base, Objects.requireNonNull(draft.item()));
+    addEdit(draft.path(), new Edit(item, base, file.version(), draft.saveMillis()));
   }
 
   private void addCopyReplacement(Draft draft, LocalFile file) {
@@ -299,13 +300,7 @@ public final class Sealer {
     String path = draft.path();
     if (substitutes.needsSubstitute(path, file)) {
       substitutedPaths.add(path);
-      addEdit(
-          path,
-          new Edit(
-              draft.item(),
-              substitutes.getEditBase(path, file),
-              file.version(),
-              draft.saveMillis()));
+      addMainEdit(draft, file);
     } else {
       unchangedBasesByPath.put(path, file.base());
       keptVersionsByPath.put(path, Objects.requireNonNull(file.version()));

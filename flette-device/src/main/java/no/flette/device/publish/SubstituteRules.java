@@ -5,7 +5,9 @@ import java.util.List;
 import java.util.Objects;
 import no.flette.core.DotSet;
 import no.flette.core.FileState;
+import no.flette.core.Item;
 import no.flette.core.KeptSave;
+import no.flette.core.Permissions;
 import no.flette.core.Version;
 import no.flette.device.index.Entry;
 import no.flette.device.index.FolderIndex;
@@ -68,6 +70,31 @@ record SubstituteRules(FolderIndex index) {
     }
     // The substitute of a rejected version stays if its author has rejected this one.
     return addSubstitutes(base, live, isLive(live, ownDots) ? file.base() : ownDots);
+  }
+
+  /**
+   * Returns {@code item}, an edit of {@code file}, as owner-only if its {@code base} includes such
+   * a chmod that the working copy has not installed.
+   */
+  Item keepRestriction(String path, LocalFile file, DotSet base, Item item) {
+    Version shown = file.version();
+    if (!(item instanceof Item.File edited)
+        || shown == null
+        || shown.item().permissions().isOwnerOnly()) {
+      return item;
+    }
+    boolean isRestricted =
+        listLiveVersions(path, file).stream()
+            .anyMatch(version ->
+                version.item().permissions().isOwnerOnly()
+                    && base.containsDot(version.dot())
+                    && Snapshot.getHash(version.item()).equals(Snapshot.getHash(shown.item())));
+    return isRestricted
+        ? new Item.File(
+            edited.content(),
+            edited.modifiedNanos(),
+            Permissions.of(edited.permissions().bits() | Permissions.OWNER_ONLY))
+        : item;
   }
 
   /**
