@@ -25,6 +25,9 @@ interface Destination {
   /** Fails if another file has the name of the former {@code versions} of {@code current}. */
   default void checkIdentity(Entry current, List<Version> versions) throws IOException {}
 
+  /** Fails if a rename since the request has taken the file of {@code version} elsewhere. */
+  default void checkLocation(String path, Version version) throws IOException {}
+
   /** Makes the completed writes durable. */
   CompletableFuture<Void> syncWrites();
 }

@@ -101,6 +101,8 @@ public final class FolderHistory implements HistoryApi {
             awaitSyncedWithin(FILE_SYNC_TIMEOUT)
                 .thenCompose(_ -> movedFiles.createScope(path))
                 .thenCompose(
+                    scope -> movedFiles.addDeletedFiles(search, scope, result::isCancelled))
+                .thenCompose(
                     scope -> RecentChanges.readChanges(search, scope, limit, result::isCancelled))
                 .whenComplete((_, _) -> runningQueryCount--),
             changes -> result.complete(describeHistory(path, changes)),

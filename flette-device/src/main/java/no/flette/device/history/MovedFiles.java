@@ -1,20 +1,33 @@
 package no.flette.device.history;
 
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Deque;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import no.flette.core.FileId;
 import no.flette.core.FileMove;
+import no.flette.core.FileState;
 import no.flette.core.MoveRules;
 import no.flette.core.PathKeys;
 import no.flette.core.Version;
 import no.flette.device.index.Entry;
 import no.flette.device.index.FolderIndex;
+import no.flette.device.index.VacatedPaths;
 import no.flette.grid.history.FileLifetimes;
 import no.flette.grid.history.FileScope;
+import no.flette.grid.history.LogSearch;
+import no.flette.grid.history.PathChange;
+import no.flette.grid.history.RecentChanges;
+import no.flette.platform.AsyncLoop;
+import no.flette.platform.Futures;
 import no.flette.platform.Scheduler;
 
 /** Relates the files of a history query to their present paths in the index. */
@@ -32,6 +45,62 @@ record MovedFiles(Scheduler scheduler, FolderIndex index) {
       addDescendants(scope, "", result);
     }
     return result;
+  }
+
+  /**
+   * Adds to {@code scope} the files that were deleted before their directory was renamed to its
+   * root or to an ancestor. None of their records has a path within the root.
+   */
+  CompletableFuture<FileScope> addDeletedFiles(
+      LogSearch search, FileScope scope, BooleanSupplier isCancelled) {
+    Map<FileId, String> pathsByDirectory = new HashMap<>();
+    for (String path = scope.getRoot(); !path.isEmpty(); path = PathKeys.getParent(path)) {
+      for (FileState file : index.listFiles(path)) {
+        if (file.isDirectory() && file.findLocation() != null) {
+          pathsByDirectory.put(file.id(), path);
+        }
+      }
+    }
+    if (pathsByDirectory.isEmpty()) {
+      return CompletableFuture.completedFuture(scope);
+    }
+    Set<String> formerRoots = new TreeSet<>();
+    Deque<String> cursor = new ArrayDeque<>(List.of(""));
+    VacatedPaths vacated = index.getMoves().vacatedPaths();
+    return AsyncLoop.repeatStep(
+            scheduler,
+            () -> {
+              List<String> paths = vacated.listPaths(cursor.pop(), SLICE_ENTRY_COUNT);
+              for (String path : paths) {
+                String current = pathsByDirectory.get(vacated.findDirectory(path));
+                if (current != null) {
+                  formerRoots.add(PathKeys.replacePrefix(scope.getRoot(), current, path));
+                }
+              }
+              return CompletableFuture.completedFuture(
+                  paths.size() == SLICE_ENTRY_COUNT && cursor.add(paths.getLast()));
+            })
+        .thenCompose(_ ->
+            Futures.awaitAll(
+                formerRoots.stream()
+                    .map(root ->
+                        RecentChanges.readChanges(
+                                search,
+                                new FileScope(root),
+                                HistoryApi.MAX_HISTORY_LIMIT,
+                                isCancelled)
+                            .thenAccept(result -> addDeletes(scope, result.changes())))
+                    .toList()))
+        .thenApply(_ -> scope);
+  }
+
+  private void addDeletes(FileScope scope, List<PathChange> changes) {
+    for (PathChange change : changes) {
+      if (change.item() == null) {
+        scope.addMovedFile(
+            change.getFileId(), findCurrentPath(change.getFileId(), change.getPath()));
+      }
+    }
   }
 
   /**

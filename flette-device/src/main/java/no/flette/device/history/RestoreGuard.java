@@ -9,6 +9,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import no.flette.core.DotSet;
 import no.flette.core.FileId;
+import no.flette.core.FileState;
 import no.flette.core.MoveRules;
 import no.flette.core.PathKeys;
 import no.flette.core.Version;
@@ -82,6 +83,24 @@ final class RestoreGuard {
       if (!removesNewPaths) {
         checkIdentity(entry, List.of(version));
       }
+    }
+  }
+
+  /** Fails if the file of {@code version} has moved since the request, and not to {@code path}. */
+  void checkLocation(String path, Version version) throws IOException {
+    FileState file = context.index().findFile(version.getFileId(path));
+    Version location = file == null || file.isOrphan() ? null : file.findLocation();
+    if (file == null || location == null || file.getPath().equals(path)) {
+      return;
+    }
+    // An own move that was queued at the request gets its dot later.
+    boolean isNew =
+        !requestKnowledge.containsDot(location.dot())
+            && (!location.author().equals(context.deviceName())
+                || location.timeMillis() > requestMillis);
+    if (isNew) {
+      throw new IOException(
+          "it was renamed to '%s' after the restore was requested".formatted(file.getPath()));
     }
   }
 

@@ -207,6 +207,13 @@ final class RestoreRun implements HistoryApi.Restore {
 
   private CompletableFuture<Boolean> restorePath(String path, List<Version> versions) {
     targetListener.accept(path);
+    try {
+      for (Version version : versions) {
+        destination.checkLocation(path, version);
+      }
+    } catch (IOException error) {
+      return CompletableFuture.failedFuture(error);
+    }
     Entry current = destination.getEntry(path);
     String descendant = remaining.ceilingKey(path + "/");
     Projection former =

@@ -57,6 +57,7 @@ final class WorkingCopyDestination implements Destination {
   @Override
   public CompletableFuture<Boolean> writeFile(RestorePlanner.Step step, Lane lane) {
     return retryWhileBusy(() -> {
+      guard.checkLocation(step.path(), step.version());
       if (step.mayReplace()) {
         guard.checkReplacement(getEntry(step.path()), step.version());
       }
@@ -67,6 +68,11 @@ final class WorkingCopyDestination implements Destination {
   @Override
   public void checkIdentity(Entry current, List<Version> versions) throws IOException {
     guard.checkIdentity(current, versions);
+  }
+
+  @Override
+  public void checkLocation(String path, Version version) throws IOException {
+    guard.checkLocation(path, version);
   }
 
   CompletableFuture<Boolean> removePath(String path) {
