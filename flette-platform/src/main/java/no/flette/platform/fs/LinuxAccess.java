@@ -121,7 +121,9 @@ final class LinuxAccess {
     if (old.userId() != staged.userId()) {
       Syscall.FCHOWN.invoke(entry.number(), old.userId(), UNCHANGED_ID);
     }
-    return inheritGroup(entry, staged, old.groupId(), PosixModes.getInheritedMode(old.mode()));
+    // LinuxWriteAccess fills a read-only directory.
+    return inheritGroup(
+        entry, staged, old.groupId(), PosixModes.getInheritedMode(old.mode(), 0500));
   }
 
   /** Applies the default list and the setgid group of {@code parent}. Returns the mode. */

@@ -22,7 +22,10 @@ final class LinuxWriteAccess {
 
   private LinuxWriteAccess() {}
 
-  /** If {@code change} is denied, repeats it while the parents of {@code paths} are writable. */
+  /**
+   * If {@code change} is denied, repeats it while the parents of {@code paths} are writable, and
+   * the directories among them: a move to another parent rewrites the entry "..".
+   */
   static void runChange(LinuxRoot root, List<String> paths, Change change) throws IOException {
     try {
       change.applyChange();
@@ -31,6 +34,10 @@ final class LinuxWriteAccess {
       try (Closeable _ = () -> Resources.closeAll(restorations.reversed())) {
         for (String path : paths) {
           allowWrites(root, PathKeys.getParent(path), restorations);
+          Statx entry = root.statEntry(path);
+          if (entry != null && entry.getType() == FileStat.Type.DIRECTORY) {
+            allowWrites(root, path, restorations);
+          }
         }
         if (restorations.isEmpty()) {
           throw denied;

@@ -72,7 +72,7 @@ class MacHost implements NioHost {
     if (Files.exists(target, NOFOLLOW_LINKS)
         && PosixModes.inheritsFromFile(mode, readMode(target), permissions)) {
       model = target;
-      mode = PosixModes.getInheritedMode(readMode(target));
+      mode = PosixModes.getInheritedMode(readMode(target), 0700);
       Result result = callCopyAcl(target, source);
       if (!isUnsupported(result)) {
         checkResult(result, target, source);

@@ -61,10 +61,12 @@ final class PosixModes {
 
   /**
    * Returns the mode that an entry passes to its successor. Setuid and setgid must not pass to file
-   * content from another machine, and a new directory must let its owner fill it.
+   * content from another machine.
+   *
+   * @param directoryBits the permissions that the owner of a new directory needs to fill it
    */
-  static int getInheritedMode(int mode) {
-    return getType(mode) == FileStat.Type.DIRECTORY ? mode | 0700 : mode & ~07000;
+  static int getInheritedMode(int mode, int directoryBits) {
+    return getType(mode) == FileStat.Type.DIRECTORY ? mode | directoryBits : mode & ~07000;
   }
 
   /** Leaves the group the rights of other users, for an entry that did not get its proper group. */

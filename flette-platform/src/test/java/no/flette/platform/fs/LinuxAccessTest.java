@@ -16,6 +16,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledOnOs;
 import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 @EnabledOnOs(OS.LINUX)
 class LinuxAccessTest {
@@ -69,10 +71,11 @@ class LinuxAccessTest {
     assertThat(readAccess("staged")).isEqualTo(readAccess("old"));
   }
 
-  @Test
-  void successorOfADirectoryKeepsTheGroupModeAndAcls() throws IOException {
+  @ParameterizedTest
+  @ValueSource(ints = {03750, 0550})
+  void successorOfADirectoryKeepsTheGroupModeAndAcls(int mode) throws IOException {
     writeAcl("team", LinuxAccess.ACCESS_ACL, 5);
-    setGroupAndMode("team", 03750);
+    setGroupAndMode("team", mode);
     fileSystem.createDirectory("staged-directory");
     fileSystem.inheritAccess("staged-directory", "team", Permissions.DEFAULT);
     assertThat(readAccess("staged-directory")).isEqualTo(readAccess("team"));
