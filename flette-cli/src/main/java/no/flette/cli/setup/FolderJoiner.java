@@ -5,6 +5,7 @@ import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -20,7 +21,9 @@ import no.flette.device.filter.Selection;
 import no.flette.grid.FolderId;
 import no.flette.grid.rpc.MembershipExchange;
 import no.flette.grid.trust.FolderAccess;
+import no.flette.grid.trust.FolderInfo;
 import no.flette.grid.trust.Identity;
+import no.flette.grid.trust.Membership;
 import no.flette.grid.trust.MembershipStore;
 import no.flette.grid.trust.Names;
 import no.flette.platform.Errors;
@@ -146,14 +149,28 @@ public record FolderJoiner(Home home) {
     DeviceSettings.removeFolder(home, name);
     new DeviceClient(home).reloadSettings();
     FileSystem files = FileSystems.openRoot(home.directory());
-    for (FolderAccess folder :
-        MembershipStore.loadMembership(files).listFolders(Identity.loadIdentity(files))) {
-      if (folder.name().equals(name)) {
+    Membership membership = MembershipStore.loadMembership(files);
+    Map<FolderId, String> namesById = new HashMap<>();
+    membership
+        .listFolders(Identity.loadIdentity(files))
+        .forEach(folder -> namesById.put(folder.id(), folder.name()));
+    for (FolderInfo folder : membership.listFolders()) {
+      // Without access, the membership does not tell which folder has the name.
+      String sharedName = namesById.get(folder.id());
+      if (sharedName == null ? hasMarker(root, folder.id()) : sharedName.equals(name)) {
         deleteIndex(folder.id());
         removeMarkers(root, folder.id());
       }
     }
     return true;
+  }
+
+  private static boolean hasMarker(Path root, FolderId folderId) {
+    try {
+      return !RootMarker.readEvidence(FileSystems.openRoot(root), folderId).markerNames().isEmpty();
+    } catch (IOException _) {
+      return false; // The root is gone, or is that of another folder.
+    }
   }
 
   /** A backup of the index would otherwise still describe the root, and publish its changes. */

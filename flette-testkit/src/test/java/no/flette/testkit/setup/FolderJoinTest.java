@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.stream.Stream;
 import no.flette.cli.api.DeviceClient;
 import no.flette.cli.home.NodeKind;
 import no.flette.device.DeviceApi;
@@ -128,6 +129,32 @@ class FolderJoinTest extends SharedGridTest {
 
     assertThat(grid.runCommand(GUEST, "status")).doesNotContain(folder).contains("templates");
     grid.runCommand(GUEST, "folder", "leave", "templates", "--force");
+  }
+
+  @Test
+  void leaveDeletesTheIndexOfAnUnsharedFolder() throws IOException {
+    grid.runAdmin("share", folder, GUEST);
+    Path state = grid.getHome(GUEST).getStateDirectory();
+    List<String> namesBefore = listIndexNames(state);
+    grid.joinFolder(GUEST, folder);
+    grid.syncDevices(GUEST);
+    assertThat(listIndexNames(state)).isNotEqualTo(namesBefore);
+    grid.runAdmin("unshare", folder, GUEST);
+    grid.waitForOutput("is not shared with device", GUEST, "status");
+
+    grid.runCommand(GUEST, "folder", "leave", folder, "--force");
+
+    assertThat(listIndexNames(state)).isEqualTo(namesBefore);
+  }
+
+  private static List<String> listIndexNames(Path state) throws IOException {
+    try (Stream<Path> files = Files.list(state)) {
+      return files
+          .map(file -> file.getFileName().toString())
+          .filter(name -> name.startsWith("folder-") && name.endsWith(".db"))
+          .sorted()
+          .toList();
+    }
   }
 
   @Test
