@@ -8,6 +8,7 @@
 
 **Fix.** It is also compared at each path that its file had.
 
-**Cost.** The dry run reads the log twice. It still has its own comparison, because the join's needs a daemon and an index.
+**Cost.** The dry run reads the log twice. It has its own walk over the files and versions, because the join's needs a daemon and an index. The
+rules for the names of copies, for withheld files and for the selection are the join's code; its own had missed incoming copies, for example.
 
-**Test.** `regressions/files/join_dry_run_after_rename.py`.
+**Test.** `regressions/files/join_dry_run_after_rename.py`; `MaintenanceCommandTest.joinPreviewRecognizesAnIncomingCopy`.

@@ -8,6 +8,6 @@
 
 **Fix.** Such files are listed as `unselected`.
 
-**Cost.** With an include that matches nothing, the dry run lists files that the join would keep.
+**Cost.** None. Both use one rule for an include that matches nothing.
 
-**Test.** `regressions/files/join_dry_run_with_selection.py`.
+**Test.** `regressions/files/join_dry_run_with_selection.py`; `MaintenanceCommandTest.joinPreviewKeepsFilesBesideAnUnmatchedInclude`.

@@ -7,7 +7,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
 import no.flette.core.CopyNames;
 import no.flette.core.FileId;
@@ -17,6 +16,8 @@ import no.flette.core.PathKeys;
 import no.flette.core.Version;
 import no.flette.device.disk.WorkingCopy;
 import no.flette.device.filter.PathFilter;
+import no.flette.device.filter.Selection;
+import no.flette.device.index.LocalFile;
 import no.flette.device.index.Snapshot;
 import no.flette.device.recovery.ShownVersionFile;
 import no.flette.device.recovery.ShownVersionTable;
@@ -58,16 +59,18 @@ public final class JoinComparison {
   }
 
   private final FileSystem directory;
-  private final boolean wasWorkingCopy;
+  private final Selection selection;
+  private final Set<String> matchedIncludes = new HashSet<>();
   private final ShownVersionTable shownVersions;
   private final Map<String, Candidate> candidatesByPath = new TreeMap<>();
+  private final Set<String> copyDirectories = new HashSet<>();
   private final Set<String> directoryPaths = new HashSet<>();
   private final Map<String, Verdict> decidedPaths = new TreeMap<>();
   private final Map<FileId, Set<String>> movedPathsByFile = new HashMap<>();
 
-  JoinComparison(FileSystem directory, boolean wasWorkingCopy) throws IOException {
+  JoinComparison(FileSystem directory, Selection selection) throws IOException {
     this.directory = directory;
-    this.wasWorkingCopy = wasWorkingCopy;
+    this.selection = selection;
     this.shownVersions = ShownVersionFile.readTable(directory);
   }
 
@@ -78,6 +81,10 @@ public final class JoinComparison {
       String path = PathKeys.normalizePath(diskPath);
       FileStat stat = entry.stat();
       boolean isDirectory = stat != null && stat.type() == FileStat.Type.DIRECTORY;
+      if (path.equals(PathKeys.METADATA_DIRECTORY)) {
+        continue;
+      }
+      matchedIncludes.addAll(selection.listMatchedIncludes(path));
       if (stat == null
           || PathKeys.findProblem(path).isPresent()
           || WorkingCopy.findTypeProblem(stat).isPresent()
@@ -92,11 +99,15 @@ public final class JoinComparison {
         }
       } else {
         candidatesByPath.put(path, new Candidate(diskPath, stat));
+        if (CopyNames.hasMarker(entry.name())) {
+          copyDirectories.add(PathKeys.getParent(path));
+        }
       }
     }
   }
 
   void addLiveVersion(String path, Version version) {
+    matchedIncludes.addAll(selection.listMatchedIncludes(path));
     for (String livePath = path; !livePath.isEmpty(); livePath = PathKeys.getParent(livePath)) {
       Candidate candidate = candidatesByPath.get(livePath);
       if (candidate != null) {
@@ -113,7 +124,8 @@ public final class JoinComparison {
   void addMove(String homePath, Version version) {
     if (version.item() instanceof Item.Location move) {
       for (String path : List.of(move.sourcePath(), version.lineage().getWrittenPath(homePath))) {
-        if (candidatesByPath.containsKey(path)) {
+        if (candidatesByPath.containsKey(path)
+            || copyDirectories.contains(PathKeys.getParent(path))) {
           movedPathsByFile
               .computeIfAbsent(version.getFileId(homePath), _ -> new HashSet<>())
               .add(path);
@@ -133,11 +145,13 @@ public final class JoinComparison {
   void reportVerdicts(
       long historyStartMillis, PathFilter filter, BiConsumer<String, Verdict> consumer) {
     decidedPaths.forEach(consumer);
+    boolean areIncludesMatched = matchedIncludes.containsAll(selection.getIncludedPaths());
     candidatesByPath.forEach((path, candidate) -> {
       Verdict verdict = decideVerdict(path, candidate, historyStartMillis);
       boolean isRemoved =
           (verdict == Verdict.SAME || verdict == Verdict.OUTDATED || verdict == Verdict.UPLOAD)
-              && filter.classifyPath(path, false) != PathFilter.Verdict.SYNCED;
+              && filter.classifyPath(path, false) != PathFilter.Verdict.SYNCED
+              && selection.allowsEviction(path, areIncludesMatched);
       consumer.accept(path, isRemoved ? Verdict.UNSELECTED : verdict);
     });
   }
@@ -146,37 +160,43 @@ public final class JoinComparison {
     if (version.isAttribute()) {
       return;
     }
-    for (String shownPath : List.of(path, CopyNames.getConflictPath(path, version))) {
-      Candidate candidate = candidatesByPath.get(shownPath);
-      if (candidate != null
-          && candidate.stat.type() == Snapshot.getType(version.item())
-          && (candidate.stat.type() != FileStat.Type.FILE
-              || candidate.stat.size() == version.item().getFileSize())) {
-        candidate.verdictsByHash.merge(
-            Snapshot.getHash(version.item()),
-            verdict,
-            (first, second) -> first == Verdict.SAME ? first : second);
-      }
+    addMatch(path, version, verdict);
+    if (copyDirectories.contains(PathKeys.getParent(path))) {
+      LocalFile.Copy.listCopies(path, version)
+          .forEach((copyPath, copy) ->
+              addMatch(copyPath, version, copy.isIncoming() ? Verdict.OUTDATED : verdict));
+    }
+  }
+
+  private void addMatch(String path, Version version, Verdict verdict) {
+    Candidate candidate = candidatesByPath.get(path);
+    if (candidate != null
+        && candidate.stat.type() == Snapshot.getType(version.item())
+        && (candidate.stat.type() != FileStat.Type.FILE
+            || candidate.stat.size() == version.item().getFileSize())) {
+      candidate.verdictsByHash.merge(
+          Snapshot.getHash(version.item()),
+          verdict,
+          (first, second) -> first == Verdict.SAME ? first : second);
     }
   }
 
   private Verdict decideVerdict(String path, Candidate candidate, long historyStartMillis) {
+    Snapshot snapshot;
     try {
-      if (!candidate.verdictsByHash.isEmpty() || wasWorkingCopy) {
-        Hash hash = hashContent(candidate);
-        Verdict match = candidate.verdictsByHash.get(hash);
-        if (match != null) {
-          return match;
-        }
-        if (shownVersions.findDot(path, new Snapshot(candidate.stat, hash, false)) != null) {
-          return Verdict.OUTDATED;
-        }
-      }
+      boolean needsHash = !candidate.verdictsByHash.isEmpty() || !shownVersions.isEmpty();
+      snapshot =
+          new Snapshot(
+              candidate.stat, needsHash ? hashContent(candidate) : Snapshot.DIRECTORY_HASH, false);
     } catch (IOException _) {
       return Verdict.SKIPPED;
     }
-    if (!wasWorkingCopy
-        && TimeUnit.NANOSECONDS.toMillis(candidate.stat.modifiedNanos()) < historyStartMillis) {
+    Verdict match = candidate.verdictsByHash.get(snapshot.hash());
+    if (match != null) {
+      return match;
+    } else if (shownVersions.findDot(path, snapshot) != null) {
+      return Verdict.OUTDATED;
+    } else if (shownVersions.mustWithhold(path, snapshot, historyStartMillis)) {
       return Verdict.WITHHELD;
     }
     return candidate.isPathLive ? Verdict.CONFLICT : Verdict.UPLOAD;

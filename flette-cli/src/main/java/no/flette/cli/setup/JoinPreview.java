@@ -14,7 +14,6 @@ import no.flette.core.Item;
 import no.flette.core.LogRecord;
 import no.flette.core.SegmentMerge;
 import no.flette.core.Version;
-import no.flette.device.disk.RootEvidence;
 import no.flette.device.disk.RootMarker;
 import no.flette.device.filter.PathFilter;
 import no.flette.device.filter.Selection;
@@ -55,8 +54,9 @@ final class JoinPreview {
       Selection selection,
       BiConsumer<String, JoinComparison.Verdict> consumer)
       throws IOException {
-    RootEvidence evidence = RootMarker.readEvidence(directory, folderId);
-    JoinComparison comparison = new JoinComparison(directory, !evidence.markerNames().isEmpty());
+    // Fails, as a join does, in the working copy of another folder.
+    RootMarker.readEvidence(directory, folderId);
+    JoinComparison comparison = new JoinComparison(directory, selection);
     PathFilter filter = readFilter(directory);
     comparison.addTree("", filter);
     readLiveVersions("", comparison::addLiveVersion);

@@ -117,7 +117,7 @@ public final class PathFilter {
   public boolean canEvict(Entry entry) {
     return !selection.isAll()
         && classifyEntry(entry) == Verdict.UNSELECTED
-        && (areIncludesMatched || selection.excludesPath(entry.path()));
+        && selection.allowsEviction(entry.path(), areIncludesMatched);
   }
 
   /** Returns the row to store for {@code file}. Only a read at a synced path clears the mark. */

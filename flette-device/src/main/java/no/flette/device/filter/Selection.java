@@ -178,6 +178,18 @@ public final class Selection {
             && includesDirectory(isDirectory ? path : PathKeys.getParent(path)));
   }
 
+  /** While an include matches nothing, it may be mistyped, so only excluded files are removed. */
+  public boolean allowsEviction(String unselectedPath, boolean areIncludesMatched) {
+    return areIncludesMatched || excludesPath(unselectedPath);
+  }
+
+  /** Returns the includes that {@code path} matches, as itself or as a descendant. */
+  public List<String> listMatchedIncludes(String path) {
+    return includedPaths.stream()
+        .filter(included -> PathKeys.isWithin(foldPath(path), foldPath(included)))
+        .toList();
+  }
+
   boolean excludesPath(String path) {
     String folded = foldPath(path);
     return foldedExcludes.stream().anyMatch(excluded -> PathKeys.isWithin(folded, excluded));

@@ -234,10 +234,10 @@ public final class FileMatcher {
       return false;
     }
 
-    return (!shownVersions.isComplete()
-            && getModifiedMillis(file)
-                < Math.min(historyStartMillis, index.getMetadata().getRebuildStartMillis()))
-        || shownVersions.isWithheld(entry.path(), file.snapshot());
+    return shownVersions.mustWithhold(
+        entry.path(),
+        file.snapshot(),
+        Math.min(historyStartMillis, index.getMetadata().getRebuildStartMillis()));
   }
 
   private void matchFile(

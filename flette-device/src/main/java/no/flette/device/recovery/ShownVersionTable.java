@@ -6,6 +6,7 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import java.util.zip.CRC32C;
@@ -162,7 +163,18 @@ public final class ShownVersionTable {
 
   /** Returns whether a file without a record was unpublished when the index was lost. */
   public boolean isComplete() {
-    return bytes.capacity() > 0 && !isWithheld("", Snapshot.ofDirectory(Permissions.DEFAULT));
+    return !isEmpty() && !isWithheld("", Snapshot.ofDirectory(Permissions.DEFAULT));
+  }
+
+  public boolean isEmpty() {
+    return bytes.capacity() == 0;
+  }
+
+  /** Returns whether an unmatched file may be a version from before {@code startMillis}. */
+  public boolean mustWithhold(String path, Snapshot snapshot, long startMillis) {
+    return (!isComplete()
+            && TimeUnit.NANOSECONDS.toMillis(snapshot.stat().modifiedNanos()) < startMillis)
+        || isWithheld(path, snapshot);
   }
 
   public boolean isWithheld(String path, Snapshot snapshot) {

@@ -174,6 +174,48 @@ class MaintenanceCommandTest extends SharedGridTest {
   }
 
   @Test
+  void joinPreviewKeepsFilesBesideAnUnmatchedInclude() throws IOException {
+    writeFile(ownerRoot, "site/a.txt", "drawing");
+    grid.syncDevices(OWNER);
+    Path guestRoot = grid.getRoot(GUEST, folder);
+    writeFile(guestRoot, "site/a.txt", "drawing");
+    grid.runAdmin("share", folder, GUEST);
+    String root = guestRoot.toString();
+
+    assertThat(
+            grid.runCommand(
+                GUEST, "folder", "join", folder, root, "--include", "typo", "--dry-run"))
+        .contains("1 same")
+        .doesNotContain("unselected");
+
+    grid.runCommand(GUEST, "folder", "join", folder, root, "--include", "typo");
+    grid.syncDevices(GUEST);
+    assertThat(guestRoot.resolve("site/a.txt")).hasContent("drawing");
+  }
+
+  @Test
+  void joinPreviewRecognizesAnIncomingCopy() throws IOException {
+    Path guestRoot = joinAsGuest();
+    writeFile(guestRoot, ".~lock.plan.txt#", "lock");
+    writeFile(ownerRoot, "plan.txt", "second");
+    grid.syncDevices(OWNER, GUEST);
+    String copyName =
+        listNames(guestRoot).stream()
+            .filter(name -> name.contains("incoming"))
+            .findAny()
+            .orElseThrow();
+    grid.runCommand(GUEST, "folder", "leave", folder, "--force");
+    Files.delete(guestRoot.resolve(".~lock.plan.txt#"));
+
+    assertThat(grid.runCommand(GUEST, "folder", "join", folder, guestRoot.toString(), "--dry-run"))
+        .contains("outdated " + copyName, "0 upload", "0 skipped");
+
+    joinAsGuest();
+    assertThat(listNames(guestRoot)).containsExactly("plan.txt");
+    assertThat(listNames(ownerRoot)).containsExactly("plan.txt");
+  }
+
+  @Test
   void administratorSeesTheQueueOfADeviceThatIsOffline() throws IOException {
     grid.runAdmin("share", folder, GUEST, "--read-only");
     Path guestRoot = grid.joinFolder(GUEST, folder);
