@@ -16,7 +16,8 @@ colleague's choice ends the pending one (`ConcurrentChoices`). In case 3 an edit
 **Rejected:** Naming the parent in each version costs 11 bytes per edit, and fails at the second edit.
 
 **Cost:** One index lookup per merged edit. In case 1 the conflict is visible until that delete arrives, and the history lists the delete. The conflict stays if the
-device returns through a checkpoint, or stops between the merge and the delete. That loses nothing.
+device returns through a checkpoint, or stops between the merge and the delete. That loses nothing, and is
+an expected failure: `obsoletePermissionChangeIsDeletedAfterASecondCrash`.
 
 **Not a bug:** If both authors delete their own main file, no version remains. Each delete removes a version that its user had seen (P4), and neither changes a copy.
 

@@ -2,6 +2,7 @@ package no.flette.testkit.scenario;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import no.flette.testkit.ExpectedFailure;
 import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.util.HashSet;
@@ -95,6 +96,29 @@ class ConcurrentRepublicationScenarioTest extends BaseScenarioTest {
 
     editAndRestart();
     assertThat(alpha.listEntries().get(PATH).permissions().isOwnerOnly()).isTrue();
+  }
+
+  @Test
+  @ExpectedFailure(messagePart = FALSE_CONFLICT)
+  void obsoletePermissionChangeIsDeletedAfterASecondCrash() throws IOException {
+    writeAndSync(alpha, PATH, "original");
+    runFor(5);
+    alpha.getDisk().setPermissions(PATH, Permissions.of(Permissions.OWNER_ONLY));
+    crashAtCommit(alpha, 1);
+    gamma.writeText(PATH, "edit");
+    gamma.awaitAcknowledged();
+    // With 9 servers the device merges the edit, but cannot publish the delete.
+    for (int index = 0; index < 3; index++) {
+      cluster.getServer(index).getNode().crashNode();
+    }
+    alpha.startProcess();
+    waitUntil(() -> containsText(alpha, "edit"));
+    alpha.getNode().crashNode();
+
+    cluster.startAll();
+    syncAfterDelay();
+
+    assertThat(gamma.readAllTexts().values()).as(FALSE_CONFLICT).containsExactly("edit");
   }
 
   @Test
