@@ -70,15 +70,15 @@ public final class MoveRules {
   }
 
   /**
-   * Returns whether the local delete of {@code file} at {@code path} loses to a merged move (P4):
-   * both concern the versions {@code base}, and the delete includes the entry that was renamed, and
-   * not only a file inside it.
+   * Returns whether the local delete of a file at {@code path} loses to a merged move (P4): both
+   * concern the versions {@code base}, and the delete includes the entry that was renamed, and not
+   * only a file inside it.
    *
    * @param isDeleted whether {@code path} or one of its ancestors is absent from the working copy
    */
   public static boolean survivesLocalDelete(
-      FileState file, String path, DotSet base, Predicate<String> isDeleted) {
-    return file.listUnappliedLocations(path).stream()
+      List<Version> unseenLocations, String path, DotSet base, Predicate<String> isDeleted) {
+    return unseenLocations.stream()
         .filter(location -> !FileState.getMove(location).shownDots().intersect(base).isEmpty())
         .map(location -> PathKeys.getAncestor(path, FileState.getMove(location).depth()))
         .anyMatch(root -> !root.isEmpty() && isDeleted.test(root));

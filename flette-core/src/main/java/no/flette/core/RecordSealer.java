@@ -178,20 +178,19 @@ public final class RecordSealer {
     FileMove move = FileMove.ofLocation(file, location);
     FileState published = file.findPublishedState();
     Version merged = published == null ? null : published.findLocation();
+    DotSet shownDots = move.shownDots().computeDifference(droppedDots);
+    // A rename and its reversal change no path, but protect the file from a concurrent delete.
     boolean isInPlace =
         published != null
             && published.getPath().equals(file.getPath())
-            && ((merged != null && !merged.author().equals(location.author()))
-                || move.sourcePath().equals(file.getPath()));
+            && (move.sourcePath().equals(file.getPath())
+                ? shownDots.isEmpty()
+                : merged != null && !merged.author().equals(location.author()));
     return isInPlace
         ? Optional.empty()
         : sealMove(
             file.id(),
-            new FileMove(
-                move.sourcePath(),
-                move.targetPath(),
-                move.depth(),
-                move.shownDots().computeDifference(droppedDots)),
+            new FileMove(move.sourcePath(), move.targetPath(), move.depth(), shownDots),
             location.timeMillis());
   }
 

@@ -148,7 +148,7 @@ final class MoveDevice implements FolderState {
         FileState file = findFile(version.getFileId(path));
         if (file == null
             || !MoveRules.survivesLocalDelete(
-                file,
+                file.listUnappliedLocations(path),
                 path,
                 DotSet.of(version.dot()),
                 ancestor -> PathKeys.isWithin(ancestor, root))) {

@@ -143,7 +143,9 @@ record CopyOwners(EngineState state) {
                 absent.stream()
                     .filter(this::canMarkRemoved)
                     .forEach(probe -> {
-                      state.table().setRow(probe.path(), state.markRemoved(probe.row()));
+                      state
+                          .table()
+                          .setRow(probe.path(), state.markRemoved(probe.path(), probe.row()));
                       state.scans().scanPath(probe.path(), lane, context.getGeneration());
                     })),
         _ ->

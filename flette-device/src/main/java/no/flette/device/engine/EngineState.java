@@ -5,6 +5,7 @@ import no.flette.core.DotSet;
 import no.flette.core.PathKeys;
 import no.flette.device.index.Entry;
 import no.flette.device.index.LocalFile;
+import no.flette.device.index.MergedMoves;
 import no.flette.device.index.Snapshot;
 import no.flette.device.publish.Draft;
 import no.flette.device.publish.Spool;
@@ -90,15 +91,16 @@ record EngineState(
    * Returns {@code file} as removed now. The removal of a copy chooses its owner's current base,
    * unless it is known to precede that.
    */
-  LocalFile markRemoved(LocalFile file) {
+  LocalFile markRemoved(String path, LocalFile file) {
     long wallMillis = context.environment().clock().getWallMillis();
     if (file.copy() != null && file.hasChosenBase()) {
       return file.markRemoved(wallMillis, file.chosenBase());
     }
-    LocalFile main =
-        file.copy() == null
-            ? null
-            : context.index().getEntry(new CopyOwners(this).findOwnerPath(file)).getMain();
+    if (file.copy() == null) {
+      return file.markRemoved(
+          wallMillis, new MergedMoves(context.index()).getKnownDots(path, file));
+    }
+    LocalFile main = context.index().getEntry(new CopyOwners(this).findOwnerPath(file)).getMain();
     return file.markRemoved(wallMillis, main == null ? DotSet.EMPTY : main.getOwnBase());
   }
 

@@ -171,7 +171,7 @@ public final class FolderEngine {
           && entry.local() != null
           && DeleteRules.needsRemovalMark(entry.local(), context.filter().classifyEntry(entry))) {
         // After a long upload, a merged move could make this look like the removal of a duplicate.
-        table.setRow(task, state.markRemoved(entry.local()));
+        table.setRow(task, state.markRemoved(task.path, entry.local()));
       }
       return;
     }

@@ -83,7 +83,7 @@ final class PublishSteps {
   }
 
   void markRemoved(PathTask task) {
-    table.setRow(task, state.markRemoved(getRow(task.path)));
+    table.setRow(task, state.markRemoved(task.path, getRow(task.path)));
     table.wakeTask(task);
   }
 

@@ -86,7 +86,7 @@ final class SwapRecorder {
   private @Nullable LocalFile getRowAfterRemoval(PathTask task, Intent intent) {
     LocalFile previous = Objects.requireNonNull(intent.previous());
     return isRequestedRemoval(task, intent) && previous.isPublished()
-        ? state.markRemoved(previous)
+        ? state.markRemoved(task.path, previous)
         : null;
   }
 

@@ -251,6 +251,11 @@ public record LocalFile(
     return isRemoved() || replacesCopies() || (copy != null && !chosenBase.isEmpty());
   }
 
+  /** Returns whether {@link #chosenBase} has the dots that a main file had at its removal. */
+  public boolean hasKnownDots() {
+    return copy == null && !isUnpublished && isRemoved() && !chosenBase.isEmpty();
+  }
+
   public LocalFile withChosenBase(DotSet ownerBase) {
     return withAbsence(removedMillis, ownerBase, presence);
   }
@@ -275,7 +280,8 @@ public record LocalFile(
         diskName,
         isUnpublished,
         removedMillis,
-        chosenBase,
+        // The move is the user's own, and must not look concurrent with the removal.
+        hasKnownDots() ? DotSet.EMPTY : chosenBase,
         presence,
         deletedLevels);
   }

@@ -1,5 +1,6 @@
 package no.flette.device.index;
 
+import java.util.List;
 import java.util.Objects;
 import java.util.stream.Stream;
 import no.flette.core.DotSet;
@@ -75,12 +76,34 @@ public record MergedMoves(FolderIndex index) {
     // The user's own rename of the main file is not concurrent with the change of a copy.
     file = file != null && removed.copy() != null ? file.findPublishedState() : file;
     return file != null
-        && !file.getPath().equals(path)
         && MoveRules.survivesLocalDelete(
-            file,
+            file.getPath().equals(path)
+                ? listLaterLocations(file, removed)
+                : file.listUnappliedLocations(path),
             path,
             removed.base(),
             root -> root.equals(path) || isDeletedWith(root, path, removed));
+  }
+
+  /**
+   * Returns the dots of the file that {@code shown} is a version of. A removal records them,
+   * because a later location at {@code path} would otherwise look applied.
+   */
+  public DotSet getKnownDots(String path, LocalFile shown) {
+    Version version = shown.version();
+    FileState file = version == null ? null : index.findFile(version.getFileId(path));
+    return file == null || !shown.isPublished() || file.findUnpublishedLocation() != null
+        ? DotSet.EMPTY
+        : file.getDots();
+  }
+
+  /** Returns the locations that were merged after the removal, as by a rename and its reversal. */
+  private static List<Version> listLaterLocations(FileState file, LocalFile removed) {
+    return removed.hasKnownDots()
+        ? file.listLocations().stream()
+            .filter(location -> !removed.chosenBase().containsDot(location.dot()))
+            .toList()
+        : List.of();
   }
 
   /**
@@ -108,7 +131,7 @@ public record MergedMoves(FolderIndex index) {
     Item.Location move = FileState.getMove(Objects.requireNonNull(file.findUnpublishedLocation()));
     String source = move.sourcePath();
     return MoveRules.survivesLocalDelete(
-        Objects.requireNonNull(file.findPublishedState()),
+        Objects.requireNonNull(file.findPublishedState()).listUnappliedLocations(source),
         source,
         removed.base(),
         root -> {

@@ -6,7 +6,6 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
-import no.flette.testkit.ExpectedFailure;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -318,18 +317,31 @@ class QueuedDeleteScenarioTest extends BaseSpoolScenarioTest {
     assertThat(alpha.readAllTexts().values()).contains("edit", "new file", "drawing");
   }
 
-  @Test
-  @ExpectedFailure(messagePart = "files on d000")
-  void fileThatIsRenamedAndRenamedBackSurvivesADelete() throws IOException {
-    writeAndSync(alpha, "plan", "plan");
-    disconnectDevices(Schedule.ALPHA_OFFLINE);
-    beta.getDisk().renamePath("plan", "site");
-    runFor(SETTLE_SECONDS);
-    beta.getDisk().renamePath("site", "plan");
-    deletePath("plan");
-    reconnectDevices(Schedule.ALPHA_OFFLINE);
+  @ParameterizedTest
+  @EnumSource
+  void fileThatIsRenamedAndRenamedBackSurvivesADelete(Schedule schedule) throws IOException {
+    assertSurvivesADelete(schedule, "plan", "plan");
+  }
 
-    assertEverywhere(Map.of("plan", "plan"));
+  @ParameterizedTest
+  @EnumSource
+  void directoryThatIsRenamedAndRenamedBackSurvivesADelete(Schedule schedule) throws IOException {
+    assertSurvivesADelete(schedule, "plan", "plan/child");
+  }
+
+  private void assertSurvivesADelete(Schedule schedule, String root, String path)
+      throws IOException {
+    writeAndSync(alpha, path, "plan");
+    disconnectDevices(schedule);
+    beta.getDisk().renamePath(root, "site");
+    runFor(SETTLE_SECONDS);
+    beta.getDisk().renamePath("site", root);
+    deletePath(root);
+    reconnectDevices(schedule);
+
+    assertEverywhere(Map.of(path, "plan"));
+    deletePath(root);
+    assertEverywhere(Map.of());
   }
 
   private void deletePath(String path) throws IOException {
