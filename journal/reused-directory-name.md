@@ -13,9 +13,11 @@ directory itself waits for the rename, as after an offline period. A follow-up t
 moved there after its rename. Review found the same mistake for two directories: a file created offline in the first `Current`
 followed the rename of the second. Its author now sees that the IDs differ, and publishes a new `Current`.
 
-**Cost.** One more commit before the first entry of such a directory. The comparison of IDs needs both renames merged before the
-file is published; otherwise it still follows the second.
+**Cost.** One more commit before the first entry of such a directory. If the file is published first, `LaterDirectories` sees that
+its record and the second directory are concurrent, and forgets the rename. A device that restarts between the two renames, or merges
+the file as part of a postponed import, can still follow the second.
 
 **Test.** `FollowUpScenarioTest.filesThatAreMovedIntoAReusedNameStay`,
-`renamersMoveStaysIfItStopsBeforeItPublishesTheNewDirectory`, `fileDoesNotFollowALaterDirectoryOfTheSameName`, and
+`renamersMoveStaysIfItStopsBeforeItPublishesTheNewDirectory`, `fileDoesNotFollowALaterDirectoryOfTheSameName`,
+`fileThatIsPublishedWithoutTwoRenamesDoesNotFollowTheSecond`, and
 `reused_directory_name.py`.

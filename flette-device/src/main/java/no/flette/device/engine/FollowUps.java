@@ -53,6 +53,7 @@ final class FollowUps {
   private final FolderIndex index;
   private final MovePublisher publisher;
   private final Republisher republisher;
+  private final LaterDirectories laterDirectories;
 
   /** By vacated directory, when its follow-up is due. */
   private Map<String, Long> deadlinesNanos = Map.of();
@@ -66,11 +67,13 @@ final class FollowUps {
     this.index = context.index();
     this.publisher = publisher;
     this.republisher = republisher;
+    this.laterDirectories = new LaterDirectories(index);
   }
 
   /** Postpones the follow-ups in the directories that {@code segment} moves files out of. */
   void observeSegment(Segment segment) {
     segment.records().forEach(this::forgetReusedPath);
+    laterDirectories.observeSegment(segment);
     for (LogRecord record : deadlinesNanos.isEmpty() ? List.<LogRecord>of() : segment.records()) {
       String directory =
           record.item() instanceof Item.Location move
@@ -175,9 +178,17 @@ final class FollowUps {
   private void moveEntry(String path) {
     FileMove move = index.getEntry(path).hasGap() ? null : planFollowUp(path);
     for (FileState file : index.listFiles(path)) {
-      if (move != null
-          && !file.isOrphan()
-          && isLeftBehind(file, PathKeys.getAncestor(path, move.depth()))) {
+      if (move == null || file.isOrphan()) {
+        continue;
+      }
+      VacatedPaths vacatedPaths = index.getMoves().vacatedPaths();
+      String vacatedPath = PathKeys.getAncestor(path, move.depth());
+      if (laterDirectories.predatesDirectory(
+          file, Objects.requireNonNull(vacatedPaths.findDirectory(vacatedPath)))) {
+        // The decision must outlast a restart.
+        vacatedPaths.removePath(vacatedPath);
+        return;
+      } else if (isLeftBehind(file, vacatedPath)) {
         publisher.addMove(file.id(), move, context.getGeneration());
       }
     }

@@ -7,11 +7,13 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicBoolean;
 import no.flette.core.Permissions;
 import no.flette.device.DeviceConfig;
 import no.flette.device.filter.LocklessTypes;
 import no.flette.device.filter.Selection;
 import no.flette.device.history.HistoryApi;
+import no.flette.grid.proto.Frame;
 import no.flette.simulation.DelayRange;
 import no.flette.simulation.FileSystemProfile;
 import no.flette.testkit.simulator.SimulatedCluster;
@@ -189,6 +191,33 @@ class FollowUpScenarioTest extends BaseScenarioTest {
     beta.getDisk().deleteFile("Draft/plan.dwl");
     syncAfterDelay();
     assertEverywhere(Map.of("Final/plan.dwg", "v2"));
+  }
+
+  @Test
+  void fileThatIsPublishedWithoutTwoRenamesDoesNotFollowTheSecond() throws IOException {
+    writeAndSync(alpha, "Current/first", "first");
+    runFor(3);
+    // The commit is signed now, and reaches the servers after both renames.
+    beta.writeText("Current/offline", "offline");
+    AtomicBoolean isCut = new AtomicBoolean();
+    cluster
+        .getWorld()
+        .getNetwork()
+        .addFrameObserver((sender, _, _, message) -> {
+          if (((Frame) message).getRequest().hasPutCommit() && !isCut.getAndSet(true)) {
+            sender.crashNode();
+          }
+        });
+    waitUntil(isCut::get);
+    renameAndSettle(alpha, "Current", "Issue 1");
+    alpha.writeText("Current/second", "second");
+    runFor(4);
+    renameAndSettle(alpha, "Current", "Issue 2");
+    assertThat(containsText(alpha, "offline")).isFalse();
+    beta.startProcess();
+    syncAfterDelay();
+    assertEverywhere(
+        Map.of("Issue 1/first", "first", "Issue 2/second", "second", "Current/offline", "offline"));
   }
 
   @Test
