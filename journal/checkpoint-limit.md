@@ -1,13 +1,15 @@
-# Checkpoint 65 is refused while a server is down
+# Checkpoint 65 was refused while a server was down
 
-Known from the design of retention, and shown on real processes by an independent tester (a model).
+**Found by.** Known from the design of retention, and shown on real processes by an independent tester (a model).
 
-**How it shows.** With a retention of 1 s and one server down but not yet missing, the servers refuse a folder's checkpoints after the 64th.
-Writing resumes when that server returns or counts as missing. Saves continue.
+**Symptom.** With a retention of 1 s and one server down but not yet missing, the servers refused a folder's checkpoints after the
+64th, until that server returned. Saves continued.
 
-**Cause.** A new base and thinning both need every available server, so nothing is dropped meanwhile.
+**Cause.** A new base and thinning both need every available server, so nothing was dropped meanwhile.
 
-**Open.** Servers could drop checkpoints between the oldest and the newest, but all must drop the same ones, or they copy them from each other
-again. That was not attempted. With the defaults it takes 64 checkpoints of one folder within an hour.
+**Fix.** Each server keeps its 48 oldest and 8 newest checkpoints, and drops a superseded one in between. With 48 it copies no
+superseded one, so none circulates. The log is untouched, and the oldest are the same everywhere, so a base can still be agreed.
 
-**Test.** `regressions/load/checkpoint_limit.py`, which is expected to fail.
+**Cost.** What died between the 48th and the newest checkpoints is collected later.
+
+**Test.** `RetentionTest.checkpointsContinueWhileAServerIsDown`, `regressions/load/checkpoint_limit.py`.

@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import no.flette.core.DotSet;
 import no.flette.grid.inspect.GridStatus;
@@ -15,6 +16,7 @@ import no.flette.grid.inspect.VerifyReport;
 import no.flette.grid.proto.CheckpointStatus;
 import no.flette.grid.proto.PutShares;
 import no.flette.grid.proto.Signed;
+import no.flette.server.config.ServerConfig;
 import no.flette.simulation.DelayRange;
 import no.flette.simulation.SimulatedNode;
 import org.junit.jupiter.api.BeforeEach;
@@ -33,6 +35,10 @@ class RetentionTest {
   @BeforeEach
   void writeSegments() throws IOException {
     grid = TestGrid.startGrid(SERVER_COUNT, CONFIG);
+    writeInitialSegments();
+  }
+
+  private void writeInitialSegments() throws IOException {
     live = grid.writeRandomSegments(4);
     dead = grid.writeRandomSegments(4);
     grid.changeMembership(
@@ -57,6 +63,34 @@ class RetentionTest {
         .containsExactly(signed, signed);
     grid.runForSeconds(5);
     assertThat(grid.listCheckpoints(12)).singleElement().matches(CheckpointStatus::getHasPages);
+  }
+
+  @Test
+  void checkpointsContinueWhileAServerIsDown() throws IOException {
+    grid = TestGrid.startGrid(SERVER_COUNT, ServerConfig.DEFAULT);
+    writeInitialSegments();
+    grid.crashServers(List.of(12));
+    List<TestSegment> segments = new ArrayList<>(live);
+    Signed newest = null;
+    for (int count = 0; count < 80; count++) {
+      segments.add(grid.writeSegment(100, TestGrid.FIRST_TEN));
+      newest = grid.writeCheckpoint(segments, dead).checkpoint().signed();
+      grid.runForSeconds(3);
+    }
+    assertThat(grid.listCheckpoints(0))
+        .hasSizeLessThan(64)
+        .extracting(CheckpointStatus::getCheckpoint)
+        .contains(newest);
+
+    grid.startServers(List.of(12));
+    grid.runForSeconds(8 * COLLECTION_SECONDS);
+    for (int server = 0; server < SERVER_COUNT; server++) {
+      assertThat(grid.listCheckpoints(server))
+          .extracting(CheckpointStatus::getCheckpoint)
+          .containsExactly(newest);
+    }
+    assertHeld(live);
+    assertThat(grid.verifyShares().isClean()).isTrue();
   }
 
   @Test

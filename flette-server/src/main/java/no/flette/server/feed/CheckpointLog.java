@@ -59,6 +59,9 @@ public final class CheckpointLog {
     return store
         .putCheckpoint(checkpoint.folder(), record)
         .thenRun(() -> {
+          CheckpointOverflow.listSurplus(
+                  checkpoints.listCheckpoints(checkpoint.folder()), this::hasPages)
+              .forEach(checkpoints::dropCheckpoint);
           announceCheckpoint(checkpoint);
           listeners.forEach(listener -> listener.accept(checkpoint.folder()));
         });

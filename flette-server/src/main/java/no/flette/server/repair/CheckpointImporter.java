@@ -21,6 +21,7 @@ import no.flette.grid.proto.ListCheckpoints;
 import no.flette.grid.proto.Request;
 import no.flette.grid.trust.Checkpoints;
 import no.flette.server.feed.CheckpointLog;
+import no.flette.server.feed.CheckpointOverflow;
 import no.flette.server.store.CheckpointIndex;
 import no.flette.server.store.StoredCheckpoint;
 
@@ -180,9 +181,11 @@ final class CheckpointImporter {
   private boolean isNeeded(ParsedCheckpoint parsed, boolean isBase) {
     FolderId folderId = parsed.checkpoint().folder();
     RetentionPolicy policy = polls.getPolicy(folderId);
+    List<StoredCheckpoint> all = checkpoints.listCheckpoints(folderId);
     return !checkpoints.isBelowBase(parsed)
         && (isBase
-            || checkpoints.listCheckpoints(folderId).stream()
-                .noneMatch(stored -> policy.replacesCheckpoint(stored.parsed(), parsed)));
+            || !(CheckpointOverflow.isSurplus(all, parsed)
+                || all.stream()
+                    .anyMatch(stored -> policy.replacesCheckpoint(stored.parsed(), parsed))));
   }
 }
