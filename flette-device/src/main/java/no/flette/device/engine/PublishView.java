@@ -257,7 +257,10 @@ record PublishView(EngineState state, PathTask task, Entry entry) implements Pub
         || state.table().getCounts().getChanges().isExhausted()) {
       return false;
     }
-    Hash hash = Objects.requireNonNull(entry.local()).snapshot().hash();
+    Hash hash =
+        getDiskState() instanceof DiskState.Spooled spooled
+            ? spooled.file().snapshot().hash()
+            : Objects.requireNonNull(entry.local()).snapshot().hash();
     return state.rebuild().hashing().mayHavePostponedNewFile()
         || index.getMoves().rebuildLookups().listUnmatchedPaths(hash).stream()
             .anyMatch(

@@ -97,6 +97,9 @@ public final class DeleteRules {
 
   /** Decides for a settled delete whose path has been used again. */
   static Step decideSpooledDelete(PublishFacts facts) {
+    if (facts.isHoldingNewFiles()) {
+      return new Step.Wait(WaitCondition.HISTORY_SEARCH, SCAN_POLL_INTERVAL);
+    }
     return Objects.requireNonNullElseGet(
         decideSuccessor(facts, facts.findSuccessor()), Step.Upload::new);
   }
@@ -174,9 +177,21 @@ public final class DeleteRules {
 
   /** Waits until the working copy shows that the absence is a delete. */
   private static @Nullable Step decideEvidence(PublishFacts facts) {
-    if (facts.isHoldingNewFiles()) {
+    if (!facts.isHoldingNewFiles()) {
+      return decideAbsence(facts);
+    }
+    // The rebuild can take hours, in which a new file at the path must not become an edit.
+    LocalFile file = facts.getLocalState().file();
+    if (file == null || file.isDirectory() || !hasUnsettledDelete(facts, file)) {
       return new Step.Wait(WaitCondition.HISTORY_SEARCH, SCAN_POLL_INTERVAL);
     }
+    Step absence = decideAbsence(facts);
+    return absence != null
+        ? absence
+        : facts.isFresh() ? new Step.SettleDelete() : new Step.Observe();
+  }
+
+  private static @Nullable Step decideAbsence(PublishFacts facts) {
     for (HeuristicDelay delay : List.of(facts.getDeleteBurstDelay(), facts.getRestoreDelay())) {
       // It polls, because a new file can end the delay early.
       Step wait = delay.decideWait(facts.getPath(), MAX_BURST_POLL_INTERVAL);

@@ -101,7 +101,8 @@ class ReconcilerTest {
           removed absent offline burst | Wait SETTLING
           removed settled absent offline | Wait WRITABLE_FOLDER
           removed absent catching-up | Wait CATCH_UP
-          removed absent holding-new-files | Wait HISTORY_SEARCH
+          removed absent holding-new-files | SettleDelete
+          removed settled absent holding-new-files | Wait HISTORY_SEARCH
           removed absent suspended | Wait SUSPENSION
           removed absent successor-committed | Wait UPLOAD_RETRY
           no-row suspected young full-scan | Observe

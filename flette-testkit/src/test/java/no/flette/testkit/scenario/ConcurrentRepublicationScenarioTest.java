@@ -2,7 +2,6 @@ package no.flette.testkit.scenario;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import no.flette.testkit.ExpectedFailure;
 import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.util.HashSet;
@@ -12,6 +11,7 @@ import no.flette.core.Permissions;
 import no.flette.grid.proto.Frame;
 import no.flette.grid.proto.PutCommit;
 import no.flette.grid.proto.Request;
+import no.flette.testkit.ExpectedFailure;
 import no.flette.testkit.simulator.SimulatedDevice;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;

@@ -164,6 +164,73 @@ class UnrecordedChangeScenarioTest extends BaseScenarioTest {
     assertEverywhere(Map.of(".fletteignore", ""));
   }
 
+  @Test
+  void newFileAtANameThatWasVacatedDuringTheRebuildIsNoEdit() throws IOException {
+    writeFiles(alpha, Map.of("plan.dwg", "first", "e/".repeat(250) + "file", "file"));
+    loseIndex();
+    gamma.getNode().setWorkDelay(DelayRange.of(Duration.ofMillis(400), Duration.ofMillis(400)));
+    gamma.startProcess();
+    runFor(15);
+    gamma.writeText("plan.dwg", "second");
+    waitUntil(() -> containsText(alpha, "second"));
+    // A move by copy has no inode that pairs its halves.
+    gamma.writeText("plan.old", "second");
+    gamma.getDisk().deleteFile("plan.dwg");
+    runFor(10);
+    alpha.getDisk().renamePath("plan.dwg", "site.dwg");
+    alpha.awaitAcknowledged();
+    runFor(50);
+
+    assertThat(gamma.isAdopting()).isTrue();
+    gamma.writeText("plan.dwg", "unrelated");
+    syncAfterDelay();
+
+    assertThat(alpha.readAllTexts())
+        .containsEntry("site.dwg", "second")
+        .containsEntry("plan.old", "second")
+        .containsEntry("plan.dwg", "unrelated");
+  }
+
+  /** It cannot be told from a new file; see journal/lost-deletes.md. */
+  @Test
+  @ExpectedFailure(messagePart = "files on d000")
+  void collectedVersionThatArrivedWithoutARecordDoesNotReturn() throws IOException {
+    startCluster(
+        new SimulatedCluster(1, SERVER_COUNT, 3, Duration.ofSeconds(8)), FileSystemProfile.LINUX);
+    writeAndSync(alpha, "kept", "kept");
+    runFor(5);
+    alpha.writeText("plan", "first");
+    waitUntil(() -> containsText(gamma, "first"));
+    gamma.getNode().wipeStores();
+    alpha.getDisk().deleteFile("plan");
+    runFor(120);
+
+    startGamma();
+
+    assertEverywhere(Map.of("kept", "kept"));
+  }
+
+  @Test
+  @ExpectedFailure(messagePart = "versions in the history")
+  void overwrittenOfflineSaveReachesTheHistoryAfterALostIndex() throws IOException {
+    setPaused(gamma, true);
+    gamma.writeText("plan", "first");
+    runFor(5);
+    gamma.writeText("plan", "second");
+    loseIndex();
+
+    startGamma();
+
+    assertThat(gamma.listOrphanPaths()).isNotEmpty();
+    assertThat(
+            alpha
+                .awaitResult(() ->
+                    alpha.getProgram().getHistory(SimulatedCluster.FOLDER).readHistory("plan", 10))
+                .versions())
+        .as("versions in the history")
+        .hasSize(2);
+  }
+
   private Backup takeBackup() throws IOException {
     runFor(5);
     return new Backup(BackupScenarioTest.readFiles(gamma), gamma.getNode().takeSnapshot());
