@@ -45,7 +45,8 @@ the file already has. That is harmless until another device has renamed or delet
 
 `write-without-site-limit` had been caught by chance: below 2 s a slow site is hardly ever hedged. The test now also has longer delays.
 `overlook-restored-backup` now disables every sign of a restore. Since the change count exists, neither 2,179 seeds nor
-`BackupScenarioTest` notice the loss of the root markers' comparison alone.
+`BackupScenarioTest` notice the loss of the root markers' comparison alone. It has its own fault now, `overlook-old-root-marker`, which
+`BackupScenarioTest.runningDeviceCatchesUpAndThenKeepsItsIndex` catches. The change count does not cover it: a tool that adds only missing files leaves that alone.
 
 ## What only 20 devices showed
 
