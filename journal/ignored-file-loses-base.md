@@ -4,8 +4,8 @@ Found by the simulator. After its rule was removed, it was withheld or in confli
 
 **Cause.** The rebuild discarded the records of `shown-v1` although ignored paths were still unmatched.
 
-**Fix.** They stay in memory while any path is unmatched. A restart still loses them: the rewritten log cannot keep only these
-records, because it stores hashes of paths.
+**Fix.** The index keeps the records that no row has replaced, while any path is unmatched. The first fix kept them only in memory, so a restart lost them.
 
-**Test.** `RecoveryRaceScenarioTest.fileThatWasIgnoredDuringARebuildKeepsItsBase`. Its variant with a restart is an expected
-failure.
+**Cost.** 28 bytes per such record.
+
+**Test.** `RecoveryRaceScenarioTest.fileThatWasIgnoredDuringARebuildKeepsItsBase`, and its variant with a restart.
