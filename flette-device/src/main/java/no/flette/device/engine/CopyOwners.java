@@ -9,6 +9,7 @@ import java.util.stream.Stream;
 import no.flette.core.DotSet;
 import no.flette.core.FileState;
 import no.flette.core.PathKeys;
+import no.flette.device.filter.PathFilter;
 import no.flette.device.index.Entry;
 import no.flette.device.index.FolderIndex;
 import no.flette.device.index.LocalFile;
@@ -19,12 +20,15 @@ import no.flette.device.reconcile.LocalState;
 import no.flette.device.reconcile.PublishFacts;
 import no.flette.device.work.FolderContext;
 import no.flette.platform.Lane;
+import no.flette.platform.fs.FileStat;
 import no.flette.platform.fs.FileSystem;
 import org.jspecify.annotations.Nullable;
 
 /** Lets the main file of a conflict decide what a user's change of one of its copies means. */
 record CopyOwners(EngineState state) {
   private record Probe(String path, String diskPath, LocalFile row) {}
+
+  private record Change(Probe probe, boolean isAbsent) {}
 
   /**
    * Returns the path of the main file beside {@code copy}, which may have been renamed without it.
@@ -120,8 +124,8 @@ record CopyOwners(EngineState state) {
   }
 
   /**
-   * Marks the vanished copies of the files that {@code tasks} have read. A copy that vanished
-   * before a save has not chosen that save, however late its scan is.
+   * Marks the vanished and edited copies of the files that {@code tasks} have read. A copy that
+   * changed before a save has not chosen that save, however late its scan is.
    */
   CompletableFuture<Void> markAbsentCopies(Lane lane, List<PathTask> tasks) {
     FolderContext context = state.context();
@@ -130,7 +134,7 @@ record CopyOwners(EngineState state) {
         tasks.stream()
             .flatMap(task -> index.getEntry(task.path).copyPaths().stream())
             .map(path -> new Probe(path, index.getDiskPath(path), getRow(path)))
-            .filter(this::canMarkRemoved)
+            .filter(this::canMarkChanged)
             .toList();
     if (probes.isEmpty()) {
       return CompletableFuture.completedFuture(null);
@@ -138,24 +142,19 @@ record CopyOwners(EngineState state) {
     return FolderContext.recoverFromFailure(
         context
             .getScheduler()
-            .offloadWork(lane, () -> listAbsentCopies(probes))
-            .thenAccept(absent ->
-                absent.stream()
-                    .filter(this::canMarkRemoved)
-                    .forEach(probe -> {
-                      state
-                          .table()
-                          .setRow(probe.path(), state.markRemoved(probe.path(), probe.row()));
-                      state.scans().scanPath(probe.path(), lane, context.getGeneration());
-                    })),
+            .offloadWork(lane, () -> listChangedCopies(probes))
+            .thenAccept(changes ->
+                changes.stream()
+                    .filter(change -> canMarkChanged(change.probe()))
+                    .forEach(change -> markChanged(change, lane))),
         _ ->
             probes.forEach(
                 probe -> state.scans().scanPath(probe.path(), lane, context.getGeneration())));
   }
 
   /**
-   * Records that the copies at {@code copyPaths} were changed before an install replaced {@code
-   * previous}, so that their user has not chosen the installed version.
+   * Records that the copies at {@code copyPaths} were changed while the main file was {@code
+   * previous}, so that their user has chosen no later version.
    *
    * @param previous null if there was no main file
    */
@@ -182,26 +181,40 @@ record CopyOwners(EngineState state) {
     }
   }
 
-  private List<Probe> listAbsentCopies(List<Probe> probes) throws IOException {
+  private List<Change> listChangedCopies(List<Probe> probes) throws IOException {
     FileSystem fileSystem = state.context().getFileSystem();
-    List<Probe> absent = new ArrayList<>();
+    List<Change> changes = new ArrayList<>();
     for (Probe probe : probes) {
-      if (fileSystem.statPath(probe.diskPath()) == null
-          && fileSystem.statPath(PathKeys.getParent(probe.diskPath())) != null) {
-        absent.add(probe);
+      FileStat stat = fileSystem.statPath(probe.diskPath());
+      if (stat == null
+          ? fileSystem.statPath(PathKeys.getParent(probe.diskPath())) != null
+          : !probe.row().snapshot().hasSizeAndTimeOf(stat)) {
+        changes.add(new Change(probe, stat == null));
       }
     }
     state.context().workingCopy().verifyRoot();
-    return absent;
+    return changes;
   }
 
-  private boolean canMarkRemoved(Probe probe) {
-    Entry entry = state.context().index().getEntry(probe.path());
-    return probe.row().equals(entry.local())
+  private boolean canMarkChanged(Probe probe) {
+    return probe.row().equals(state.context().index().getEntry(probe.path()).local())
         && probe.row().isConflictCopy()
+        && !probe.row().isRemoved()
         && !state.table().isSwapping(probe.path())
-        && !state.suspensions().containsPath(probe.path())
-        && DeleteRules.needsRemovalMark(probe.row(), state.context().filter().classifyEntry(entry));
+        && !state.suspensions().containsPath(probe.path());
+  }
+
+  private void markChanged(Change change, Lane lane) {
+    FolderContext context = state.context();
+    String path = change.probe().path();
+    LocalFile copy = change.probe().row();
+    PathFilter.Verdict verdict = context.filter().classifyEntry(context.index().getEntry(path));
+    if (change.isAbsent() && DeleteRules.needsRemovalMark(copy, verdict)) {
+      state.table().setRow(path, state.markRemoved(path, copy));
+      state.scans().scanPath(path, lane, context.getGeneration());
+    } else {
+      markEarlierChanges(context.index().getEntry(findOwnerPath(copy)).getMain(), List.of(path));
+    }
   }
 
   private boolean canReplaceCopy(String ownerPath, LocalFile copy) {

@@ -130,6 +130,22 @@ class RedundantVersionScenarioTest extends BaseHistoryScenarioTest {
     assertThat(alpha.readAllTexts()).doesNotContainKey(copyPath);
   }
 
+  @Test
+  void copyEditBeforeASaveDoesNotPublishThatSaveTwice() throws IOException {
+    createConflict(PATH);
+    runFor(5);
+    alpha.getNode().crashNode();
+    alpha.getDisk().writeFile(findPath(alpha, "from beta"), createRandomBytes(3 << 20, 1));
+    alpha.writeText(PATH, "second");
+    runFor(5);
+
+    alpha.startProcess();
+    syncAfterDelay();
+
+    assertThat(gamma.listConflicts()).isEmpty();
+    assertThat(listSaves(PATH)).hasSize(4);
+  }
+
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void saveAtTheOldPathOfARenameDuringAStalledUploadStaysThere(boolean isDirectory)
