@@ -188,6 +188,11 @@ final class PublishSteps {
     if (file == null || !file.isPublished() || change.renamedFrom != null) {
       arrivalMillis = Math.max(arrivalMillis, estimateArrivalMillis(directory));
     }
+    if (change.getState() instanceof DiskState.Spooled(_, DiskState.Present copy) && copy != null) {
+      // The file was in the folder when it was copied, whatever happened to its directory later.
+      arrivalMillis =
+          Math.min(arrivalMillis, TimeUnit.NANOSECONDS.toMillis(copy.stat().changeNanos()));
+    }
     return Math.max(changeMillis, Math.min(detectionMillis, arrivalMillis));
   }
 
