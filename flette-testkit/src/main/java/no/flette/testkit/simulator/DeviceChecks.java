@@ -80,7 +80,7 @@ final class DeviceChecks {
     context.oracle.checkLocalBytesKept(
         workstation.name,
         context.wire.getLastPublishedSequence(workstation.name),
-        key -> contentIds.contains(key.contentId()) || isKnownElsewhere(key));
+        key -> contentIds.contains(key.contentId()) || isKnownElsewhere(key) || isPublishedByClone(key));
     if (workstation.device.isRunning()) {
       if (workstation.hasEstablishedIndex && workstation.device.isAdopting()) {
         throw new Violation(
@@ -255,6 +255,15 @@ final class DeviceChecks {
         throw new Violation(Invariant.P6_INTACT, workstation.name + " dropped displaced " + write);
       }
     }
+  }
+
+  private boolean isPublishedByClone(VersionKey key) {
+    return context.workstations.stream()
+        .anyMatch(clone ->
+            clone.inheritedWrites.stream()
+                .anyMatch(write ->
+                    write.getKey().equals(key)
+                        && clone.publishedSequences.getOrDefault(key.path(), 0L) > write.sequence));
   }
 
   /** A rename or a resolve reuses a content that another write may have put on the grid. */
