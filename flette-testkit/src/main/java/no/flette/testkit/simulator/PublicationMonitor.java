@@ -181,7 +181,8 @@ final class PublicationMonitor implements SimulatedNetwork.FrameObserver {
             segment.sequence(),
             author.removedDirectories,
             author.inheritedWrites,
-            context.ignoreActions::mayBeIgnored);
+            context.ignoreActions::mayBeIgnored,
+            author::mayBeUnselected);
     if (switch (item) {
       case Item.Location move -> move.shownDots().isEmpty();
       case Item.Directory _ -> record.lineage().writtenPath() != null;

@@ -22,7 +22,8 @@ record PublicationOracle(
     long sequence,
     Set<String> removedDirectories,
     List<Write> inheritedWrites,
-    Predicate<String> mayBeIgnored) {
+    Predicate<String> mayBeIgnored,
+    Predicate<String> mayBeUnselected) {
 
   /** Checks a version whose content is one of {@code contentIds}. A save explains only one. */
   void checkEdit(String path, List<Integer> contentIds) {
@@ -67,7 +68,7 @@ record PublicationOracle(
                     || history.renames.canAppearAt(
                         write, WorkingCopyReader.removeCopyMarkers(path))));
 
-    if ((isRepeated || (depth == 0 && !isQueuedDeleteInRenamedDirectory(path)))
+    if ((isRepeated || (depth == 0 && !isAbsentFileInRenamedDirectory(path)))
         && WorkingCopyReader.isRecorded(path)
         && targets.stream()
             .noneMatch(write ->
@@ -116,8 +117,14 @@ record PublicationOracle(
     }
   }
 
-  /** A directory also moves such files, and at depth 0 if it has no version of its own. */
-  private boolean isQueuedDeleteInRenamedDirectory(String path) {
+  /**
+   * A directory also moves its unselected files and those with a queued delete, and at depth 0 if it
+   * has no version of its own.
+   */
+  private boolean isAbsentFileInRenamedDirectory(String path) {
+    if (history.renames.isInDirectoryRenamedBy(machine, path) && mayBeUnselected.test(path)) {
+      return true;
+    }
     Set<String> paths = history.renames.listConnectedPaths(path);
     return history.renames.isInRenamedDirectory(path)
         && history.getWrites().stream()

@@ -70,6 +70,14 @@ final class RenameGraph {
                 .flatMap(rename -> rename.mapPath(name, rename.source, rename.target)));
   }
 
+  boolean isInDirectoryRenamedBy(String machine, String path) {
+    return renames.stream()
+        .anyMatch(rename ->
+            rename.isDirectory
+                && rename.machine.equals(machine)
+                && path.startsWith(rename.target + "/"));
+  }
+
   boolean isInRenamedDirectory(String path) {
     return renames.stream()
         .anyMatch(rename -> rename.isDirectory && path.startsWith(rename.target + "/"));

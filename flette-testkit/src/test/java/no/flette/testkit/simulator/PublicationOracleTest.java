@@ -106,6 +106,14 @@ class PublicationOracleTest {
   }
 
   @Test
+  void unselectedFileMovesOnlyWithADirectoryThatItsUserRenamed() {
+    history.renames.addRename("draft", "final", true).machine = "y";
+    createOracle("y").checkMove("final/unselected.dwg", 0, 0);
+    assertUnexplained(() -> createOracle("y").checkMove("final/a.dwg", 0, 0));
+    assertUnexplained(() -> createOracle("z").checkMove("final/unselected.dwg", 0, 0));
+  }
+
+  @Test
   void onlyARenameAgainstADeleteIsRepublished() {
     history.addWrite("x", KEY, List.of());
     renameFile();
@@ -177,7 +185,7 @@ class PublicationOracleTest {
 
   private PublicationOracle createOracle(String machine) {
     return new PublicationOracle(
-        history, machine, history.advanceSequence(), Set.of("removed"), List.of(), _ -> false);
+        history, machine, history.advanceSequence(), Set.of("removed"), List.of(), _ -> false, path -> path.endsWith("unselected.dwg"));
   }
 
   private static void assertUnexplained(Runnable check) {
