@@ -131,6 +131,22 @@ final class History {
     }
   }
 
+  /** A queued save that precedes {@code resolution} may already replace what that rejects. */
+  void shareParents(Write resolution) {
+    for (Write save : getWrites(resolution.path)) {
+      if (save.machine.equals(resolution.machine)
+          && !save.equals(resolution)
+          && !save.isDelete()
+          && !save.isPublished()
+          && !save.isAcknowledged()) {
+        writes.stream()
+            .filter(parent -> parent.possibleChildren.contains(resolution))
+            .filter(parent -> !parent.machine.equals(save.machine))
+            .forEach(parent -> parent.possibleChildren.add(save));
+      }
+    }
+  }
+
   /** Removes a write that had no effect or that another write stands for. */
   void removeWrite(Write write) {
     writes.remove(write);
