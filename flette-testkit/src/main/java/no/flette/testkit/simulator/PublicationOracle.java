@@ -111,6 +111,7 @@ record PublicationOracle(
         && listWrites(write ->
                 contentIds.contains(write.contentId)
                     && (RenameRules.isRenameAgainstDelete(write)
+                        || RenameRules.precedesMovedEdit(write, sequence)
                         || RenameRules.mayReturnAsCopy(history, write, path)))
             .isEmpty()) {
       throw createViolation("the deleted content " + contentIds, path);

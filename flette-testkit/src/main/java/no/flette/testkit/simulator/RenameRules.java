@@ -1,5 +1,6 @@
 package no.flette.testkit.simulator;
 
+import java.util.Set;
 import java.time.Duration;
 import java.util.function.Predicate;
 
@@ -52,6 +53,27 @@ final class RenameRules {
             .anyMatch(descendant ->
                 descendant.isResolution
                     || (descendant.isDelete() && !write.equals(descendant.pairedWrite)));
+  }
+
+  /**
+   * The move of a file with an unpublished edit protects the version that the edit replaces, until
+   * the edit is acknowledged.
+   *
+   * @param sealSequence when the record that publishes {@code version} again was sealed
+   */
+  static boolean precedesMovedEdit(Write version, long sealSequence) {
+    Set<Write> descendants =
+        RenameGraph.computeClosure(version, write -> write.possibleChildren.stream());
+    return descendants.stream()
+        .filter(edit -> !edit.equals(version) && edit.acknowledgedSequence > sealSequence)
+        .anyMatch(edit ->
+            edit.renameTargets.stream()
+                .filter(target -> target.machine.equals(edit.machine))
+                .filter(target -> target.sequence < edit.publishedSequence)
+                .anyMatch(target ->
+                    descendants.stream()
+                        .anyMatch(delete ->
+                            delete.isDelete() && !delete.machine.equals(target.machine))));
   }
 
   /**

@@ -124,11 +124,13 @@ class PublicationOracleTest {
   }
 
   @Test
-  void baseOfARenamedEditIsNotRepublished() {
+  void baseOfARenamedEditIsRepublishedOnlyUntilTheEditIsAcknowledged() {
     history.addWrite("x", KEY, List.of());
     Write edit = history.addWrite("y", new VersionKey("a.dwg", 2), List.of(KEY));
     renameFile(edit.getKey());
     history.addWrite("x", new VersionKey("a.dwg", Write.NO_CONTENT), List.of(KEY));
+    createOracle("z").checkRepublication("b.dwg", List.of(1));
+    history.acknowledgeOperations("y", _ -> true);
     assertUnexplained(() -> createOracle("z").checkRepublication("b.dwg", List.of(1)));
   }
 
