@@ -197,9 +197,12 @@ final class RowMover {
     Set<FileId> ids = new RecordSealer(index).listBaseIds(entry.path(), movedDots, shown);
     for (FileState other : index.listFiles(entry.path())) {
       // A synced file that the user has not seen is concurrent with the rename: see FollowUps.
-      if (!other.isOrphan()
-          && state.getQueuedDeletes().findRemovedFile(entry.path(), other) == null
-          && (!isSynced || (other.isDirectory() && entry.isLocalDirectory()))) {
+      // A deleted one that the user's earlier rename protects must be published again at the target.
+      boolean isMoved =
+          other.isOrphan()
+              ? other.findUnpublishedLocation() != null
+              : !isSynced || (other.isDirectory() && entry.isLocalDirectory());
+      if (isMoved && state.getQueuedDeletes().findRemovedFile(entry.path(), other) == null) {
         ids.add(other.id());
       }
     }
