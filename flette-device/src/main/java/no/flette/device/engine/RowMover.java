@@ -197,7 +197,8 @@ final class RowMover {
     Set<FileId> ids = new RecordSealer(index).listBaseIds(entry.path(), movedDots, shown);
     for (FileState other : index.listFiles(entry.path())) {
       // A synced file that the user has not seen is concurrent with the rename: see FollowUps.
-      // A deleted one that the user's earlier rename protects must be published again at the target.
+      // A deleted one that the user's earlier rename protects must be published again at the
+      // target.
       boolean isMoved =
           other.isOrphan()
               ? other.findUnpublishedLocation() != null

@@ -80,7 +80,10 @@ final class DeviceChecks {
     context.oracle.checkLocalBytesKept(
         workstation.name,
         context.wire.getLastPublishedSequence(workstation.name),
-        key -> contentIds.contains(key.contentId()) || isKnownElsewhere(key) || isPublishedByClone(key));
+        key ->
+            contentIds.contains(key.contentId())
+                || isKnownElsewhere(key)
+                || isPublishedByClone(key));
     if (workstation.device.isRunning()) {
       if (workstation.hasEstablishedIndex && workstation.device.isAdopting()) {
         throw new Violation(

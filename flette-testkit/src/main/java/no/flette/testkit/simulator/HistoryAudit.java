@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import no.flette.core.PathKeys;
 import no.flette.device.BlockedPathsException;
 import no.flette.device.history.HistoryApi;
@@ -28,7 +29,7 @@ record HistoryAudit(RunContext context, SimulatedDevice reader) {
       return List.of();
     }
     List<String> missingPaths = listMissingPaths();
-    Set<Integer> contentIds = restoreDeletedContents();
+    Set<Integer> contentIds = missingPaths.isEmpty() ? Set.of() : restoreDeletedContents();
     List<VersionKey> keys = new ArrayList<>();
     for (Write target : targets) {
       if (contentIds.contains(target.contentId)
@@ -41,13 +42,16 @@ record HistoryAudit(RunContext context, SimulatedDevice reader) {
   }
 
   private List<String> listMissingPaths() throws IOException {
-    try {
-      reader.awaitSynced();
-      return List.of();
-    } catch (BlockedPathsException e) {
-      context.world.traceMessage(reader + " reports " + e.getMessage());
-      return e.getPaths().stream().map(BlockedPath::path).toList();
+    CompletableFuture<Void> wait =
+        reader.awaitResult(
+            () -> CompletableFuture.completedFuture(reader.getProgram().awaitSynced()));
+    if (context.world.runUntil(wait::isDone, RunContext.VISIBILITY_TIMEOUT)
+        && wait.isCompletedExceptionally()
+        && wait.exceptionNow() instanceof BlockedPathsException failure) {
+      context.world.traceMessage(reader + " reports " + failure.getMessage());
+      return failure.getPaths().stream().map(BlockedPath::path).toList();
     }
+    return List.of();
   }
 
   private Set<Integer> restoreDeletedContents() throws IOException {

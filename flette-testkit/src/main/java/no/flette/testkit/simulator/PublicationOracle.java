@@ -119,8 +119,8 @@ record PublicationOracle(
   }
 
   /**
-   * A directory also moves its unselected files and those with a queued delete, and at depth 0 if it
-   * has no version of its own.
+   * A directory also moves its unselected files and those with a queued delete, and at depth 0 if
+   * it has no version of its own.
    */
   private boolean isAbsentFileInRenamedDirectory(String path) {
     if (history.renames.isInDirectoryRenamedBy(machine, path) && mayBeUnselected.test(path)) {

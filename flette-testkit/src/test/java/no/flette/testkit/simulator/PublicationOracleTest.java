@@ -187,7 +187,13 @@ class PublicationOracleTest {
 
   private PublicationOracle createOracle(String machine) {
     return new PublicationOracle(
-        history, machine, history.advanceSequence(), Set.of("removed"), List.of(), _ -> false, path -> path.endsWith("unselected.dwg"));
+        history,
+        machine,
+        history.advanceSequence(),
+        Set.of("removed"),
+        List.of(),
+        _ -> false,
+        path -> path.endsWith("unselected.dwg"));
   }
 
   private static void assertUnexplained(Runnable check) {
