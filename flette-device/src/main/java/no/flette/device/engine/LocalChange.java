@@ -194,9 +194,10 @@ final class LocalChange {
     retryNanos = retryNanos == null ? null : nowNanos;
   }
 
-  /** A renamed file needs no copy, because the grid has its content under the old name. */
+  /** A renamed file is not queued, because the grid has its content under the old name. */
   boolean needsSpoolCopy(DiskState.Present present) {
-    return present.stat().type() == FileStat.Type.FILE
+    return (present.stat().type() == FileStat.Type.FILE
+            || present.stat().type() == FileStat.Type.SYMLINK)
         && !isRenamed(present)
         && (spooledState == null
             || !spooledState.stat().equals(present.stat())

@@ -211,7 +211,18 @@ record PublishView(EngineState state, PathTask task, Entry entry) implements Pub
 
   @Override
   public boolean needsDelayedCopy(DiskState.Present present) {
-    return needsSpoolCopy(present) && !present.stat().equals(task.getChange().delayedStat);
+    return (needsSpoolCopy(present) || isQueuedRename(present))
+        && !present.stat().equals(task.getChange().delayedStat);
+  }
+
+  /** The rename of a conflict copy is a choice, and the history never had the copy's name. */
+  private boolean isQueuedRename(DiskState.Present present) {
+    RenameCandidates.Source source = task.getChange().renamedFrom;
+    return source != null
+        && source.file().copy() == null
+        && isRenamed(present)
+        && !canWrite()
+        && mayDelete();
   }
 
   @Override

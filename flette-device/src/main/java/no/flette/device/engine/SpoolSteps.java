@@ -33,6 +33,7 @@ final class SpoolSteps {
     LocalChange change = task.getChange();
     change.hasUnreadSave = false;
     markInScope(task);
+    queueRenamedState(task, content);
     task.hasUncopiedSave &= !content.stat().equals(task.savedStat);
     return copySave(task, content, () -> true)
         .thenAccept(failure -> {
@@ -51,6 +52,13 @@ final class SpoolSteps {
         });
   }
 
+  /** Any later change of a renamed file hides the time of its rename, which only its copy has. */
+  private void queueRenamedState(PathTask task, DiskState.Present content) {
+    if (task.getChange().renamedFrom != null) {
+      state.spool().queueIfChanged(task.path, content.stat());
+    }
+  }
+
   /** The file is present at a synced path, so its later absence is a delete. */
   private void markInScope(PathTask task) {
     Entry entry = context.index().getEntry(task.path);
@@ -67,16 +75,19 @@ final class SpoolSteps {
       PathTask task, DiskState.Present content, BooleanSupplier isNeeded) {
     LocalChange change = task.getChange();
     change.delayedStat = content.stat();
+    queueRenamedState(task, content);
+    // The grid has a renamed file's content, so its copy must not take the budget of a save.
+    boolean isRenamed = change.isRenamed(content);
     return state
         .spool()
         .copyDelayedSave(
             task.path,
             change.diskName,
             content,
-            Priority.of(task.lane, content.stat().size()),
+            isRenamed ? Priority.IMPORT : Priority.of(task.lane, content.stat().size()),
             isNeeded)
         .thenAccept(failure -> {
-          if (isNeeded.getAsBoolean()) {
+          if (isNeeded.getAsBoolean() && !isRenamed) {
             state.spool().setProblem(task.path, failure.map(Spool.Failure::reason).orElse(null));
           }
         });

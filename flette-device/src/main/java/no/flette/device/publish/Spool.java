@@ -68,9 +68,9 @@ public final class Spool {
   private final SpoolBudget importBudget = new SpoolBudget(true);
 
   /**
-   * By path, the copy of a save that waits for its transfer, or that a suspected restore delays. It
-   * is queued only if the working copy's file is overwritten or removed; a restore writes each path
-   * once.
+   * By path, the copy of a save that waits for its transfer or that a suspected restore delays, or
+   * of a file whose queued rename is no move. It is queued only if the working copy's file is
+   * overwritten or removed; a restore writes each path once.
    */
   private final Map<String, SpooledFile> delayedFiles = new LinkedHashMap<>();
 
@@ -379,18 +379,30 @@ public final class Spool {
               default -> false;
             };
     if (file != null && isOverwritten) {
-      removeDelayed(path);
-      addFile(
-          new SpooledFile(
-              nextSequence,
-              path,
-              file.spoolPath(),
-              file.snapshot(),
-              file.diskName(),
-              null,
-              file.isImport(),
-              null));
+      queueDelayed(file);
     }
+  }
+
+  /** Queues the delayed save of {@code path}, if {@code current} shows any change since. */
+  public void queueIfChanged(String path, FileStat current) {
+    SpooledFile file = delayedFiles.get(path);
+    if (file != null && !file.snapshot().matchesStat(current)) {
+      queueDelayed(file);
+    }
+  }
+
+  private void queueDelayed(SpooledFile file) {
+    removeDelayed(file.path());
+    addFile(
+        new SpooledFile(
+            nextSequence,
+            file.path(),
+            file.spoolPath(),
+            file.snapshot(),
+            file.diskName(),
+            null,
+            file.isImport(),
+            null));
   }
 
   /** Deletes the copy of a delayed save that is now published, queued or recognized as restored. */
@@ -497,7 +509,7 @@ public final class Spool {
     Deque<SpooledFile> files = filesByPath.get(path);
     if (files == null) {
       LocalFile indexed = context.index().getEntry(path).local();
-      if (indexed == null || !indexed.snapshot().isFile()) {
+      if (indexed == null || indexed.isDirectory()) {
         return false;
       }
       // A resolution marks the row of a published version as unpublished.
@@ -522,7 +534,11 @@ public final class Spool {
           diskPath, null, "the spool leaves " + (minUsableBytes >> 30) + " GiB of the disk free");
     }
     PrivateArea.restoreDirectory(fileSystem, PathKeys.getParent(spoolPath));
-    workingCopy.copyFile(diskPath, spoolPath);
+    if (capture.stat().type() == FileStat.Type.SYMLINK) {
+      fileSystem.createSymlink(spoolPath, fileSystem.readSymlink(diskPath));
+    } else {
+      workingCopy.copyFile(diskPath, spoolPath);
+    }
     Snapshot copy = workingCopy.takeSnapshot(spoolPath);
     FileStat current = fileSystem.statPath(diskPath);
     Snapshot snapshot =

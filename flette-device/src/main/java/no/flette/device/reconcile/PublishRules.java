@@ -226,6 +226,10 @@ final class PublishRules {
     if (isDelayed(facts) && facts.needsSpoolCopy(present)) {
       return new Step.Spool(present);
     }
+    // The old name's delete has the time of the rename, so the new name must begin then.
+    if (facts.isRenamed(present) && facts.needsDelayedCopy(present)) {
+      return new Step.CopyDelayedSave(present);
+    }
     Step queued = decideQueued(facts);
     return queued instanceof Step.Wait || facts.hasSpooledSave() ? queued : new Step.Upload();
   }
