@@ -5,11 +5,10 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
-import java.util.concurrent.CompletableFuture;
 import no.flette.core.PathKeys;
 import no.flette.device.BlockedPathsException;
 import no.flette.device.history.HistoryApi;
-import no.flette.device.work.BlockedPath;
+import no.flette.platform.Scheduler;
 import no.flette.simulation.SimulatedDisk;
 
 /**
@@ -42,16 +41,20 @@ record HistoryAudit(RunContext context, SimulatedDevice reader) {
   }
 
   private List<String> listMissingPaths() throws IOException {
-    CompletableFuture<Void> wait =
-        reader.awaitResult(
-            () -> CompletableFuture.completedFuture(reader.getProgram().awaitSynced()));
-    if (context.world.runUntil(wait::isDone, RunContext.VISIBILITY_TIMEOUT)
-        && wait.isCompletedExceptionally()
-        && wait.exceptionNow() instanceof BlockedPathsException failure) {
-      context.world.traceMessage(reader + " reports " + failure.getMessage());
-      return failure.getPaths().stream().map(BlockedPath::path).toList();
-    }
-    return List.of();
+    List<String> paths = new ArrayList<>();
+    Scheduler scheduler = reader.getEnvironment().scheduler();
+    scheduler.execute(() ->
+        scheduler.observeFuture(
+            reader.getProgram().awaitSynced(),
+            _ -> {},
+            error -> {
+              context.world.traceMessage(reader + " reports " + error.getMessage());
+              if (error instanceof BlockedPathsException failure) {
+                failure.getPaths().forEach(blocked -> paths.add(blocked.path()));
+              }
+            }));
+    var _ = context.world.runUntil(() -> !paths.isEmpty(), RunContext.VISIBILITY_TIMEOUT);
+    return paths;
   }
 
   private Set<Integer> restoreDeletedContents() throws IOException {
