@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.util.List;
 import java.util.Map;
 import no.flette.device.history.HistoryApi.HistoryEntry;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -39,6 +40,22 @@ class RemovedSaveScenarioTest extends BaseHistoryScenarioTest {
     List<HistoryEntry> versions = listVersions(beta, "P/New/removed");
     assertThat(versions).hasSize(3);
     assertThat(readVersion(beta, versions.get(1))).asString(UTF_8).isEqualTo("second");
+  }
+
+  @Test
+  void newFileThatIsRemovedWhileTheDaemonIsStoppedAppearsNowhere() throws IOException {
+    writeAndSync(alpha, "P/shared", "shared");
+    setPaused(alpha, true);
+    alpha.writeText("P/removed", "first");
+    runFor(5);
+    alpha.getNode().crashNode();
+    alpha.getDisk().deleteFile("P/removed");
+    restartWithSelection(alpha, List.of(), List.of("P"));
+    setPaused(alpha, false);
+    syncAfterDelay();
+
+    assertThat(beta.readAllTexts()).isEqualTo(Map.of("P/shared", "shared"));
+    assertThat(listVersions(beta, "P/removed")).hasSize(2);
   }
 
   @ParameterizedTest
