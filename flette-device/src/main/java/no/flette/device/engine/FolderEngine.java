@@ -261,6 +261,11 @@ public final class FolderEngine {
     }
   }
 
+  /** Reports a directory above a scanned path. Its own scan may be still to come. */
+  public void observeAncestor(String path, FileStat stat) {
+    index.getMoves().inodes().recordIfReplaced(path, stat);
+  }
+
   /** Reports a directory that is not part of a rename. */
   public void observeDirectory(String path, FileStat stat) {
     renames.observeDirectory(path, stat);

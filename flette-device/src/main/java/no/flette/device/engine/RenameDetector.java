@@ -146,13 +146,9 @@ final class RenameDetector {
   void observeDirectory(String path, FileStat stat) {
     DirectoryInodes inodes = index.getMoves().inodes();
     DirectoryInodes.Directory known = inodes.findDirectory(stat.inode());
-    boolean isNew =
-        known == null || !known.path().equals(path) || known.generation() != stat.generation();
-    if (stat.inode() != 0 && isNew && inodes.containsPath(path)) {
-      inodes.recordReplacement(path, stat.changeNanos());
-    }
+    inodes.recordIfReplaced(path, stat);
     if (stat.inode() != 0
-        && (isNew || Objects.requireNonNull(known).changeNanos() < stat.changeNanos())
+        && (known == null || !known.isAt(path, stat) || known.changeNanos() < stat.changeNanos())
         && inodes.putDirectory(
             stat.inode(),
             new DirectoryInodes.Directory(path, stat.changeNanos(), stat.generation()))) {

@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import no.flette.core.PathKeys;
+import no.flette.platform.fs.FileStat;
 import no.flette.platform.store.KeyValueStore;
 import org.jspecify.annotations.Nullable;
 
@@ -15,7 +16,11 @@ import org.jspecify.annotations.Nullable;
  */
 public final class DirectoryInodes {
   /** The directory at {@code path} had the inode when its change time was {@code changeNanos}. */
-  public record Directory(String path, long changeNanos, int generation) {}
+  public record Directory(String path, long changeNanos, int generation) {
+    public boolean isAt(String otherPath, FileStat stat) {
+      return path.equals(otherPath) && generation == stat.generation();
+    }
+  }
 
   private final KeyValueStore store;
   private final Transactions transactions;
@@ -53,12 +58,14 @@ public final class DirectoryInodes {
     return !isKnown && !previous.isEmpty();
   }
 
-  /**
-   * Remembers for this run that another directory had taken {@code path} by {@code changeNanos}.
-   */
-  public void recordReplacement(String path, long changeNanos) {
-    if (changeNanos > getReplacementNanos(path)) {
-      replacementNanosByPath.put(path, changeNanos);
+  /** Remembers for this run if {@code path} had another directory than that of {@code stat}. */
+  public void recordIfReplaced(String path, FileStat stat) {
+    Directory known = findDirectory(stat.inode());
+    if (stat.inode() != 0
+        && (known == null || !known.isAt(path, stat))
+        && containsPath(path)
+        && stat.changeNanos() > getReplacementNanos(path)) {
+      replacementNanosByPath.put(path, stat.changeNanos());
     }
   }
 

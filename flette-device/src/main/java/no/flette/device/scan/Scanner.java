@@ -6,7 +6,9 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import no.flette.core.PathKeys;
 import no.flette.device.engine.FolderEngine;
@@ -20,12 +22,14 @@ import no.flette.platform.Lane;
 import no.flette.platform.Scheduler;
 import no.flette.platform.Workers;
 import no.flette.platform.fs.DirectoryEntry;
+import no.flette.platform.fs.FileStat;
 import no.flette.platform.fs.Watcher;
 import org.jspecify.annotations.Nullable;
 
 /** Runs the scans of a {@link ScanQueue} and passes the results to a {@link ChangeDetector}. */
 public final class Scanner {
   private static final Duration ROOT_RETRY_DELAY = Duration.ofSeconds(1);
+  private static final Duration MAX_EVENT_DELAY = Duration.ofSeconds(1);
 
   private final FolderContext context;
   private final FolderEngine engine;
@@ -99,11 +103,17 @@ public final class Scanner {
     List<String> diskPaths =
         batch.stream().map(request -> context.index().getDiskPath(request.path())).toList();
     PathFilter filter = context.filter();
+    Map<String, FileStat> statsByAncestor = new TreeMap<>();
     context
         .getScheduler()
         .observeFuture(
-            context.getScheduler().offloadWork(lane, () -> readBatch(filter, batch, diskPaths)),
-            observations -> compareBatch(lane, batch, observations),
+            context
+                .getScheduler()
+                .offloadWork(lane, () -> readBatch(filter, batch, diskPaths, statsByAncestor)),
+            observations -> {
+              statsByAncestor.forEach(engine::observeAncestor);
+              compareBatch(lane, batch, observations);
+            },
             error -> {
               batch.forEach(scans::repeatScan);
               scans.finishBatch(lane, batch);
@@ -124,7 +134,11 @@ public final class Scanner {
   }
 
   private List<Observation> readBatch(
-      PathFilter filter, List<Request> batch, List<String> diskPaths) throws IOException {
+      PathFilter filter,
+      List<Request> batch,
+      List<String> diskPaths,
+      Map<String, FileStat> statsByAncestor)
+      throws IOException {
     // The signs of a restore remain until the full check after the batch.
     context.workingCopy().marker().verifyIdentity();
     List<Observation> observations = new ArrayList<>(batch.size());
@@ -137,9 +151,35 @@ public final class Scanner {
               diskPaths.get(index),
               batch.get(index).scope()));
       monitorFiles(diskPaths.get(index), observations.getLast());
+      if (mayPrecedeItsDirectory(batch.get(index), observations.getLast())) {
+        readAncestors(batch.get(index).path(), diskPaths.get(index), statsByAncestor);
+      }
     }
     context.workingCopy().verifyRoot();
     return observations;
+  }
+
+  /**
+   * The event of a removed file can lead to an older one, in a directory that has just moved in.
+   */
+  private boolean mayPrecedeItsDirectory(Request request, Observation observation) {
+    return observation instanceof Observation.Path(FileStat stat, _)
+        ? stat != null && !context.workingCopy().isRecent(stat, MAX_EVENT_DELAY)
+        : request.scope() == ScanQueue.Scope.DIRECTORY;
+  }
+
+  private void readAncestors(String path, String diskPath, Map<String, FileStat> statsByAncestor) {
+    try {
+      for (; !path.isEmpty(); path = PathKeys.getParent(path)) {
+        FileStat stat = context.getFileSystem().statPath(diskPath);
+        if (stat != null && stat.type() == FileStat.Type.DIRECTORY) {
+          statsByAncestor.put(path, stat);
+        }
+        diskPath = PathKeys.getParent(diskPath);
+      }
+    } catch (IOException _) {
+      // The scan of that ancestor reports the error.
+    }
   }
 
   /** Registers the observed files for the accesses that the watcher does not report. */
