@@ -1,14 +1,14 @@
-# `discard` cannot drop a commit that was signed before write access ended
+# `discard` could not drop a commit that was signed before write access ended
 
 Found by an independent tester (a model).
 
-**How it showed.** The servers refused the commit, and `discard` exited with 0 and "nothing was discarded". The save stayed queued.
+**How it showed.** The servers refused the commit, and `discard` exited with 0 and "nothing was discarded". The save stayed queued, and sync waits on that device did not end.
 
-**Cause.** `discard` looks only at the tasks of paths. A signed commit is in the outbox, and is already merged into the index.
+**Cause.** `discard` looked only at the tasks of paths. A signed commit is in the outbox, and is already merged into the index.
 
-**Fix.** `discard` now fails and names the path and the cause.
+**Fix.** A merge cannot be undone. `discard` moves the commit's files and spooled saves to `.flette/discarded`, drops the commit, and has the index rebuilt
+as after damage. It refuses if the outbox also has paths outside the discarded one. A first fix only reported the path.
 
-**Open.** The save stays queued, and sync waits on that device do not end, until it may write again. A merge cannot be undone, so dropping the
-commit needs a rebuild of the index. That was not attempted.
+**Cost.** The device restarts 1 s after the command, and hashes the folder. If it stops within that second, the command must be repeated.
 
-**Test.** `SignedCommitScenarioTest`. The open part: `regressions/load/signed_commit_on_read_only_device.py`.
+**Test.** `SignedCommitScenarioTest`, `signed_commit_on_read_only_device.py`.

@@ -2,10 +2,13 @@ package no.flette.cli.command;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.Map;
+import no.flette.cli.api.WaitCondition;
 import no.flette.cli.home.FolderPath;
 import no.flette.device.disk.DiscardedFiles;
 import no.flette.device.engine.ChangeDiscarder;
+import no.flette.platform.Errors;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Parameters;
 
@@ -17,6 +20,8 @@ import picocli.CommandLine.Parameters;
     })
 @SuppressWarnings("NullAway.Init") // picocli sets the fields.
 final class DiscardCommand extends HomeCommand {
+  private static final Duration RESTART_TIMEOUT = Duration.ofSeconds(15);
+
   @Parameters(paramLabel = "PATH", description = "A file, a directory or a folder.")
   Path path;
 
@@ -43,8 +48,21 @@ final class DiscardCommand extends HomeCommand {
             : "the discarded files are in %s/%s for %d days"
                 .formatted(
                     target.folder(), result.backupDirectory(), DiscardedFiles.RETENTION.toDays()));
+    if (result.isRestarting()) {
+      awaitRestart();
+    }
     if (!result.failuresByPath().isEmpty()) {
       throw new IOException(result.failuresByPath().size() + " change(s) were not discarded");
+    }
+  }
+
+  /** The discarded commit holds the wait until the restart. Other queued changes may outlast it. */
+  private void awaitRestart() {
+    printLine("a change was already signed, so the daemon restarts and rebuilds its index");
+    try {
+      createDeviceClient().waitForStatus(WaitCondition.ACKNOWLEDGED, RESTART_TIMEOUT);
+    } catch (IOException error) {
+      printLine("warning: " + Errors.describeError(error));
     }
   }
 }

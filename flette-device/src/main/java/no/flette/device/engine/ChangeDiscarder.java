@@ -1,18 +1,24 @@
 package no.flette.device.engine;
 
 import java.io.IOException;
+import java.nio.file.DirectoryNotEmptyException;
+import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Comparator;
 import java.util.Iterator;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import no.flette.core.PathKeys;
 import no.flette.device.disk.DiscardedFiles;
 import no.flette.device.filter.OsMetadata;
 import no.flette.device.filter.PathFilter;
+import no.flette.device.index.FolderIndex;
 import no.flette.device.index.LocalFile;
 import no.flette.device.index.Snapshot;
 import no.flette.device.index.SpooledFile;
@@ -40,13 +46,20 @@ public final class ChangeDiscarder {
    * The outcome of a discard.
    *
    * @param backupDirectory where the discarded files are, relative to the folder root
+   * @param isRestarting whether the device is about to restart and rebuild the index
    */
   public record Result(
-      List<String> discardedPaths, Map<String, String> failuresByPath, String backupDirectory) {}
+      List<String> discardedPaths,
+      Map<String, String> failuresByPath,
+      String backupDirectory,
+      boolean isRestarting) {}
+
+  /** Lets the command's response precede the restart. */
+  private static final Duration RESTART_DELAY = Duration.ofSeconds(1);
 
   private final EngineState state;
   private final FolderContext context;
-  private final Result result;
+  private Result result;
 
   ChangeDiscarder(EngineState state) {
     this.state = state;
@@ -55,18 +68,12 @@ public final class ChangeDiscarder {
         new Result(
             new ArrayList<>(),
             new TreeMap<>(),
-            DiscardedFiles.formatDirectory(context.environment().clock().getWallMillis()));
+            DiscardedFiles.formatDirectory(context.environment().clock().getWallMillis()),
+            false);
   }
 
   /** Discards the queued changes at and below {@code root}, children first. */
   public CompletableFuture<Result> discardChanges(String root) {
-    for (String path : state.outbox().listPaths(root)) {
-      result
-          .failuresByPath()
-          .put(
-              path,
-              "a change was signed before write access ended; it stays queued until this device may write again");
-    }
     // A full queue has room for further changes only after a discard, so this takes rounds.
     return AsyncLoop.repeatStep(
             context.getScheduler(),
@@ -78,6 +85,7 @@ public final class ChangeDiscarder {
                       boolean hasDeferredChanges = state.scans().admitDeferredScans(root);
                       return discardQueuedChanges(root).thenApply(_ -> hasDeferredChanges);
                     }))
+        .thenCompose(_ -> discardCommits(root))
         .thenCompose(_ -> context.index().getTransactions().syncStore(Lane.INTERACTIVE))
         .thenApply(_ -> result);
   }
@@ -88,6 +96,7 @@ public final class ChangeDiscarder {
             .table()
             .streamTasks()
             .filter(task -> PathKeys.isWithin(task.path, root) && hasEdit(task))
+            .filter(task -> !state.outbox().containsPath(task.path))
             .sorted(Comparator.comparing((PathTask task) -> task.path).reversed())
             .toList()
             .iterator();
@@ -97,6 +106,85 @@ public final class ChangeDiscarder {
             tasks.hasNext()
                 ? discardChange(tasks.next()).thenApply(_ -> true)
                 : CompletableFuture.completedFuture(false));
+  }
+
+  /**
+   * Discards the commits that were signed before write access ended. They are merged, and a merge
+   * cannot be undone, so the device then restarts and rebuilds the index.
+   */
+  private CompletableFuture<Void> discardCommits(String root) {
+    List<String> paths =
+        state.outbox().listPaths(root).stream().sorted(Comparator.reverseOrder()).toList();
+    if (paths.isEmpty()) {
+      return CompletableFuture.completedFuture(null);
+    }
+    Optional<String> otherPath =
+        state.outbox().listPaths("").stream()
+            .filter(path -> !PathKeys.isWithin(path, root))
+            .min(Comparator.naturalOrder());
+    if (otherPath.isPresent() || context.log().findWriteProblem().isEmpty()) {
+      String reason =
+          otherPath
+              .map(
+                  "the change was signed together with that of %s; discard a directory that has both"
+                      ::formatted)
+              .orElse("the change is being published");
+      paths.forEach(path -> result.failuresByPath().put(path, reason));
+      return CompletableFuture.completedFuture(null);
+    }
+    // The index would install the discarded versions again.
+    Suspensions.Suspension suspension =
+        state.suspensions().suspendRoots(paths, false, context.getGeneration());
+    Map<String, String> diskPaths = new LinkedHashMap<>();
+    paths.forEach(path -> diskPaths.put(path, context.index().getDiskPath(path)));
+    List<SpooledFile> saves =
+        context.index().getJournal().listSpooled().stream()
+            .filter(file -> diskPaths.containsKey(file.path()))
+            .toList();
+    PathFilter filter = context.filter();
+    return FolderContext.recoverFromFailure(
+        Workers.runAction(
+                context.getScheduler(),
+                Lane.BULK,
+                () -> removeSignedEntries(diskPaths.values(), saves, filter))
+            .thenRun(() -> {
+              result.discardedPaths().addAll(paths);
+              result =
+                  new Result(
+                      result.discardedPaths(),
+                      result.failuresByPath(),
+                      result.backupDirectory(),
+                      true);
+              context.getScheduler().scheduleTask(RESTART_DELAY, () -> rebuildIndex(saves));
+            }),
+        error -> {
+          paths.forEach(path -> result.failuresByPath().put(path, Errors.describeError(error)));
+          suspension.waitingTasks.forEach(state.table()::wakeTask);
+          state.suspensions().resumeRoots(suspension);
+        });
+  }
+
+  /** Blocking. A directory stays if it has other entries. */
+  private void removeSignedEntries(
+      Collection<String> diskPaths, List<SpooledFile> saves, PathFilter filter) throws IOException {
+    for (String diskPath : diskPaths) {
+      try {
+        removeEntry(diskPath, filter);
+      } catch (DirectoryNotEmptyException _) {
+        // The rebuild matches the directory, or queues it as an ordinary change.
+      }
+    }
+    for (SpooledFile save : saves) {
+      moveSaveToBackup(save, result.backupDirectory());
+    }
+  }
+
+  private void rebuildIndex(List<SpooledFile> saves) {
+    FolderIndex index = context.index();
+    saves.forEach(index.getJournal()::removeSpooled);
+    index.getJournal().listCommits().forEach(index.getJournal()::removeCommit);
+    context.syncIndex(
+        Lane.INTERACTIVE, () -> index.reportDamage("it has a commit that was discarded"));
   }
 
   /** Runs {@link Step.WithdrawSpooled} and {@link Step.DiscardSpooled}. */
