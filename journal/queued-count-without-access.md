@@ -10,7 +10,8 @@ work.
 **Fix.** Its counts are read from its index at the start. Changes that only a scan finds are not included.
 
 **Attempts.** Finding the index by the membership failed, because folder names are encrypted. The settings now keep each ID.
+The first fix used the counters of the index, which omit queued deletes; another tester found that, and the rows are now read.
 
-**Cost.** None measured.
+**Cost.** One pass over the index of a folder that cannot start.
 
-**Test.** `StatusAccuracyScenarioTest.countsAQueuedSaveOfAnUnsharedFolderAfterARestart`.
+**Test.** `StatusAccuracyScenarioTest.countsAQueuedChangeOfAnUnsharedFolderAfterARestart`.

@@ -3,11 +3,13 @@ package no.flette.device;
 import java.io.Closeable;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
-import java.util.stream.Stream;
 import no.flette.core.PathKeys;
 import no.flette.device.disk.BootClock;
 import no.flette.device.disk.DiscardedFiles;
@@ -22,9 +24,11 @@ import no.flette.device.history.FolderHistory;
 import no.flette.device.history.HistoryApi;
 import no.flette.device.history.MassDeletes;
 import no.flette.device.index.Counter;
+import no.flette.device.index.Entry;
 import no.flette.device.index.FolderIndex;
+import no.flette.device.index.IndexCursor;
 import no.flette.device.index.Journal;
-import no.flette.device.index.SpooledFile;
+import no.flette.device.index.LocalFile;
 import no.flette.device.transfer.FolderTransfers;
 import no.flette.device.transfer.TransferProgress;
 import no.flette.device.transfer.TransferSlots;
@@ -46,6 +50,7 @@ import org.jspecify.annotations.Nullable;
 /** One folder of a device. It starts syncing once its root is available. */
 final class Folder implements Closeable {
   private static final Duration OPEN_RETRY_DELAY = Duration.ofSeconds(2);
+  private static final int PAGE_SIZE = 256;
 
   /** What all folders of a device share. */
   record Shared(
@@ -68,6 +73,7 @@ final class Folder implements Closeable {
   private final CompletableFuture<FolderWaits> started = new CompletableFuture<>();
   private @Nullable FolderSync sync;
   private @Nullable FolderHistory history;
+  private DeviceApi.@Nullable FolderStatus stoppedStatus;
   private String problem = "the folder is being opened";
 
   Folder(
@@ -115,13 +121,14 @@ final class Folder implements Closeable {
   DeviceApi.FolderStatus getStatus() {
     return sync != null
         ? omitIdleWriteProblem(sync.getStatus())
-        : readStoredStatus(index).withProblem(problem);
+        : Objects.requireNonNullElseGet(stoppedStatus, () -> readStoredStatus(index, false))
+            .withProblem(problem);
   }
 
   /** Returns the counts of a folder that is not running. */
-  static DeviceApi.FolderStatus readStoredStatus(FolderIndex index) {
+  static DeviceApi.FolderStatus readStoredStatus(FolderIndex index, boolean readsRows) {
     return new DeviceApi.FolderStatus(
-        countStoredChanges(index),
+        countStoredChanges(index, readsRows),
         index.getCount(Counter.UNSETTLED),
         index.getCount(Counter.CONFLICTS),
         0,
@@ -133,17 +140,28 @@ final class Folder implements Closeable {
         List.of());
   }
 
-  /** Returns a lower bound of the queue, because the working copy cannot be scanned. */
-  private static long countStoredChanges(FolderIndex index) {
+  /**
+   * Returns a lower bound of the queue, because the working copy cannot be scanned.
+   *
+   * @param readsRows whether to read the whole index, since no counter covers queued deletes
+   */
+  private static long countStoredChanges(FolderIndex index, boolean readsRows) {
     Journal journal = index.getJournal();
-    long pathCount =
-        Stream.concat(
-                journal.listSpooled().stream().map(SpooledFile::path),
-                journal.listCommits().stream().flatMap(commit -> commit.paths().stream()))
-            .distinct()
-            .count();
+    Set<String> paths = new HashSet<>();
+    journal.listSpooled().forEach(file -> paths.add(file.path()));
+    journal.listCommits().forEach(commit -> paths.addAll(commit.paths()));
+    IndexCursor cursor = new IndexCursor(index, PAGE_SIZE);
+    while (readsRows && !cursor.isExhausted()) {
+      for (Entry entry : cursor.readPage()) {
+        LocalFile file = entry.local();
+        if (entry.hasUnpublishedMove()
+            || (file != null && (file.isRemoved() || file.isUnpublished()))) {
+          paths.add(entry.path());
+        }
+      }
+    }
     return Math.max(
-        pathCount,
+        paths.size(),
         Math.max(index.getCount(Counter.UNPUBLISHED), index.getCount(Counter.UNPUBLISHED_MOVES)));
   }
 
@@ -207,6 +225,9 @@ final class Folder implements Closeable {
   }
 
   private void retryLater(IOException error, Runnable step) {
+    if (stoppedStatus == null) {
+      stoppedStatus = readStoredStatus(index, true);
+    }
     problem = Errors.describeError(error) + MacPrivacy.formatHint(OperatingSystem.CURRENT, error);
     shared.environment().scheduler().scheduleTask(OPEN_RETRY_DELAY, step);
   }

@@ -191,7 +191,7 @@ final class FolderTable {
       return DeviceApi.FolderStatus.EMPTY;
     }
     FolderIndex index = openIndex(new FolderId(ByteBuffer.wrap(id).getLong()));
-    DeviceApi.FolderStatus status = Folder.readStoredStatus(index);
+    DeviceApi.FolderStatus status = Folder.readStoredStatus(index, true);
     index.close();
     return status;
   }

@@ -9,6 +9,8 @@ import no.flette.device.history.HistoryApi;
 import no.flette.simulation.FileSystemProfile;
 import no.flette.testkit.simulator.SimulatedCluster;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The status reports what is so, also after an absence. */
 class StatusAccuracyScenarioTest extends BaseHistoryScenarioTest {
@@ -43,10 +45,29 @@ class StatusAccuracyScenarioTest extends BaseHistoryScenarioTest {
   }
 
   @Test
-  void countsAQueuedSaveOfAnUnsharedFolderAfterARestart() throws IOException {
+  void countsAQueuedDeleteWhileTheRootIsMissing() throws IOException {
     writeAndSync(alpha, "plan", "first");
     setPaused(alpha, true);
-    alpha.writeText("plan", "offline");
+    alpha.getDisk().deleteFile("plan");
+    runFor(10);
+    alpha.getNode().crashNode();
+    var _ = alpha.getDisk().detachRoot();
+    alpha.restartProcess();
+    runFor(10);
+
+    assertThat(alpha.getFolderStatus().queuedCount()).isOne();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void countsAQueuedChangeOfAnUnsharedFolderAfterARestart(boolean isDelete) throws IOException {
+    writeAndSync(alpha, "plan", "first");
+    setPaused(alpha, true);
+    if (isDelete) {
+      alpha.getDisk().deleteFile("plan");
+    } else {
+      alpha.writeText("plan", "offline");
+    }
     runFor(10);
     beta.awaitResult(() ->
         cluster
