@@ -1,13 +1,16 @@
-# Open: an edit that 0.1.0 saved does not follow a later rename
+# An edit that 0.1.0 saved did not follow a later rename
 
 **Found by.** An independent tester (a model), on real processes.
 
 **Symptom.** A colleague edits a file under 0.1.0 while a laptop is offline. After the upgrade the laptop renames the file and
-returns. The new name has the replaced bytes and the old name the edit, with no conflict. Nothing is lost.
+returns. The new name had the replaced bytes and the old name the edit, with no conflict. Nothing was lost.
 
-**Cause.** Records of 0.1.0 name no file, so each version is a file of its own, and the edit counts as a delete of the renamed
-one.
+**Cause.** Records of 0.1.0 name no file, so each version is a file of its own, and the edit counts as a delete of the renamed one.
 
-**Fix.** None was attempted. Upgrading a device only after it has synced avoids it.
+**Fix.** A later release deletes a file before it creates another at its path. So a creation that itself replaces a live file is an edit
+of 0.1.0, and the renaming device moves that version instead.
 
-**Test.** `regressions/load/rename_against_edit_before_upgrade.py`, an expected failure.
+**Limit.** The evidence is in the segment. After a checkpoint, a gap, or a restart before the rename is found, the state equals that of a
+delete and a creation, which must keep both files.
+
+**Test.** `regressions/load/rename_against_edit_before_upgrade.py`.

@@ -16,6 +16,7 @@ import no.flette.core.LogRecord;
 import no.flette.core.MoveRules;
 import no.flette.core.PathKeys;
 import no.flette.core.RecordSealer;
+import no.flette.core.Segment;
 import no.flette.core.ServerSet;
 import no.flette.core.Version;
 import no.flette.device.filter.PathFilter;
@@ -49,6 +50,7 @@ final class MovePublisher {
   private final SealSteps seals;
   private final IndexSweep sweep;
   private final ForgottenMoves forgottenMoves;
+  private final LegacyEdits legacyEdits;
   private final Set<FileId> orphanIds = new LinkedHashSet<>();
   private long generation = Generations.NONE;
 
@@ -66,10 +68,38 @@ final class MovePublisher {
     this.seals = seals;
     this.sweep = sweep;
     this.forgottenMoves = new ForgottenMoves(context);
+    this.legacyEdits = new LegacyEdits(index);
   }
 
   /** Shows the file {@code id} at its target from now on, and publishes that. */
   void addMove(FileId id, FileMove move, long moveGeneration) {
+    FileId resolvedId = legacyEdits.resolveFile(id);
+    addLocation(
+        resolvedId, resolvedId.equals(id) ? move : showCreation(move, resolvedId), moveGeneration);
+  }
+
+  /** Passes unpublished moves on to the {@link LegacyEdits} of a segment that is to be merged. */
+  void followLegacyEdits(Segment segment) {
+    legacyEdits
+        .addSegment(segment)
+        .forEach((file, successorId) -> {
+          Version location = file.findUnpublishedLocation();
+          if (location != null) {
+            index.setUnpublishedLocation(file.id(), null, _ -> {});
+            addLocation(
+                successorId,
+                showCreation(FileMove.ofLocation(file, location), successorId),
+                context.getGeneration());
+          }
+        });
+  }
+
+  private static FileMove showCreation(FileMove move, FileId id) {
+    return new FileMove(
+        move.sourcePath(), move.targetPath(), move.depth(), DotSet.of(id.creationDot()));
+  }
+
+  private void addLocation(FileId id, FileMove move, long moveGeneration) {
     Version location =
         MoveRules.createUnpublishedLocation(
             index, id, move, context.deviceName(), context.environment().clock().getWallMillis());
@@ -301,8 +331,9 @@ final class MovePublisher {
   /** A file that was moved again during the commit keeps its newer unpublished location. */
   private void finishSegment(List<FileState> sealed) {
     for (FileState file : sealed) {
-      FileState current = Objects.requireNonNull(index.findFile(file.id()));
-      if (Objects.equals(current.findUnpublishedLocation(), file.findUnpublishedLocation())) {
+      FileState current = index.findFile(file.id());
+      if (current != null
+          && Objects.equals(current.findUnpublishedLocation(), file.findUnpublishedLocation())) {
         index.setUnpublishedLocation(file.id(), null, path -> requestInstall(path, generation));
         republishIfDeleted(file.getPath());
       }
