@@ -101,6 +101,10 @@ public final class FolderEngine {
     return state.loadedDocuments();
   }
 
+  public PreexistingFiles getPreexistingFiles() {
+    return renames.getPreexistingFiles();
+  }
+
   public ForgottenMoves getForgottenMoves() {
     return runner.getMovePublisher().getForgottenMoves();
   }
@@ -379,6 +383,7 @@ public final class FolderEngine {
       new ConcurrentChoices(table, index).observeSegment(committed);
       new ObsoleteSubstitutes(context, runner.getMovePublisher().getVersionPublisher())
           .observeSegment(committed);
+      runner.getMovePublisher().followLegacyEdits(committed.segment());
     }
   }
 

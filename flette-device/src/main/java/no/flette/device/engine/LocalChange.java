@@ -67,6 +67,9 @@ final class LocalChange {
   /** Whether this new file was found long after it was written. */
   boolean mayBeRenamed;
 
+  /** Whether its first event shows that it came from another path: see {@link PreexistingFiles}. */
+  boolean isMovedIn;
+
   /** The possible restore that this change is part of. */
   @Nullable RestoreBurst restoreBurst;
 

@@ -351,6 +351,7 @@ record PublishView(EngineState state, PathTask task, Entry entry) implements Pub
     return change.mayBeRenamed
         && change.renamedFrom == null
         && (getChangeAge().compareTo(DIRECTORY_RENAME_TIMEOUT) < 0
+            || change.isMovedIn
             || (stat != null && stat.changeNanos() != stat.modifiedNanos()));
   }
 

@@ -110,6 +110,7 @@ final class RenameDetector {
   private final RowMover rowMover;
   private final Consumer<List<PathTask>> interruptTransfers;
   private final RecentInodes recentInodes;
+  private final PreexistingFiles preexistingFiles;
   private final BatchQueue<Rename> probes;
 
   /** New directories that are no rename, until their next scan. */
@@ -124,9 +125,14 @@ final class RenameDetector {
     this.table = state.table();
     this.rowMover = rowMover;
     this.recentInodes = new RecentInodes(index);
+    this.preexistingFiles = new PreexistingFiles(context);
     Scheduler scheduler = context.getScheduler();
     this.probes =
         new BatchQueue<>(scheduler, new Permits(scheduler, 2), MAX_BATCH_SIZE, this::probeBatch);
+  }
+
+  PreexistingFiles getPreexistingFiles() {
+    return preexistingFiles;
   }
 
   /** Finishes the row moves of the previous run. */
@@ -158,9 +164,12 @@ final class RenameDetector {
 
   /** Reports that a scan found {@code stat}, or nothing, where that differs from the index. */
   void observeChange(PathTask task, Entry entry, @Nullable FileStat stat) {
-
+    task.getChange().isMovedIn |=
+        stat != null && task.getChange().scannedStat == null && preexistingFiles.containsFile(stat);
     task.getChange().mayBeRenamed =
-        stat != null && !context.workingCopy().isRecent(stat.modifiedNanos(), MIN_RENAMED_FILE_AGE);
+        stat != null
+            && (!context.workingCopy().isRecent(stat.modifiedNanos(), MIN_RENAMED_FILE_AGE)
+                || task.getChange().isMovedIn);
     String formerPath = stat != null && entry.local() == null ? recentInodes.takePath(stat) : null;
     if (formerPath != null && !isKnownAbsent(formerPath)) {
       task.getChange().mayBeRenamed = true;
@@ -241,15 +250,28 @@ final class RenameDetector {
     }
     Rename rename = new Rename(targetPath, diskName, sources, generation);
     rename.targetStat = targetStat;
-    if (rename.isDirectory && sources.getFirst().stat().inode() == 0) {
+    RenameProbe.Source first = sources.getFirst();
+    if (rename.isDirectory
+        && (first.stat().inode() == 0
+            || (first.stat().generation() == 0 && first.children().isEmpty()))) {
       // Only its children identify the directory, and a step may be about to index them.
       awaitIdlePaths(
           rename,
           () -> {
             rename.sources =
-                state
-                    .renameCandidates()
-                    .describeSources(sources.stream().map(RenameProbe.Source::path).toList());
+                first.stat().inode() == 0
+                    ? state
+                        .renameCandidates()
+                        .describeSources(sources.stream().map(RenameProbe.Source::path).toList())
+                    : state
+                        .renameCandidates()
+                        .listDirectorySources(
+                            targetPath,
+                            Objects.requireNonNull(targetStat),
+                            context.getMonotonicNanos())
+                        .stream()
+                        .filter(source -> source.path().equals(first.path()))
+                        .toList();
             probes.addValue(rename);
           });
     } else {
@@ -307,7 +329,7 @@ final class RenameDetector {
       try {
         RenameProbe.Source source = probe.findSource(rename.sources, diskPath, rename.hasSettled);
         if (rename.isDirectory) {
-          rename.successor = source == null ? null : probe.findSuccessor(source);
+          rename.successor = source == null ? null : probe.findSuccessor(source, diskPath);
           rename.isTargetAbsent =
               source == null && context.getFileSystem().statPath(diskPath) == null;
         }
@@ -421,7 +443,7 @@ final class RenameDetector {
             move,
             rename.diskName,
             rename.isDirectory,
-            rename.successor,
+            omitRenamedChildren(rename.successor, move.sourcePath()),
             rename.earlierDots,
             rename.spoolSequence,
             rename.suspension.generation),
@@ -437,6 +459,27 @@ final class RenameDetector {
           context.syncIndex(Lane.BULK, () -> {});
           resumePaths(rename);
         });
+  }
+
+  /** A late successor can have the names of indexed children, whose rows must move. */
+  private RenameProbe.@Nullable Successor omitRenamedChildren(
+      RenameProbe.@Nullable Successor successor, String directory) {
+    if (successor == null || !successor.isLate()) {
+      return successor;
+    }
+    Set<String> newNames = new HashSet<>();
+    for (String name : successor.childNames()) {
+      LocalFile row = index.getEntry(PathKeys.joinPath(directory, name)).local();
+      if (row != null
+          && (row.version() == null
+              ? row.hasUnknownBase()
+              : row.version().author().equals(context.deviceName())
+                  && row.version().timeMillis() >= successor.birthMillis())) {
+        newNames.add(name);
+      }
+    }
+    return new RenameProbe.Successor(
+        successor.permissions(), newNames, true, successor.birthMillis());
   }
 
   private Stream<PathTask> streamTasks(Rename rename) {

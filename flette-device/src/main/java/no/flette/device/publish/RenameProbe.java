@@ -7,6 +7,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
 import no.flette.core.Content;
 import no.flette.core.Hash;
@@ -15,6 +16,7 @@ import no.flette.core.Permissions;
 import no.flette.device.disk.WorkingCopy;
 import no.flette.device.index.Snapshot;
 import no.flette.device.install.OpenDocuments;
+import no.flette.device.reconcile.DeleteRules;
 import no.flette.platform.fs.FileStat;
 import no.flette.platform.fs.FileSystem;
 import org.jspecify.annotations.Nullable;
@@ -33,8 +35,13 @@ public final class RenameProbe {
   public record Source(
       String path, String diskPath, FileStat stat, Hash hash, Map<String, Snapshot> children) {}
 
-  /** A new directory under the old name of a renamed one, with the NFC names of its children. */
-  public record Successor(Permissions permissions, Set<String> childNames) {}
+  /**
+   * A new directory under the old name of a renamed one, with the NFC names of its children.
+   *
+   * @param isLate whether it was created too long after the rename to be part of a bundle's save
+   */
+  public record Successor(
+      Permissions permissions, Set<String> childNames, boolean isLate, long birthMillis) {}
 
   /** An indexed entry at or below the renamed entry {@code rootDiskPath}. */
   public record Descendant(String path, String diskPath, String rootDiskPath) {}
@@ -64,7 +71,8 @@ public final class RenameProbe {
     return null;
   }
 
-  public @Nullable Successor findSuccessor(Source source) throws IOException {
+  public @Nullable Successor findSuccessor(Source source, String targetDiskPath)
+      throws IOException {
     FileStat stat = fileSystem.statPath(source.diskPath());
     return stat == null || stat.type() != FileStat.Type.DIRECTORY
         ? null
@@ -72,7 +80,9 @@ public final class RenameProbe {
             stat.permissions(),
             fileSystem.listNames(source.diskPath()).stream()
                 .map(PathKeys::normalizePath)
-                .collect(Collectors.toSet()));
+                .collect(Collectors.toSet()),
+            hasLateSuccessor(source, fileSystem.statPath(targetDiskPath)),
+            TimeUnit.NANOSECONDS.toMillis(fileSystem.readBirthNanos(source.diskPath())));
   }
 
   /** Returns the paths of the {@code descendants} that are absent although their root exists. */
@@ -164,7 +174,7 @@ public final class RenameProbe {
           && (fileSystem.statPath(PathKeys.getParent(source.diskPath())) == null
               || openDocuments.findLockName(source.diskPath()).isEmpty());
     }
-    if (successor == null) {
+    if (successor == null || hasLateSuccessor(source, target)) {
       return true;
     }
     for (String name : source.children().keySet()) {
@@ -173,6 +183,14 @@ public final class RenameProbe {
       }
     }
     return true;
+  }
+
+  /** A running daemon would have accepted the rename before the old name was used again. */
+  private boolean hasLateSuccessor(Source source, @Nullable FileStat target) throws IOException {
+    return target != null
+        && target.changeNanos() != 0
+        && fileSystem.readBirthNanos(source.diskPath())
+            > target.changeNanos() + DeleteRules.SETTLE_DELAY.toNanos();
   }
 
   private boolean hasSameChildren(Map<String, Snapshot> children, String targetDiskPath)

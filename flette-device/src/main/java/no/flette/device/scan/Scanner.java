@@ -86,6 +86,7 @@ public final class Scanner {
     }
     if (!scans.hasBulkBatch()) {
       context.lockNames().markScanned();
+      engine.getPreexistingFiles().finishFirstScan();
       firstScanEnded.complete(null);
     }
   }
@@ -187,6 +188,7 @@ public final class Scanner {
     if (observation instanceof Observation.Listing listing) {
       monitorEntries(diskPath, listing.entries());
     } else if (observation instanceof Observation.Path path && path.stat() != null) {
+      engine.getPreexistingFiles().probeEntry(diskPath, path.stat());
       monitorEntries(
           PathKeys.getParent(diskPath),
           List.of(new DirectoryEntry(PathKeys.getName(diskPath), path.stat())));

@@ -194,6 +194,22 @@ class FollowUpScenarioTest extends BaseScenarioTest {
   }
 
   @Test
+  void excludedFilesFollowARenameWhoseOldNameGetsTheSameChildren() throws IOException {
+    writeFiles(alpha, Map.of("Current/brief", "old", "Current/Scans/site", "scan"));
+    restartWithSelection(beta, List.of(), List.of("Current/Scans"));
+    syncAfterDelay();
+    beta.getNode().crashNode();
+    renameAndSettle(beta, "Current", "Archive");
+    beta.writeText("Current/brief", "new");
+    beta.startProcess();
+    syncAfterDelay();
+    assertThat(alpha.readAllTexts())
+        .isEqualTo(
+            Map.of("Archive/brief", "old", "Archive/Scans/site", "scan", "Current/brief", "new"));
+    assertThat(alpha.listConflicts()).isEmpty();
+  }
+
+  @Test
   void fileThatIsPublishedWithoutTwoRenamesDoesNotFollowTheSecond() throws IOException {
     writeAndSync(alpha, "Current/first", "first");
     runFor(3);

@@ -7,6 +7,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import no.flette.device.history.HistoryApi;
+import no.flette.simulation.OperationHook.Operation;
 import no.flette.testkit.simulator.SimulatedCluster;
 import org.junit.jupiter.api.Test;
 
@@ -35,6 +36,25 @@ class PendingRenameScenarioTest extends BaseScenarioTest {
                 .versions())
         .extracting(HistoryApi.HistoryEntry::size)
         .doesNotContain(3L);
+  }
+
+  @Test
+  void directoryIsIdentifiedByChildrenWhoseInstallIsBeingRecovered() throws IOException {
+    beta.getDisk().setTimestampTick(Duration.ofSeconds(2));
+    alpha.getDisk().createDirectory("Draft");
+    cluster.awaitSynced();
+    // The index sync of this install makes the row of the directory durable.
+    crashBefore(beta, Operation.SYNC, path -> path.equals("Draft"));
+    alpha.writeText("Draft/plan", "1");
+    waitUntil(() -> !beta.isRunning());
+    beta.getDisk().renamePath("Draft", "Final");
+    beta.writeText("Final/plan", "2");
+    alpha.writeText("Draft/plan", "3");
+    alpha.awaitAcknowledged();
+    beta.startProcess();
+    syncAfterDelay();
+
+    assertConflictEverywhere("Final/plan", "2", "3");
   }
 
   @Test

@@ -8,7 +8,6 @@ import java.util.Map;
 import no.flette.simulation.DelayRange;
 import no.flette.simulation.FileSystemProfile;
 import no.flette.simulation.SimulatedNode;
-import no.flette.testkit.ExpectedFailure;
 import no.flette.testkit.simulator.SimulatedCluster;
 import org.junit.jupiter.api.Test;
 
@@ -101,7 +100,6 @@ class RecoveryRaceScenarioTest extends BaseScenarioTest {
   }
 
   @Test
-  @ExpectedFailure(messagePart = "files on d000")
   void renameOutOfAnUnwatchedDirectoryTakesAConcurrentEditAlong() throws IOException {
     String path = "d/".repeat(30) + "plan.dwg";
     writeAndSync(alpha, path, "first");

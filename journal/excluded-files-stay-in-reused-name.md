@@ -1,0 +1,13 @@
+# Excluded files stayed behind if a renamed directory's name got the same children
+
+**Found by.** An independent tester (a model), on real processes.
+
+**Symptom.** With the daemon stopped, `mv Current Archive; cp -r Template Current` left the excluded `Current/Scans` in the new project.
+
+**Cause.** Applications save bundles in this way, so a directory whose old name has a former child's name was no move.
+
+**Fix.** It is one if the new directory was born over 1 s after the renamed one last changed, as a running daemon would have decided.
+
+**Limit.** Within 1 s, or if the renamed directory's entries change afterwards, the evidence is that of a bundle's save.
+
+**Test.** `FollowUpScenarioTest.excludedFilesFollowARenameWhoseOldNameGetsTheSameChildren` and `excluded_files_stay_in_reused_name.py`.
