@@ -137,7 +137,7 @@ final class FolderSync implements Closeable {
   CompletableFuture<ChangeDiscarder.Result> discardChanges(String path) {
     return recovered
         .thenCompose(_ -> monitor.flushEvents())
-        .thenCompose(_ -> engine.getCommands().createDiscarder().discardChanges(path));
+        .thenCompose(_ -> engine.getCommands().discardChanges(path));
   }
 
   List<String> listOpenPaths() {

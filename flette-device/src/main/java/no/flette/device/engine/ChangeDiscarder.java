@@ -1,5 +1,8 @@
 package no.flette.device.engine;
 
+import java.util.HashSet;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
 import java.io.IOException;
 import java.nio.file.DirectoryNotEmptyException;
 import java.time.Duration;
@@ -72,8 +75,8 @@ public final class ChangeDiscarder {
             false);
   }
 
-  /** Discards the queued changes at and below {@code root}, children first. */
-  public CompletableFuture<Result> discardChanges(String root) {
+  /** Discards the queued changes at and below {@code root}, children first, and then the moves. */
+  CompletableFuture<Result> discardChanges(String root, MovePublisher movePublisher) {
     // A full queue has room for further changes only after a discard, so this takes rounds.
     return AsyncLoop.repeatStep(
             context.getScheduler(),
@@ -86,8 +89,23 @@ public final class ChangeDiscarder {
                       return discardQueuedChanges(root).thenApply(_ -> hasDeferredChanges);
                     }))
         .thenCompose(_ -> discardCommits(root))
+        .thenCompose(_ -> discardMoves(root, movePublisher))
         .thenCompose(_ -> context.index().getTransactions().syncStore(Lane.INTERACTIVE))
         .thenApply(_ -> result);
+  }
+
+  private CompletableFuture<Void> discardMoves(String root, MovePublisher movePublisher) {
+    Set<String> listedPaths = new HashSet<>(result.discardedPaths());
+    return new MoveDiscarder(
+            context,
+            movePublisher,
+            root,
+            path -> {
+              if (listedPaths.add(path)) {
+                result.discardedPaths().add(path);
+              }
+            })
+        .discardMoves();
   }
 
   private CompletableFuture<Void> discardQueuedChanges(String root) {
@@ -253,10 +271,19 @@ public final class ChangeDiscarder {
     String diskPath =
         context.index().getDiskPath(path, task.change == null ? null : task.change.diskName);
     PathFilter filter = context.filter();
+    LocalFile indexed = context.index().getEntry(path).local();
     return FolderContext.recoverFromFailure(
-        Workers.runAction(context.getScheduler(), Lane.BULK, () -> removeEntry(diskPath, filter))
-            .thenCompose(
-                _ -> AsyncLoop.repeatStep(context.getScheduler(), () -> discardNextSave(path)))
+        context
+            .getScheduler()
+            .offloadWork(Lane.BULK, () -> revertEntry(diskPath, indexed, filter))
+            .thenCompose(isDirectoryKept -> {
+              state.spool().discardDelayedSave(path);
+              LocalFile row = context.index().getEntry(path).local();
+              if (isDirectoryKept && row != null && row.isDirectory() && row.isUnpublished()) {
+                state.table().setRow(path, row.withoutVersion());
+              }
+              return AsyncLoop.repeatStep(context.getScheduler(), () -> discardNextSave(path));
+            })
             .thenRun(() -> {
               result.discardedPaths().add(path);
               result.failuresByPath().remove(path);
@@ -294,6 +321,27 @@ public final class ChangeDiscarder {
           }
           return true;
         });
+  }
+
+  /**
+   * Removes the entry, unless it is an indexed directory with other entries in it. Returns true for
+   * such a directory, which gets the permissions of its row {@code indexed} back.
+   */
+  private boolean revertEntry(String diskPath, @Nullable LocalFile indexed, PathFilter filter)
+      throws IOException {
+    try {
+      removeEntry(diskPath, filter);
+      return false;
+    } catch (DirectoryNotEmptyException error) {
+      if (indexed == null || !indexed.isDirectory()) {
+        throw error;
+      }
+      FileSystem fileSystem = context.getFileSystem();
+      fileSystem.setPermissions(
+          diskPath, indexed.snapshot().stat().permissions().withoutPartialMark());
+      fileSystem.syncPaths(List.of(diskPath));
+      return true;
+    }
   }
 
   private void removeEntry(String diskPath, PathFilter filter) throws IOException {

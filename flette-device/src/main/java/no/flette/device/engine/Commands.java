@@ -32,10 +32,12 @@ public final class Commands {
   private final EngineState state;
   private final FolderContext context;
   private final PathTable table;
+  private final MovePublisher movePublisher;
   private final VersionPublisher publisher;
 
-  Commands(EngineState state, VersionPublisher publisher) {
-    this.publisher = publisher;
+  Commands(EngineState state, MovePublisher movePublisher) {
+    this.movePublisher = movePublisher;
+    this.publisher = movePublisher.getVersionPublisher();
     this.state = state;
     this.context = state.context();
     this.table = state.table();
@@ -45,8 +47,9 @@ public final class Commands {
     return new Restorations(state, this, false);
   }
 
-  public ChangeDiscarder createDiscarder() {
-    return new ChangeDiscarder(state);
+  /** See {@code DeviceApi.discardChanges}. */
+  public CompletableFuture<ChangeDiscarder.Result> discardChanges(String root) {
+    return new ChangeDiscarder(state).discardChanges(root, movePublisher);
   }
 
   /**

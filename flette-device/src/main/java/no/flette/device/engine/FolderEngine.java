@@ -122,7 +122,7 @@ public final class FolderEngine {
   }
 
   public Commands getCommands() {
-    return new Commands(state, runner.getMovePublisher().getVersionPublisher());
+    return new Commands(state, runner.getMovePublisher());
   }
 
   public DisplacedFileRecovery createDisplacedFileRecovery() {

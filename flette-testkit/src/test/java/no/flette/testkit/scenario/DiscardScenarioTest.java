@@ -1,0 +1,99 @@
+package no.flette.testkit.scenario;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.util.Map;
+import no.flette.core.Permissions;
+import no.flette.device.engine.ChangeDiscarder;
+import no.flette.testkit.simulator.SimulatedCluster;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A discard drops every kind of change that {@code beta} queued before it lost write access. */
+class DiscardScenarioTest extends BaseSpoolScenarioTest {
+  private static final Map<String, String> FILES =
+      Map.of("draft/plan", "plan", "draft/sub/notes", "notes", "survey", "survey");
+
+  @BeforeEach
+  void pauseBeta() throws IOException {
+    writeFiles(alpha, FILES);
+    runFor(SETTLE_SECONDS);
+    setPaused(beta, true);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"", "draft", "final"})
+  void dropsTheRenameOfADirectory(String root) throws IOException {
+    beta.getDisk().renamePath("draft", "final");
+    assertDiscardsEverything(root);
+  }
+
+  @Test
+  void dropsRenamesWithLaterChanges() throws IOException {
+    beta.getDisk().renamePath("draft", "final");
+    runFor(SETTLE_SECONDS);
+    beta.getDisk().renamePath("survey", "final/survey");
+    runFor(SETTLE_SECONDS);
+    beta.writeText("final/plan", "edited");
+    beta.writeText("final/new", "new");
+    beta.writeText("draft/plan", "another");
+    beta.getDisk().deleteFile("final/sub/notes");
+    assertDiscardsEverything("");
+  }
+
+  @Test
+  void dropsThePermissionsOfADirectory() throws IOException {
+    beta.getDisk().setPermissions("draft", Permissions.of(Permissions.OWNER_ONLY));
+    assertDiscardsEverything("");
+    assertThat(beta.listEntries().get("draft").permissions()).isEqualTo(Permissions.DEFAULT);
+  }
+
+  @Test
+  void dropsTheDeleteOfARecreatedDirectory() throws IOException {
+    beta.getDisk().deleteRecursively("draft");
+    runFor(SETTLE_SECONDS);
+    beta.writeText("draft/new", "new");
+    assertDiscardsEverything("");
+  }
+
+  @Test
+  void dropsANewDirectoryAndKeepsItsTemporaryFile() throws IOException {
+    beta.writeText("new/render.tmp", "temporary");
+    discardWithoutAccess("");
+    assertThat(beta.readText("new/render.tmp")).isEqualTo("temporary");
+    setWriteAccess(true);
+    syncAfterDelay();
+    assertThat(alpha.listEntries()).doesNotContainKey("new");
+  }
+
+  private void assertDiscardsEverything(String root) throws IOException {
+    int versionCount = listVersions(alpha, "").size();
+    discardWithoutAccess(root);
+    assertEverywhere(FILES);
+    assertThat(beta.listEntries().keySet()).isEqualTo(alpha.listEntries().keySet());
+    setWriteAccess(true);
+    syncAfterDelay();
+    assertThat(listVersions(alpha, "")).hasSize(versionCount);
+  }
+
+  private void discardWithoutAccess(String root) throws IOException {
+    runFor(SETTLE_SECONDS);
+    setWriteAccess(false);
+    setPaused(beta, false);
+    runFor(3 * SETTLE_SECONDS);
+    ChangeDiscarder.Result result =
+        beta.awaitResult(() -> beta.getProgram().discardChanges(SimulatedCluster.FOLDER, root));
+    assertThat(result.failuresByPath()).isEmpty();
+    assertThat(result.discardedPaths()).isNotEmpty();
+    syncAfterDelay();
+    assertThat(beta.getFolderStatus().queuedCount()).isZero();
+  }
+
+  private void setWriteAccess(boolean canWrite) throws IOException {
+    changeMembership(edit -> edit.grantAccess(beta.getDeviceName(), getFolderId(), canWrite));
+    runFor(SETTLE_SECONDS);
+  }
+}
