@@ -23,19 +23,22 @@ def save_files(colleague, label, index):
 
 def has_content(device, path, content):
     """Also accepts an incoming copy, which a rebuild puts beside a file that it has yet to match."""
-    return any(read_file(name) == content for name in glob.glob(f"{device.root}/{path.removesuffix('.txt')}.*"))
+    copy_paths = glob.glob(f"{device.root}/{path.removesuffix('.txt')}.incoming-*")
+    return device.read_file(path) == content or any(read_file(copy_path) == content for copy_path in copy_paths)
 
 
 def measure_delays(cluster, colleague, device, first_index):
     """Starts `device` after round 0 of the saves, and logs each save's delay until it is in the working copy."""
-    pending = save_files(colleague, f"{device.name}-0", first_index)
+    saves = save_files(colleague, f"{device.name}-0", first_index)
+    pending = list(saves)
     if IS_SLOW:
         cluster.set_link_mode("slow", [device.name], cluster.servers, "rate:8192")
     device.start_daemon()
     start_time, round_index = get_time(), 1
     while (pending or round_index < ROUND_COUNT) and get_time() - start_time < 130:
         if round_index < ROUND_COUNT and get_time() - start_time > round_index * SAVE_INTERVAL_SECONDS:
-            pending += save_files(colleague, f"{device.name}-{round_index}", first_index - round_index * (FILE_COUNT // 7))
+            new_saves = save_files(colleague, f"{device.name}-{round_index}", first_index - round_index * (FILE_COUNT // 7))
+            saves, pending = saves + new_saves, pending + new_saves
             round_index += 1
         for save in [save for save in pending if has_content(device, save[0], save[1])]:
             pending.remove(save)
@@ -48,6 +51,9 @@ def measure_delays(cluster, colleague, device, first_index):
     cluster.clear_link_mode("slow")
     assert device.wait_for_state("synced", 400)
     log_message(f"{device.name} is synced")
+    differing_paths = set(list_files(device.root)) ^ set(list_files(colleague.root))
+    violations.extend(f"only one of {device.name} and {colleague.name} has {path}" for path in sorted(differing_paths))
+    violations.extend(f"{device.name} has other bytes at {path}" for path, content, _ in saves if device.read_file(path) != content)
 
 
 with Cluster("large-backlog", 19700, server_count=10, device_count=3, use_proxy=IS_SLOW) as cluster:
