@@ -1,5 +1,7 @@
 package no.flette.device.engine;
 
+import no.flette.device.index.SpooledFile;
+import no.flette.device.publish.Spool;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -73,6 +75,7 @@ final class RenameCandidates {
 
   private final FolderIndex index;
   private final PathTable table;
+  private final Spool spool;
 
   /** A source outlives its task, because a scan may reach the new name after the delete. */
   private final NavigableMap<Key, Source> sources = new TreeMap<>(Key.ORDER);
@@ -91,7 +94,8 @@ final class RenameCandidates {
 
   private final SequencedMap<String, Long> vanishedDirectories = new LinkedHashMap<>();
 
-  RenameCandidates(FolderIndex index, PathTable table) {
+  RenameCandidates(FolderIndex index, PathTable table, Spool spool) {
+    this.spool = spool;
     this.index = index;
     this.table = table;
   }
@@ -103,7 +107,7 @@ final class RenameCandidates {
     FileStat lastStat =
         task.change != null && task.change.scannedStat != null && !entry.isLocalDirectory()
             ? task.change.scannedStat
-            : findFormerStat(entry);
+            : findSavedStat(task, entry);
     removeTask(task);
     task.vanishedStat = stat == null ? lastStat : null;
     if (file != null && file.isDirectory()) {
@@ -332,6 +336,14 @@ final class RenameCandidates {
                 Objects.requireNonNull(stat != null ? stat : findFormerStat(index.getEntry(path))),
                 main.snapshot().hash(),
                 children));
+  }
+
+  /** After a restart, only the spool knows the file of an unpublished save. */
+  private @Nullable FileStat findSavedStat(PathTask task, Entry entry) {
+    List<SpooledFile> saves = spool.listPredecessors(task.path);
+    return task.vanishedStat != null || entry.isLocalDirectory() || saves.isEmpty()
+        ? findFormerStat(entry)
+        : saves.getLast().snapshot().stat();
   }
 
   private @Nullable FileStat findFormerStat(Entry entry) {

@@ -72,7 +72,7 @@ final class StepRunner {
             new PathPlans(context, table, spool, rebuild),
             spool,
             new Outbox(context, table, spool, automaticBackups, this::getMovePublisher),
-            new RenameCandidates(context.index(), table),
+            new RenameCandidates(context.index(), table, spool),
             new Suspensions(scans),
             new CatchUp(context),
             new DetectionBarrier(context, table, scans),

@@ -1,0 +1,38 @@
+package no.flette.testkit.scenario;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.util.Map;
+import no.flette.server.config.ServerConfig;
+import org.junit.jupiter.api.Test;
+
+/** A file whose spooled save has a new inode is renamed while the daemon is stopped. */
+class RenamedSpooledFileScenarioTest extends BaseScenarioTest {
+  @Test
+  void deleteWaitsForTheNewNameOnAFullGrid() throws IOException {
+    writeFiles(alpha, Map.of("plans/draft.dwg", "v1", "plans/final.dwg", "old"));
+    runFor(3);
+    setUsableBytes(ServerConfig.DEFAULT.reservedBytes() - 1);
+    alpha.writeText("plans/draft.dwg.tmp", "v2");
+    alpha.getDisk().renameReplacing("plans/draft.dwg.tmp", "plans/draft.dwg");
+    runFor(5);
+    alpha.getNode().crashNode();
+    alpha.getDisk().renameReplacing("plans/draft.dwg", "plans/final.dwg");
+    // The scan finds the removal only after the servers have rejected the save once more.
+    alpha.getDisk().makeUnreadable("plans");
+    alpha.startProcess();
+    runFor(2);
+    alpha.getDisk().makeAllReadable();
+    runFor(20);
+
+    assertThat(beta.readAllTexts()).isEqualTo(Map.of("plans/draft.dwg", "v1", "plans/final.dwg", "old"));
+    setUsableBytes(1L << 40);
+    runFor(30);
+    assertEverywhere(Map.of("plans/final.dwg", "v2"));
+  }
+
+  private void setUsableBytes(long usableBytes) {
+    cluster.getServers().forEach(server -> server.getDisk().setUsableBytes(usableBytes));
+  }
+}
