@@ -1,5 +1,6 @@
 package no.flette.testkit.scenario;
 
+import java.time.Duration;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -62,6 +63,15 @@ class EvictionScenarioTest extends BaseHistoryScenarioTest {
     alpha.getDisk().deleteRecursively("P");
     restartWithSelection(alpha, List.of(), List.of("P"));
     setPaused(alpha, false);
+    cluster.awaitSynced();
+    assertThat(beta.readAllTexts()).containsOnlyKeys("P/edited", "P/source", "Q/q");
+  }
+
+  @Test
+  void unsettledDeleteBeforeTheExclusionIsPublished() throws IOException {
+    alpha.getDisk().deleteFile("P/deleted");
+    cluster.getWorld().runFor(Duration.ofMillis(500));
+    restartWithSelection(alpha, List.of(), List.of("P"));
     cluster.awaitSynced();
     assertThat(beta.readAllTexts()).containsOnlyKeys("P/edited", "P/source", "Q/q");
   }
