@@ -39,6 +39,7 @@ Each seed passes on its commit with the corrected oracle.
 | 54f3cecd | 637493 | Require the local bytes of a save that a clone had published. |
 | f5b19bbe | 42961 | Reject the move of an excluded file whose directory has no version. |
 | | 44645 | Reject a queued save that replaces a version which its user has since rejected. |
+| 774ab7ad | 46612, 47969 | Take the delete of a whole conflict for a resolution. |
 | 50f83084 | 22388 | Lose track of an open file that the device renamed. |
 | | 23492 | Restore an index beside a root without a marker. |
 

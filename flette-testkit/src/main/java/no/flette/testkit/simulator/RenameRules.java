@@ -116,15 +116,37 @@ final class RenameRules {
   /** The delete of a copy alone is a resolution, which no rename undoes. */
   private static boolean losesToOwnerRename(
       History history, Write version, Write change, String path) {
-    return change.isDelete()
+    return isNetDelete(change)
         && !change.path.equals(path)
         && RenameGraph.listAliases(version).stream()
             .flatMap(alias -> alias.ownerTargets.stream())
             .filter(target -> !target.machine.equals(change.machine))
-            .filter(target -> !change.isCopyDelete || isRenameAgainstDelete(target))
+            .filter(target ->
+                !change.isCopyDelete
+                    || deletesMainFileToo(history, change)
+                    || isRenameAgainstDelete(target))
             .flatMap(target ->
                 RenameGraph.computeClosure(target, name -> name.renameTargets.stream()).stream())
             .anyMatch(target -> history.renames.canAppearAt(target, path));
+  }
+
+  /** An edit that no record has published is only a part of the delete that follows it. */
+  private static boolean isNetDelete(Write change) {
+    return change.isDelete()
+        || (change.recordCandidates.isEmpty()
+            && change.possibleChildren.stream()
+                .anyMatch(next -> next.machine.equals(change.machine) && isNetDelete(next)));
+  }
+
+  /** Returns whether a delete of the main file was queued together with {@code copyDelete}. */
+  private static boolean deletesMainFileToo(History history, Write copyDelete) {
+    return history.getWrites(copyDelete.path).stream()
+        .anyMatch(other ->
+            other.isDelete()
+                && !other.isCopyDelete
+                && other.machine.equals(copyDelete.machine)
+                && other.sequence < copyDelete.acknowledgedSequence
+                && copyDelete.sequence < other.acknowledgedSequence);
   }
 
   /** A device publishes the net effect of the changes that it has not published yet. */

@@ -147,6 +147,9 @@ class PublicationOracleTest {
     assertUnexplained(() -> createOracle("z").checkRepublication("a.dwg", List.of(2)));
     delete.isCopyDelete = true;
     assertUnexplained(() -> createOracle("z").checkRepublication("b.dwg", List.of(2)));
+    Write main = history.addWrite("x", new VersionKey("a.dwg", 3), List.of());
+    history.addWrite("x", new VersionKey("a.dwg", Write.NO_CONTENT), List.of(main.getKey()));
+    createOracle("z").checkRepublication("b.dwg", List.of(2));
   }
 
   @Test
