@@ -170,17 +170,6 @@ record CopyOwners(EngineState state) {
     }
   }
 
-  /**
-   * Call when the delete of {@code ownerPath} is sealed: its removed copies have chosen no file.
-   */
-  void clearChosenBases(String ownerPath) {
-    for (String path : state.context().index().getEntry(ownerPath).copyPaths()) {
-      if (getRow(path).isRemoved()) {
-        state.table().setRow(path, getRow(path).withChosenBase(DotSet.EMPTY));
-      }
-    }
-  }
-
   private List<Change> listChangedCopies(List<Probe> probes) throws IOException {
     FileSystem fileSystem = state.context().getFileSystem();
     List<Change> changes = new ArrayList<>();

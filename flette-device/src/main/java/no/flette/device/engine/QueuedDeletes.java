@@ -197,6 +197,19 @@ record QueuedDeletes(FolderContext context, PathTable table, Spool spool) {
             entry.state().pending()));
   }
 
+  /**
+   * Call when the delete of {@code ownerPath} is spooled or sealed: its removed copies have chosen
+   * no file.
+   */
+  void clearChosenBases(String ownerPath) {
+    for (String path : context.index().getEntry(ownerPath).copyPaths()) {
+      LocalFile copy = Objects.requireNonNull(context.index().getEntry(path).local());
+      if (copy.isRemoved()) {
+        table.setRow(path, copy.withChosenBase(DotSet.EMPTY));
+      }
+    }
+  }
+
   private Stream<LocalFile> streamRemovedFiles(String path) {
     return spool.listRemovals(path).stream().map(SpooledFile::getRemovedFile);
   }
@@ -216,6 +229,7 @@ record QueuedDeletes(FolderContext context, PathTable table, Spool spool) {
     }
     spool.addRemoval(
         task.path, removed.withDeletedLevels(Math.max(1, removed.deletedLevels())), saves);
+    clearChosenBases(task.path);
     spool.setProblem(task.path, null);
     task.getChange().spooledState = null;
   }
@@ -224,7 +238,7 @@ record QueuedDeletes(FolderContext context, PathTable table, Spool spool) {
   private void settleDescendants(String directory, int levels) {
     FolderIndex index = context.index();
     for (PathTask child : table.getRowChanges().listTasks(directory)) {
-      LocalFile file = index.getEntry(child.path).getMain();
+      LocalFile file = index.getEntry(child.path).local();
       if (file != null
           && file.isRemoved()
           && !file.base().isEmpty()

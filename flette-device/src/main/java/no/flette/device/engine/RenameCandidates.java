@@ -1,7 +1,5 @@
 package no.flette.device.engine;
 
-import no.flette.device.index.SpooledFile;
-import no.flette.device.publish.Spool;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -29,7 +27,9 @@ import no.flette.device.index.FolderIndex;
 import no.flette.device.index.LocalFile;
 import no.flette.device.index.MergedMoves;
 import no.flette.device.index.Snapshot;
+import no.flette.device.index.SpooledFile;
 import no.flette.device.publish.RenameProbe;
+import no.flette.device.publish.Spool;
 import no.flette.device.reconcile.DiskState;
 import no.flette.platform.fs.FileStat;
 import org.jspecify.annotations.Nullable;

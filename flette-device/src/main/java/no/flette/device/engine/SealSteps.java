@@ -194,7 +194,7 @@ final class SealSteps {
     } else if (draft.snapshot() != null) {
       state.spool().discardCopy(task.path, draft.snapshot());
     } else {
-      new CopyOwners(state).clearChosenBases(task.path);
+      state.getQueuedDeletes().clearChosenBases(task.path);
     }
 
     table.setRow(

@@ -138,6 +138,9 @@ record SubstituteRules(FolderIndex index) {
    * path.
    */
   @Nullable Version findKeptVersion(String ownerPath, LocalFile copy) {
+    if (copy.isDeleteSettled()) {
+      return null; // It went with its directory, so a main file there is a later one.
+    }
     LocalFile main = index.getEntry(ownerPath).getMain();
     // If the copy's user left no main file, a colleague's rename has installed the present one.
     if (main == null && !(copy.isRemoved() && copy.chosenBase().isEmpty())) {

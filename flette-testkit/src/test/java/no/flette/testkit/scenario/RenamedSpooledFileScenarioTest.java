@@ -26,7 +26,8 @@ class RenamedSpooledFileScenarioTest extends BaseScenarioTest {
     alpha.getDisk().makeAllReadable();
     runFor(20);
 
-    assertThat(beta.readAllTexts()).isEqualTo(Map.of("plans/draft.dwg", "v1", "plans/final.dwg", "old"));
+    assertThat(beta.readAllTexts())
+        .isEqualTo(Map.of("plans/draft.dwg", "v1", "plans/final.dwg", "old"));
     setUsableBytes(1L << 40);
     runFor(30);
     assertEverywhere(Map.of("plans/final.dwg", "v2"));
