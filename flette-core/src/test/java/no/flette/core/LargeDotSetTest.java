@@ -69,19 +69,23 @@ class LargeDotSetTest {
     DotSet knowledge = DotSet.ofIntervals(intervals);
     ThreadMXBean threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
     long[] missingCounts = new long[mergeCount];
-    long startBytes = threads.getCurrentThreadAllocatedBytes();
+    long maxAllocatedBytes = 0;
+    // The first use of an operation loads classes, which must not count.
+    assertThat(base.computeUnion(DotSet.ofRange(1, 1, 1)).computeDifference(knowledge).countDots())
+        .isEqualTo(1);
     for (int index = 0; index < mergeCount; index++) {
+      long startBytes = threads.getCurrentThreadAllocatedBytes();
       Interval interval = intervals.get(index);
       DotSet context = base.computeUnion(DotSet.ofRange(interval.replicaId(), 301, 302));
       knowledge = knowledge.computeUnion(DotSet.ofRange(interval.replicaId(), 301, 301));
       missingCounts[index] = context.computeDifference(knowledge).countDots();
+      maxAllocatedBytes =
+          Math.max(maxAllocatedBytes, threads.getCurrentThreadAllocatedBytes() - startBytes);
     }
-    // The first assertion in a JVM loads classes, which must not count.
-    long allocatedBytes = threads.getCurrentThreadAllocatedBytes() - startBytes;
 
     assertThat(missingCounts).containsOnly(1);
-    // One copy would take 10 bytes per replica.
-    assertThat(allocatedBytes / mergeCount).isLessThan(replicaCount / 2);
+    // One copy would take 10 bytes per replica. Without escape analysis, the last merge takes 0.9.
+    assertThat(maxAllocatedBytes).isLessThan(2L * replicaCount);
   }
 
   /** A segment's context refers to the intervals of its base vector by these indexes. */
