@@ -11,9 +11,16 @@ before the new one had copied its rights, and an existing directory copied none.
 **Fix.** A directory that gets an unrelated version takes the rights of that version's old path. One that loses its version before the
 new path shows it first copies its rights to an empty private directory. More waits would deadlock on two swapped names.
 
+That fix missed two renames without a pause, as another tester showed: the second was published as a new directory. The renamer now
+recognizes by its inode that the directory at a vacated name was renamed too.
+
+**Open.** An immediate swap of two names, or `rm -r B; mv A B`, is no move, because applications save bundles in that way. The rights stay with
+the names. The expected failure is `RenamedAccessScenarioTest.directoryThatReplacesADeletedOneKeepsItsOwnRights`.
+
 The same review found that a new file took the rights of any equal file that its segment deleted. It now needs the same modification time too.
 
 **Cost.** The private copies, at most 4,096, do not survive a restart. For a moment, the files of a directory that keeps its path are
 under its successor's rights.
 
-**Test.** `RenamedAccessScenarioTest`, `LinuxAccessTest.existingDirectoryLosesTheAclsThatItsModelLacks` and `renamed_directories_keep_access.py`.
+**Test.** `RenamedAccessScenarioTest`, `LinuxAccessTest.existingDirectoryLosesTheAclsThatItsModelLacks`, `renamed_directories_keep_access.py`
+and `replacing_directory_loses_access.py`.

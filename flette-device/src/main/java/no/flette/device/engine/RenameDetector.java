@@ -4,11 +4,13 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.SequencedMap;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -116,6 +118,10 @@ final class RenameDetector {
   /** New directories that are no rename, until their next scan. */
   private final Set<String> rejectedDirectories = new HashSet<>();
 
+  /** Where the directories were that have recently been found at the path of an indexed one. */
+  private final SequencedMap<Long, DirectoryInodes.Directory> formerDirectoriesByInode =
+      new LinkedHashMap<>();
+
   RenameDetector(
       EngineState state, RowMover rowMover, Consumer<List<PathTask>> interruptTransfers) {
     this.interruptTransfers = interruptTransfers;
@@ -152,6 +158,12 @@ final class RenameDetector {
   void observeDirectory(String path, FileStat stat) {
     DirectoryInodes inodes = index.getMoves().inodes();
     DirectoryInodes.Directory known = inodes.findDirectory(stat.inode());
+    if (known != null && !known.path().equals(path)) {
+      formerDirectoriesByInode.putLast(stat.inode(), known);
+      if (formerDirectoriesByInode.size() > MAX_BATCH_SIZE) {
+        formerDirectoriesByInode.pollFirstEntry();
+      }
+    }
     inodes.recordIfReplaced(path, stat);
     if (stat.inode() != 0
         && (known == null || !known.isAt(path, stat) || known.changeNanos() < stat.changeNanos())
@@ -438,12 +450,14 @@ final class RenameDetector {
     }
     MoveJournal.Move move =
         new MoveJournal.Move(rename.sources.getFirst().path(), rename.targetPath);
+    RenameProbe.Successor successor = omitRenamedChildren(rename.successor, move.sourcePath());
+    DirectoryInodes.Directory successorOrigin = findOrigin(successor, move.sourcePath());
     rowMover.moveRows(
         new RowMover.Request(
             move,
             rename.diskName,
             rename.isDirectory,
-            omitRenamedChildren(rename.successor, move.sourcePath()),
+            successorOrigin == null ? successor : null,
             rename.earlierDots,
             rename.spoolSequence,
             rename.suspension.generation),
@@ -455,10 +469,41 @@ final class RenameDetector {
             task.getChange().setHint(new DiskState.Suspected(), context.getMonotonicNanos());
             table.wakeTask(task);
           }
+          if (successor != null && successorOrigin != null) {
+            // The next scan finds the old name without a row, and examines that second rename.
+            index.getMoves().inodes().putDirectory(successor.stat().inode(), successorOrigin);
+          }
           // An offline device makes no commit, and a scan has less evidence than the watcher had.
           context.syncIndex(Lane.BULK, () -> {});
           resumePaths(rename);
         });
+  }
+
+  /**
+   * Returns the indexed directory that has been renamed to {@code directory}, unless one of its
+   * children is already recorded there.
+   */
+  private DirectoryInodes.@Nullable Directory findOrigin(
+      RenameProbe.@Nullable Successor successor, String directory) {
+    if (successor == null) {
+      return null;
+    }
+    long inode = successor.stat().inode();
+    DirectoryInodes.Directory origin = index.getMoves().inodes().findDirectory(inode);
+    if (origin != null && origin.path().equals(directory)) {
+      origin = formerDirectoriesByInode.remove(inode);
+    }
+    return origin != null
+            && origin.generation() != 0
+            && origin.generation() == successor.stat().generation()
+            && !PathKeys.isWithin(origin.path(), directory)
+            && index.isLocalDirectory(origin.path())
+            && successor.childNames().stream()
+                .map(name -> PathKeys.joinPath(directory, name))
+                .allMatch(path ->
+                    index.getEntry(path).local() == null && state.spool().findOldest(path) == null)
+        ? origin
+        : null;
   }
 
   /** A late successor can have the names of indexed children, whose rows must move. */
@@ -478,8 +523,7 @@ final class RenameDetector {
         newNames.add(name);
       }
     }
-    return new RenameProbe.Successor(
-        successor.permissions(), newNames, true, successor.birthMillis());
+    return new RenameProbe.Successor(successor.stat(), newNames, true, successor.birthMillis());
   }
 
   private Stream<PathTask> streamTasks(Rename rename) {

@@ -40,8 +40,11 @@ public final class RenameProbe {
    *
    * @param isLate whether it was created too long after the rename to be part of a bundle's save
    */
-  public record Successor(
-      Permissions permissions, Set<String> childNames, boolean isLate, long birthMillis) {}
+  public record Successor(FileStat stat, Set<String> childNames, boolean isLate, long birthMillis) {
+    public Permissions permissions() {
+      return stat.permissions();
+    }
+  }
 
   /** An indexed entry at or below the renamed entry {@code rootDiskPath}. */
   public record Descendant(String path, String diskPath, String rootDiskPath) {}
@@ -77,7 +80,7 @@ public final class RenameProbe {
     return stat == null || stat.type() != FileStat.Type.DIRECTORY
         ? null
         : new Successor(
-            stat.permissions(),
+            stat,
             fileSystem.listNames(source.diskPath()).stream()
                 .map(PathKeys::normalizePath)
                 .collect(Collectors.toSet()),

@@ -10,6 +10,7 @@ import java.util.Objects;
 import no.flette.core.PathKeys;
 import no.flette.simulation.DelayRange;
 import no.flette.simulation.FileSystemProfile;
+import no.flette.testkit.ExpectedFailure;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -40,6 +41,43 @@ class RenamedAccessScenarioTest extends BaseScenarioTest {
     assertEverywhere(alpha.readAllTexts());
     assertThat(isParentOwnerOnly("salaries")).isTrue();
     assertThat(isParentOwnerOnly("menu")).isFalse();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"running", "paused", "stopped"})
+  void directoryThatTakesAJustVacatedNameKeepsItsOwnRights(String renamerState) throws IOException {
+    writeRestricted("Payroll/salaries", "salaries");
+    writeAndSync(alpha, "Public/menu", "menu");
+    runFor(3);
+    setPaused(alpha, renamerState.equals("paused"));
+    if (renamerState.equals("stopped")) {
+      alpha.getNode().crashNode();
+    }
+    alpha.getDisk().renamePath("Public", "Old");
+    alpha.getDisk().renamePath("Payroll", "Public");
+    runFor(5);
+    cluster.startAll();
+    setPaused(alpha, false);
+    syncAfterDelay();
+
+    assertEverywhere(Map.of("Old/menu", "menu", "Public/salaries", "salaries"));
+    assertThat(gamma.listEntries()).doesNotContainKey("Payroll");
+    assertThat(isOwnerOnly("Public")).isTrue();
+    assertThat(isOwnerOnly("Old")).isFalse();
+  }
+
+  @Test
+  @ExpectedFailure(messagePart = "Public is owner-only")
+  void directoryThatReplacesADeletedOneKeepsItsOwnRights() throws IOException {
+    writeRestricted("Payroll/salaries", "salaries");
+    writeAndSync(alpha, "Public/menu", "menu");
+    runFor(3);
+    alpha.getDisk().deleteRecursively("Public");
+    alpha.getDisk().renamePath("Payroll", "Public");
+    syncAfterDelay();
+
+    assertEverywhere(Map.of("Public/salaries", "salaries"));
+    assertThat(isOwnerOnly("Public")).as("Public is owner-only").isTrue();
   }
 
   @Test
