@@ -18,5 +18,8 @@ had to omit new files and those whose base was not yet known.
 such save is uploaded, where formerly only the newest was. `ImportScenarioTest.unsentSavesStayOnDisk` bounds memory by counting
 reads, and now omits the delayed reads that have left a copy in the spool.
 
+`bin/bench s1 s3 --seed 1 --timeout 120` on 32 cores, three alternating runs before (`db64efb6`) and after (`87ab8307`): the import took 8.6 (7.5 to 10.8) and
+10.3 (9.1 to 10.5) s, with 25 and 33 CPU seconds on the writer. A save's p99 during it was 277 and 266 ms.
+
 **Test.** `SlowLinkSaveScenarioTest`, `QueuedSaveScenarioTest.burstsOfNewFilesBeforeALostLinkIsDetectedAreKept` and
 `burstsOfSavesBeforeALostLinkIsDetectedAreKept`, `burst_during_silent_outage.py`, `recreation_during_silent_outage.py`.
