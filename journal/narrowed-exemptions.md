@@ -38,6 +38,7 @@ Each seed passes on its commit with the corrected oracle.
 | 7de11282 | 36851 | Take the withdrawal of a substitute for a user's delete that a wait must cover. |
 | 54f3cecd | 637493 | Require the local bytes of a save that a clone had published. |
 | f5b19bbe | 42961 | Reject the move of an excluded file whose directory has no version. |
+| | 42979 | Excuse an edit at the target of a rename that was recovered after a lost index, but not its republication. |
 | | 44645 | Reject a queued save that replaces a version which its user has since rejected. |
 | 774ab7ad | 46612, 47969 | Take the delete of a whole conflict for a resolution. |
 | 50f83084 | 22388 | Lose track of an open file that the device renamed. |

@@ -107,7 +107,15 @@ record PublicationOracle(
 
   /** Checks a record that publishes a deleted version again. */
   void checkRepublication(String path, List<Integer> contentIds) {
+    // A recovered move protects what its target showed, which may be a concurrent edit.
+    List<Write> followingEdits =
+        listWrites(write ->
+            contentIds.contains(write.contentId)
+                && !write.path.equals(path)
+                && followsForgottenRename(write, path));
+    followingEdits.forEach(edit -> edit.isRepeatable = true);
     if (WorkingCopyReader.isRecorded(path)
+        && followingEdits.isEmpty()
         && listWrites(write ->
                 contentIds.contains(write.contentId)
                     && (RenameRules.isRenameAgainstDelete(write)

@@ -44,10 +44,13 @@ class PublicationOracleTest {
     Write target = renameFile();
     history.addWrite("x", new VersionKey("a.dwg", 2), List.of(KEY));
     assertUnexplained(() -> createOracle("y").checkEdit("b.dwg", List.of(2)));
+    assertUnexplained(() -> createOracle("y").checkRepublication("b.dwg", List.of(2)));
     history.forgetBase(target);
     createOracle("y").checkEdit("b.dwg", List.of(2));
     assertUnexplained(() -> createOracle("y").checkEdit("a.dwg", List.of(2)));
     assertUnexplained(() -> createOracle("z").checkEdit("b.dwg", List.of(2)));
+    assertUnexplained(() -> createOracle("z").checkRepublication("b.dwg", List.of(2)));
+    createOracle("y").checkRepublication("b.dwg", List.of(2));
   }
 
   @Test
