@@ -3,12 +3,13 @@ package no.flette.testkit.scenario;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
+import java.time.Duration;
 import java.util.Map;
 import no.flette.server.config.ServerConfig;
 import org.junit.jupiter.api.Test;
 
 /** A file whose spooled save has a new inode is renamed while the daemon is stopped. */
-class RenamedSpooledFileScenarioTest extends BaseScenarioTest {
+class RenamedSpooledFileScenarioTest extends BaseHistoryScenarioTest {
   @Test
   void deleteWaitsForTheNewNameOnAFullGrid() throws IOException {
     writeFiles(alpha, Map.of("plans/draft.dwg", "v1", "plans/final.dwg", "old"));
@@ -31,6 +32,26 @@ class RenamedSpooledFileScenarioTest extends BaseScenarioTest {
     setUsableBytes(1L << 40);
     runFor(30);
     assertEverywhere(Map.of("plans/final.dwg", "v2"));
+  }
+
+  @Test
+  void saveOfALaterFileAtTheOldNameIsNoVersionOfTheRenamedOne() throws IOException {
+    writeAndSync(alpha, "draft.dwg", "v1");
+    runFor(3);
+    setPaused(alpha, true);
+    alpha.getDisk().renamePath("draft.dwg", "final.dwg");
+    alpha.writeText("final.dwg", "v2");
+    alpha.writeText("draft.dwg", "another file");
+    runFor(3);
+    alpha.getDisk().renamePath("draft.dwg", "notes.txt");
+    cluster.getWorld().runFor(Duration.ofMillis(400));
+    alpha.restartProcess();
+    runFor(3);
+    setPaused(alpha, false);
+
+    assertEverywhere(Map.of("final.dwg", "v2", "notes.txt", "another file"));
+    assertThat(listVersions(beta, "final.dwg"))
+        .noneMatch(version -> version.size() == "another file".length());
   }
 
   private void setUsableBytes(long usableBytes) {
