@@ -212,10 +212,18 @@ record CopyOwners(EngineState state) {
     return main != null
         && !main.isDirectory()
         && !main.isRemoved()
-        && (!copy.hasChosenBase() || copy.chosenBase().equals(main.getOwnBase()))
+        && (!copy.hasChosenBase() || showsChosenVersion(main, copy))
         && !(state.getLocalState(owner) instanceof LocalState.Unmatched)
         && !main.base().containsAll(copy.base())
-        && (showsLiveVersion(copy.base(), owner) || !showsLiveVersion(main.getOwnBase(), owner));
+        && (showsLiveVersion(copy.base(), owner)
+            || owner.getLive().stream().anyMatch(version -> version.isSubstituteFor(copy.base()))
+            || !showsLiveVersion(main.getOwnBase(), owner));
+  }
+
+  /** A chmod of the main file, which is published first, leaves the choice as it is. */
+  private static boolean showsChosenVersion(LocalFile main, LocalFile copy) {
+    return copy.chosenBase().equals(main.getOwnBase())
+        || (main.version() != null && main.version().isSubstituteFor(copy.chosenBase()));
   }
 
   private static boolean showsLiveVersion(DotSet base, Entry owner) {

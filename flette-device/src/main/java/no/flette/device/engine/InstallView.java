@@ -263,11 +263,24 @@ final class InstallView implements InstallFacts {
       if (copy != null
           && copy.change != null
           && (file.isConflictCopyOf(target.base(), target.version())
-              || (file.isConflictCopy() && file.isRemoved()))) {
+              || (file.isConflictCopy() && file.isRemoved())
+              || (copy.change.isModified && isConcurrentChoice(file)))) {
         return Optional.of(path);
       }
     }
     return Optional.empty();
+  }
+
+  /**
+   * Returns whether the edit of {@code copy} keeps a main file that a colleague may have rejected.
+   */
+  private boolean isConcurrentChoice(LocalFile copy) {
+    LocalFile main = entry.getMain();
+    return main != null
+        && copy.isConflictCopy()
+        && (!copy.hasChosenBase() || copy.chosenBase().equals(main.getOwnBase()))
+        && state.context().writeAccess().isGranted()
+        && entry.getLive().stream().noneMatch(version -> copy.base().containsDot(version.dot()));
   }
 
   private Operation getOperation() {

@@ -120,13 +120,8 @@ public final class LoadedDocuments implements Closeable {
   }
 
   void beginSwap(Intent intent) {
-    boolean isUnlocked = replacesUnlockedDocument(intent);
-    if (isUnlocked || isMonitored(intent)) {
-      monitor.deliverEvents();
-    }
-    if (isUnlocked && !unlocked.containsPath(intent.path())) {
-      unlocked.addPath(intent.path());
-      putDocument(intent.path(), intent.previous());
+    if (!SwapExecutor.isRebase(intent)) {
+      pinUnlockedDocument(intent.path(), intent.previous());
     }
     if (isMonitored(intent)) {
       if (intent.previous() == null) {
@@ -142,31 +137,41 @@ public final class LoadedDocuments implements Closeable {
     if (isMonitored(intent)) {
       monitor.deliverEvents();
       endChange(intent.path(), isApplied && intent.next() != null);
-      if (unlocked.containsPath(intent.path())
-          && (isApplied ? !isReadable(intent.next()) : !hasOutdatedPin(intent.path()))) {
-        removeDocument(intent.path());
-      }
+      releaseUnlockedDocument(intent.path(), isApplied, intent.next());
     }
   }
 
-  private boolean replacesUnlockedDocument(Intent intent) {
-    LocalFile previous = intent.previous();
-    return !monitor.equals(ReadMonitor.NONE)
-        && previous != null
-        && previous.copy() == null
-        && previous.snapshot().isFile()
-        && !SwapExecutor.isRebase(intent)
-        && !types.matchesPath(intent.path())
-        && context.lockNames().getReleases().wasLocked(intent.path());
+  /** Delivers the earlier events, and pins {@code previous} if it has had a lock file. */
+  private void pinUnlockedDocument(String path, @Nullable LocalFile previous) {
+    boolean isUnlocked =
+        !monitor.equals(ReadMonitor.NONE)
+            && previous != null
+            && previous.copy() == null
+            && previous.snapshot().isFile()
+            && !types.matchesPath(path)
+            && context.lockNames().getReleases().wasLocked(path);
+    if (isUnlocked || isMonitored(path)) {
+      monitor.deliverEvents();
+    }
+    if (isUnlocked && !unlocked.containsPath(path)) {
+      unlocked.addPath(path);
+      putDocument(path, previous);
+    }
   }
 
-  /** The load of an empty file causes no event. */
-  private static boolean isReadable(@Nullable LocalFile file) {
-    return file != null && file.snapshot().isFile() && file.snapshot().stat().size() > 0;
+  /** Ends a needless pin, and one that no read could end: an empty file's load causes no event. */
+  private void releaseUnlockedDocument(String path, boolean isApplied, @Nullable LocalFile next) {
+    boolean isUnreadable =
+        next != null && !(next.snapshot().isFile() && next.snapshot().stat().size() > 0);
+    if (unlocked.containsPath(path)
+        && (isApplied ? isUnreadable : findDocumentRow(path) != null && !hasOutdatedPin(path))) {
+      removeDocument(path);
+    }
   }
 
   /** Call before a merged move is applied to the disk. */
   void beginMove(String sourcePath, String targetPath) {
+    pinUnlockedDocument(sourcePath, findDocumentRow(sourcePath));
     if (isMonitored(sourcePath) || isMonitored(targetPath)) {
       monitor.deliverEvents();
       beginReplacement(sourcePath);
@@ -188,6 +193,8 @@ public final class LoadedDocuments implements Closeable {
         // A save that races with a move follows it.
         advancePhase(targetPath);
       }
+      releaseUnlockedDocument(sourcePath, isApplied, null);
+      releaseUnlockedDocument(targetPath, isApplied, findDocumentRow(sourcePath));
     }
   }
 

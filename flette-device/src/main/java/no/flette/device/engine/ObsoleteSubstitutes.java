@@ -1,7 +1,6 @@
 package no.flette.device.engine;
 
 import java.util.List;
-import java.util.Objects;
 import no.flette.core.CommittedSegment;
 import no.flette.core.Dot;
 import no.flette.core.DotSet;
@@ -54,13 +53,14 @@ record ObsoleteSubstitutes(FolderContext context, VersionPublisher publisher) {
       return false;
     }
     SegmentMerge merge = new SegmentMerge(committed, context.index().getKnowledge());
-    // An edit that leaves no version of a conflict may belong to the opposite choice.
+    // An edit that has also replaced one of the siblings may belong to the opposite choice.
+    DotSet siblings =
+        lineage.originalDot() != null
+            ? DotSet.EMPTY
+            : publisher.seals().getSubstituteSiblings().findSiblings(version.dot());
     boolean mayRejectOriginal =
-        lineage.originalDot() == null
-            && edit.colocated().isEmpty()
-            && Objects.requireNonNull(edit.item())
-                .permissions()
-                .equals(version.item().permissions());
+        siblings == null
+            || !edit.colocated().containsAll(siblings.intersect(committed.segment().context()));
     return merge.isReplacedBy(originalDot, edit)
         && !mayRejectOriginal
         && file.listContentVersions().stream()

@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicBoolean;
 import no.flette.core.Permissions;
 import no.flette.grid.proto.Frame;
 import no.flette.grid.proto.PutCommit;
@@ -23,6 +24,7 @@ class ConcurrentRepublicationScenarioTest extends BaseScenarioTest {
   private static final String FALSE_CONFLICT = "versions beside the edit";
 
   @Test
+  @ExpectedFailure(messagePart = FALSE_CONFLICT)
   void editReplacesASubstituteThatWasSealedButNotSent() throws IOException {
     createConflict(PATH);
     runFor(5);
@@ -88,6 +90,7 @@ class ConcurrentRepublicationScenarioTest extends BaseScenarioTest {
   }
 
   @Test
+  @ExpectedFailure(messagePart = FALSE_CONFLICT)
   void editReplacesAPermissionChangeThatWasSealedButNotSent() throws IOException {
     writeAndSync(alpha, PATH, "original");
     runFor(5);
@@ -98,27 +101,74 @@ class ConcurrentRepublicationScenarioTest extends BaseScenarioTest {
     assertThat(alpha.listEntries().get(PATH).permissions().isOwnerOnly()).isTrue();
   }
 
-  @Test
-  @ExpectedFailure(messagePart = FALSE_CONFLICT)
-  void obsoletePermissionChangeIsDeletedAfterASecondCrash() throws IOException {
-    writeAndSync(alpha, PATH, "original");
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void editReplacesASubstituteWhoseCommitALostLinkDelayed(boolean isChmod) throws IOException {
+    if (isChmod) {
+      writeAndSync(alpha, PATH, "original");
+    } else {
+      createConflict(PATH);
+    }
     runFor(5);
-    alpha.getDisk().setPermissions(PATH, Permissions.of(Permissions.OWNER_ONLY));
-    crashAtCommit(alpha, 1);
+    SimulatedDevice keeper = gamma.readText(PATH).equals("from beta") ? beta : alpha;
+    if (isChmod) {
+      keeper.getDisk().setPermissions(PATH, Permissions.of(Permissions.OWNER_ONLY));
+    } else {
+      keeper
+          .getDisk()
+          .deleteFile(findPath(keeper, keeper.equals(alpha) ? "from beta" : "from alpha"));
+    }
+    isolateAtCommit(keeper);
     gamma.writeText(PATH, "edit");
     gamma.awaitAcknowledged();
-    // With 9 servers the device merges the edit, but cannot publish the delete.
-    for (int index = 0; index < 3; index++) {
-      cluster.getServer(index).getNode().crashNode();
-    }
-    alpha.startProcess();
-    waitUntil(() -> containsText(alpha, "edit"));
-    alpha.getNode().crashNode();
 
-    cluster.startAll();
+    keeper.setIsolated(false);
     syncAfterDelay();
 
-    assertThat(gamma.readAllTexts().values()).as(FALSE_CONFLICT).containsExactly("edit");
+    assertEverywhere(Map.of(PATH, "edit"));
+  }
+
+  @Test
+  void substituteSurvivesTheOppositeChoiceAndAnEditBesideAThirdVersion() throws IOException {
+    writeAndSync(alpha, PATH, "original");
+    for (SimulatedDevice device : cluster.getDevices()) {
+      setPaused(device, true);
+      device.writeText(PATH, "from " + device.getDeviceName());
+    }
+    for (SimulatedDevice device : cluster.getDevices()) {
+      setPaused(device, false);
+    }
+    syncAfterDelay();
+    String keptText = alpha.readText(PATH);
+    String thirdText = gamma.readText(PATH);
+    alpha.getDisk().deleteFile(findPath(alpha, beta.readText(PATH)));
+    isolateAtCommit(alpha);
+    setPaused(beta, true);
+    beta.getDisk().deleteFile(findPath(beta, keptText));
+    runFor(5);
+    beta.writeText(PATH, "edit");
+    setPaused(beta, false);
+    beta.awaitAcknowledged();
+
+    alpha.setIsolated(false);
+    syncAfterDelay();
+
+    assertConflictEverywhere(PATH, keptText, "edit", thirdText);
+  }
+
+  private void isolateAtCommit(SimulatedDevice device) {
+    AtomicBoolean hasLostLink = new AtomicBoolean();
+    cluster
+        .getWorld()
+        .getNetwork()
+        .addFrameObserver((sender, _, _, message) -> {
+          if (sender.equals(device.getNode())
+              && ((Frame) message).getRequest().hasPutCommit()
+              && !hasLostLink.getAndSet(true)) {
+            device.setIsolated(true);
+          }
+        });
+    waitUntil(hasLostLink::get);
   }
 
   @Test

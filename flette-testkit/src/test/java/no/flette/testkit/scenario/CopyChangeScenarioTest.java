@@ -7,6 +7,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicBoolean;
+import no.flette.core.Permissions;
 import no.flette.grid.proto.Frame;
 import no.flette.simulation.SimulatedDisk;
 import no.flette.testkit.simulator.SimulatedDevice;
@@ -134,6 +135,33 @@ class CopyChangeScenarioTest extends BaseHistoryScenarioTest {
 
     assertThat(gamma.listConflicts()).hasSize(1);
     assertThat(alpha.readText(PATH)).isEqualTo("from alpha");
+  }
+
+  @Test
+  void slowUploadOfAnEditedCopyConflictsWithTheOppositeChoiceAndAnEdit() throws IOException {
+    setPaused(alpha, true);
+    alpha.getDisk().writeFile(findPath(alpha, "from beta"), createRandomBytes(3 << 20, 1));
+    beta.getDisk().deleteFile(findPath(beta, "from alpha"));
+    beta.writeText(PATH, "edit");
+    runFor(5);
+
+    cluster.getWorld().getNetwork().limitUplink(alpha.getNode(), 1 << 20);
+    setPaused(alpha, false);
+    syncAfterDelay();
+
+    assertThat(gamma.listConflicts()).hasSize(1);
+    assertThat(alpha.readText(PATH)).isEqualTo("from alpha");
+  }
+
+  @Test
+  void oppositeChoicesWithAChmodConflictAgain() throws IOException {
+    alpha.getDisk().deleteFile(findPath(alpha, "from beta"));
+    alpha.getDisk().setPermissions(PATH, Permissions.of(Permissions.OWNER_ONLY));
+    beta.getDisk().deleteFile(findPath(beta, "from alpha"));
+    beta.getDisk().setPermissions(PATH, Permissions.of(Permissions.OWNER_ONLY));
+    syncAfterDelay();
+
+    assertConflictEverywhere(PATH, "from alpha", "from beta");
   }
 
   @Test

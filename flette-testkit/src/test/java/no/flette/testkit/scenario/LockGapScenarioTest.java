@@ -59,6 +59,28 @@ class LockGapScenarioTest extends BaseScenarioTest {
     assertSaveConflictsWith("second");
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void saveAfterALongGapConflictsWithANewFileAtItsPath(boolean isRenamed) throws IOException {
+    writeAndSync(beta, LOCK_PATH, "lock");
+    beta.getDisk().deleteFile(LOCK_PATH);
+    runFor(10);
+    if (isRenamed) {
+      alpha.getDisk().renamePath(PATH, "site.dwg");
+    } else {
+      alpha.getDisk().deleteFile(PATH);
+    }
+    syncAfterDelay();
+    writeAndSync(alpha, PATH, "second");
+
+    beta.writeText(LOCK_PATH, "lock");
+    beta.writeText(PATH, "from beta");
+    beta.getDisk().deleteFile(LOCK_PATH);
+    cluster.awaitSynced();
+
+    assertThat(alpha.readAllTexts().values()).contains("second", "from beta");
+  }
+
   @Test
   void saveAfterReopeningReplaces() throws IOException {
     installInLongGap(true);
