@@ -8,6 +8,9 @@
 
 **Fix.** It is one if the new directory was born over 1 s after the renamed one last changed, as a running daemon would have decided.
 
+The first version also moved the row of a file that had just been moved into the new directory, which published a wrong move and its reversal. The
+simulator found that (seed 800077 of c8c2f15; `PendingRenameScenarioTest.fileThatIsMovedIntoTheOldNameDoesNotMoveWithTheDirectory`).
+
 **Limit.** Within 1 s, or if the renamed directory's entries change afterwards, the evidence is that of a bundle's save.
 
 **Test.** `FollowUpScenarioTest.excludedFilesFollowARenameWhoseOldNameGetsTheSameChildren` and `excluded_files_stay_in_reused_name.py`.

@@ -13,6 +13,7 @@ import java.util.Optional;
 import java.util.SequencedMap;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import no.flette.core.DotSet;
@@ -514,16 +515,24 @@ final class RenameDetector {
     }
     Set<String> newNames = new HashSet<>();
     for (String name : successor.childNames()) {
-      LocalFile row = index.getEntry(PathKeys.joinPath(directory, name)).local();
-      if (row != null
-          && (row.version() == null
-              ? row.hasUnknownBase()
-              : row.version().author().equals(context.deviceName())
-                  && row.version().timeMillis() >= successor.birthMillis())) {
+      if (hasArrivedSince(PathKeys.joinPath(directory, name), successor.birthMillis())) {
         newNames.add(name);
       }
     }
     return new RenameProbe.Successor(successor.stat(), newNames, true, successor.birthMillis());
+  }
+
+  /** Returns whether the row at {@code path} was created, written or moved there since then. */
+  private boolean hasArrivedSince(String path, long wallMillis) {
+    LocalFile row = index.getEntry(path).local();
+    return row != null
+        && (row.hasUnknownBase()
+            || TimeUnit.NANOSECONDS.toMillis(row.snapshot().stat().changeNanos()) >= wallMillis
+            || index.listFiles(path).stream()
+                .flatMap(file -> file.versions().stream())
+                .anyMatch(version ->
+                    version.author().equals(context.deviceName())
+                        && version.timeMillis() >= wallMillis));
   }
 
   private Stream<PathTask> streamTasks(Rename rename) {

@@ -7,6 +7,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import no.flette.device.history.HistoryApi;
+import no.flette.simulation.DelayRange;
 import no.flette.simulation.OperationHook.Operation;
 import no.flette.testkit.simulator.SimulatedCluster;
 import org.junit.jupiter.api.Test;
@@ -55,6 +56,31 @@ class PendingRenameScenarioTest extends BaseScenarioTest {
     syncAfterDelay();
 
     assertConflictEverywhere("Final/plan", "2", "3");
+  }
+
+  @Test
+  void fileThatIsMovedIntoTheOldNameDoesNotMoveWithTheDirectory() throws IOException {
+    String archive = "d/".repeat(30);
+    writeFiles(alpha, Map.of("Current/plan", "plan", "brief", "brief", archive + "old", "old"));
+    runFor(3);
+    alpha.getNode().crashNode();
+    alpha.getDisk().renamePath("Current", archive + "Archive");
+    runFor(3);
+    alpha.getDisk().createDirectory("Current");
+    alpha.getDisk().renamePath("brief", "Current/brief");
+    // The first scan then finds the directory's new name after the move of the file.
+    alpha.getNode().setWorkDelay(DelayRange.of(Duration.ofMillis(200), Duration.ofMillis(200)));
+    alpha.startProcess();
+    syncAfterDelay();
+
+    assertThat(
+            beta.awaitResult(() ->
+                    beta.getProgram()
+                        .getHistory(SimulatedCluster.FOLDER)
+                        .readHistory("Current/brief", 10))
+                .versions())
+        .extracting(HistoryApi.HistoryEntry::path)
+        .containsOnly("Current/brief", "brief");
   }
 
   @Test
