@@ -8,6 +8,7 @@ import java.nio.file.StandardOpenOption;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.UnaryOperator;
@@ -163,7 +164,8 @@ public record DeviceSettings(
           }
           if (!values.isEmpty()) {
             if (keepsFormerSelection) {
-              FormerSelectionFiles.saveSelection(home, name, stored);
+              FormerSelectionFiles.saveSelection(
+                  home, name, Objects.requireNonNull(settings.rootsByFolderName.get(name)), stored);
             }
             replaceValues(home, name, values);
           }

@@ -72,6 +72,7 @@ class RemovedServerScenarioTest {
     moveToOffice();
     if (!isRemoved) {
       assertThat(desktop.readAllTexts()).isEqualTo(Map.of("plan", "version 1"));
+      assertThat(laptop.readText("plan")).isEqualTo("version 2");
       assertThat(laptop.getFolderStatus().warnings().toString()).contains("are written off");
       removeBranchServers();
       moveToOffice();
