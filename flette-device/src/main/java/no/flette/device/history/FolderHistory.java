@@ -100,12 +100,15 @@ public final class FolderHistory implements HistoryApi {
         .observeFuture(
             awaitSyncedWithin(FILE_SYNC_TIMEOUT)
                 .thenCompose(_ -> movedFiles.createScope(path))
-                .thenCompose(
-                    scope -> movedFiles.addDeletedFiles(search, scope, result::isCancelled))
-                .thenCompose(
-                    scope -> RecentChanges.readChanges(search, scope, limit, result::isCancelled))
+                .thenCompose(scope ->
+                    movedFiles
+                        .addDeletedFiles(search, scope)
+                        .thenCompose(deletedPaths ->
+                            RecentChanges.readChanges(search, scope, limit, result::isCancelled)
+                                .thenApply(
+                                    changes -> describeHistory(path, changes, deletedPaths))))
                 .whenComplete((_, _) -> runningQueryCount--),
-            changes -> result.complete(describeHistory(path, changes)),
+            result::complete,
             result::completeExceptionally);
     return result;
   }
@@ -188,7 +191,9 @@ public final class FolderHistory implements HistoryApi {
             .thenCompose(_ -> movedFiles.createScope(path))
             .thenCompose(scope ->
                 dot != null
-                    ? restoreVersion(run, guard, scope, dot)
+                    ? movedFiles
+                        .addDeletedFiles(search, scope)
+                        .thenCompose(_ -> restoreVersion(run, guard, scope, dot))
                     : restoreTime(
                         run,
                         guard,
@@ -421,10 +426,11 @@ public final class FolderHistory implements HistoryApi {
     return "the view of the history is partial: " + String.join("; ", problems);
   }
 
-  private History describeHistory(String path, RecentChanges.Result changes) {
+  private History describeHistory(
+      String path, RecentChanges.Result changes, Map<FileId, String> deletedPaths) {
     record FileContent(String homePath, Hash hash) {}
     Map<FileContent, String> firstAuthors = new HashMap<>();
-    Map<FileId, String> lastPathsByFile = new HashMap<>();
+    Map<FileId, String> lastPathsByFile = new HashMap<>(deletedPaths);
     changes
         .changes()
         .forEach(change -> lastPathsByFile.putIfAbsent(change.getFileId(), change.getPath()));

@@ -3,7 +3,6 @@ package no.flette.device.history;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -11,7 +10,6 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.BooleanSupplier;
 import no.flette.core.FileId;
 import no.flette.core.FileMove;
 import no.flette.core.FileState;
@@ -24,8 +22,6 @@ import no.flette.device.index.VacatedPaths;
 import no.flette.grid.history.FileLifetimes;
 import no.flette.grid.history.FileScope;
 import no.flette.grid.history.LogSearch;
-import no.flette.grid.history.PathChange;
-import no.flette.grid.history.RecentChanges;
 import no.flette.platform.AsyncLoop;
 import no.flette.platform.Futures;
 import no.flette.platform.Scheduler;
@@ -50,57 +46,56 @@ record MovedFiles(Scheduler scheduler, FolderIndex index) {
   /**
    * Adds to {@code scope} the files that were deleted before their directory was renamed to its
    * root or to an ancestor. None of their records has a path within the root.
+   *
+   * @return the current paths of the deleted files that were examined
    */
-  CompletableFuture<FileScope> addDeletedFiles(
-      LogSearch search, FileScope scope, BooleanSupplier isCancelled) {
-    Map<FileId, String> pathsByDirectory = new HashMap<>();
-    for (String path = scope.getRoot(); !path.isEmpty(); path = PathKeys.getParent(path)) {
-      for (FileState file : index.listFiles(path)) {
-        if (file.isDirectory() && file.findLocation() != null) {
-          pathsByDirectory.put(file.id(), path);
-        }
-      }
+  CompletableFuture<Map<FileId, String>> addDeletedFiles(LogSearch search, FileScope scope) {
+    String directory =
+        PathKeys.findAncestor(scope.getRoot(), path -> !listDirectories(path).isEmpty());
+    List<FileId> movedIds =
+        directory == null || index.getEntry(scope.getRoot()).hasLiveFile()
+            ? List.of()
+            : listDirectories(directory).stream()
+                .filter(file -> file.findLocation() != null)
+                .map(FileState::id)
+                .toList();
+    if (movedIds.isEmpty()) {
+      return CompletableFuture.completedFuture(Map.of());
     }
-    if (pathsByDirectory.isEmpty()) {
-      return CompletableFuture.completedFuture(scope);
-    }
-    Set<String> formerRoots = new TreeSet<>();
+    FileLifetimes lifetimes = new FileLifetimes(index, Long.MAX_VALUE);
+    return listFormerPaths(movedIds)
+        .thenCompose(paths ->
+            Futures.awaitAll(
+                paths.stream()
+                    .map(path -> lifetimes.readChanges(search, new FileScope(path)))
+                    .toList()))
+        .thenApply(_ -> {
+          Map<FileId, String> pathsByFile = lifetimes.getDeletedPaths();
+          pathsByFile.forEach(scope::addMovedFile);
+          return pathsByFile;
+        });
+  }
+
+  private List<FileState> listDirectories(String path) {
+    return index.listFiles(path).stream().filter(FileState::isDirectory).toList();
+  }
+
+  private CompletableFuture<Set<String>> listFormerPaths(List<FileId> directoryIds) {
+    Set<String> formerPaths = new TreeSet<>();
+    directoryIds.forEach(id -> formerPaths.add(id.homePath()));
     Deque<String> cursor = new ArrayDeque<>(List.of(""));
     VacatedPaths vacated = index.getMoves().vacatedPaths();
     return AsyncLoop.repeatStep(
             scheduler,
             () -> {
               List<String> paths = vacated.listPaths(cursor.pop(), SLICE_ENTRY_COUNT);
-              for (String path : paths) {
-                String current = pathsByDirectory.get(vacated.findDirectory(path));
-                if (current != null) {
-                  formerRoots.add(PathKeys.replacePrefix(scope.getRoot(), current, path));
-                }
-              }
+              paths.stream()
+                  .filter(path -> directoryIds.contains(vacated.findDirectory(path)))
+                  .forEach(formerPaths::add);
               return CompletableFuture.completedFuture(
                   paths.size() == SLICE_ENTRY_COUNT && cursor.add(paths.getLast()));
             })
-        .thenCompose(_ ->
-            Futures.awaitAll(
-                formerRoots.stream()
-                    .map(root ->
-                        RecentChanges.readChanges(
-                                search,
-                                new FileScope(root),
-                                HistoryApi.MAX_HISTORY_LIMIT,
-                                isCancelled)
-                            .thenAccept(result -> addDeletes(scope, result.changes())))
-                    .toList()))
-        .thenApply(_ -> scope);
-  }
-
-  private void addDeletes(FileScope scope, List<PathChange> changes) {
-    for (PathChange change : changes) {
-      if (change.item() == null) {
-        scope.addMovedFile(
-            change.getFileId(), findCurrentPath(change.getFileId(), change.getPath()));
-      }
-    }
+        .thenApply(_ -> formerPaths);
   }
 
   /**

@@ -2,6 +2,7 @@ package no.flette.grid.history;
 
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -82,6 +83,17 @@ public final class FileLifetimes {
   public Optional<Version> findDirectoryVersion(String path) {
     return Optional.ofNullable(findDirectory(path, Long.MAX_VALUE))
         .map(newestVersionsByDirectory::get);
+  }
+
+  /** Returns the path of each deleted file in the directory that held it, wherever that is now. */
+  public Map<FileId, String> getDeletedPaths() {
+    Map<FileId, String> pathsByFile = new LinkedHashMap<>();
+    deletesByFile.forEach((id, delete) -> {
+      if (findLivePath(folder, id) == null) {
+        pathsByFile.put(id, findPath(id, delete.path(), delete.rank(), new HashSet<>()));
+      }
+    });
+    return pathsByFile;
   }
 
   /** Returns the path at which {@code id} was deleted, or else {@code formerPath}. */

@@ -8,6 +8,7 @@ import java.util.concurrent.CompletableFuture;
 import no.flette.device.history.HistoryApi;
 import no.flette.device.history.HistoryApi.HistoryEntry;
 import no.flette.device.history.HistoryApi.RestoreStatus;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -55,6 +56,22 @@ class RenamedHistoryScenarioTest extends BaseHistoryScenarioTest {
         .filteredOn(entry -> entry.currentPath().equals("final/sub/plan"))
         .extracting(HistoryEntry::kind)
         .containsExactly("delete", "file", "file");
+  }
+
+  @Test
+  void deletedFileStaysInItsDirectoryAfterAReuseOfTheName() throws IOException {
+    writeAndSync(alpha, "current/plan", "plan");
+    alpha.getDisk().deleteFile("current/plan");
+    cluster.awaitSynced();
+    renameAndSync("current", "first");
+    writeAndSync(alpha, "current/site", "site");
+    renameAndSync("current", "second");
+
+    assertThat(listVersions(gamma, "second")).noneMatch(entry -> entry.path().endsWith("plan"));
+    HistoryEntry oldest = listVersions(gamma, "first/plan").getLast();
+    assertThat(oldest.currentPath()).isEqualTo("first/plan");
+    assertThat(restorePath(gamma, "first/plan", toSource(oldest)).error()).isNull();
+    assertEverywhere(Map.of("first/plan", "plan", "second/site", "site"));
   }
 
   private void renameAndSync(String source, String target) throws IOException {
