@@ -161,7 +161,9 @@ final class MatchProposer {
             .findLastMatch(
                 entry,
                 context.filter().classifyEntry(entry) == PathFilter.Verdict.SYNCED,
-                engine.getRestoreDetector().hasFormerContent(entry)));
+                // Only the lost index knew whether an application had read the recorded version.
+                engine.getRestoreDetector().hasFormerContent(entry)
+                    || context.locklessTypes().matchesPath(entry.path())));
     if (rebuild.matcher().mustWithhold(entry, historyStartMillis)) {
       // Its directories may have been deleted with it.
       for (String path = entry.path(); !path.isEmpty(); path = PathKeys.getParent(path)) {

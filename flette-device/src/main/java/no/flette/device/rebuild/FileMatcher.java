@@ -142,7 +142,7 @@ public final class FileMatcher {
         : oldDot;
   }
 
-  private Step.@Nullable Match matchEdit(Entry entry, LocalFile file, boolean isFormerContent) {
+  private Step.@Nullable Match matchEdit(Entry entry, LocalFile file, boolean mayBeStale) {
     if (index.getMetadata().isJoin() || file.isDirectory()) {
       return null;
     }
@@ -154,7 +154,10 @@ public final class FileMatcher {
             !(version.item() instanceof Item.Directory)
                 && (shownVersions.wasShowing(entry.path(), version.dot())
                     || wasMovedOrRemoved(entry.path(), version))
-                && (isSavedDuringRebuild || !(isFormerContent || mayBeRestored(file, version))))
+                && (isSavedDuringRebuild
+                    || !(mayBeStale
+                        || mayBeRestored(file, version)
+                        || isRestricted(file, version))))
         .map(version ->
             new Step.Match(
                 new LocalFile(
@@ -167,6 +170,12 @@ public final class FileMatcher {
                 true))
         .findAny()
         .orElse(null);
+  }
+
+  /** As an edit of {@code version} the file would get that version's wider permissions. */
+  private static boolean isRestricted(LocalFile file, Version version) {
+    return file.snapshot().stat().permissions().isOwnerOnly()
+        && !version.item().permissions().isOwnerOnly();
   }
 
   private boolean wasMovedOrRemoved(String path, Version version) {
@@ -198,10 +207,9 @@ public final class FileMatcher {
    *
    * @param isSynced if false, the recorded file may have been evicted, and this one is no edit of
    *     it
-   * @param isFormerContent whether the working copy had this content at the path and replaced it
+   * @param mayBeStale whether the file may derive from an older version than the recorded one
    */
-  public Step.@Nullable Match findLastMatch(
-      Entry entry, boolean isSynced, boolean isFormerContent) {
+  public Step.@Nullable Match findLastMatch(Entry entry, boolean isSynced, boolean mayBeStale) {
     LocalFile file = entry.local();
     if (file == null || !file.hasUnknownBase()) {
       return null;
@@ -209,7 +217,7 @@ public final class FileMatcher {
     Dot movedDot = shownVersions.findDot(entry.path(), file.snapshot(), ShownVersion.Kind.MOVED);
     return CopyNames.hasMarker(PathKeys.getName(entry.path())) || (movedDot != null && isRestore())
         ? matchReplacedVersion(entry, file, movedDot)
-        : isSynced ? matchEdit(entry, file, isFormerContent) : null;
+        : isSynced ? matchEdit(entry, file, mayBeStale) : null;
   }
 
   private boolean isRestore() {

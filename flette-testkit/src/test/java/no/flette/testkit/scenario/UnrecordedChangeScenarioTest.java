@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.Map;
+import no.flette.core.Permissions;
 import no.flette.simulation.DelayRange;
 import no.flette.simulation.FileSystemProfile;
 import no.flette.simulation.SimulatedNode;
@@ -132,6 +133,20 @@ class UnrecordedChangeScenarioTest extends BaseScenarioTest {
   }
 
   /** It cannot be told from a file that was lost with the index; see journal/lost-deletes.md. */
+  @Test
+  void ownerOnlySaveAroundALostIndexStaysOwnerOnly() throws IOException {
+    writeAndSync(alpha, "salaries", "template");
+    loseIndex();
+    runFor(5);
+    gamma.writeText("salaries", "salaries");
+    gamma.getDisk().setPermissions("salaries", Permissions.of(Permissions.OWNER_ONLY));
+
+    startGamma();
+
+    assertThat(alpha.getDisk().statPath(findPath(alpha, "salaries")).permissions().isOwnerOnly())
+        .isTrue();
+  }
+
   @Test
   @ExpectedFailure(messagePart = "files on d000")
   void deleteWhileTheIndexIsMissingIsPublished() throws IOException {
