@@ -149,7 +149,10 @@ final class ReadSteps {
     LocalFile file = read.request().local();
     if (read.spooled() == null) {
       state.restoreDetector().observeState(task, read.request().local(), checked);
-      state.spool().queueIfOverwritten(task.path, checked);
+      // The copy of a renamed file must follow it. A read after the suspension decides otherwise.
+      if (!state.suspensions().containsPath(task.path)) {
+        state.spool().queueIfOverwritten(task.path, checked);
+      }
     }
     if (checked instanceof DiskState.Present present) {
       state.loadedDocuments().observeCapture(task, present);

@@ -78,6 +78,27 @@ class SlowLinkSaveScenarioTest extends BaseSpoolScenarioTest {
     assertThat(readHistoryTexts("plan")).isEqualTo(List.of("shared", "save 1", "save 2", "save 3"));
   }
 
+  @Test
+  void saveThatIsRenamedWhileItWaitsIsPublishedOnce() throws IOException {
+    writeAndSync(alpha, "plans/draft.dwg", "original");
+    limitUplink();
+    for (int index = 0; index < 20; index++) {
+      alpha.getDisk().writeFile("photos" + index + "/photo", createRandomBytes(1_500_000, index));
+    }
+    runFor(SAVE_INTERVAL_SECONDS);
+    int size = 1_400_000;
+    alpha.getDisk().writeFile("plans/draft.dwg", createRandomBytes(size, -1));
+    runFor(SETTLE_SECONDS);
+    alpha.getDisk().renamePath("plans/draft.dwg", "plans/final.dwg");
+    runFor(120);
+    cluster.awaitSynced();
+
+    assertThat(listVersions(beta, "plans"))
+        .filteredOn(entry -> entry.size() == size)
+        .extracting(entry -> entry.path())
+        .containsExactly("plans/final.dwg");
+  }
+
   private void limitUplink() {
     cluster.getWorld().getNetwork().limitUplink(alpha.getNode(), UPLINK_BYTES_PER_SECOND);
   }
