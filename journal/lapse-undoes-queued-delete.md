@@ -1,12 +1,18 @@
-# A loss of write access undid a queued delete
+# A cancelled retirement undid a queued delete
 
-**Found.** By an independent tester (a model). A paused laptop deleted a file. The folder was retired, the laptop learned of that, and the
-retirement was cancelled. The file returned.
+**Found by.** An independent tester (a model), on real processes.
 
-**Cause.** Any delete that was unpublished during a lapse counted as made during it.
+**Symptom.** A paused laptop deleted a file. The folder was retired, the laptop learned of that, and the retirement was cancelled.
+The file returned.
 
-**Fix.** A delete settles only while its device may write, so a settled one stays queued, as an edit does. `discard` drops it.
+**Cause.** Any delete that was unpublished during a loss of write access counted as made during it.
 
-**Cost.** A device that stays read-only keeps such a delete queued until `discard`, where it formerly downloaded the file again.
+**Fix.** A settled delete stays queued if it preceded the retirement that began the lapse.
 
-**Test.** `AccessLapseScenarioTest`, `retirement_undoes_queued_delete.py`.
+**Attempts.** The first fix kept every settled delete. Another tester showed that it then published a delete that was made offline
+after a downgrade to read-only, and that a queued directory delete blocked downloads.
+
+**Cost.** A downgrade to read-only still undoes queued deletes, since a grant has no time to compare with.
+
+**Test.** `AccessLapseScenarioTest`, `retirement_undoes_queued_delete.py`, `read_only_delete_is_published.py`,
+`queued_delete_blocks_downloads.py`.

@@ -41,6 +41,7 @@ final class FolderTable {
   private final KeyValueStore.Factory stores;
   private final KeyValueStore settings;
   private final Map<String, Folder> openFolders = new TreeMap<>();
+  private final Map<String, FolderId> openIdsByName = new TreeMap<>();
   private final Map<String, PendingFolder> pendingFolders = new TreeMap<>();
   private final Map<String, FolderAccess> accessByName = new TreeMap<>();
   private final Map<String, WriteAccess> writeAccessByName = new TreeMap<>();
@@ -174,7 +175,13 @@ final class FolderTable {
   private void updateWriteAccess() {
     writeAccessByName.forEach((name, writeAccess) -> {
       FolderAccess access = accessByName.get(name);
-      writeAccess.setGranted(access != null && access.canWrite());
+      FolderId id = openIdsByName.get(name);
+      writeAccess.setGranted(
+          access != null && access.canWrite(),
+          id == null ? 0 : membership.getMembership().getRetirementMillis(id));
+      if (access != null && !access.canWrite()) {
+        writeAccess.clearRetirement();
+      }
     });
   }
 
@@ -241,6 +248,7 @@ final class FolderTable {
             Objects.requireNonNull(writeAccessByName.get(access.name())),
             index);
     openFolders.put(access.name(), folder);
+    openIdsByName.put(access.name(), access.id());
     folder.openFolder();
     pending.opened().complete(folder);
   }

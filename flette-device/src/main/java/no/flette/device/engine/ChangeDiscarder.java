@@ -249,16 +249,9 @@ public final class ChangeDiscarder {
         PathKeys.joinPath("save-" + file.sequence(), file.path()));
   }
 
-  private boolean hasEdit(PathTask task) {
+  private static boolean hasEdit(PathTask task) {
     return task.change != null
-        && (task.change.isModified
-            || task.isWaitingFor(WaitCondition.WRITABLE_FOLDER)
-            || hasSettledDelete(task.path));
-  }
-
-  private boolean hasSettledDelete(String path) {
-    LocalFile row = context.index().getEntry(path).local();
-    return row != null && row.isDeleteSettled();
+        && (task.change.isModified || task.isWaitingFor(WaitCondition.WRITABLE_FOLDER));
   }
 
   private CompletableFuture<Void> discardChange(PathTask task) {
@@ -289,10 +282,6 @@ public final class ChangeDiscarder {
               result.failuresByPath().remove(path);
               LocalChange change =
                   state.table().requestRead(path, task.lane, generation).getChange();
-              LocalFile row = context.index().getEntry(path).local();
-              if (row != null && row.isDeleteSettled()) {
-                state.table().setRow(path, row.withDeletedLevels(0));
-              }
               // No scan reports a file that was already absent.
               if (change.getState() instanceof DiskState.Queued) {
                 change.setHint(new DiskState.Suspected(), context.getMonotonicNanos());

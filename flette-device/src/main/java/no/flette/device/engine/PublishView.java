@@ -242,6 +242,11 @@ record PublishView(EngineState state, PathTask task, Entry entry) implements Pub
   }
 
   @Override
+  public boolean precedesRetirement(long wallMillis) {
+    return wallMillis < state.context().writeAccess().getRetirementMillis();
+  }
+
+  @Override
   public boolean mayDelete() {
     return state.context().writeAccess().isContinuousSince(task.getChange().generation);
   }

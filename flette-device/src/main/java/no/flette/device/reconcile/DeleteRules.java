@@ -144,9 +144,8 @@ public final class DeleteRules {
     return !file.base().isEmpty()
         && !facts.isRemovedByRestore()
         && facts.getVerdict() != PathFilter.Verdict.IGNORED
-        // A delete settles only while the device may write.
         && (file.presence() == Presence.UNSHARED
-            || file.isDeleteSettled()
+            || (file.isDeleteSettled() && facts.precedesRetirement(file.removedMillis()))
             || (facts.mayDelete() && (file.isRemoved() || facts.findPartner() != null)));
   }
 

@@ -142,6 +142,9 @@ public interface PublishFacts {
   /** Returns whether the device has had write access ever since the change may have been made. */
   boolean mayDelete();
 
+  /** Returns whether the loss of write access is due to a retirement after {@code wallMillis}. */
+  boolean precedesRetirement(long wallMillis);
+
   /** Returns whether the scans have reached every change that preceded the disk state. */
   boolean hasPassedBarrier();
 

@@ -1,5 +1,6 @@
 package no.flette.device.work;
 
+import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
@@ -40,7 +41,22 @@ public final class WriteAccess {
     return isGranted;
   }
 
-  public void setGranted(boolean canWrite) {
+  /** Returns the time of the retirement that began the present lapse; 0 if there is none. */
+  public long getRetirementMillis() {
+    byte[] value = settings.getValue(lapseKey);
+    return value == null || value.length != Long.BYTES ? 0 : ByteBuffer.wrap(value).getLong();
+  }
+
+  /** Reports read-only access. Such a device downloads the files of its queued deletes again. */
+  public void clearRetirement() {
+    if (getRetirementMillis() != 0) {
+      settings.putValue(lapseKey, new byte[0]);
+      commitSettings();
+    }
+  }
+
+  /** {@code retirementMillis} is 0 unless the folder is retired. */
+  public void setGranted(boolean canWrite, long retirementMillis) {
     boolean wasGranted = isGranted;
     isGranted = canWrite;
     if (canWrite && !wasGranted) {
@@ -48,7 +64,8 @@ public final class WriteAccess {
     } else if (!canWrite && wasGranted) {
       lapseCount++;
       firstGrantedGeneration = Generations.NONE;
-      settings.putValue(lapseKey, new byte[0]);
+      settings.putValue(
+          lapseKey, ByteBuffer.allocate(Long.BYTES).putLong(retirementMillis).array());
       commitSettings();
     }
   }

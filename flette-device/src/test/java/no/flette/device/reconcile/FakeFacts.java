@@ -293,6 +293,11 @@ final class FakeFacts implements PublishFacts, InstallFacts {
   }
 
   @Override
+  public boolean precedesRetirement(long wallMillis) {
+    return false;
+  }
+
+  @Override
   public boolean mayDelete() {
     return mayDelete;
   }

@@ -4,58 +4,65 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
 import java.util.Map;
-import no.flette.device.engine.ChangeDiscarder;
-import no.flette.grid.FolderId;
-import no.flette.testkit.simulator.SimulatedCluster;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** {@code beta} queues a delete, and then learns that it has lost write access. */
+/** {@code beta} deletes files offline, and then learns that it has lost write access. */
 class AccessLapseScenarioTest extends BaseSpoolScenarioTest {
+  private static final Map<String, String> FILES =
+      Map.of("obsolete/plan", "obsolete", "kept", "kept");
+
   @BeforeEach
   void queueDelete() throws IOException {
-    writeFiles(alpha, Map.of("obsolete/plan", "obsolete", "kept", "kept"));
+    writeFiles(alpha, FILES);
     runFor(SETTLE_SECONDS);
     setPaused(beta, true);
     beta.getDisk().deleteRecursively("obsolete");
     runFor(SETTLE_SECONDS);
-    setWriteAccess(false);
-    setPaused(beta, false);
-    runFor(3 * SETTLE_SECONDS);
   }
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void grantPublishesOnlyTheDeleteThatPrecededTheLapse(boolean isRestarted) throws IOException {
-    beta.getDisk().deleteFile("kept");
-    runFor(3 * SETTLE_SECONDS);
+  void cancelledRetirementPublishesOnlyTheDeleteThatPrecededIt(boolean isRestarted)
+      throws IOException {
+    long wallMillis = alpha.getNode().getEnvironment().clock().getWallMillis();
+    changeMembership(edit -> edit.retireFolder(getFolderId(), wallMillis));
+    runFor(SETTLE_SECONDS);
+    deleteAndReconnect();
     if (isRestarted) {
       beta.restartProcess();
       runFor(SETTLE_SECONDS);
     }
 
-    setWriteAccess(true);
-    syncAfterDelay();
+    changeMembership(edit -> edit.cancelRetirement(getFolderId()));
+    runFor(3 * SETTLE_SECONDS);
 
     assertEverywhere(Map.of("kept", "kept"));
     assertThat(alpha.listEntries()).containsOnlyKeys("kept");
   }
 
   @Test
-  void discardRestoresTheFile() throws IOException {
-    ChangeDiscarder.Result result =
-        beta.awaitResult(() -> beta.getProgram().discardChanges(SimulatedCluster.FOLDER, ""));
-    syncAfterDelay();
+  void readOnlyDeviceDownloadsTheFilesAgain() throws IOException {
+    setWriteAccess(false);
+    deleteAndReconnect();
+    assertEverywhere(FILES);
 
-    assertThat(result.failuresByPath()).isEmpty();
-    assertEverywhere(Map.of("obsolete/plan", "obsolete", "kept", "kept"));
+    setWriteAccess(true);
+
+    assertEverywhere(FILES);
+  }
+
+  private void deleteAndReconnect() throws IOException {
+    beta.getDisk().deleteFile("kept");
+    runFor(3 * SETTLE_SECONDS);
+    setPaused(beta, false);
+    runFor(3 * SETTLE_SECONDS);
   }
 
   private void setWriteAccess(boolean canWrite) throws IOException {
-    FolderId folderId = cluster.getInitialMembership().listFolders().getFirst().id();
-    changeMembership(edit -> edit.grantAccess(beta.getDeviceName(), folderId, canWrite));
+    changeMembership(edit -> edit.grantAccess(beta.getDeviceName(), getFolderId(), canWrite));
     runFor(SETTLE_SECONDS);
   }
 }

@@ -69,10 +69,19 @@ class StatusAccuracyScenarioTest extends BaseHistoryScenarioTest {
       alpha.writeText("plan", "offline");
     }
     runFor(10);
+    // Only a retirement leaves a delete queued.
+    long wallMillis = beta.getEnvironment().clock().getWallMillis();
     beta.awaitResult(() ->
         cluster
             .changeMembership(
-                beta, edit -> edit.revokeAccess(alpha.getNode().getName(), getFolderId()))
+                beta,
+                edit -> {
+                  if (isDelete) {
+                    edit.retireFolder(getFolderId(), wallMillis);
+                  } else {
+                    edit.revokeAccess(alpha.getNode().getName(), getFolderId());
+                  }
+                })
             .thenApply(_ -> true));
     setPaused(alpha, false);
     runFor(30);
