@@ -6,29 +6,49 @@ In the order of the README's known issues. Scripts are in `regressions/`.
 
 | Bug | Test |
 |---|---|
-| A burst of saves before a silent outage is detected | `QueuedSaveScenarioTest#burstsOfNewFilesBeforeALostLinkIsDetectedAreKept`; `burst_during_silent_outage.py`, a race |
-| An editor that shows no sign of its document | `LocklessEditorScenarioTest#staleSave*` |
+| A save through a hidden handle | `RetainedFileLimitScenarioTest` |
+| Overwritten offline saves after a lost index | `UnrecordedChangeScenarioTest#overwrittenOfflineSave*` |
+| An editor that shows no sign of its document | Three in `LocklessEditorScenarioTest` |
+| Opposite choices and an edit | `CopyChangeScenarioTest#choiceWithAChmod*` |
 | A partial or slow restore | Three in `StalledRestoreScenarioTest` |
 | A slow removal of the root | Two in `UnintendedDeleteScenarioTest`; `slow_root_removal.py` |
-| A move below an invalid name | `move_published_as_delete.py` |
-| A rename and its reversal against a delete | `QueuedDeleteScenarioTest#fileThatIsRenamedAndRenamedBackSurvivesADelete` |
-| A disk image with a queue | `disk_image_replays_queue.py` |
-| Changes around a lost index | `RecoveryRaceScenarioTest#editBeforeTheRebuildReplacesItsPredecessor`; `lost_index_drops_copy_moved_over_main.py`. A delete without an index has none. |
-| A backup with an unpublished rename | `backup_publishes_undone_rename.py` |
-| A renamed directory's local mode | `renamed_directories_keep_access.py`, a race |
-| A sync wait beside written-off or cut-off servers | None. `RemovedServerScenarioTest` checks the warning. |
-| An edit after the restore of a home | `edit_after_restored_backup.py` |
-| A republication or a copy's delete against an edit | Three in `ConcurrentRepublicationScenarioTest` |
-| An edit that stays at the old name | `RecoveryRaceScenarioTest#renameOutOfAnUnwatchedDirectoryTakesAConcurrentEditAlong`; `rename_against_edit_before_upgrade.py` |
-| A file that was ignored during a rebuild | `RecoveryRaceScenarioTest#fileThatWasIgnoredDuringARebuildKeepsItsBaseAfterARestart` |
-| Reads from only 3 servers | `rename_with_three_servers.py`; `ServerFaultScenarioTest#holderWithoutAnySpaceServesWithTwoOthersAfterTruncation` |
+| Changes around a lost index | Two in `UnrecordedChangeScenarioTest`; [four scripts](lost-index-open-cases.md), one for the `chmod` |
+| A directory that survived a delete | `surviving_directory_vanishes.py` |
+| Local modes after a swap | `RenamedAccessScenarioTest#directoryThatReplaces*`. The late re-creation has none. |
+| A lifted `chmod 600` | `chmod_after_new_extension_is_ignored.py` |
+| A sync wait beside written-off or cut-off servers | `RemovedServerScenarioTest#syncWaitIncludes*`; `sync_wait_after_added_server.py force` |
+| A substitute against an edit | Two in `ConcurrentRepublicationScenarioTest`. The return through a checkpoint and the lost index have none. |
+| A rename under invalid rules | `InvalidRuleRenameScenarioTest`. The order of the history has none. |
+| Excluded files and edits of 0.1.0 at an old name | None |
+| Reads from only 3 servers | `ThreeServersScenarioTest#holdersOfTheContent*`; `ServerFaultScenarioTest#holderWithoutAnySpace*` |
 | A non-blocking open | `nonblocking_open_fails.py`, a race |
-| The backlog of a new device | `BacklogDeadlineScenarioTest` |
-| A signed commit without write access | `signed_commit_on_read_only_device.py` |
-| Repeated starts without free space | `repeated_restart_without_free_space.py` |
-| The limit of checkpoints | `checkpoint_limit.py` |
+| An import in the backlog of a new device | None |
 
-## Simulator, commit 237013b
+## Simulator
+
+The results of the latest sweep are in [guarantees](../docs/guarantees.md#results).
+
+Other sweeps left these seeds, none of which has an expected failure. Replay each on its commit.
+
+| Commit | Seeds | Finding |
+|---|---|---|
+| 7cc8426 | 805526 | Three changes stay queued. Not traced. |
+| 7cc8426 | 810986, 840553 | A move without a user's action; older saves are published at a moved path. Not traced. |
+| ccf098b | 300038, 300248 | An older save follows a newer one; sorting the spool did not help. Content is published after the restore of a disk image. |
+| 142070a | 700159, 700175, 700999, 702126 | A race, a replaced version and two edits without a user's action. Not traced. |
+| 774ab7a | 46612, 47969 | A copy's version survives the delete of its whole conflict against a rename. |
+| 54f3cec | 604310 | A copy that is deleted at the old name, after its user's rename and delete, returns. |
+| d277c59 | 528154, 531320, 532947 | A delete precedes its new name on a full grid. A mover publishes its version again against its successor. |
+| ea7faa4 | 26312 | A deleted copy's substitute goes to a main file that a colleague's rename has copied. |
+
+## Promise checker
+
+| Run | Check | Finding |
+|---|---|---|
+| Lost indexes, on b63c741 | P5 | A rebuilding device took 62.5 s to show a save. The newest saves now precede the backlog, and the next run took at most 38 s. |
+| Lost indexes, on 5a05b86 | P4 | During a rebuild, a new file at a vacated name was published as an edit of the old one, which a colleague had renamed. Fixed in 151a2db; the plan has not run since. |
+
+## Earlier sweep, commit 237013b
 
 26 of seeds 1 to 10,000 fail, against 5 on 4e3d4e6, so the fixes have added causes. None has an expected failure yet. Replay them on that commit.
 
@@ -67,7 +87,7 @@ fix has confirmed them. Any change of the device's I/O changes which seeds fail:
 | 1 | 84906 | P1 | A save made during a join that outlasts the retention is withheld, and a wait succeeds. |
 | 1 | 12334 | | The simulator's `PublicationMonitor` finds no folder key. |
 
-### Promise checker
+### Promise checker, on several machines
 
 Every run converged, and its final reader found every acknowledged version that nobody had displaced.
 

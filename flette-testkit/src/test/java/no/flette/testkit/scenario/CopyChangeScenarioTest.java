@@ -10,6 +10,7 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import no.flette.core.Permissions;
 import no.flette.grid.proto.Frame;
 import no.flette.simulation.SimulatedDisk;
+import no.flette.testkit.ExpectedFailure;
 import no.flette.testkit.simulator.SimulatedDevice;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -151,6 +152,20 @@ class CopyChangeScenarioTest extends BaseHistoryScenarioTest {
 
     assertThat(gamma.listConflicts()).hasSize(1);
     assertThat(alpha.readText(PATH)).isEqualTo("from alpha");
+  }
+
+  @Test
+  @ExpectedFailure(messagePart = "the contents after both choices")
+  void choiceWithAChmodSurvivesTheOppositeChoiceAndAnEdit() throws IOException {
+    alpha.getDisk().deleteFile(findPath(alpha, "from beta"));
+    alpha.getDisk().setPermissions(PATH, Permissions.of(Permissions.OWNER_ONLY));
+    beta.getDisk().deleteFile(findPath(beta, "from alpha"));
+    beta.writeText(PATH, "edit");
+    syncAfterDelay();
+
+    assertThat(gamma.readAllTexts().values())
+        .as("the contents after both choices")
+        .containsExactlyInAnyOrder("from alpha", "edit");
   }
 
   @Test
