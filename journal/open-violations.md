@@ -26,7 +26,14 @@ In the order of the README's known issues. Scripts are in `regressions/`.
 
 ## Simulator
 
-The results of the latest sweep are in [guarantees](../docs/guarantees.md#results).
+On e11b602, 6 of seeds 1 to 10,000 fail. None is traced, and none has an expected failure.
+
+| Seeds | Check | Finding |
+|---|---|---|
+| 943, 2057 | I10 | Content is published at a renamed path without a user's action. |
+| 2760, 5364 | Rename | A delete precedes its new name. |
+| 2799 | P3 | A device lacks a clone's concurrent version. |
+| 8886 | P5 | Two changes stay queued. |
 
 Other sweeps left these seeds, none of which has an expected failure. Replay each on its commit.
 
@@ -50,7 +57,8 @@ Other sweeps left these seeds, none of which has an expected failure. Replay eac
 
 ## Earlier sweep, commit 237013b
 
-26 of seeds 1 to 10,000 fail, against 5 on 4e3d4e6, so the fixes have added causes. None has an expected failure yet. Replay them on that commit.
+26 of seeds 1 to 10,000 failed, against 5 on 4e3d4e6, so the fixes had added causes. The table has the first reading; the causes that were
+found since have their own files.
 
 | Count | Seeds | Check | Finding |
 |---|---|---|---|
