@@ -145,7 +145,11 @@ final class FolderOpener {
         .forEach(intent ->
             Collections.addAll(usedPaths, intent.stagedPath(), DisplacedName.formatPath(intent)));
     index.getJournal().listSpooled().forEach(file -> usedPaths.add(file.spoolPath()));
-    index.getJournal().listRetained().forEach(file -> usedPaths.add(file.privatePath()));
+    index
+        .getJournal()
+        .streamRetainedPages()
+        .flatMap(List::stream)
+        .forEach(file -> usedPaths.add(file.privatePath()));
     return index
         .getTransactions()
         .syncStore(Lane.INTERACTIVE)

@@ -3,9 +3,8 @@ package no.flette.device.engine;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.LinkedHashMap;
+import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -46,7 +45,11 @@ final class RetainedFiles {
   private final FolderContext context;
   private final PathTable table;
   private final Spool spool;
-  private final Map<String, RetainedFile> filesByPrivatePath = new LinkedHashMap<>();
+  private final RetainedFileTable rows;
+
+  /** The private paths that have a row, and whose orphan is yet to be moved there. */
+  private final Set<String> pendingOrphanPaths = new HashSet<>();
+
   private final AutomaticBackups backups;
   private boolean isPollScheduled;
   private boolean isBackingUp;
@@ -56,9 +59,9 @@ final class RetainedFiles {
     this.context = context;
     this.table = table;
     this.spool = spool;
-    for (RetainedFile file : context.index().getJournal().listRetained()) {
-      filesByPrivatePath.put(file.privatePath(), file);
-    }
+    this.rows =
+        new RetainedFileTable(
+            context.index().getJournal(), context.environment().clock().getWallMillis());
   }
 
   void startPolling() {
@@ -95,7 +98,8 @@ final class RetainedFiles {
             true,
             isLastCopy);
     // A start deletes each private file that has no row, and a poll each row that has no file.
-    context.index().getJournal().putRetained(file);
+    rows.storeRow(file);
+    pendingOrphanPaths.add(privatePath);
     return context
         .index()
         .getTransactions()
@@ -105,11 +109,12 @@ final class RetainedFiles {
                 context.getScheduler(),
                 Lane.BULK,
                 () -> context.getFileSystem().renamePath(orphan.orphanPath(), privatePath)))
+        .whenComplete((_, _) -> pendingOrphanPaths.remove(privatePath))
         .thenRun(() -> addFile(file));
   }
 
   private void addFile(RetainedFile file) {
-    putFile(file);
+    rows.putFile(file);
     schedulePoll();
     if (file.isLastCopy()) {
       backUpLastCopies();
@@ -127,7 +132,7 @@ final class RetainedFiles {
         .execute(() -> {
           Set<String> spooledPaths = spool.listDisplacedFiles();
           List<RetainedFile> files =
-              filesByPrivatePath.values().stream()
+              rows.listActiveFiles().stream()
                   .filter(file -> file.isLastCopy() && !spooledPaths.contains(file.privatePath()))
                   .toList();
           if (files.isEmpty()) {
@@ -155,9 +160,9 @@ final class RetainedFiles {
                               })),
                   _ -> {
                     files.stream()
-                        .map(file -> filesByPrivatePath.get(file.privatePath()))
+                        .map(file -> rows.findFile(file.privatePath()))
                         .filter(Objects::nonNull)
-                        .forEach(file -> putFile(file.markBackedUp()));
+                        .forEach(file -> rows.putFile(file.markBackedUp()));
                     isBackingUp = false;
                     backUpLastCopies();
                   },
@@ -175,10 +180,9 @@ final class RetainedFiles {
   /** Makes the merged version of {@code draft} the base of its retained file's next save. */
   void recordPublication(Draft draft) {
     Snapshot published = draft.snapshot();
-    RetainedFile file =
-        draft.spooled() == null ? null : filesByPrivatePath.get(draft.spooled().spoolPath());
+    RetainedFile file = draft.spooled() == null ? null : rows.findFile(draft.spooled().spoolPath());
     if (file != null && published != null) {
-      putFile(
+      rows.putFile(
           file.withState(
               published,
               DotSet.ofDots(
@@ -192,22 +196,29 @@ final class RetainedFiles {
 
   /** Lets later saves follow a rename. {@code mapPath} returns unaffected paths unchanged. */
   void movePaths(UnaryOperator<String> mapPath) {
-    for (RetainedFile file : List.copyOf(filesByPrivatePath.values())) {
+    for (RetainedFile file : rows.listActiveFiles()) {
       String path = mapPath.apply(file.path());
       if (!path.equals(file.path())) {
-        putFile(file.withPath(path));
+        rows.putFile(file.withPath(path));
       }
     }
   }
 
   /** Completes when every save made before the call is queued. */
   CompletableFuture<Void> queueSaves() {
-    return pollFiles(Set.of());
+    return queueSavesAfter("");
+  }
+
+  private CompletableFuture<Void> queueSavesAfter(String privatePath) {
+    List<RetainedFile> page = context.index().getJournal().listRetained(privatePath);
+    return page.isEmpty()
+        ? CompletableFuture.completedFuture(null)
+        : pollFiles(page, Set.of()).thenCompose(_ -> queueSavesAfter(page.getLast().privatePath()));
   }
 
   /** Skips the spooled files, because the spool reads their newest state when it publishes them. */
   private void schedulePoll() {
-    if (isPollScheduled || filesByPrivatePath.isEmpty()) {
+    if (isPollScheduled || rows.getUsage().fileCount() == 0) {
       return;
     }
     isPollScheduled = true;
@@ -219,23 +230,31 @@ final class RetainedFiles {
                 context
                     .getScheduler()
                     .observeFuture(
-                        pollFiles(spool.listDisplacedFiles()),
+                        pollFiles(rows.selectFilesToPoll(), spool.listDisplacedFiles())
+                            .thenAccept(this::applyBudget),
                         _ -> {
                           isPollScheduled = false;
                           schedulePoll();
                         }));
   }
 
-  private CompletableFuture<Void> pollFiles(Set<String> skippedPaths) {
+  /**
+   * Queues the saves to {@code candidates}, and completes with the observations of the expendable
+   * ones.
+   */
+  private CompletableFuture<Poll> pollFiles(
+      List<RetainedFile> candidates, Set<String> skippedPaths) {
     List<RetainedFile> files =
-        filesByPrivatePath.values().stream()
-            .filter(file -> !skippedPaths.contains(file.privatePath()))
+        candidates.stream()
+            .filter(file ->
+                !skippedPaths.contains(file.privatePath())
+                    && !pendingOrphanPaths.contains(file.privatePath()))
             .toList();
     return files.isEmpty()
-        ? CompletableFuture.completedFuture(null)
+        ? CompletableFuture.completedFuture(new Poll(List.of(), 0))
         : context
             .retryOnWorker(Lane.INTERACTIVE, _ -> () -> readFiles(files))
-            .thenAccept(this::applyPoll);
+            .thenApply(this::applyPoll);
   }
 
   private Poll readFiles(List<RetainedFile> files) throws IOException {
@@ -260,51 +279,51 @@ final class RetainedFiles {
     return new Poll(observations, context.getFileSystem().getUsableBytes());
   }
 
-  private void applyPoll(Poll poll) {
-    List<RetainedFile> unchanged = new ArrayList<>();
+  private Poll applyPoll(Poll poll) {
+    List<Observation> unchanged = new ArrayList<>();
     Set<String> spooledPaths = spool.listDisplacedFiles();
     for (Observation observation : poll.observations()) {
       // A concurrent poll or a seal may have updated the row since the read began.
-      RetainedFile file = filesByPrivatePath.get(observation.file().privatePath());
+      RetainedFile file = rows.findFile(observation.file().privatePath());
       Snapshot current = observation.current();
       if (file == null) {
         continue;
       }
       if (current == null) {
-        removeFile(file);
+        rows.removeFile(file);
       } else if (!current.equals(observation.file().snapshot())) {
         recordState(file, current);
       } else if (file.isLastCopy()) {
         backUpLastCopies();
       } else if (!spooledPaths.contains(file.privatePath())) {
-        unchanged.add(file);
+        unchanged.add(new Observation(file, current));
       }
     }
+    return new Poll(unchanged, poll.usableBytes());
+  }
+
+  private void applyBudget(Poll expendable) {
+    long wallMillis = context.environment().clock().getWallMillis();
     List<RetainedFile> expired =
         RetentionBudget.listExpired(
-            unchanged,
-            poll.usableBytes(),
-            context.environment().clock().getWallMillis(),
+            expendable.observations().stream().map(Observation::file).toList(),
+            rows.getUsage(),
+            expendable.usableBytes(),
+            wallMillis,
             context.lockNames().getBootMillis());
-    expired.forEach(this::removeFile);
+    expired.forEach(rows::removeFile);
+    rows.evictInactiveFiles(wallMillis);
     context.discardAfterSync(expired.stream().map(RetainedFile::privatePath).toList());
   }
 
   private void recordState(RetainedFile file, Snapshot current) {
-    putFile(file.withState(current, file.base()));
-    if (!current.hasContentOf(file.snapshot())) {
+    RetainedFile updated = file.withState(current, file.base());
+    if (current.hasContentOf(file.snapshot())) {
+      rows.putFile(updated);
+    } else {
+      rows.putFile(updated.markSaved(context.environment().clock().getWallMillis()));
       spool.addDisplaced(file.path(), file.privatePath(), current, file.base());
       table.requestRead(file.path(), Lane.INTERACTIVE, Generations.OLDEST);
     }
-  }
-
-  private void putFile(RetainedFile file) {
-    filesByPrivatePath.put(file.privatePath(), file);
-    context.index().getJournal().putRetained(file);
-  }
-
-  private void removeFile(RetainedFile file) {
-    filesByPrivatePath.remove(file.privatePath());
-    context.index().getJournal().removeRetained(file);
   }
 }

@@ -2,14 +2,18 @@ package no.flette.device.index;
 
 import java.util.List;
 import java.util.function.BiConsumer;
+import java.util.stream.Stream;
 import no.flette.device.proto.OutboxCommitProto;
 import no.flette.platform.store.KeyValueStore;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The unfinished work that a restart resumes: intents, commits, spooled files and the paths that an
  * index rebuild could not read.
  */
 public final class Journal {
+  private static final int RETAINED_PAGE_ROW_COUNT = 1024;
+
   private final KeyValueStore store;
   private final Transactions transactions;
   private BiConsumer<SpooledFile, Boolean> spoolObserver = (_, _) -> {};
@@ -116,14 +120,29 @@ public final class Journal {
     removeRow(Table.RETAINED_FILES.getKey(file.privatePath()));
   }
 
-  public boolean isRetained(String privatePath) {
-    return store.getValue(Table.RETAINED_FILES.getKey(privatePath)) != null;
+  public @Nullable RetainedFile findRetained(String privatePath) {
+    byte[] row = store.getValue(Table.RETAINED_FILES.getKey(privatePath));
+    return row == null ? null : RowCodec.parseRow(() -> RowCodec.decodeRetained(row));
   }
 
-  public List<RetainedFile> listRetained() {
-    return Table.RETAINED_FILES.scanAll(store).stream()
+  /** Returns the next page of retained files. The first page follows the empty path. */
+  public List<RetainedFile> listRetained(String afterPrivatePath) {
+    return store
+        .scanRows(
+            Table.RETAINED_FILES.getKey(afterPrivatePath + '\0'),
+            Table.RETAINED_FILES.getEndKey(),
+            RETAINED_PAGE_ROW_COUNT)
+        .stream()
         .map(row -> RowCodec.parseRow(() -> RowCodec.decodeRetained(row.value())))
         .toList();
+  }
+
+  /** Returns all retained files, with one page in memory at a time. */
+  public Stream<List<RetainedFile>> streamRetainedPages() {
+    return Stream.iterate(
+        listRetained(""),
+        page -> !page.isEmpty(),
+        page -> listRetained(page.getLast().privatePath()));
   }
 
   public void putReplacedDots(List<ReplacedDots> groups) {

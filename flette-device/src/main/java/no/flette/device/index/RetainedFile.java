@@ -24,6 +24,11 @@ public record RetainedFile(
         path, privatePath, newSnapshot, newBase, displacedMillis, isBulk, isLastCopy);
   }
 
+  /** A save proves that a descriptor was open at {@code wallMillis}, so the retention restarts. */
+  public RetainedFile markSaved(long wallMillis) {
+    return new RetainedFile(path, privatePath, snapshot, base, wallMillis, false, isLastCopy);
+  }
+
   public RetainedFile withPath(String newPath) {
     return new RetainedFile(
         newPath, privatePath, snapshot, base, displacedMillis, isBulk, isLastCopy);

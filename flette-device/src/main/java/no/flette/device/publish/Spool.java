@@ -332,7 +332,7 @@ public final class Spool {
     context.discardAfterSync(
         files.stream()
             .map(SpooledFile::spoolPath)
-            .filter(path -> !context.index().getJournal().isRetained(path))
+            .filter(path -> context.index().getJournal().findRetained(path) == null)
             .toList());
   }
 

@@ -7,6 +7,7 @@ import java.util.List;
 import no.flette.core.DotSet;
 import no.flette.device.index.RetainedFile;
 import no.flette.device.index.Snapshot;
+import no.flette.device.reconcile.RetentionBudget.Usage;
 import no.flette.platform.fs.FileStat;
 import org.junit.jupiter.api.Test;
 
@@ -19,24 +20,50 @@ class RetentionBudgetTest {
     for (int index = 1; index <= RetentionBudget.MAX_FILE_COUNT; index++) {
       files.add(createFile(10, index, true));
     }
-    assertThat(RetentionBudget.listExpired(files, Long.MAX_VALUE, 5000, 0))
-        .containsExactly(files.get(1));
+    assertThat(listExpired(files, Long.MAX_VALUE, 5000, 0)).containsExactly(files.get(1));
   }
 
   @Test
   void oversizedFileExpiresAlone() {
-    RetainedFile oversized = createFile(500, 1, false);
-    assertThat(RetentionBudget.listExpired(List.of(SAVED, oversized), 1000, 2, 0))
-        .containsExactly(oversized);
+    RetainedFile oversized = createFile(500_000, 1, false);
+    assertThat(listExpired(List.of(SAVED, oversized), 1_000_000, 2, 0)).containsExactly(oversized);
   }
 
   @Test
   void fileExpiresAfterTheMaximumAgeAndAReboot() {
     long maxMillis = RetentionBudget.MAX_AGE.toMillis();
-    assertThat(RetentionBudget.listExpired(List.of(SAVED), 1000, maxMillis, 1)).isEmpty();
-    assertThat(RetentionBudget.listExpired(List.of(SAVED), 1000, maxMillis + 1, 0)).isEmpty();
-    assertThat(RetentionBudget.listExpired(List.of(SAVED), 1000, maxMillis + 1, 1))
-        .containsExactly(SAVED);
+    assertThat(listExpired(List.of(SAVED), 1_000_000, maxMillis, 1)).isEmpty();
+    assertThat(listExpired(List.of(SAVED), 1_000_000, maxMillis + 1, 0)).isEmpty();
+    assertThat(listExpired(List.of(SAVED), 1_000_000, maxMillis + 1, 1)).containsExactly(SAVED);
+  }
+
+  @Test
+  void unlistedFilesTakeOnlyTheBudgetOfInactiveFiles() {
+    List<RetainedFile> files = new ArrayList<>();
+    for (int index = 0; index <= RetentionBudget.ACTIVE_FILE_COUNT; index++) {
+      files.add(createFile(10, index, false));
+    }
+    long usedBytes = 1L << 30;
+    Usage usage = new Usage(5000, usedBytes);
+
+    assertThat(RetentionBudget.listExpired(files, usage, 10 * usedBytes, 5000, 0)).isEmpty();
+    assertThat(RetentionBudget.listExpired(files, usage, usedBytes, 5000, 0))
+        .containsExactly(files.getFirst());
+    assertThat(
+            RetentionBudget.listExpired(
+                files,
+                new Usage(2L * RetentionBudget.MAX_FILE_COUNT, usedBytes),
+                Long.MAX_VALUE,
+                5000,
+                0))
+        .containsExactly(files.getFirst());
+  }
+
+  private static List<RetainedFile> listExpired(
+      List<RetainedFile> files, long usableBytes, long wallMillis, long bootMillis) {
+    Usage usage =
+        new Usage(files.size(), files.stream().mapToLong(RetentionBudget::getAllocatedBytes).sum());
+    return RetentionBudget.listExpired(files, usage, usableBytes, wallMillis, bootMillis);
   }
 
   private static RetainedFile createFile(long size, long displacedMillis, boolean isBulk) {

@@ -7,19 +7,30 @@ import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import no.flette.platform.fs.FileHandle;
 import no.flette.platform.fs.FileSystem;
 import no.flette.testkit.ExpectedFailure;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 
 /** A save through a handle that the operating system does not reveal, after many installs. */
 class RetainedFileLimitScenarioTest extends BaseScenarioTest {
   private static final int REPLACED_FILE_COUNT = 1100;
 
-  @Test
-  @ExpectedFailure(messagePart = "contents after the late save")
-  void saveToAReplacedFileSurvivesManyLaterInstalls() throws IOException {
+  /** What finds the late save. */
+  enum Trigger {
+    POLL,
+    POLL_AFTER_RESTART,
+    POLL_AFTER_RENAME,
+    WAIT
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void saveToAReplacedFileSurvivesManyLaterInstalls(Trigger trigger) throws IOException {
     writeAndSync(alpha, "plan", "first");
     writeFiles(alpha, createFrames("1"));
     runFor(5);
@@ -33,14 +44,53 @@ class RetainedFileLimitScenarioTest extends BaseScenarioTest {
         cluster.getWorld().runFor(Duration.ofMillis(50));
       }
       runFor(120);
-      file.writeBytes(0, ByteBuffer.wrap("from beta".getBytes(StandardCharsets.UTF_8)));
+      if (trigger == Trigger.POLL_AFTER_RESTART) {
+        beta.restartProcess();
+        runFor(60);
+      } else if (trigger == Trigger.POLL_AFTER_RENAME) {
+        alpha.getDisk().renamePath("plan", "final");
+        runFor(60);
+      }
+      writeLateSave(file);
     }
-    runFor(60);
+    if (trigger == Trigger.WAIT) {
+      beta.awaitAcknowledged();
+      beta.getNode().wipeDisks();
+      alpha.awaitSynced();
+    } else {
+      runFor(60);
+    }
+
+    assertLateSaveIsPublished();
+  }
+
+  @Test
+  @ExpectedFailure(messagePart = "contents after the late save")
+  void saveToAReplacedFileSurvivesLowDiskSpace() throws IOException {
+    writeAndSync(alpha, "plan", "x".repeat(500_000));
+    runFor(5);
+    beta.getDisk().setWritersUnknown(true);
+    try (FileHandle file = beta.getDisk().openFile("plan", FileSystem.OpenMode.READ_WRITE)) {
+      writeAndSync(alpha, "plan", "second");
+      beta.getDisk().setUsableBytes(1_000_000);
+      runFor(60);
+      beta.getDisk().setUsableBytes(1L << 40);
+      file.truncateFile(0);
+      writeLateSave(file);
+    }
     syncAfterDelay();
 
-    assertThat(alpha.readAllTexts().containsValue("from beta"))
+    assertLateSaveIsPublished();
+  }
+
+  private static void writeLateSave(FileHandle file) throws IOException {
+    file.writeBytes(0, ByteBuffer.wrap("from beta".getBytes(StandardCharsets.UTF_8)));
+  }
+
+  private void assertLateSaveIsPublished() throws IOException {
+    assertThat(Set.copyOf(alpha.readAllTexts().values()))
         .as("contents after the late save")
-        .isTrue();
+        .contains("second", "from beta");
   }
 
   private static Map<String, String> createFrames(String text) {
