@@ -9,6 +9,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.IntPredicate;
 import no.flette.platform.fs.NativeBuffers.Region;
 import org.jspecify.annotations.Nullable;
 
@@ -41,7 +42,10 @@ record Descriptor(int number, String path) implements Closeable {
   private static final int SYNC_FILE_RANGE_WRITE = 2;
   private static final int OPEN_HOW_BYTES = 24;
   private static final int DIRENT_LENGTH_OFFSET = 16;
+  private static final int DIRENT_TYPE_OFFSET = 18;
   private static final int DIRENT_NAME_OFFSET = 19;
+  private static final int DT_UNKNOWN = 0;
+  private static final int DT_DIR = 4;
   private static final long FS_IOC_GETFLAGS = 0x80086601L;
   private static final int FS_CASEFOLD_FL = 0x40000000;
   private static final int MAX_LEASE_BREAK_ATTEMPTS = 200;
@@ -84,6 +88,15 @@ record Descriptor(int number, String path) implements Closeable {
 
   /** Returns the undecoded names in a directory that was opened with {@link #LIST_FLAGS}. */
   List<byte[]> readNames() throws IOException {
+    return readMatchingNames(_ -> true);
+  }
+
+  /** Like {@link #readNames()}, without the entries that are known not to be directories. */
+  List<byte[]> readDirectoryNames() throws IOException {
+    return readMatchingNames(type -> type == DT_DIR || type == DT_UNKNOWN);
+  }
+
+  private List<byte[]> readMatchingNames(IntPredicate includesType) throws IOException {
     Region data = NativeBuffers.getForThread().getData();
     List<byte[]> names = new ArrayList<>();
     while (true) {
@@ -97,7 +110,7 @@ record Descriptor(int number, String path) implements Closeable {
         int length = data.bytes().getChar(offset + DIRENT_LENGTH_OFFSET);
         byte[] name = data.getStringBytes(offset + DIRENT_NAME_OFFSET, length - DIRENT_NAME_OFFSET);
         boolean isDotEntry = name.length <= 2 && name[0] == '.' && name[name.length - 1] == '.';
-        if (!isDotEntry) {
+        if (!isDotEntry && includesType.test(data.bytes().get(offset + DIRENT_TYPE_OFFSET))) {
           names.add(name);
         }
         offset += length;

@@ -9,8 +9,6 @@ import java.util.Deque;
 
 /** Implements {@link FileSystem#readTreeChangeNanos} with undecoded names. */
 final class LinuxTreeTimes {
-  private static final int MAX_ENTRY_COUNT = 50_000;
-
   private LinuxTreeTimes() {}
 
   static long readChangeNanos(Descriptor parent, String listedName) throws IOException {
@@ -20,8 +18,8 @@ final class LinuxTreeTimes {
         .filter(name -> new String(name, UTF_8).equals(listedName))
         .forEach(pendingPaths::add);
     long changeNanos = 0;
-    for (int count = 0; count < MAX_ENTRY_COUNT && !pendingPaths.isEmpty(); count++) {
-      byte[] path = pendingPaths.removeFirst();
+    while (!pendingPaths.isEmpty()) {
+      byte[] path = pendingPaths.removeLast();
       try {
         Statx entry = Statx.readEntry(parent.number(), path, parent.path());
         // No rename crosses into another file system.
@@ -30,9 +28,7 @@ final class LinuxTreeTimes {
             && entry.device() == device) {
           changeNanos = Math.max(changeNanos, entry.changeNanos());
           try (Descriptor directory = parent.openDescendant(path, Descriptor.LIST_FLAGS)) {
-            directory.readNames().stream()
-                .limit(MAX_ENTRY_COUNT - pendingPaths.size())
-                .forEach(name -> pendingPaths.add(joinPath(path, name)));
+            directory.readDirectoryNames().forEach(name -> pendingPaths.add(joinPath(path, name)));
           }
         }
       } catch (IOException _) {

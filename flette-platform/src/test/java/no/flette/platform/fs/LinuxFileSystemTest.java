@@ -33,6 +33,14 @@ class LinuxFileSystemTest extends HostFileSystemContract {
   }
 
   @Test
+  void treeChangeTimeShowsAMoveIntoALargeTree() throws Exception {
+    runShell("mkdir -p a/b/c; touch file; (cd a; seq 50001 | xargs touch); sleep 0.05");
+    long changeNanos = fileSystem.readTreeChangeNanos("", "a");
+    runShell("mv file a/b/c");
+    assertThat(fileSystem.readTreeChangeNanos("", "a")).isGreaterThan(changeNanos);
+  }
+
+  @Test
   void treeChangeTimeShowsAMoveBelowInvalidNames() throws Exception {
     runShell("mkdir -p \"$(printf 'a\\377/b\\377/c')\" outside; ln -s ../outside a*/; touch file");
     long changeNanos = fileSystem.readTreeChangeNanos("", "a\ufffd");
