@@ -24,6 +24,7 @@ import no.flette.device.work.BlockedPath;
 import no.flette.device.work.FolderContext;
 import no.flette.device.work.Generations;
 import no.flette.device.work.ScanQueue;
+import no.flette.device.work.UnconfirmedLocations;
 import no.flette.grid.checkpoint.CheckpointSource;
 import no.flette.grid.history.LogSearch;
 import no.flette.platform.Lane;
@@ -88,6 +89,7 @@ final class FolderSync implements Closeable {
     engine.getForgottenMoves().startTracking();
     context.writeAccess().startTracking(context.generations(), monitor::flushEvents);
     engine.getBlockedTargets().startTracking(scans, monitor::flushEvents);
+    new UnconfirmedLocations(context, monitor::flushEvents).startTracking();
     engine.getBarrier().startTracking(monitor::flushWatcher);
     context.getScheduler().observeFuture(recovered, _ -> {});
     rebuild.startRebuild();

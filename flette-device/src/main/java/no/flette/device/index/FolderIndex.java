@@ -404,6 +404,7 @@ public final class FolderIndex implements FolderState, Closeable {
           Entry entry = getEntry(path);
           Entry changed = update.apply(entry);
           putEntry(entry, changed, onChange);
+          metadata.addUnconfirmedLocations(MergedMoves.getInPlaceLocationDots(entry, changed));
           if (metadata.isRebuilding()) {
             moves.rebuildLookups().addEntry(changed);
           }

@@ -4,8 +4,10 @@ import java.io.IOException;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
+import no.flette.core.DotSet;
 import no.flette.device.proto.MetadataProto;
 import no.flette.device.proto.RootIdentityProto;
+import no.flette.grid.format.WireTypes;
 import no.flette.platform.store.KeyValueStore;
 import org.jspecify.annotations.Nullable;
 
@@ -32,6 +34,8 @@ public final class IndexMetadata {
   private long rebuildStartMillis;
   private long bootMillis;
   private long uptimeMillis;
+  private DotSet unconfirmedLocationDots = DotSet.EMPTY;
+  private Runnable unconfirmedLocationObserver = () -> {};
 
   IndexMetadata(KeyValueStore store, Transactions transactions) throws IOException {
     this.store = store;
@@ -59,6 +63,7 @@ public final class IndexMetadata {
       bootMillis = metadata.getBootMillis();
       uptimeMillis = metadata.getUptimeMillis();
       shownLogSize = metadata.getShownLogSize();
+      unconfirmedLocationDots = WireTypes.fromProto(metadata.getUnconfirmedLocationDots());
       COUNTERS.forEach(
           counter -> counts.put(counter, metadata.getCountersOrDefault(counter.name(), 0)));
     }
@@ -190,6 +195,28 @@ public final class IndexMetadata {
     transactions.markDirty();
   }
 
+  /** Returns the merged locations that an undetected removal of their local file may precede. */
+  public DotSet getUnconfirmedLocationDots() {
+    return unconfirmedLocationDots;
+  }
+
+  public void confirmLocations(DotSet dots) {
+    unconfirmedLocationDots = unconfirmedLocationDots.computeDifference(dots);
+    transactions.markDirty();
+  }
+
+  /** {@code observer} runs during each merge that adds an unconfirmed location. */
+  public void setUnconfirmedLocationObserver(Runnable observer) {
+    unconfirmedLocationObserver = observer;
+  }
+
+  void addUnconfirmedLocations(DotSet dots) {
+    if (!dots.isEmpty()) {
+      unconfirmedLocationDots = unconfirmedLocationDots.computeUnion(dots);
+      unconfirmedLocationObserver.run();
+    }
+  }
+
   long getCount(Counter counter) {
     return counts.getOrDefault(counter, 0L);
   }
@@ -205,6 +232,7 @@ public final class IndexMetadata {
 
   void resetValues() {
     counts.clear();
+    unconfirmedLocationDots = DotSet.EMPTY;
     rootIdentity = null;
     markerBirthNanos = 0;
     changeCount = 0;
@@ -231,6 +259,9 @@ public final class IndexMetadata {
             .setBootMillis(bootMillis)
             .setUptimeMillis(uptimeMillis)
             .setShownLogSize(shownLogSize);
+    if (!unconfirmedLocationDots.isEmpty()) {
+      metadata.setUnconfirmedLocationDots(WireTypes.toProto(unconfirmedLocationDots));
+    }
     if (rootIdentity != null) {
       metadata.setRootIdentity(
           RootIdentityProto.newBuilder()

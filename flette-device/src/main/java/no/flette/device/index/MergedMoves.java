@@ -94,7 +94,31 @@ public record MergedMoves(FolderIndex index) {
     FileState file = version == null ? null : index.findFile(version.getFileId(path));
     return file == null || !shown.isPublished() || file.findUnpublishedLocation() != null
         ? DotSet.EMPTY
-        : file.getDots();
+        : file.getDots()
+            .computeDifference(index.getMetadata().getUnconfirmedLocationDots())
+            .computeUnion(shown.base());
+  }
+
+  /**
+   * Returns the locations that a merge adds between {@code before} and {@code after}, and that put
+   * the main file's version where it already is. Omits the user's own move.
+   */
+  static DotSet getInPlaceLocationDots(Entry before, Entry after) {
+    LocalFile main = after.getMain();
+    if (main == null || after.placement().files().isEmpty() || after.hasUnpublishedMove()) {
+      return DotSet.EMPTY;
+    }
+    DotSet locationDots =
+        DotSet.ofDots(
+            after.listFiles().stream()
+                .flatMap(file -> file.listLocations().stream())
+                .filter(location ->
+                    !FileState.getMove(location).shownDots().intersect(main.base()).isEmpty())
+                .map(Version::dot)
+                .toList());
+    return before.listFiles().stream()
+        .map(FileState::getDots)
+        .reduce(locationDots, DotSet::computeDifference);
   }
 
   /** Returns the locations that were merged after the removal, as by a rename and its reversal. */
