@@ -76,12 +76,7 @@ record QueuedDeletes(FolderContext context, PathTable table, Spool spool) {
    */
   boolean vacateDirectory(String directory) {
     FolderIndex index = context.index();
-    List<Entry> entries =
-        Stream.concat(
-                Stream.of(index.getEntry(directory)),
-                index.listDescendants(directory, "", Integer.MAX_VALUE).stream())
-            .filter(entry -> entry.local() != null)
-            .toList();
+    List<Entry> entries = listLocalTree(directory);
     if (!entries.stream()
         .allMatch(entry -> entry.getMain() != null && entry.getMain().isFinallyRemoved())) {
       return false;
@@ -93,6 +88,15 @@ record QueuedDeletes(FolderContext context, PathTable table, Spool spool) {
       table.setRow(task, null);
     }
     return true;
+  }
+
+  /** Returns the entries at and below {@code root} that have a row, parents first. */
+  List<Entry> listLocalTree(String root) {
+    return Stream.concat(
+            Stream.of(context.index().getEntry(root)),
+            context.index().listDescendants(root, "", Integer.MAX_VALUE).stream())
+        .filter(entry -> entry.local() != null)
+        .toList();
   }
 
   /**

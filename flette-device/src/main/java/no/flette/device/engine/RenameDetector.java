@@ -157,6 +157,10 @@ final class RenameDetector {
 
   /** Records the inode of an indexed directory. */
   void observeDirectory(String path, FileStat stat) {
+    if (context.filter().getProblem().isPresent() && isPostponedTarget(path, stat)) {
+      return;
+    }
+    rejectedDirectories.remove(path);
     DirectoryInodes inodes = index.getMoves().inodes();
     DirectoryInodes.Directory known = inodes.findDirectory(stat.inode());
     if (known != null && !known.path().equals(path)) {
@@ -205,8 +209,43 @@ final class RenameDetector {
     proposeFileRenames(task, entry, generation);
   }
 
+  /** Examines the rename to {@code target} that invalid ignore rules have postponed, if any. */
   void repeatProposal(PathTask target) {
-    proposeFileRenames(target, index.getEntry(target.path), target.getChange().generation);
+    PathTask parent = table.findTask(PathKeys.getParent(target.path));
+    if (parent != null && parent.change != null && !state.suspensions().containsPath(parent.path)) {
+      repeatProposal(parent); // The rename of an ancestor includes this one.
+    }
+    LocalChange change = target.getChange();
+    if (change.directoryStat == null) {
+      proposeFileRenames(target, index.getEntry(target.path), change.generation);
+    } else if (isNewDirectory(index.getEntry(target.path))) {
+      startRename(
+          target.path,
+          change.directoryStat,
+          change.diskName,
+          state
+              .renameCandidates()
+              .listDirectorySources(target.path, change.directoryStat, change.startNanos),
+          change.generation);
+    }
+  }
+
+  /**
+   * Returns whether the directory with {@code stat} is unpublished at {@code path}, and still
+   * indexed at another path. Under invalid ignore rules it has both rows, so that its saves are
+   * spooled.
+   */
+  private boolean isPostponedTarget(String path, FileStat stat) {
+    Entry entry = index.getEntry(path);
+    DirectoryInodes.Directory known =
+        entry.local() == null || isNewDirectory(entry)
+            ? index.getMoves().inodes().findDirectory(stat.inode())
+            : null;
+    return known != null && !known.path().equals(path) && index.isLocalDirectory(known.path());
+  }
+
+  private static boolean isNewDirectory(Entry entry) {
+    return entry.local() != null && entry.local().isDirectory() && entry.local().hasUnknownBase();
   }
 
   private boolean isKnownAbsent(String path) {
@@ -233,9 +272,13 @@ final class RenameDetector {
     }
   }
 
-  /** Returns true, and scans {@code path} again later, if the new directory may be a rename. */
+  /** Returns true, and scans {@code path} again later, if the directory may be a renamed one. */
   boolean claimDirectory(String path, FileStat stat, @Nullable String diskName, long generation) {
-    return !rejectedDirectories.remove(path)
+    LocalFile row = index.getEntry(path).local();
+    return (row == null
+            || (row.isDirectory() && row.isFinallyRemoved())
+            || isPostponedTarget(path, stat))
+        && !rejectedDirectories.remove(path)
         && startRename(
             path,
             stat,
@@ -258,6 +301,10 @@ final class RenameDetector {
     if (sources.isEmpty()
         || state.suspensions().containsPath(targetPath)
         || context.filter().getProblem().isPresent()
+        || context
+                .filter()
+                .classifyPath(targetPath, index.isLocalDirectory(sources.getFirst().path()))
+            == PathFilter.Verdict.IGNORED
         || !context.writeAccess().isContinuousSince(generation)) {
       return false;
     }
@@ -387,7 +434,8 @@ final class RenameDetector {
         || replacesSpooledFile(rename.sources.getFirst(), rename.targetPath)
         || (index.getEntry(rename.targetPath).local() != null
             && !(rename.isDirectory
-                && state.getQueuedDeletes().vacateDirectory(rename.targetPath)))) {
+                && (state.getQueuedDeletes().vacateDirectory(rename.targetPath)
+                    || tryRemoveNewDirectoryRows(rename.targetPath))))) {
       rejectRename(rename);
     } else if (rename.targetStat == null
         || new ReusedDirectories(state, index)
@@ -400,6 +448,16 @@ final class RenameDetector {
           .scheduleTask(
               BUSY_POLL_INTERVAL, () -> awaitIdlePaths(rename, () -> acceptRename(rename)));
     }
+  }
+
+  /** Returns false, and changes nothing, if another kind of row is at or below {@code root}. */
+  private boolean tryRemoveNewDirectoryRows(String root) {
+    List<Entry> entries = state.getQueuedDeletes().listLocalTree(root);
+    if (!entries.stream().allMatch(RenameDetector::isNewDirectory)) {
+      return false;
+    }
+    entries.reversed().forEach(entry -> table.setRow(entry.path(), null));
+    return true;
   }
 
   /**
@@ -420,7 +478,7 @@ final class RenameDetector {
     LocalFile target = index.getEntry(rename.targetPath).local();
     if (rename.isDirectory
         && !rename.isTargetAbsent
-        && (target == null || target.isFinallyRemoved())) {
+        && (target == null || target.isFinallyRemoved() || target.hasUnknownBase())) {
       rejectedDirectories.add(rename.targetPath);
     }
     resumePaths(rename);

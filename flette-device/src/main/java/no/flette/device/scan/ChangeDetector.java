@@ -213,9 +213,7 @@ public final class ChangeDetector {
       return;
     }
     if (isDirectory) {
-      if ((local == null || (local.isDirectory() && local.isFinallyRemoved()))
-          && !isIgnored
-          && engine.claimDirectory(path, child.stat(), child.diskName(), generation)) {
+      if (!isIgnored && engine.claimDirectory(path, child.stat(), child.diskName(), generation)) {
         return;
       }
       engine.observeDirectory(path, child.stat());

@@ -73,7 +73,6 @@ final class DeviceChecks {
       return;
     }
     workstation.observeFirstScan();
-    context.ignoreActions.excuseDirectoryRenames(workstation);
     // Listing the versions checks that a user saved each of them.
     listIdleVersions();
     List<Integer> contentIds = workstation.reader.listAllContentIds();

@@ -103,26 +103,6 @@ final class IgnoreActions {
     hadDirectoryRule |= hasDirectoryRule;
   }
 
-  /**
-   * Excuses the unpublished directory renames of a device while it reports invalid or unreadable
-   * rules; see journal/rename-with-invalid-rules.md. Call between events.
-   */
-  void excuseDirectoryRenames(Workstation workstation) {
-    List<RenameGraph.Rename> renames =
-        context.history.listUnacknowledged(workstation.name).stream()
-            .filter(write -> !write.isPublished())
-            .map(write -> write.rename)
-            .filter(Objects::nonNull)
-            .filter(rename -> rename.isDirectory)
-            .toList();
-    if (!renames.isEmpty()
-        && workstation.device.isRunning()
-        && workstation.device.getFolderStatus().problems().stream()
-            .anyMatch(problem -> problem.contains(FILE_NAME + " is corrected"))) {
-      renames.forEach(rename -> rename.isAmbiguous = true);
-    }
-  }
-
   /** Deletes the secrets whose rule a restored backup has overwritten. */
   void deleteUncoveredSecrets(Workstation workstation) throws IOException {
     String rules = readRules(workstation);

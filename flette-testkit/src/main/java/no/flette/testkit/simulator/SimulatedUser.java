@@ -89,7 +89,6 @@ final class SimulatedUser {
     } else {
       workstation.runStep(() -> dispatchAction(kind));
     }
-    context.ignoreActions.excuseDirectoryRenames(workstation);
   }
 
   /** Some contents keep the size of the file that they replace, so only timestamps differ. */
