@@ -9,7 +9,7 @@ Linux its subdirectories have no watch.
 
 **Fix.** The probe reads the latest change time of all directories in the blocked tree, by their undecoded names.
 
-**Cost.** A walk of up to 50,000 entries per blocked tree, every 10 s and before deletes. A move beyond those entries, or below a
-directory that the daemon could never list, is still a delete.
+**Cost.** A listing of every directory in the blocked tree, every 10 s and before deletes. The first fix stopped after 50,000 entries,
+which it read one by one; the types in the listing now skip the files. A move below a directory that the daemon could never list is still a delete.
 
-**Test.** `LinuxFileSystemTest.treeChangeTimeShowsAMoveBelowInvalidNames` and `move_published_as_delete.py`.
+**Test.** `LinuxFileSystemTest.treeChangeTimeShowsAMoveBelowInvalidNames`, `treeChangeTimeShowsAMoveIntoALargeTree` and `move_published_as_delete.py`.

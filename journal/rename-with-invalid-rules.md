@@ -1,14 +1,20 @@
-# A directory that is renamed under invalid ignore rules loses its conflict flags
+# A directory that was renamed under invalid ignore rules lost its conflict flags
 
-**Open. Found by** the simulator, once its oracle no longer excused every move of a run that had an invalid rule.
+**Found by** the simulator, once its oracle no longer excused every move of a run that had an invalid rule.
 
-**Symptom.** While `.fletteignore` is invalid, a user renames a directory that has a conflict. After the correction both versions are in
-the new directory on every device, but the conflict copy is an ordinary file, and nothing is flagged.
+**Symptom.** While `.fletteignore` is invalid, a user renames a directory that has a conflict. After the correction the conflict copy was an
+ordinary file, and nothing was flagged. A test of the neighbouring case showed a leak: if the corrected rules covered the new name, its
+files were moved there all the same.
 
-**Cause.** A device examines no rename while its rules are invalid, because they may be meant to cover the new name. It repeats that
-for files after the correction. The directory is indexed as a new one by then, and a copy that moves alone becomes an ordinary file.
+**Cause.** A device examines no rename while its rules are invalid, because they may be meant to cover the new name. After the correction it
+repeated that for files only, and without a look at the new rules. The directory was indexed as a new one by then.
 
-**Rejected.** Publishing the move at once would also publish later edits under a name that the invalid line was meant to cover.
+**Fix.** The new name is still indexed, so that its saves are spooled, but the inode stays recorded at the old name, also across a restart.
+After the correction the rename is examined as usual, and the moved rows replace those of the unpublished directories. No rename has an ignored target.
 
-**Test.** `InvalidRuleRenameScenarioTest`, an expected failure. The oracle excuses only the directory renames of a device that reports
-such rules before it has published them.
+**Rejected.** Publishing the move at once would also publish later edits under a name that the invalid line was meant to cover. Leaving the
+new name unindexed would spool none of its saves.
+
+**Cost.** None. Without inode numbers, a restart before the correction still gives the old result.
+
+**Test.** `InvalidRuleRenameScenarioTest`. The oracle's exemption is gone.
