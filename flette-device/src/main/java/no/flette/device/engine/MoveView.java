@@ -123,6 +123,8 @@ record MoveView(EngineState state, FolderIndex index, PathTask task, Entry entry
     LocalState local = state.getLocalState(index.getEntry(sourcePath));
     if (local instanceof LocalState.Removed) {
       return new Move.RemovedAtSource(sourcePath);
+    } else if (isDeletedWithLocation(sourcePath)) {
+      return new Move.None();
     }
     boolean isIdle =
         (local instanceof LocalState.Clean || local instanceof LocalState.Committed)
@@ -135,6 +137,19 @@ record MoveView(EngineState state, FolderIndex index, PathTask task, Entry entry
     return task.install.fetched != null || (isIdle && task.install.hasMoveFailed)
         ? new Move.None()
         : new Move.Incoming(sourcePath, !isIdle);
+  }
+
+  /**
+   * Returns whether a delete has removed both the version at {@code sourcePath} and the move that
+   * led there. A concurrent edit then has the home path, to which nobody has moved that version.
+   */
+  private boolean isDeletedWithLocation(String sourcePath) {
+    MergedMoves moves = new MergedMoves(index);
+    FileState file = moves.findShownFile(sourcePath);
+    return file != null
+        && file.findLocation() == null
+        && file.id().homePath().equals(task.path)
+        && moves.getShownDots(sourcePath).intersect(file.getDots()).isEmpty();
   }
 
   /** A target that waits for the removal of any file could be waiting for this one. */

@@ -211,12 +211,15 @@ public final class Planner {
     }
   }
 
-  /** Returns whether each live version that {@code file} shows stays visible without it. */
+  /**
+   * Returns whether each live version that {@code file} shows stays visible without it. That
+   * includes one that has published its content again under a new dot.
+   */
   private static boolean isExpendable(
       Input input, String path, LocalFile file, @Nullable Target replacement) {
     for (Version version : input.entry().getLive()) {
       Dot dot = version.dot();
-      if (file.base().containsDot(dot)
+      if ((file.base().containsDot(dot) || file.snapshot().hasContentOf(version.item()))
           && (replacement == null || !replacement.base().containsDot(dot))
           && !isShownElsewhere(input, path, version)) {
         return false;

@@ -1,0 +1,75 @@
+package no.flette.testkit.scenario;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.time.Duration;
+import java.util.Map;
+import no.flette.platform.fs.FileStat;
+import no.flette.simulation.FileSystemProfile;
+import no.flette.testkit.simulator.SimulatedDevice;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** The states of a working copy between the installs of one remote change. */
+class InstallOrderScenarioTest extends BaseScenarioTest {
+  private static final String PATH = "plan.dwg";
+  private static final Duration OBSERVATION_PERIOD = Duration.ofSeconds(20);
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void keptVersionStaysVisibleWhileItsCopyChangesItsName(int deviceIndex) throws IOException {
+    writeAndSync(alpha, PATH, "original");
+    for (SimulatedDevice device : cluster.getDevices()) {
+      device.writeText(PATH, device.getDeviceName());
+    }
+    syncAfterDelay();
+    SimulatedDevice resolver = cluster.getDevice(deviceIndex);
+    String keptText = resolver.getDeviceName();
+    String rejectedText = cluster.getDevice(1 - deviceIndex).getDeviceName();
+
+    resolver.getDisk().deleteFile(findPath(resolver, rejectedText));
+
+    assertThat(
+            cluster.getWorld().runUntil(() -> !containsText(gamma, keptText), OBSERVATION_PERIOD))
+        .as("the kept version is missing")
+        .isFalse();
+    assertConflictEverywhere(PATH, keptText, gamma.getDeviceName());
+  }
+
+  /** The seed selects the order in which {@code gamma} merges the edit and the delete. */
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3, 4, 5, 6})
+  void versionThatWasDeletedAtItsNewNameNeverAppearsAtTheOldName(long seed) throws IOException {
+    startCluster(seed, SERVER_COUNT, FileSystemProfile.LINUX);
+    String deletedText = "saved only at the new name";
+    writeAndSync(alpha, PATH, "original");
+    beta.setIsolated(true);
+    beta.writeText(PATH, "offline edit");
+    alpha.getDisk().renamePath(PATH, "final.dwg");
+    runFor(5);
+    alpha.writeText("final.dwg", deletedText);
+    waitUntil(() -> containsText(gamma, deletedText));
+    runFor(5);
+    gamma.setIsolated(true);
+    alpha.getDisk().deleteFile("final.dwg");
+    alpha.awaitAcknowledged();
+    beta.setIsolated(false);
+    beta.awaitAcknowledged();
+
+    gamma.setIsolated(false);
+
+    assertThat(
+            cluster
+                .getWorld()
+                .runUntil(
+                    () -> {
+                      FileStat stat = gamma.listEntries().get(PATH);
+                      return stat != null && stat.size() == deletedText.length();
+                    },
+                    OBSERVATION_PERIOD))
+        .as("the deleted version has the old name")
+        .isFalse();
+    assertEverywhere(Map.of(PATH, "offline edit"));
+  }
+}
