@@ -1,12 +1,18 @@
-# Open: a choice with a chmod loses to the opposite choice and an edit
+# A choice lost to the opposite choice and an edit
 
 **Found by.** An independent tester (a model), on real processes.
 
-**Symptom.** One user deletes the conflict copy and changes the file's mode. At the same moment the other deletes the opposite
-copy and edits. Only the edit remains; the first user's version is in the history.
+**Symptom.** One user deletes the conflict copy. At the same moment the other deletes the opposite
+copy and edits. Only the edit remained; the first user's version was in the history.
 
-**Cause.** Read from the code. The chmod is a substitute, which yields to an edit that rejects its original.
+**Cause.** The edit arrives during the second in which a delete settles. The rejected version was then dead, so the first user's choice
+published nothing. If it did, the colleague's choice replaced that substitute, because it did not look like a rejection of the edit.
 
-**Fix.** The fix for two opposite choices with a chmod each does not cover it.
+**Wrong guess.** The report included a `chmod`, which was blamed. The version also vanished without it.
 
-**Test.** `CopyChangeScenarioTest.choiceWithAChmodSurvivesTheOppositeChoiceAndAnEdit`, an expected failure.
+**Fix.** A choice is published while any other content is live. Its record is marked as a choice, and the rejection of a version
+replaces only its unmarked substitutes. The mark also replaces a guess from the permissions.
+
+**Cost.** Two bytes in the record, and one more record in this race. If users delete different copies of three versions at once, the conflict returns in either order.
+
+**Test.** `CopyChangeScenarioTest`: `copyDeleteSurvives*` and `choiceWithAChmodSurvivesTheOppositeChoiceAndAnEdit`.

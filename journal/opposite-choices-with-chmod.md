@@ -9,6 +9,6 @@ also replaces a chmod of its version.
 
 **Fix:** A substitute counts as the version that it stands in for, both as the chosen main file and as the live copy.
 
-**Cost:** One more record. If the colleague edits instead of the chmod, the choice yields to that edit, and the version that the colleague rejected is only in the history.
+**Cost:** One more record. [Another entry](choice-lost-to-opposite-choice-and-edit.md) covers a colleague who edits instead.
 
 **Test:** `CopyChangeScenarioTest.oppositeChoicesWithAChmodConflictAgain`; the script `opposite_choices_with_chmod_delete_file`.

@@ -8,8 +8,10 @@ import org.jspecify.annotations.Nullable;
  * @param replacedDot set if the version only stands in for that one, because its permissions or a
  *     conflict copy beside it were changed. An edit or delete of that version then replaces this
  *     one too.
+ * @param isChoice whether the change of a conflict copy caused that substitute
  */
-public record KeptSave(String author, long timeMillis, @Nullable Dot replacedDot) {
+public record KeptSave(
+    String author, long timeMillis, @Nullable Dot replacedDot, boolean isChoice) {
   /** Returns whether {@code version} has the content of this save, or keeps it too. */
   public boolean isSaveOf(Version version) {
     return author.equals(version.getSaveAuthor()) && timeMillis == version.getSaveMillis();

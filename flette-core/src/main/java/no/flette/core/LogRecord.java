@@ -50,7 +50,7 @@ public record LogRecord(
 
   /** Returns this delete of a conflict copy, marked as a choice of the version {@code kept}. */
   public LogRecord markChoiceOf(Version kept) {
-    KeptSave save = new KeptSave(kept.getSaveAuthor(), kept.getSaveMillis(), null);
+    KeptSave save = new KeptSave(kept.getSaveAuthor(), kept.getSaveMillis(), null, false);
     Lineage marked =
         Lineage.of(lineage.creationDot(), lineage.writtenPath(), lineage.originalDot(), save);
     return new LogRecord(

@@ -16,6 +16,13 @@ import org.jspecify.annotations.Nullable;
 
 /** Turns local changes into the records of a segment whose context is the folder's knowledge. */
 public final class RecordSealer {
+  /** Why a version {@linkplain KeptSave stands in} for the one that its file showed. */
+  public enum Substitution {
+    NONE,
+    PERMISSIONS,
+    CHOICE
+  }
+
   private final FolderState folder;
   private final DotSet knowledge;
 
@@ -34,19 +41,16 @@ public final class RecordSealer {
    */
   public List<LogRecord> sealEdit(
       String path, @Nullable Item item, DotSet base, @Nullable Version shown, long wallMillis) {
-    return sealEdit(path, item, base, shown, false, wallMillis);
+    return sealEdit(path, item, base, shown, Substitution.NONE, wallMillis);
   }
 
-  /**
-   * The same for a version that, if {@code isSubstitute}, {@linkplain KeptSave stands in} for
-   * {@code shown}.
-   */
+  /** The same for a version that may be a substitute for {@code shown}. */
   public List<LogRecord> sealEdit(
       String path,
       @Nullable Item item,
       DotSet base,
       @Nullable Version shown,
-      boolean isSubstitute,
+      Substitution substitution,
       long wallMillis) {
     Set<FileId> baseIds = listBaseIds(path, base, shown);
     FileId id = baseIds.isEmpty() || changesKind(shown, item) ? null : baseIds.iterator().next();
@@ -79,7 +83,7 @@ public final class RecordSealer {
                 id == null ? null : id.creationDot(),
                 writtenPath,
                 findOriginalDot(file, item, shown),
-                findKeptSave(item, base, shown, isSubstitute)),
+                findKeptSave(item, base, shown, substitution)),
             item,
             Objects.requireNonNullElse(replacedByHome.remove(homePath), base),
             wallMillis));
@@ -253,13 +257,17 @@ public final class RecordSealer {
   }
 
   private static @Nullable KeptSave findKeptSave(
-      @Nullable Item item, DotSet base, @Nullable Version shown, boolean isSubstitute) {
+      @Nullable Item item, DotSet base, @Nullable Version shown, Substitution substitution) {
+    boolean isSubstitute = substitution != Substitution.NONE;
     return shown != null
             && base.containsDot(shown.dot())
             && !(item instanceof Item.Directory)
             && (isUnchanged(item, shown) || (isSubstitute && hasSameContent(item, shown)))
         ? new KeptSave(
-            shown.getSaveAuthor(), shown.getSaveMillis(), isSubstitute ? shown.dot() : null)
+            shown.getSaveAuthor(),
+            shown.getSaveMillis(),
+            isSubstitute ? shown.dot() : null,
+            substitution == Substitution.CHOICE)
         : null;
   }
 

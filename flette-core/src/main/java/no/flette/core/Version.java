@@ -50,6 +50,11 @@ public record Version(
     return replacedDot != null && dots.containsDot(replacedDot);
   }
 
+  /** Returns whether this version is a substitute that keeps one version of a conflict. */
+  public boolean isChoice() {
+    return lineage.keptSave() != null && lineage.keptSave().isChoice();
+  }
+
   /** Returns the file of this version, which is stored or shown at {@code path}. */
   public FileId getFileId(String path) {
     return lineage.getFileId(homePath == null ? path : homePath, dot);

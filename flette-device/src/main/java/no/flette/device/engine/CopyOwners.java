@@ -15,6 +15,7 @@ import no.flette.device.index.FolderIndex;
 import no.flette.device.index.LocalFile;
 import no.flette.device.index.MergedMoves;
 import no.flette.device.publish.Draft;
+import no.flette.device.publish.SubstituteRules;
 import no.flette.device.reconcile.DeleteRules;
 import no.flette.device.reconcile.LocalState;
 import no.flette.device.reconcile.PublishFacts;
@@ -94,6 +95,8 @@ record CopyOwners(EngineState state) {
     String ownerPath = findOwnerPath(copy);
     PathTask owner = state.table().requestRead(ownerPath, task.lane, task.getChange().generation);
     state.table().setRow(owner, getRow(ownerPath).addCopyBase(copy.base()));
+    // The main file now has the choice, which the copy must not repeat after that is published.
+    state.table().setRow(task, copy.withChosenBase(copy.base()));
   }
 
   /**
@@ -217,7 +220,8 @@ record CopyOwners(EngineState state) {
         && !main.base().containsAll(copy.base())
         && (showsLiveVersion(copy.base(), owner)
             || owner.getLive().stream().anyMatch(version -> version.isSubstituteFor(copy.base()))
-            || !showsLiveVersion(main.getOwnBase(), owner));
+            || !showsLiveVersion(main.getOwnBase(), owner)
+            || new SubstituteRules(state.context().index()).hasConflictingVersion(ownerPath, main));
   }
 
   /** A chmod of the main file, which is published first, leaves the choice as it is. */

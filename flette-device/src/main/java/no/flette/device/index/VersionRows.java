@@ -36,6 +36,9 @@ final class VersionRows {
   /** Replaces {@link #LINEAGE} if a kept save follows its fields. */
   private static final int KEPT_LINEAGE = 35;
 
+  /** Replaces {@link #KEPT_LINEAGE} if the kept save is a choice. */
+  private static final int CHOICE_LINEAGE = 36;
+
   // Flags above the kind.
   private static final int IS_OWNER_ONLY = 1 << 2;
   private static final int IS_READ_ONLY = 1 << 3;
@@ -66,7 +69,8 @@ final class VersionRows {
         (permissions.isOwnerOnly() ? IS_OWNER_ONLY : 0)
             | (permissions.isReadOnly() ? IS_READ_ONLY : 0);
     if (!version.lineage().equals(Lineage.NONE) || version.homePath() != null) {
-      row.writeNumber(version.lineage().keptSave() == null ? LINEAGE : KEPT_LINEAGE);
+      KeptSave kept = version.lineage().keptSave();
+      row.writeNumber(kept == null ? LINEAGE : kept.isChoice() ? CHOICE_LINEAGE : KEPT_LINEAGE);
       writeLineage(row, version);
     }
     switch (version.item()) {
@@ -102,7 +106,7 @@ final class VersionRows {
     long rank = timeMillis + row.readSignedNumber();
     var holders = WireTypes.toServerSet(UnsafeByteOperations.unsafeWrap(row.readBytes()));
     int kind = row.readInt();
-    if (kind != LINEAGE && kind != KEPT_LINEAGE) {
+    if (kind != LINEAGE && kind != KEPT_LINEAGE && kind != CHOICE_LINEAGE) {
       return new Version(dot, author, timeMillis, rank, readItem(row, kind), holders);
     }
     Dot creationDot = readOptionalDot(row);
@@ -110,8 +114,12 @@ final class VersionRows {
     Dot originalDot = readOptionalDot(row);
     String homePath = readOptionalPath(row);
     KeptSave keptSave =
-        kind == KEPT_LINEAGE
-            ? new KeptSave(row.readText(), row.readSignedNumber(), readOptionalDot(row))
+        kind != LINEAGE
+            ? new KeptSave(
+                row.readText(),
+                row.readSignedNumber(),
+                readOptionalDot(row),
+                kind == CHOICE_LINEAGE)
             : null;
     Lineage lineage = Lineage.of(creationDot, writtenPath, originalDot, keptSave);
     return new Version(

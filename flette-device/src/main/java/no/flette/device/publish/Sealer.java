@@ -20,6 +20,7 @@ import no.flette.core.Lineage;
 import no.flette.core.LogRecord;
 import no.flette.core.PathKeys;
 import no.flette.core.RecordSealer;
+import no.flette.core.RecordSealer.Substitution;
 import no.flette.core.Segment;
 import no.flette.core.SegmentMerge;
 import no.flette.core.ServerSet;
@@ -55,7 +56,7 @@ public final class Sealer {
   private final Set<String> redundantPaths = new HashSet<>();
   private final Set<String> replacedPaths = new HashSet<>();
   private final Set<String> skippedPaths = new HashSet<>();
-  private final Set<String> substitutedPaths = new HashSet<>();
+  private final Map<String, Substitution> substitutionsByPath = new HashMap<>();
 
   /** The bases of the files that replace copies, and that need no substitute. */
   private final Map<String, DotSet> unchangedBasesByPath = new HashMap<>();
@@ -87,7 +88,7 @@ public final class Sealer {
               edit.item(),
               edit.base(),
               edit.shown(),
-              substitutedPaths.contains(path),
+              substitutionsByPath.getOrDefault(path, Substitution.NONE),
               chooseTime(edit.saveMillis(), edit.shown()))
           .forEach(record ->
               records.add(kept != null && record.isDelete() ? record.markChoiceOf(kept) : record));
@@ -280,7 +281,7 @@ public final class Sealer {
   private void addPermissionChange(Draft draft, LocalFile file) {
     SubstituteRules substitutes = new SubstituteRules(index);
     if (substitutes.hasLiveContent(draft.path(), file)) {
-      substitutedPaths.add(draft.path());
+      substitutionsByPath.put(draft.path(), Substitution.PERMISSIONS);
       addMainEdit(draft, file);
     } else {
       replacedPaths.add(draft.path());
@@ -299,7 +300,7 @@ public final class Sealer {
     SubstituteRules substitutes = new SubstituteRules(index);
     String path = draft.path();
     if (substitutes.needsSubstitute(path, file)) {
-      substitutedPaths.add(path);
+      substitutionsByPath.put(path, Substitution.CHOICE);
       addMainEdit(draft, file);
     } else {
       unchangedBasesByPath.put(path, file.base());

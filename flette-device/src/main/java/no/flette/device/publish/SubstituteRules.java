@@ -20,14 +20,25 @@ import org.jspecify.annotations.Nullable;
  * each removed only the other's version, none would remain, so the change of a conflict copy
  * publishes the main file again. That is no edit, and must neither revive nor conflict.
  */
-record SubstituteRules(FolderIndex index) {
+public record SubstituteRules(FolderIndex index) {
+  /**
+   * Returns whether a live file or link differs from the main {@code file}. Its author may have
+   * edited a rejected version, and may still delete the copy of the chosen one.
+   */
+  public boolean hasConflictingVersion(String path, LocalFile file) {
+    return listLiveVersions(path, file).stream()
+        .map(Version::item)
+        .anyMatch(item -> !(item instanceof Item.Directory) && !file.snapshot().hasContentOf(item));
+  }
+
   /** Returns whether {@code file}, which {@link LocalFile#replacesCopies}, needs a substitute. */
   boolean needsSubstitute(String path, LocalFile file) {
     List<Version> live = listLiveVersions(path, file);
     if (index.getEntry(path).hasGap()) {
       return true;
     } else if (isLive(live, file.getOwnBase())) {
-      return isLive(live, file.base().computeDifference(file.getOwnBase()));
+      return isLive(live, file.base().computeDifference(file.getOwnBase()))
+          || hasConflictingVersion(path, file);
     }
     // Unless a removed version is still live beside another, a colleague may have chosen otherwise.
     long removedCount = getLiveCopyDots(path, file).countDots();
@@ -68,8 +79,11 @@ record SubstituteRules(FolderIndex index) {
         base = base.computeUnion(DotSet.of(version.dot()));
       }
     }
-    // The substitute of a rejected version stays if its author has rejected this one.
-    return addSubstitutes(base, live, isLive(live, ownDots) ? file.base() : ownDots);
+    // A colleague's choice of a rejected version stays, because it may have rejected this one.
+    return addSubstitutes(
+        addSubstitutes(base, live, ownDots),
+        removeChoices(live),
+        isLive(live, ownDots) ? file.base() : ownDots);
   }
 
   /**
@@ -103,17 +117,8 @@ record SubstituteRules(FolderIndex index) {
    * choice.
    */
   DotSet getDeleteBase(String ownerPath, LocalFile file, DotSet shownDots) {
-    Version shown = file.version();
-    // A substitute with other permissions is the result of a chmod, and no choice.
     DotSet base =
-        addSubstitutes(
-            shownDots,
-            listLiveVersions(ownerPath, file).stream()
-                .filter(version ->
-                    shown != null
-                        && !version.item().permissions().equals(shown.item().permissions()))
-                .toList(),
-            shownDots);
+        addSubstitutes(shownDots, removeChoices(listLiveVersions(ownerPath, file)), shownDots);
     Entry owner = index.getEntry(ownerPath);
     LocalFile main = owner.getMain();
     if (main == null || (owner.copyPaths().isEmpty() && !main.isUnpublished())) {
@@ -156,6 +161,10 @@ record SubstituteRules(FolderIndex index) {
                 .filter(version -> version.isSubstituteFor(dots))
                 .map(Version::dot)
                 .toList()));
+  }
+
+  private static List<Version> removeChoices(List<Version> versions) {
+    return versions.stream().filter(version -> !version.isChoice()).toList();
   }
 
   private static boolean isLive(List<Version> live, DotSet dots) {

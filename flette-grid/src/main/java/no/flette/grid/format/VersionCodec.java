@@ -63,7 +63,8 @@ public final class VersionCodec {
       if (kept.replacedDot() != null) {
         proto
             .setSubstitutedReplicaId(kept.replacedDot().replicaId())
-            .setSubstitutedCounter(kept.replacedDot().counter());
+            .setSubstitutedCounter(kept.replacedDot().counter())
+            .setIsChoice(kept.isChoice());
       }
     }
     return proto.setWrittenPath(lineage.getWrittenPath("")).build();
@@ -123,7 +124,8 @@ public final class VersionCodec {
         proto.getKeptTimeMillis(),
         proto.getSubstitutedCounter() == 0
             ? null
-            : WireTypes.toDot(proto.getSubstitutedReplicaId(), proto.getSubstitutedCounter()));
+            : WireTypes.toDot(proto.getSubstitutedReplicaId(), proto.getSubstitutedCounter()),
+        proto.getSubstitutedCounter() != 0 && proto.getIsChoice());
   }
 
   public static Item fromProto(ItemProto proto) throws FormatException {

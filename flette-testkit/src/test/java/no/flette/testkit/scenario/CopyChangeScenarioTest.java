@@ -10,7 +10,6 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import no.flette.core.Permissions;
 import no.flette.grid.proto.Frame;
 import no.flette.simulation.SimulatedDisk;
-import no.flette.testkit.ExpectedFailure;
 import no.flette.testkit.simulator.SimulatedDevice;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -154,8 +153,56 @@ class CopyChangeScenarioTest extends BaseHistoryScenarioTest {
     assertThat(alpha.readText(PATH)).isEqualTo("from alpha");
   }
 
+  @ParameterizedTest
+  @CsvSource({"0, 0", "0, 500", "500, 0", "300, 600", "0, -500", "200, -900"})
+  void copyDeleteSurvivesTheOppositeChoiceAndAnEdit(int editMillis, int choiceMillis)
+      throws IOException {
+    for (int millis = -900; millis <= 600; millis += 100) {
+      if (millis == 0) {
+        alpha.getDisk().deleteFile(findPath(alpha, "from beta"));
+      }
+      if (millis == choiceMillis) {
+        beta.getDisk().deleteFile(findPath(beta, "from alpha"));
+      }
+      if (millis == editMillis) {
+        beta.writeText(PATH, "edit");
+      }
+      cluster.getWorld().runFor(Duration.ofMillis(100));
+    }
+    syncAfterDelay();
+
+    assertConflictEverywhere(PATH, "from alpha", "edit");
+  }
+
   @Test
-  @ExpectedFailure(messagePart = "the contents after both choices")
+  void copyDeleteSurvivesAnEditAndAnOfflineResolution() throws IOException {
+    setPaused(alpha, true);
+    alpha.getDisk().deleteFile(findPath(alpha, "from beta"));
+    beta.writeText(PATH, "edit");
+    beta.awaitAcknowledged();
+    setPaused(beta, true);
+    resolveConflict(beta, PATH, PATH);
+    setPaused(alpha, false);
+    runFor(5);
+    setPaused(beta, false);
+    syncAfterDelay();
+
+    assertConflictEverywhere(PATH, "from alpha", "edit");
+  }
+
+  @Test
+  void offlineResolutionReplacesAChmodOfTheRejectedVersion() throws IOException {
+    setPaused(beta, true);
+    resolveConflict(beta, PATH, PATH);
+    alpha.getDisk().setPermissions(PATH, Permissions.of(Permissions.EXECUTABLE));
+    runFor(5);
+    setPaused(beta, false);
+    syncAfterDelay();
+
+    assertEverywhere(Map.of(PATH, "from beta"));
+  }
+
+  @Test
   void choiceWithAChmodSurvivesTheOppositeChoiceAndAnEdit() throws IOException {
     alpha.getDisk().deleteFile(findPath(alpha, "from beta"));
     alpha.getDisk().setPermissions(PATH, Permissions.of(Permissions.OWNER_ONLY));
