@@ -54,6 +54,7 @@ final class PublicationMonitor implements SimulatedNetwork.FrameObserver {
   private final Set<FileId> directoryIds = new HashSet<>();
   private final Map<PublishedMove, Long> sealSequencesByMove = new HashMap<>();
   private final Set<Substitute> substitutes = new HashSet<>();
+  private final Set<Map.Entry<String, FileId>> fileAuthors = new HashSet<>();
   private final Set<StoredShare> storedShares = new HashSet<>();
   private final Map<String, Long> publishedBytesByPath = new HashMap<>();
   private final Map<Integer, FolderKeys> keysByEpoch = new HashMap<>();
@@ -128,29 +129,28 @@ final class PublicationMonitor implements SimulatedNetwork.FrameObserver {
         } else if (record.isDelete() == isDelete) {
           FileId fileId = record.lineage().getFileId(record.path(), segment.getDot(index));
           checkRecord(prepared, record, fileId);
-          recordSubstitute(prepared.author(), record, fileId, segment.getDot(index));
+          recordSubstitute(record, fileId, segment.getDot(index));
         }
       }
     }
   }
 
-  private void recordSubstitute(Workstation author, LogRecord record, FileId fileId, Dot dot) {
+  private void recordSubstitute(LogRecord record, FileId fileId, Dot dot) {
     KeptSave kept = record.lineage().keptSave();
     if (!record.isDelete()
         && (record.lineage().originalDot() != null
             || (kept != null && kept.replacedDot() != null))) {
-      context.workstations.stream()
-          .filter(other -> other.device.getDeviceName().equals(author.device.getDeviceName()))
-          .forEach(holder -> substitutes.add(new Substitute(holder, fileId, dot)));
+      context.workstations.forEach(holder -> substitutes.add(new Substitute(holder, fileId, dot)));
     }
   }
 
   /**
-   * Returns whether {@code delete} keeps another version in place of its author's own substitute. A
-   * device does that by itself, once, when a concurrent edit of the original arrives.
+   * Returns whether {@code delete} keeps another version in place of a substitute. An author of the
+   * file does that by itself, once, after a concurrent edit of the original.
    */
   private boolean tryWithdrawSubstitute(Workstation author, LogRecord delete, FileId fileId) {
     return delete.lineage().keptSave() != null
+        && fileAuthors.contains(Map.entry(author.device.getDeviceName(), fileId))
         && substitutes.removeIf(substitute ->
             substitute.holder().equals(author)
                 && substitute.fileId().equals(fileId)
@@ -203,6 +203,7 @@ final class PublicationMonitor implements SimulatedNetwork.FrameObserver {
           sealSequencesByMove.put(new PublishedMove(author, fileId, path), segment.sequence());
       oracle.checkMove(path, move.depth(), Objects.requireNonNullElse(previousSequence, 0L));
     } else if (item instanceof Item.File || item instanceof Item.Symlink) {
+      fileAuthors.add(Map.entry(author.device.getDeviceName(), fileId));
       if (record.lineage().originalDot() == null) {
         oracle.checkEdit(path, contentIds);
       } else {
