@@ -10,17 +10,17 @@
 
 **Cause:** The merged state does not name an edit's base, so it cannot tell an edit of the kept version from one of the rejected version.
 
-**Fix:** The records can tell, just before they are merged. In case 1 the substitute's author deletes it (`ObsoleteSubstitutes`). In case 2 the
+**Fix:** The records can tell. In case 1 the authors of both versions search the history, and delete the substitute (`ObsoleteSubstitutes`, `EditedOriginals`). In case 2 the
 colleague's choice ends the pending one (`ConcurrentChoices`). In case 3 an edit replaces every substitute of the same save.
 
 **Failed attempt:** The first fix took any edit that left a sibling, or had other permissions, for one of the original. An independent tester (a model) showed
-that it deleted a kept version beside a third one. The device now remembers the siblings of its substitutes (`SubstituteSiblings`), and the edit must leave them all.
+that it deleted a kept version beside a third one. The second remembered the siblings of each substitute and examined the edit's record before its merge.
+The conflict then stayed after a restart, a lost index or a return through a checkpoint, and while the substitute's author was away.
 
 **Rejected:** Naming the parent in each version costs 11 bytes per edit, and fails at the second edit.
 
-**Cost:** One index lookup per merged edit. In case 1 the conflict is visible until that delete arrives, and the history lists the delete. The conflict stays if the
-device returns through a checkpoint, or restarts between a substitute's seal and that delete, because the siblings are only in memory. That loses nothing.
-Expected failures: `editReplacesASubstituteThatWasSealedButNotSent` and `editReplacesAPermissionChangeThatWasSealedButNotSent`.
+**Cost:** One pass over the conflicts per second with merges, and one search of the history per run for each conflict between a substitute and an edit, which a sync wait includes.
+In case 1 the conflict is visible for 1 to 4 s, and the history lists the delete. Both versions stay if neither author runs again within the retention period.
 
 **Not a bug:** If both authors delete their own main file, no version remains. Each delete removes a version that its user had seen (P4), and neither changes a copy.
 

@@ -55,6 +55,24 @@ public record Version(
     return lineage.keptSave() != null && lineage.keptSave().isChoice();
   }
 
+  /** Returns the dot that this substitute or republication repeats; null for other versions. */
+  public @Nullable Dot findRepeatedDot() {
+    return lineage.originalDot() != null || lineage.keptSave() == null
+        ? lineage.originalDot()
+        : lineage.keptSave().replacedDot();
+  }
+
+  /** Returns whether this version is a file or link that keeps no earlier save. */
+  public boolean isEdit() {
+    return (item instanceof Item.File || item instanceof Item.Symlink)
+        && lineage.keptSave() == null
+        && lineage.originalDot() == null;
+  }
+
+  public boolean hasContentOf(Version other) {
+    return Projection.getContentKey(item).equals(Projection.getContentKey(other.item));
+  }
+
   /** Returns the file of this version, which is stored or shown at {@code path}. */
   public FileId getFileId(String path) {
     return lineage.getFileId(homePath == null ? path : homePath, dot);

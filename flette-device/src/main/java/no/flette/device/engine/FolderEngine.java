@@ -49,6 +49,7 @@ public final class FolderEngine {
   private final RenameDetector renames;
   private final FollowUps followUps;
   private final Republisher republisher;
+  private final ObsoleteSubstitutes obsoleteSubstitutes;
   private final IgnoredTrees ignoredTrees;
 
   public FolderEngine(
@@ -69,6 +70,8 @@ public final class FolderEngine {
             state, new RowMover(state, runner.getMovePublisher()), runner::interruptTransfers);
     this.republisher =
         new Republisher(context, search, runner.getMovePublisher().getVersionPublisher());
+    this.obsoleteSubstitutes =
+        new ObsoleteSubstitutes(context, search, runner.getMovePublisher().getVersionPublisher());
     this.followUps = new FollowUps(context, runner.getMovePublisher(), republisher);
   }
 
@@ -81,8 +84,8 @@ public final class FolderEngine {
     state.outbox().resendCommits();
     renames.resumeMoves();
     runner.getMovePublisher().resumePublishing(Generations.OLDEST);
-    index.setKnowledgeObserver(followUps::requestCheck);
-    followUps.requestCheck();
+    index.setKnowledgeObserver(this::requestMergeChecks);
+    requestMergeChecks();
     state
         .spool()
         .listPaths()
@@ -134,9 +137,12 @@ public final class FolderEngine {
     return state.retainedFiles().queueSaves();
   }
 
-  /** Completes when the merged moves have their versions, or else with the paths that lack one. */
+  /**
+   * Completes when the obsolete substitutes are deleted and the merged moves have their versions,
+   * or else with the paths that lack one.
+   */
   public CompletableFuture<List<BlockedPath>> republishMovedVersions() {
-    return republisher.awaitRepublication();
+    return obsoleteSubstitutes.runCheck().thenCompose(_ -> republisher.awaitRepublication());
   }
 
   /** Completes when the files that show {@code dots} are uploaded and acknowledged again. */
@@ -381,8 +387,6 @@ public final class FolderEngine {
   public void observeSuccessors(CommittedSegment committed) {
     if (!index.getKnowledge().containsAll(committed.segment().getDots())) {
       new ConcurrentChoices(table, index).observeSegment(committed);
-      new ObsoleteSubstitutes(context, runner.getMovePublisher().getVersionPublisher())
-          .observeSegment(committed);
       runner.getMovePublisher().followLegacyEdits(committed.segment());
     }
   }
@@ -462,7 +466,7 @@ public final class FolderEngine {
           runner.getMovePublisher().resumePublishing(context.getGeneration());
         });
     runner.getMovePublisher().resumePublishing(context.getGeneration());
-    followUps.requestCheck();
+    requestMergeChecks();
     boolean canWrite = context.log().findWriteProblem().isEmpty();
     retryTasks(task ->
         task.change != null
@@ -485,6 +489,11 @@ public final class FolderEngine {
             .toList()) {
       table.requestInstall(task.path, task.lane, task.installGeneration);
     }
+  }
+
+  private void requestMergeChecks() {
+    followUps.requestCheck();
+    obsoleteSubstitutes.requestCheck();
   }
 
   private void countChange(PathTask task, @Nullable LocalFile file, @Nullable FileStat stat) {

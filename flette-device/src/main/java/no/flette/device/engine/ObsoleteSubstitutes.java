@@ -1,122 +1,171 @@
 package no.flette.device.engine;
 
+import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
-import no.flette.core.CommittedSegment;
-import no.flette.core.Dot;
+import java.util.concurrent.CompletableFuture;
 import no.flette.core.DotSet;
 import no.flette.core.FileId;
 import no.flette.core.FileState;
-import no.flette.core.Item;
-import no.flette.core.Lineage;
 import no.flette.core.LogRecord;
 import no.flette.core.RecordSealer;
-import no.flette.core.SegmentMerge;
 import no.flette.core.Version;
-import no.flette.device.index.Snapshot;
-import no.flette.device.work.Backoff;
+import no.flette.device.index.Counter;
+import no.flette.device.index.FolderIndex;
+import no.flette.device.index.PathSet;
 import no.flette.device.work.FolderContext;
-import no.flette.platform.Scheduler;
-import org.jspecify.annotations.Nullable;
+import no.flette.grid.history.EditedOriginals;
+import no.flette.grid.history.LogSearch;
+import no.flette.platform.RetryTimer;
 
 /**
- * Deletes this device's substitutes and republications when a concurrent edit of their original
- * arrives (P2). An edit replaces only those that it has merged. The merged state does not name an
- * edit's base, so only a device that has the substitute before the edit's record can tell.
+ * Deletes the substitutes and republications that conflict with a concurrent edit of their original
+ * (P2), because an edit replaces only those that it has merged. The authors of both versions do so.
  */
-record ObsoleteSubstitutes(FolderContext context, VersionPublisher publisher) {
-  /** Call before {@code committed} is merged. */
-  void observeSegment(CommittedSegment committed) {
-    for (LogRecord record : committed.segment().records()) {
-      Dot creationDot = record.lineage().creationDot();
-      FileState file =
-          creationDot != null && isEdit(record.item(), record.lineage())
-              ? context.index().findFile(new FileId(record.path(), creationDot))
-              : null;
-      for (Version version : file == null ? List.<Version>of() : file.listContentVersions()) {
-        if (file != null
-            && version.author().equals(context.deviceName())
-            && isObsolete(version, file, record, committed)) {
-          context.getScheduler().execute(() -> deleteVersion(file.id(), version.dot(), 0));
-        }
-      }
+final class ObsoleteSubstitutes {
+  private static final RetryTimer.Delays CHECK_DELAYS =
+      new RetryTimer.Delays(Duration.ofSeconds(1), Duration.ofMinutes(1));
+
+  /** The editor leaves this time to the substitute's author, so that the history has one delete. */
+  private static final Duration EDITOR_DELAY = Duration.ofSeconds(3);
+
+  private static final int MAX_SEARCHED_FILE_COUNT = 1024;
+
+  private final FolderContext context;
+  private final FolderIndex index;
+  private final LogSearch search;
+  private final VersionPublisher publisher;
+  private CompletableFuture<Void> lastCheck = CompletableFuture.completedFuture(null);
+  private boolean isScheduled;
+  private int failureCount;
+
+  /** The versions that a search of this run has found to be in a real conflict. */
+  private DotSet examinedDots = DotSet.EMPTY;
+
+  ObsoleteSubstitutes(FolderContext context, LogSearch search, VersionPublisher publisher) {
+    this.context = context;
+    this.index = context.index();
+    this.search = search;
+    this.publisher = publisher;
+  }
+
+  /** Reports a change of the merged state or of the connectivity. */
+  void requestCheck() {
+    if (!isScheduled) {
+      isScheduled = true;
+      context
+          .getScheduler()
+          .observeFuture(
+              lastCheck,
+              _ ->
+                  context
+                      .getScheduler()
+                      .scheduleTask(
+                          CHECK_DELAYS.getDelay(failureCount),
+                          () -> {
+                            isScheduled = false;
+                            context.getScheduler().observeFuture(runCheck(), _ -> {});
+                          }));
     }
   }
 
-  private boolean isObsolete(
-      Version version, FileState file, LogRecord edit, CommittedSegment committed) {
-    Lineage lineage = version.lineage();
-    Dot originalDot =
-        lineage.originalDot() != null || lineage.keptSave() == null
-            ? lineage.originalDot()
-            : lineage.keptSave().replacedDot();
-    if (originalDot == null || committed.segment().context().containsDot(version.dot())) {
-      return false;
+  /** Completes after one attempt for the present conflicts. A failed one is repeated later. */
+  CompletableFuture<Void> runCheck() {
+    if (index.getCount(Counter.CONFLICTS) == 0) {
+      return CompletableFuture.completedFuture(null);
     }
-    SegmentMerge merge = new SegmentMerge(committed, context.index().getKnowledge());
-    // An edit that has also replaced one of the siblings may belong to the opposite choice.
-    DotSet siblings =
-        lineage.originalDot() != null
-            ? DotSet.EMPTY
-            : publisher.seals().getSubstituteSiblings().findSiblings(version.dot());
-    boolean mayRejectOriginal =
-        siblings == null
-            || !edit.colocated().containsAll(siblings.intersect(committed.segment().context()));
-    return merge.isReplacedBy(originalDot, edit)
-        && !mayRejectOriginal
-        && file.listContentVersions().stream()
-            .filter(other -> merge.isReplacedBy(other.dot(), edit))
-            .allMatch(
-                other -> Snapshot.getHash(other.item()).equals(Snapshot.getHash(version.item())));
+    lastCheck =
+        FolderContext.recoverFromFailure(
+            lastCheck.thenCompose(_ -> listUnexaminedFiles()).thenCompose(this::examineFiles),
+            _ -> {
+              failureCount++;
+              requestCheck();
+            });
+    return lastCheck.copy();
   }
 
-  /** If the daemon stops first, the conflict remains. */
-  private void deleteVersion(FileId id, Dot dot, int failureCount) {
-    FileState file = context.index().findFile(id);
-    if (file == null || !file.getDots().containsDot(dot)) {
-      return;
-    }
-    Scheduler scheduler = context.getScheduler();
-    Runnable scheduleRetry =
-        () ->
-            scheduler.scheduleTask(
-                Backoff.getDelay(failureCount), () -> deleteVersion(id, dot, failureCount + 1));
-    if (context.log().findWriteProblem().isPresent() || file.findUnpublishedLocation() != null) {
-      scheduleRetry.run();
-    } else {
-      scheduler.observeFuture(
-          publisher.publishRecords(null, () -> sealDelete(id, dot)),
-          _ -> {},
-          _ -> scheduleRetry.run());
-    }
+  private CompletableFuture<List<FileState>> listUnexaminedFiles() {
+    List<FileState> files = new ArrayList<>();
+    return FollowUps.visitPaths(
+            context,
+            PathSet.CONFLICTS,
+            path -> {
+              index.listFiles(path).stream().filter(this::needsSearch).forEach(files::add);
+              return files.size() < MAX_SEARCHED_FILE_COUNT;
+            })
+        .thenApply(_ -> files);
   }
 
-  /** The delete is a choice of the edit, so that no rename brings the version back. */
-  private List<LogRecord> sealDelete(FileId id, Dot dot) {
-    FileState file = context.index().findFile(id);
+  private boolean needsSearch(FileState file) {
+    List<Version> live = file.listContentVersions();
+    return file.findUnpublishedLocation() == null
+        && live.stream().anyMatch(version -> version.findRepeatedDot() != null)
+        && live.stream().anyMatch(Version::isEdit)
+        && live.stream().anyMatch(this::isOwnVersion)
+        && !live.stream().map(Version::dot).allMatch(examinedDots::containsDot);
+  }
+
+  private CompletableFuture<Void> examineFiles(List<FileState> files) {
+    if (files.isEmpty() || context.log().findWriteProblem().isPresent()) {
+      return CompletableFuture.completedFuture(null);
+    }
+    return EditedOriginals.findObsoleteDots(search, files)
+        .thenCompose(obsoleteDots -> {
+          examinedDots =
+              files.stream()
+                  .map(FileState::getDots)
+                  .reduce(examinedDots, DotSet::computeUnion)
+                  .computeDifference(obsoleteDots);
+          return obsoleteDots.isEmpty()
+              ? CompletableFuture.completedFuture(null)
+              : deleteVersions(files, obsoleteDots);
+        })
+        .thenRun(() -> {
+          failureCount = 0;
+          requestCheck();
+        });
+  }
+
+  private CompletableFuture<Void> deleteVersions(List<FileState> files, DotSet dots) {
+    boolean isAuthor =
+        files.stream()
+            .flatMap(file -> file.versions().stream())
+            .anyMatch(version -> dots.containsDot(version.dot()) && isOwnVersion(version));
+    CompletableFuture<Void> due = new CompletableFuture<>();
+    context
+        .getScheduler()
+        .scheduleTask(isAuthor ? Duration.ZERO : EDITOR_DELAY, () -> due.complete(null));
+    // The unmerged log may have a user's delete of the edit, after which the substitute must stay.
+    return due.thenCompose(_ -> context.log().awaitPartialBarrier())
+        .thenCompose(_ ->
+            publisher.publishRecords(
+                null,
+                () ->
+                    files.stream().flatMap(file -> sealDelete(file.id(), dots).stream()).toList()));
+  }
+
+  /** The delete is a choice of the edit, so that no rename brings the versions back. */
+  private List<LogRecord> sealDelete(FileId id, DotSet dots) {
+    FileState file = index.findFile(id);
     if (file == null || file.findUnpublishedLocation() != null) {
       return List.of();
     }
     List<Version> live = file.listContentVersions();
     Version obsolete =
-        live.stream().filter(version -> version.dot().equals(dot)).findAny().orElse(null);
-    Version edit =
-        live.stream()
-            .filter(version -> isEdit(version.item(), version.lineage()))
-            .findAny()
-            .orElse(null);
+        live.stream().filter(version -> dots.containsDot(version.dot())).findAny().orElse(null);
+    Version edit = live.stream().filter(Version::isEdit).findAny().orElse(null);
     if (obsolete == null || edit == null) {
       return List.of();
     }
     long wallMillis = context.environment().clock().getWallMillis();
-    return new RecordSealer(context.index())
-        .sealEdit(file.getPath(), null, DotSet.of(dot), obsolete, wallMillis).stream()
+    return new RecordSealer(index)
+            .sealEdit(file.getPath(), null, dots.intersect(file.getDots()), obsolete, wallMillis)
+            .stream()
             .map(record -> record.isDelete() ? record.markChoiceOf(edit) : record)
             .toList();
   }
 
-  private static boolean isEdit(@Nullable Item item, Lineage lineage) {
-    return (item instanceof Item.File || item instanceof Item.Symlink)
-        && lineage.keptSave() == null
-        && lineage.originalDot() == null;
+  private boolean isOwnVersion(Version version) {
+    return version.author().equals(context.deviceName());
   }
 }

@@ -38,7 +38,6 @@ final class SealSteps {
   private final FolderContext context;
   private final FolderIndex index;
   private final PathTable table;
-  private final SubstituteSiblings substituteSiblings = new SubstituteSiblings();
   private final LaneQueue interactive = new LaneQueue(Lane.INTERACTIVE, Duration.ZERO);
   private final LaneQueue bulk = new LaneQueue(Lane.BULK, BULK_LINGER);
 
@@ -47,10 +46,6 @@ final class SealSteps {
     this.context = state.context();
     this.index = context.index();
     this.table = state.table();
-  }
-
-  SubstituteSiblings getSubstituteSiblings() {
-    return substituteSiblings;
   }
 
   void addChange(PathTask task) {
@@ -156,7 +151,6 @@ final class SealSteps {
     SegmentMerge merge = new SegmentMerge(committed, index.getKnowledge());
 
     List<String> mergedPaths = new ArrayList<>();
-    substituteSiblings.addSegment(committed.segment(), index);
     index.mergeSegment(committed, mergedPaths::add);
     long generation =
         drafts.stream()

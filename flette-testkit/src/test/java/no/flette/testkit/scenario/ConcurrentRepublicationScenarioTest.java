@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
@@ -12,7 +13,8 @@ import no.flette.core.Permissions;
 import no.flette.grid.proto.Frame;
 import no.flette.grid.proto.PutCommit;
 import no.flette.grid.proto.Request;
-import no.flette.testkit.ExpectedFailure;
+import no.flette.simulation.FileSystemProfile;
+import no.flette.testkit.simulator.SimulatedCluster;
 import no.flette.testkit.simulator.SimulatedDevice;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -24,7 +26,6 @@ class ConcurrentRepublicationScenarioTest extends BaseScenarioTest {
   private static final String FALSE_CONFLICT = "versions beside the edit";
 
   @Test
-  @ExpectedFailure(messagePart = FALSE_CONFLICT)
   void editReplacesASubstituteThatWasSealedButNotSent() throws IOException {
     createConflict(PATH);
     runFor(5);
@@ -90,7 +91,70 @@ class ConcurrentRepublicationScenarioTest extends BaseScenarioTest {
   }
 
   @Test
-  @ExpectedFailure(messagePart = FALSE_CONFLICT)
+  void substituteThatWasSealedButNotSentYieldsToTheSameChoiceAndAnEdit() throws IOException {
+    createConflict(PATH);
+    runFor(5);
+    alpha.getDisk().deleteFile(findPath(alpha, "from beta"));
+    crashAtCommit(alpha, 1);
+    resolveConflict(gamma, PATH, findPath(gamma, "from alpha"));
+    runFor(5);
+
+    editAndRestart();
+  }
+
+  @Test
+  void choiceOfARestoredOriginalSurvivesTheEditThatItRejects() throws IOException {
+    createConflict(PATH);
+    runFor(5);
+    String keptText = gamma.readText(PATH);
+    setPaused(alpha, true);
+    resolveConflict(alpha, PATH, findPath(alpha, keptText));
+    gamma.writeText(PATH, "first edit");
+    gamma.awaitAcknowledged();
+    setPaused(alpha, false);
+    syncAfterDelay();
+    alpha.getDisk().deleteFile(findPath(alpha, "first edit"));
+    gamma.writeText(PATH, "edit");
+    syncAfterDelay();
+
+    assertConflictEverywhere(PATH, keptText, "edit");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void delayedEditReplacesThePermissionChangeOfAnAbsentDevice(boolean isWiped) throws IOException {
+    writeAndSync(alpha, PATH, "original");
+    runFor(5);
+    gamma.writeText(PATH, "first edit");
+    crashAtCommit(gamma, 1);
+    alpha.getDisk().setPermissions(PATH, Permissions.of(Permissions.EXECUTABLE));
+    alpha.awaitAcknowledged();
+    alpha.getNode().crashNode();
+    if (isWiped) {
+      alpha.getNode().wipeDisks();
+    }
+    gamma.startProcess();
+    runFor(30);
+    assertThat(beta.readAllTexts().values()).as(FALSE_CONFLICT).containsExactly("first edit");
+
+    editAndRestart();
+  }
+
+  @Test
+  void editReplacesAPermissionChangeWhoseAuthorReturnsAfterTheRetention() throws IOException {
+    startCluster(
+        new SimulatedCluster(1, SERVER_COUNT, 3, Duration.ofSeconds(8)), FileSystemProfile.LINUX);
+    writeAndSync(alpha, PATH, "original");
+    runFor(5);
+    alpha.getDisk().setPermissions(PATH, Permissions.of(Permissions.EXECUTABLE));
+    crashAtCommit(alpha, 1);
+    gamma.writeText(PATH, "first edit");
+    runFor(90);
+
+    editAndRestart();
+  }
+
+  @Test
   void editReplacesAPermissionChangeThatWasSealedButNotSent() throws IOException {
     writeAndSync(alpha, PATH, "original");
     runFor(5);
