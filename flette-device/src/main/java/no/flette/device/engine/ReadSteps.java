@@ -121,7 +121,7 @@ final class ReadSteps {
       return new Read(
           task,
           spooled,
-          new CaptureReader.Request(spooled.spoolPath(), null, null, false, true, null));
+          new CaptureReader.Request(spooled.spoolPath(), null, null, null, false, true, null));
     }
     return new Read(
         task,
@@ -132,6 +132,7 @@ final class ReadSteps {
             change.renamedFrom == null || change.isReuseDisabled
                 ? null
                 : change.renamedFrom.file().snapshot(),
+            state.spool().findDelayedSnapshot(task.path),
             facts.getRebuildPhase() == RebuildPhase.HASHING
                 || facts.getLocalState() instanceof LocalState.Unmatched
                 || state.restoreDetector().needsHash(task.path),
@@ -145,14 +146,17 @@ final class ReadSteps {
 
   private void recordResult(Read read, DiskState result) {
     PathTask task = read.task();
+    if (read.spooled() == null
+        && result instanceof DiskState.Present present
+        && present.isDirectory()) {
+      // The check separates a directory only from the saves that are queued by then.
+      queueIfOverwritten(task, result);
+    }
     DiskState checked = checkResult(read, result);
     LocalFile file = read.request().local();
     if (read.spooled() == null) {
       state.restoreDetector().observeState(task, read.request().local(), checked);
-      // The copy of a renamed file must follow it. A read after the suspension decides otherwise.
-      if (!state.suspensions().containsPath(task.path)) {
-        state.spool().queueIfOverwritten(task.path, checked);
-      }
+      queueIfOverwritten(task, checked);
     }
     if (checked instanceof DiskState.Present present) {
       state.loadedDocuments().observeCapture(task, present);
@@ -165,6 +169,13 @@ final class ReadSteps {
     }
     task.getChange().setResult(checked, context.getMonotonicNanos());
     state.getRenamePairs().observeState(task, checked);
+  }
+
+  private void queueIfOverwritten(PathTask task, DiskState result) {
+    // The copy of a renamed file must follow it. A read after the suspension decides otherwise.
+    if (!state.suspensions().containsPath(task.path)) {
+      state.spool().queueIfOverwritten(task.path, result);
+    }
   }
 
   /** Returns {@code result}, or a state that repeats the read. */

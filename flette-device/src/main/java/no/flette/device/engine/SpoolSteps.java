@@ -112,7 +112,8 @@ final class SpoolSteps {
                 && !state.suspensions().containsPath(task.path);
     String diskPath = context.index().getDiskPath(task.path, change.diskName);
     CaptureReader.Request request =
-        new CaptureReader.Request(diskPath, null, null, false, false, null);
+        new CaptureReader.Request(
+            diskPath, null, null, state.spool().findDelayedSnapshot(task.path), false, false, null);
     PathFilter filter = context.filter();
     return context
         .getScheduler()

@@ -371,6 +371,14 @@ final class StepRunner {
     if (task.change != null && wait.condition() != WaitCondition.SETTLING) {
       task.change.unsettledSinceNanos = null;
     }
+    if (task.change != null
+        && task.change.getState() instanceof DiskState.Present
+        && wait.condition() == WaitCondition.SETTLING
+        && state.spool().findOldestRemoval(task.path) != null) {
+      // The rules have decided not to spool this save, so it must not keep the delete from its
+      // read.
+      task.change.hasUnreadSave = false;
+    }
     boolean isRetry = task.change == null && wait.timeout() != null && wait.paths().isEmpty();
     task.install.isFailureFresh &= !isRetry;
 

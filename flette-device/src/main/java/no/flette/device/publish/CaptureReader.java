@@ -42,6 +42,7 @@ public final class CaptureReader {
    *
    * @param local what the index has for the path
    * @param renamed the file under its previous name, if the grid has that content
+   * @param delayed the save of which the spool has a delayed copy
    * @param needsHash whether the index is being rebuilt, so that even a large file must be hashed
    * @param ignoresWriters whether to read a file that is still being written
    * @param quietStat a state in which the file may be read although it is open for writing
@@ -50,6 +51,7 @@ public final class CaptureReader {
       String diskPath,
       @Nullable LocalFile local,
       @Nullable Snapshot renamed,
+      @Nullable Snapshot delayed,
       boolean needsHash,
       boolean ignoresWriters,
       @Nullable FileStat quietStat) {}
@@ -207,7 +209,10 @@ public final class CaptureReader {
     if (!mayHaveWriters && fileSystem.isOpenForWriting(request.diskPath())) {
       return new DiskState.OpenForWriting(stat);
     }
-    if (isLarge && !request.needsHash() && !mayBeUnchanged(request.local(), stat)) {
+    if (isLarge
+        && !request.needsHash()
+        && !mayBeUnchanged(request.local(), stat)
+        && !isAmbiguous(request.delayed(), stat)) {
       return new DiskState.Present(stat, null, isRacy, null);
     }
     if (!isLarge && stat.size() > remainingBytes) {
@@ -228,6 +233,13 @@ public final class CaptureReader {
       remainingBytes -= bytes == null ? 0 : bytes.length;
       return new DiskState.Present(stat, hash, isRacy, bytes);
     }
+  }
+
+  /** Returns whether only the content tells if the file with {@code stat} is still {@code save}. */
+  private static boolean isAmbiguous(@Nullable Snapshot save, FileStat stat) {
+    return save != null
+        && save.hasSizeAndTimeOf(stat)
+        && (stat.changeNanos() == 0 || !save.matchesStat(stat));
   }
 
   private static boolean mayBeUnchanged(@Nullable LocalFile local, FileStat stat) {

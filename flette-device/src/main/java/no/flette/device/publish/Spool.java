@@ -111,18 +111,7 @@ public final class Spool {
       dequeueFile(save);
       context.index().getJournal().removeSpooled(save);
       // A save that has moved here can be older than the delete of the path's previous file.
-      SpooledFile detached =
-          new SpooledFile(
-              nextSequence++,
-              path,
-              save.spoolPath(),
-              save.snapshot(),
-              save.diskName(),
-              null,
-              save.isImport(),
-              new SpooledFile.Removal(removed, false));
-      removalsByPath.computeIfAbsent(path, _ -> new ArrayDeque<>()).addLast(detached);
-      context.index().getJournal().putSpooled(detached);
+      enqueueFile(assignNextSequence(save).withRemoval(new SpooledFile.Removal(removed, false)));
       last = save.snapshot();
     }
     String unusedPath =
@@ -187,24 +176,57 @@ public final class Spool {
           context.index().getJournal().putSpooled(moved);
           return moved;
         };
-    for (SpooledFile file : List.copyOf(delayedFiles.values())) {
-      if (!mapPath.apply(file.path()).equals(file.path())) {
-        removeDelayed(file.path());
-        discardDelayedSave(mapPath.apply(file.path()));
-        putDelayed(file.withPath(mapPath.apply(file.path())));
-      }
-    }
     List<SpooledFile> committed = streamCommitted().map(move).toList();
     committedFiles.clear();
     committed.forEach(this::addCommitted);
-    for (String path :
-        filesByPath.keySet().stream().filter(key -> !mapPath.apply(key).equals(key)).toList()) {
-      for (SpooledFile file : Objects.requireNonNull(filesByPath.remove(path))) {
-        SpooledFile queued =
-            file.isPredecessor() && file.sequence() >= endSequence ? file : move.apply(file);
-        filesByPath.computeIfAbsent(queued.path(), _ -> new ArrayDeque<>()).addLast(queued);
+    for (String path : listPaths()) {
+      String targetPath = mapPath.apply(path);
+      if (!targetPath.equals(path)) {
+        moveSaves(path, targetPath, endSequence);
       }
     }
+  }
+
+  /**
+   * If the rename was found late, {@code targetPath} has saves already, which are the newer ones.
+   */
+  private void moveSaves(String sourcePath, String targetPath, long endSequence) {
+    List<SpooledFile> newerSaves = listPredecessors(targetPath);
+    for (SpooledFile file : List.copyOf(filesByPath.getOrDefault(sourcePath, new ArrayDeque<>()))) {
+      if (!file.isPredecessor() || file.sequence() < endSequence) {
+        dequeueFile(file);
+        enqueueFile(file.withPath(targetPath));
+      }
+    }
+    SpooledFile delayed = removeDelayed(sourcePath);
+    if (delayed != null && newerSaves.isEmpty() && !delayedFiles.containsKey(targetPath)) {
+      putDelayed(delayed.withPath(targetPath));
+    } else if (delayed != null) {
+      addFile(assignNextSequence(delayed.withPath(targetPath)));
+    }
+    for (SpooledFile file : newerSaves) {
+      dequeueFile(file);
+      context.index().getJournal().removeSpooled(file);
+      enqueueFile(assignNextSequence(file));
+    }
+  }
+
+  private SpooledFile assignNextSequence(SpooledFile file) {
+    return new SpooledFile(
+        nextSequence++,
+        file.path(),
+        file.spoolPath(),
+        file.snapshot(),
+        file.diskName(),
+        file.displacedBase(),
+        file.isImport(),
+        file.removal());
+  }
+
+  /** Appends {@code file}, which the budget includes already, to the queue of its path. */
+  private void enqueueFile(SpooledFile file) {
+    getQueues(file).computeIfAbsent(file.path(), _ -> new ArrayDeque<>()).addLast(file);
+    context.index().getJournal().putSpooled(file);
   }
 
   /** Records why the queued save of {@code path} has no copy; null if it has one or needs none. */
@@ -365,6 +387,11 @@ public final class Spool {
             });
   }
 
+  public @Nullable Snapshot findDelayedSnapshot(String path) {
+    SpooledFile file = delayedFiles.get(path);
+    return file == null ? null : file.snapshot();
+  }
+
   /** Queues the delayed save of {@code path}, if a read has found another content or no file. */
   public void queueIfOverwritten(String path, DiskState state) {
     SpooledFile file = delayedFiles.get(path);
@@ -374,7 +401,7 @@ public final class Spool {
               case DiskState.Absent _ -> true;
               case DiskState.Present present ->
                   present.hash() == null
-                      ? !file.snapshot().hasSizeAndTimeOf(present.stat())
+                      ? !file.snapshot().matchesStat(present.stat())
                       : !file.snapshot().hash().equals(present.hash());
               default -> false;
             };
@@ -393,16 +420,7 @@ public final class Spool {
 
   private void queueDelayed(SpooledFile file) {
     removeDelayed(file.path());
-    addFile(
-        new SpooledFile(
-            nextSequence,
-            file.path(),
-            file.spoolPath(),
-            file.snapshot(),
-            file.diskName(),
-            null,
-            file.isImport(),
-            null));
+    addFile(assignNextSequence(file));
   }
 
   /** Deletes the copy of a delayed save that is now published, queued or recognized as restored. */

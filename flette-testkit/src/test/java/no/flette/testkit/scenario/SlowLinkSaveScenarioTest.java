@@ -5,8 +5,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
+import no.flette.platform.fs.FileHandle;
+import no.flette.platform.fs.FileSystem;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A closed save reaches the history although its device counts as connected all the time. */
@@ -35,6 +38,29 @@ class SlowLinkSaveScenarioTest extends BaseSpoolScenarioTest {
     assertThat(listVersions(beta, "model"))
         .extracting(entry -> entry.size() - size)
         .endsWith(1L, 0L);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void largeSavesWithEqualSizeAndTimeAreComparedByContent(boolean hasNewContent)
+      throws IOException {
+    limitUplink();
+    for (int index = 0; index < 2; index++) {
+      alpha
+          .getDisk()
+          .writeFile("container", createRandomBytes(24 * MEBIBYTE, hasNewContent ? index : 0));
+      try (FileHandle file =
+          alpha.getDisk().openFile("container", FileSystem.OpenMode.READ_WRITE)) {
+        file.setAttributes(1_000_000_000L, false);
+      }
+      runFor(SAVE_INTERVAL_SECONDS);
+    }
+    runFor(120);
+
+    cluster.awaitSynced();
+    assertThat(listVersions(beta, "container")).hasSize(hasNewContent ? 2 : 1);
+    assertThat(beta.getDisk().readFile("container"))
+        .isEqualTo(alpha.getDisk().readFile("container"));
   }
 
   @Test
@@ -97,6 +123,38 @@ class SlowLinkSaveScenarioTest extends BaseSpoolScenarioTest {
         .filteredOn(entry -> entry.size() == size)
         .extracting(entry -> entry.path())
         .containsExactly("plans/final.dwg");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"false,false", "false,true", "true,false", "true,true"})
+  void savesAroundALateDetectedRenameKeepTheirOrder(boolean isPaused, boolean isRestarted)
+      throws IOException {
+    writeAndSync(alpha, "draft/plan", "shared");
+    runFor(SETTLE_SECONDS);
+    setPaused(alpha, isPaused);
+    alpha.setIsolated(true);
+    alpha.writeText("draft/plan", "save 1");
+    runFor(SAVE_INTERVAL_SECONDS);
+    // No rename is examined while the rules are invalid.
+    alpha.writeText(".fletteignore", "Payroll\\*\n");
+    runFor(1);
+    alpha.getDisk().renamePath("draft", "final");
+    runFor(1);
+    alpha.writeText("final/plan", "save 2");
+    runFor(1);
+    alpha.getDisk().deleteFile(".fletteignore");
+    runFor(SETTLE_SECONDS);
+    if (isRestarted) {
+      alpha.restartProcess();
+    }
+    setPaused(alpha, false);
+    alpha.setIsolated(false);
+    syncAfterDelay();
+
+    assertEverywhere(Map.of("final/plan", "save 2"));
+    assertThat(readHistoryTexts("final/plan"))
+        .filteredOn(SAVES::contains)
+        .containsExactly("save 1", "save 2");
   }
 
   private void limitUplink() {
