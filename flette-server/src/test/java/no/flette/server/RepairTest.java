@@ -11,8 +11,13 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import no.flette.grid.Priority;
 import no.flette.grid.inspect.GridStatus;
 import no.flette.grid.inspect.VerifyReport;
+import no.flette.grid.proto.Replicate;
+import no.flette.grid.proto.Request;
+import no.flette.grid.proto.Response;
+import no.flette.platform.Lane;
 import no.flette.platform.fs.DirectoryEntry;
 import no.flette.server.config.ServerConfig;
 import no.flette.simulation.SimulatedNode;
@@ -191,6 +196,30 @@ class RepairTest {
         });
     grid.runForSeconds(10);
     assertThat(grid.hasShare(7, segment)).isTrue();
+  }
+
+  @Test
+  void bulkRebuildWaitsForAFourthSourceThatIsSlow() throws IOException {
+    TestGrid grid = TestGrid.startGrid(11, CONFIG);
+    TestSegment segment = grid.createSegment(1000, FIRST_TEN);
+    grid.writer.callServer(0, segment.createPrepare(segment.encodeShare(99)));
+    grid.storeSegment(segment, FIRST_TEN);
+    grid.runForSeconds(5);
+    listRange(3, 10).forEach(number -> grid.getNode(number).setPaused(true));
+
+    CompletableFuture<Response> response =
+        grid.writer.sendRequest(
+            10,
+            Request.newBuilder()
+                .setFolderId(grid.folderId.value())
+                .setPriority(Priority.of(Lane.BULK, 0).toProto())
+                .setReplicate(
+                    Replicate.newBuilder().addRanges(segment.encodeShare(10).getRange())));
+    grid.world.runFor(Duration.ofMillis(3500));
+    listRange(3, 10).forEach(number -> grid.getNode(number).setPaused(false));
+    grid.world.awaitResult(response);
+
+    assertThat(grid.hasShare(10, segment)).isTrue();
   }
 
   @Test

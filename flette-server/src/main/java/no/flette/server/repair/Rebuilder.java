@@ -36,7 +36,7 @@ import org.slf4j.LoggerFactory;
 public final class Rebuilder {
   private static final Logger LOGGER = LoggerFactory.getLogger(Rebuilder.class);
   private static final int DECODING_COUNT = ReedSolomon.FRAGMENT_COUNT;
-  private static final int VERIFYING_COUNT = DECODING_COUNT + 1;
+  static final int VERIFYING_COUNT = DECODING_COUNT + 1;
   private static final Duration INTERACTIVE_READ_TIMEOUT = Duration.ofMillis(250);
 
   /** The attempts, in order. Each handles what the earlier ones could not rebuild. */

@@ -22,7 +22,7 @@ import org.slf4j.LoggerFactory;
 final class SourceProbe {
   private static final Logger LOGGER = LoggerFactory.getLogger(SourceProbe.class);
 
-  // After these times 3 complete sources suffice, so that a paused peer blocks no rebuild.
+  // After these times 3 complete sources suffice for a waiting save, and 4 for any other rebuild.
   private static final Duration INTERACTIVE_TIMEOUT = Duration.ofMillis(250);
   private static final Duration BULK_TIMEOUT = Duration.ofSeconds(3);
 
@@ -62,7 +62,7 @@ final class SourceProbe {
     }
     Scheduler.Timer timer =
         scheduler.scheduleTask(
-            lane == Lane.BULK ? BULK_TIMEOUT : INTERACTIVE_TIMEOUT, probe::lowerTarget);
+            lane == Lane.BULK ? BULK_TIMEOUT : INTERACTIVE_TIMEOUT, () -> probe.lowerTarget(lane));
     probe.checkCompletion();
     return probe.result.whenComplete((_, _) -> timer.cancel());
   }
@@ -84,8 +84,8 @@ final class SourceProbe {
     checkCompletion();
   }
 
-  private void lowerTarget() {
-    targetCount = ReedSolomon.FRAGMENT_COUNT;
+  private void lowerTarget(Lane lane) {
+    targetCount = lane == Lane.BULK ? Rebuilder.VERIFYING_COUNT : ReedSolomon.FRAGMENT_COUNT;
     checkCompletion();
   }
 
