@@ -9,10 +9,14 @@ Found by an independent tester (a model).
 **Fix.** Checkpoints from peers may use the reserve down to 96 MiB. A server with less counts as unable to do its part, and has substitutes after
 `repair_after`.
 
-**Open.** Until then such a server is not one of the "any 3". Waiting for it would close that gap, and break the promise that a full server
-delays no collection. No version is at risk: any third server with the pages suffices.
+That left a gap until then, because the others did not wait for it. They now make no checkpoint a base, and thin none, until it has the pages or is
+missing. A server with space for a checkpoint's record but not for its pages would then have stopped collection for good, so that counts as unable too.
 
-**Cost.** 32 MiB less of the reserve for compaction.
+**Rejected.** Keeping only the commits that list the full server. A reader also needs each checkpoint that it reports on two other servers.
 
-**Test.** `FailingServerTest.fullHolderCopiesTheBase` and `fullHolderThatCannotStoreTheBaseIsReplaced`. The open part:
+**Cost.** 32 MiB less of the reserve for compaction. Such a server delays collection by up to `repair_after`, like one that is down, if the retention is
+shorter than that. `RetentionTest.othersCollectWithoutAServerThatCannotStoreTheCheckpoint` had required collection at once; it now forbids that, and
+has the same limit from when the server is missing.
+
+**Test.** `FailingServerTest.fullHolderCopiesTheBase`, `fullHolderThatCannotStoreTheBaseIsReplaced` and `collectionWaitsForAFullServerOnlyUntilItIsMissing`;
 `ServerFaultScenarioTest.holderWithoutAnySpaceServesWithTwoOthersAfterTruncation`.

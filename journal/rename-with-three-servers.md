@@ -12,6 +12,7 @@ reached only them had no file.
 **Open.** A device that reaches only holders of the content, and fewer than 3 of the move, shows the old name until the next checkpoint. No
 version is at risk. Copying the content to the move's holders would not be enough: the reader also needs the content's record, and
 publishing that again would conflict with concurrent edits. Waiting for the content's holders would stop renames while any server is down.
+No other fix exists: 3 servers that were down have the same disks whether or not the file was renamed, and the reader has no other source.
 
 **Test.** `ThreeServersScenarioTest.servesAFileThatIsRenamedDuringAnOutage` and `rename_with_three_servers.py`. The expected failure is
 `holdersOfTheContentThatMissedARenameShowTheNewName`.

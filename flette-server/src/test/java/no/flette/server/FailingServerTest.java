@@ -22,6 +22,8 @@ import no.flette.simulation.OperationHook;
 import no.flette.simulation.OperationHook.Operation;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A server that answers, but cannot do its part, stops no other server and says so. */
 class FailingServerTest {
@@ -136,6 +138,23 @@ class FailingServerTest {
     grid.runForSeconds(120);
 
     assertThat(grid.hasShare(0, held) || grid.hasShare(11, held)).isTrue();
+  }
+
+  /** 450 bytes suffice for the checkpoint's record, but not for its pages. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 450})
+  void collectionWaitsForAFullServerOnlyUntilItIsMissing(int freeBytes) throws IOException {
+    List<TestSegment> segments = grid.writeRandomSegments(40);
+    grid.getDisk(10).setUsableBytes(RESERVED_BYTES * 3 / 8 + freeBytes);
+    grid.writeCheckpoint(segments, List.of(dead));
+    grid.runForSeconds(25);
+    assertThat(grid.listCheckpoints(10))
+        .hasSize(freeBytes == 0 ? 0 : 1)
+        .noneMatch(CheckpointStatus::getHasPages);
+    assertThat(grid.hasShare(0, dead)).isTrue();
+
+    grid.runForSeconds(40);
+    assertThat(grid.hasShare(0, dead)).isFalse();
   }
 
   @Test

@@ -7,6 +7,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import no.flette.core.PackRange;
 import no.flette.core.ServerSet;
 import no.flette.grid.FolderId;
@@ -14,6 +15,7 @@ import no.flette.grid.format.PackRanges;
 import no.flette.grid.proto.SegmentKey;
 import no.flette.platform.Lane;
 import no.flette.platform.Scheduler;
+import no.flette.server.store.DiskFullException;
 import no.flette.server.store.Pin;
 import no.flette.server.store.RepairQueue.Task;
 import no.flette.server.store.ShareStore;
@@ -43,12 +45,20 @@ final class RepairBatch {
   private final ShareStore store;
   private final Rebuilder rebuilder;
   private final RateLimiter rateLimiter;
+  private final Consumer<FolderId> onPagesRefused;
   private final List<Task> tasks = new ArrayList<>();
   private final Deque<Transfer> transfers = new ArrayDeque<>();
   private final CompletableFuture<List<Task>> result = new CompletableFuture<>();
   private int runningCount;
 
-  RepairBatch(Scheduler scheduler, ShareStore store, Rebuilder rebuilder, RateLimiter rateLimiter) {
+  /** {@code onPagesRefused} receives each folder whose checkpoint pages do not fit on the disk. */
+  RepairBatch(
+      Scheduler scheduler,
+      ShareStore store,
+      Rebuilder rebuilder,
+      RateLimiter rateLimiter,
+      Consumer<FolderId> onPagesRefused) {
+    this.onPagesRefused = onPagesRefused;
     this.scheduler = scheduler;
     this.store = store;
     this.rebuilder = rebuilder;
@@ -121,6 +131,10 @@ final class RepairBatch {
         _ -> finishTransfer(),
         failure -> {
           LOGGER.debug("Repairing from {} failed", source, failure);
+          if (failure instanceof DiskFullException
+              && source.purpose() == WritePurpose.CHECKPOINT_COPY) {
+            onPagesRefused.accept(source.folderId());
+          }
           // The local write failed, as it would for the rest.
           transfers.removeIf(other -> other.source().equals(source));
           finishTransfer();

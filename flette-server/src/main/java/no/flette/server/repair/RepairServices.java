@@ -268,6 +268,7 @@ public final class RepairServices {
     return !recovery.isIntact()
         || recovery.hasSkippedHistory()
         || peers.listReachable().stream().anyMatch(peer -> getFollower(peer).lacksSpace())
+        || segmentRepairer.lacksSpaceForPages()
         || damageRepairer.countRepairs(MAX_REPORTED_REPAIR_COUNT) > 0
         || store
             .getRepairQueue()

@@ -1,11 +1,16 @@
 package no.flette.server.repair;
 
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import no.flette.grid.FolderId;
+import no.flette.grid.proto.SegmentKey;
 import no.flette.platform.RetryTimer;
 import no.flette.platform.Scheduler;
 import no.flette.server.store.Pin;
+import no.flette.server.store.PinKey;
 import no.flette.server.store.RepairQueue;
 import no.flette.server.store.RepairQueue.Task;
 import no.flette.server.store.ShareStore;
@@ -24,6 +29,7 @@ final class SegmentRepairer {
   private final Rebuilder rebuilder;
   private final RateLimiter rateLimiter;
   private final RetryTimer retryTimer;
+  private final Set<PinKey> refusedPageKeys = new HashSet<>();
   private boolean isRunning;
   private boolean isRetryDue;
 
@@ -54,6 +60,12 @@ final class SegmentRepairer {
     retryTimer.resetDelay();
   }
 
+  /** Returns whether the pages of a checkpoint did not fit on the disk, and are still missing. */
+  boolean lacksSpaceForPages() {
+    refusedPageKeys.removeIf(key -> store.getPins().findMissingRanges(key).isEmpty());
+    return !refusedPageKeys.isEmpty();
+  }
+
   /** Starts the next step, if there is one and none is running. */
   void resumeRepairs() {
     if (isRunning || queue.isReadOnly()) {
@@ -77,10 +89,22 @@ final class SegmentRepairer {
       retryTimer.scheduleRetry();
     } else {
       runStep(
-          new RepairBatch(scheduler, store, rebuilder, rateLimiter)
+          new RepairBatch(
+                  scheduler,
+                  store,
+                  rebuilder,
+                  rateLimiter,
+                  folderId -> recordRefusedPages(batch, folderId))
               .rebuildTasks(batch)
               .thenAccept(this::finishTasks));
     }
+  }
+
+  private void recordRefusedPages(List<Task> batch, FolderId folderId) {
+    batch.stream()
+        .map(Task::key)
+        .filter(key -> key.kind() == SegmentKey.Kind.PAGES && key.folderId().equals(folderId))
+        .forEach(refusedPageKeys::add);
   }
 
   private void runStep(CompletableFuture<Void> step) {

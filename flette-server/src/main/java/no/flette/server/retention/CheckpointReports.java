@@ -7,7 +7,6 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
-import no.flette.core.ServerSet;
 import no.flette.grid.FolderId;
 import no.flette.grid.checkpoint.CheckpointEvidence;
 import no.flette.grid.placement.Placement;
@@ -19,8 +18,7 @@ import no.flette.server.repair.Peers;
 import no.flette.server.store.StoredCheckpoint;
 
 /** What each available server reported about one folder's checkpoints. */
-record CheckpointReports(
-    Map<Integer, List<CheckpointStatus>> statusesByServer, ServerSet fullServers) {
+record CheckpointReports(Map<Integer, List<CheckpointStatus>> statusesByServer) {
   /** Fails unless at least 10 servers are available and each of them answers. */
   static CompletableFuture<CheckpointReports> takeCensus(
       Peers peers, CheckpointLog checkpointLog, FolderId folderId) {
@@ -44,23 +42,16 @@ record CheckpointReports(
                         .thenAccept(response ->
                             statuses.put(server, response.getCheckpoints().getEntriesList())))
                 .toArray(CompletableFuture<?>[]::new))
-        .thenApply(_ -> new CheckpointReports(statuses, peers.getAvailability().full()));
+        .thenApply(_ -> new CheckpointReports(statuses));
   }
 
-  /**
-   * Returns the servers that did not confirm their share of every page of {@code stored}. A full
-   * server may never store it, and is omitted once 10 servers have confirmed.
-   */
+  /** Returns the servers that did not confirm their share of every page of {@code stored}. */
   List<Integer> listUnconfirmedServers(StoredCheckpoint stored) {
-    List<Integer> unconfirmed =
-        statusesByServer.entrySet().stream()
-            .filter(server ->
-                findStatus(server.getValue(), stored).noneMatch(CheckpointStatus::getHasPages))
-            .map(Map.Entry::getKey)
-            .toList();
-    return statusesByServer.size() - unconfirmed.size() < Placement.HOLDER_COUNT
-        ? unconfirmed
-        : unconfirmed.stream().filter(server -> !fullServers.numbers().contains(server)).toList();
+    return statusesByServer.entrySet().stream()
+        .filter(server ->
+            findStatus(server.getValue(), stored).noneMatch(CheckpointStatus::getHasPages))
+        .map(Map.Entry::getKey)
+        .toList();
   }
 
   /** Requires a majority, so that one server's clock cannot shorten the retention period. */

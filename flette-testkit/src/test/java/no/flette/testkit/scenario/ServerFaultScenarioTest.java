@@ -10,7 +10,6 @@ import java.util.List;
 import java.util.SplittableRandom;
 import no.flette.server.config.ServerConfig;
 import no.flette.simulation.DelayRange;
-import no.flette.testkit.ExpectedFailure;
 import no.flette.testkit.simulator.SimulatedCluster;
 import no.flette.testkit.simulator.SimulatedDevice;
 import no.flette.testkit.simulator.SimulatedHost;
@@ -154,7 +153,6 @@ class ServerFaultScenarioTest {
   }
 
   @Test
-  @ExpectedFailure(messagePart = "files of a reader with 3 holders")
   void holderWithoutAnySpaceServesWithTwoOthersAfterTruncation() throws IOException {
     cluster = new SimulatedCluster(1, 11, 2, Duration.ofSeconds(10));
     writer = cluster.getDevice(0);
