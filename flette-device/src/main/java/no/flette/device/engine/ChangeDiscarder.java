@@ -96,6 +96,13 @@ public final class ChangeDiscarder {
 
   private CompletableFuture<Void> discardMoves(String root, MovePublisher movePublisher) {
     Set<String> listedPaths = new HashSet<>(result.discardedPaths());
+    List<String> keptPaths =
+        state
+            .table()
+            .streamTasks()
+            .filter(task -> !PathKeys.isWithin(task.path, root) && hasEdit(task))
+            .map(task -> task.path)
+            .toList();
     return new MoveDiscarder(
             context,
             movePublisher,
@@ -105,7 +112,7 @@ public final class ChangeDiscarder {
                 result.discardedPaths().add(path);
               }
             })
-        .discardMoves();
+        .discardMoves(keptPaths, result.failuresByPath());
   }
 
   private CompletableFuture<Void> discardQueuedChanges(String root) {

@@ -10,6 +10,7 @@ import no.flette.testkit.simulator.SimulatedCluster;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A discard drops every kind of change that {@code beta} queued before it lost write access. */
@@ -42,6 +43,33 @@ class DiscardScenarioTest extends BaseSpoolScenarioTest {
     beta.writeText("draft/plan", "another");
     beta.getDisk().deleteFile("final/sub/notes");
     assertDiscardsEverything("");
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "survey, final, survey",
+    "survey, survey, final",
+    "draft, final/plan, draft",
+    "draft, final/new, draft",
+    "draft, draft/plan, final"
+  })
+  void keepsARenameWithALaterSaveOutsideTheRoot(String source, String savedPath, String root)
+      throws IOException {
+    beta.getDisk().renamePath(source, "final");
+    runFor(SETTLE_SECONDS);
+    beta.writeText(savedPath, "saved");
+
+    assertDiscardsNothing(root);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"final/survey, draft", "draft, final"})
+  void keepsARenameWithALaterRenameOutsideTheRoot(String target, String root) throws IOException {
+    beta.getDisk().renamePath("draft", "final");
+    runFor(SETTLE_SECONDS);
+    beta.getDisk().renamePath("survey", target);
+
+    assertDiscardsNothing(root);
   }
 
   @Test
@@ -79,13 +107,27 @@ class DiscardScenarioTest extends BaseSpoolScenarioTest {
     assertThat(listVersions(alpha, "")).hasSize(versionCount);
   }
 
-  private void discardWithoutAccess(String root) throws IOException {
+  private void assertDiscardsNothing(String root) throws IOException {
+    Map<String, String> expected = beta.readAllTexts();
+    ChangeDiscarder.Result result = revokeAndDiscard(root);
+    setWriteAccess(true);
+    syncAfterDelay();
+
+    assertEverywhere(expected);
+    assertThat(result.discardedPaths()).isEmpty();
+    assertThat(result.failuresByPath()).containsOnlyKeys("final");
+  }
+
+  private ChangeDiscarder.Result revokeAndDiscard(String root) throws IOException {
     runFor(SETTLE_SECONDS);
     setWriteAccess(false);
     setPaused(beta, false);
     runFor(3 * SETTLE_SECONDS);
-    ChangeDiscarder.Result result =
-        beta.awaitResult(() -> beta.getProgram().discardChanges(SimulatedCluster.FOLDER, root));
+    return beta.awaitResult(() -> beta.getProgram().discardChanges(SimulatedCluster.FOLDER, root));
+  }
+
+  private void discardWithoutAccess(String root) throws IOException {
+    ChangeDiscarder.Result result = revokeAndDiscard(root);
     assertThat(result.failuresByPath()).isEmpty();
     assertThat(result.discardedPaths()).isNotEmpty();
     syncAfterDelay();
