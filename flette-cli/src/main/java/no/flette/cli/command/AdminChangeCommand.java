@@ -23,6 +23,11 @@ abstract class AdminChangeCommand extends AdminSessionCommand {
     return false;
   }
 
+  /** Returns whether the change is sent to any number of servers, but fails without most. */
+  boolean needsConfirmation() {
+    return false;
+  }
+
   /** Returns whether a server answers at an address that only this command knows. */
   boolean reachesNewAddress(AdminSession session) throws IOException {
     return false;
@@ -64,7 +69,7 @@ abstract class AdminChangeCommand extends AdminSessionCommand {
       reportIncompleteChange(
           "%d servers were not reached, and the device may keep its access there; repeat this command until it succeeds"
               .formatted(result.failures().size()));
-    } else if (needsMajority(editor) && !session.isCurrent()) {
+    } else if ((needsMajority(editor) || needsConfirmation()) && !session.isCurrent()) {
       reportIncompleteChange("most servers lack the change; repeat this command until it succeeds");
     }
   }

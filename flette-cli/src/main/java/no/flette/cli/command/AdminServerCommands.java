@@ -32,6 +32,12 @@ final class AdminServerCommands {
     void editGrid(GridEditor editor, AdminSession session) throws IOException {
       editor.setDraining(numbers, !isCancelled);
     }
+
+    /** A minority may have missed the drain, which then stays in effect. */
+    @Override
+    boolean needsConfirmation() {
+      return isCancelled;
+    }
   }
 
   @Command(name = "remove-server", description = "Remove drained or lost servers permanently.")
