@@ -43,6 +43,9 @@ final class Ancestry {
 
     final List<Operation> displacers = new ArrayList<>();
 
+    /** The resolutions of its path whose devices provably did not show it during the call. */
+    final Set<Operation> concurrentResolutions = new HashSet<>();
+
     /** Whether the content was written at another path, and has followed a rename to this one. */
     boolean hasFollowedRename;
 
@@ -194,15 +197,17 @@ final class Ancestry {
     return FileNames.isWithin(origin, paths.findOrigin(operation.start().path()));
   }
 
+  List<Operation> listInexactOperations(Version version) {
+    return inexactOperationsByPath.computeIfAbsent(
+        paths.findOrigin(version.key.file()),
+        origin ->
+            inexactOperations.stream().filter(operation -> canAffect(operation, origin)).toList());
+  }
+
   /** Returns the earliest time at which what {@code writer} wrote may have lost its last name. */
   long findFirstDisplacementMillis(Version version, Operation writer) {
-    List<Operation> inexact =
-        inexactOperationsByPath.computeIfAbsent(
-            paths.findOrigin(version.key.file()),
-            origin ->
-                inexactOperations.stream()
-                    .filter(operation -> canAffect(operation, origin))
-                    .toList());
+    List<Operation> inexact = new ArrayList<>(listInexactOperations(version));
+    inexact.removeAll(version.concurrentResolutions);
     List<Operation> aliasDisplacers = new ArrayList<>();
     long writeMillis = writer.getStartMillis();
     for (Version alias : listAliases(version)) {

@@ -20,6 +20,9 @@ sealed interface Event {
 
   record NodeUp(long timeMillis) implements Event {}
 
+  /** The part of an outage in which the daemon was certainly stopped, suspended or paused. */
+  record NodeOffline(long startMillis, long timeMillis) implements Event {}
+
   /** The machine's wall clock was set, and is now {@code skewMillis} ahead of the true time. */
   record ClockJumped(long timeMillis, long skewMillis) implements Event {}
 

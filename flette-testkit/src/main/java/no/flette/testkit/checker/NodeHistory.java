@@ -28,6 +28,7 @@ final class NodeHistory {
   final List<Interval> fullDiskOutages;
 
   private final List<Event> events;
+  private final List<Event.NodeOffline> offlineSpans;
   private final List<Interval> indexLosses;
   private final List<Event.Acknowledged> acknowledgements;
 
@@ -36,6 +37,7 @@ final class NodeHistory {
     this.events = events;
     // Two threads wait, so starts can be out of order. Leaving out a wait only delays the bound.
     this.acknowledgements = keepAscendingStarts(listEvents(Event.Acknowledged.class));
+    this.offlineSpans = listEvents(Event.NodeOffline.class);
     addOutages();
     this.fullDiskOutages =
         listEvents(Event.NodeDown.class).stream()
@@ -79,6 +81,12 @@ final class NodeHistory {
       }
     }
     return intervals;
+  }
+
+  /** Returns whether the daemon exchanged nothing with the grid between the two times. */
+  boolean wasOfflineThroughout(long startMillis, long endMillis) {
+    return offlineSpans.stream()
+        .anyMatch(span -> span.startMillis() <= startMillis && endMillis <= span.timeMillis());
   }
 
   /** Returns whether the node's disk was full at some time between the two times. */

@@ -191,7 +191,11 @@ final class NodeSupervisor {
       case FULL_DISK -> fillDiskUntil(fault.endMillis());
       default -> node.killDaemon();
     }
+    long offlineMillis = clock.getMillis();
     clock.sleepUntil(fault.endMillis());
+    if (fault.kind() != Fault.Kind.FULL_DISK) {
+      record.appendEvent(new Event.NodeOffline(offlineMillis, clock.getMillis()));
+    }
     if (fault.kind() == Fault.Kind.SUSPEND) {
       node.continueProcess();
     }

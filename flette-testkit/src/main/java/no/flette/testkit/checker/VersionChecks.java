@@ -34,6 +34,13 @@ final class VersionChecks {
   }
 
   void checkVersion(Version version) {
+    if (ancestry.listAliases(version).size() == 1) {
+      ancestry.listInexactOperations(version).stream()
+          .filter(operation -> operation.getKind() == OperationKind.RESOLVE)
+          .filter(resolution ->
+              wasUnreachable(version, resolution) || isShownAfter(version, resolution))
+          .forEach(version.concurrentResolutions::add);
+    }
     for (Operation writer : version.writers) {
       if (!version.hasFollowedRename
           && writer.isCertainWrite()
@@ -42,6 +49,31 @@ final class VersionChecks {
       }
     }
     findFinalDisplacer(version).ifPresent(displacer -> checkAbsence(version, displacer));
+  }
+
+  /** Returns whether one of the two devices was offline from the save until the call had ended. */
+  private boolean wasUnreachable(Version version, Operation resolution) {
+    Operation save = version.writers.getFirst();
+    long startMillis = save.getStartMillis() - Ancestry.CLOCK_TOLERANCE_MILLIS;
+    long endMillis = resolution.endMillis() + Ancestry.CLOCK_TOLERANCE_MILLIS;
+    return save.getKind().isSave()
+        && !save.device().equals(resolution.device())
+        && (getView(save).history.wasOfflineThroughout(startMillis, endMillis)
+            || getView(resolution).history.wasOfflineThroughout(startMillis, endMillis));
+  }
+
+  /** A version with a single write that the resolver shows after its next sync was not replaced. */
+  private boolean isShownAfter(Version version, Operation resolution) {
+    if (!resolution.hasBase()
+        || !version.writers.getFirst().hasBase()
+        || !ancestry.listRepeatedWriters(version).isEmpty()) {
+      return false;
+    }
+    DeviceView view = getView(resolution);
+    BitSet showingScans = view.findShowingScans(version);
+    showingScans.andNot(view.staleScans);
+    return showingScans.length()
+        > view.findBindingScan(version.key.file(), resolution.acknowledgedMillis());
   }
 
   private void checkPresence(Version version, Operation writer) {

@@ -94,6 +94,25 @@ class CheckerTest {
     assertThat(finishWith(Map.of(PATH, "v3"))).containsExactly(Promise.P3);
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {FIRST, SECOND, READER})
+  void resolutionReplacesOnlyAVersionThatCanHaveArrived(String offlineDevice) {
+    long offlineMillis = advanceTime();
+    saveFile(FIRST, "v2", "v1");
+    keepFirstVersion();
+    addEvent(offlineDevice, new Event.NodeOffline(offlineMillis, advanceTime()));
+    assertThat(finishWith(Map.of(PATH, "v1")))
+        .isEqualTo(offlineDevice.equals(READER) ? List.of() : List.of(Promise.P3));
+  }
+
+  @Test
+  void rejectsTheLossOfAVersionThatHasSurvivedAResolution() {
+    saveFile(FIRST, "v2", "v1");
+    keepFirstVersion();
+    syncDevices(Map.of(PATH, "v1", COPY, "v2"), FIRST, SECOND);
+    assertThat(finishWith(Map.of(PATH, "v1"))).containsExactly(Promise.P3);
+  }
+
   @Test
   void rejectsAConflictWithoutAFlag() {
     saveFile(FIRST, "v2", "v1");
@@ -563,6 +582,15 @@ class CheckerTest {
         FIRST,
         new Event.VersionRestored(
             advanceTime(), advanceTime(), PATH, sizesById.get("v1"), contentId, error));
+  }
+
+  private void keepFirstVersion() {
+    List<FileContent> kept = List.of(new FileContent(PATH, "v1"));
+    addEvent(
+        SECOND,
+        new Event.OperationStarted(advanceTime(), "keep", OperationKind.RESOLVE, PATH, "v1", 0));
+    addEvent(SECOND, new Event.OperationEnded(advanceTime(), "keep", kept, kept));
+    addEvent(SECOND, new Event.Acknowledged(advanceTime(), advanceTime()));
   }
 
   private void deleteCopyOfFirstVersion() {
