@@ -407,7 +407,8 @@ public final class FolderHistory implements HistoryApi {
           return run.restorePaths(
                   lifetimes == null
                       ? page.versionsByPath()
-                      : movedFiles.mapRestorePaths(page.versionsByPath(), path, lifetimes))
+                      : movedFiles.mapRestorePaths(
+                          page.versionsByPath(), path, lifetimes, run::skipTakenName))
               .thenCompose(_ -> {
                 if (nextPath != null) {
                   return restoreTime(run, guard, scope, time, undoneBurst, followsMoves, nextPath);

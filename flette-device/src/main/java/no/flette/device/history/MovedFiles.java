@@ -10,9 +10,11 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import no.flette.core.FileId;
 import no.flette.core.FileMove;
 import no.flette.core.FileState;
+import no.flette.core.Item;
 import no.flette.core.MoveRules;
 import no.flette.core.PathKeys;
 import no.flette.core.Version;
@@ -29,6 +31,12 @@ import no.flette.platform.Scheduler;
 /** Relates the files of a history query to their present paths in the index. */
 record MovedFiles(Scheduler scheduler, FolderIndex index) {
   private static final int SLICE_ENTRY_COUNT = 256;
+
+  private record FormerVersion(String path, Version version) {
+    boolean isDirectory() {
+      return version.item() instanceof Item.Directory;
+    }
+  }
 
   /** Returns the scope of {@code root}. The index has the moves that the log no longer retains. */
   CompletableFuture<FileScope> createScope(String root) {
@@ -101,10 +109,16 @@ record MovedFiles(Scheduler scheduler, FolderIndex index) {
   /**
    * Returns the versions {@code former} under the paths to which a restore of {@code root} writes
    * them. It follows each file, or the directory of a deleted file, but not out of the root.
+   *
+   * @param onNameTaken receives the path of each file that is omitted, because another one has
+   *     moved there
    */
   NavigableMap<String, List<Version>> mapRestorePaths(
-      Map<String, List<Version>> former, String root, FileLifetimes lifetimes) {
-    NavigableMap<String, List<Version>> mapped = new TreeMap<>();
+      Map<String, List<Version>> former,
+      String root,
+      FileLifetimes lifetimes,
+      Consumer<String> onNameTaken) {
+    Map<String, List<FormerVersion>> versionsByTarget = new TreeMap<>();
     former.forEach((path, versions) -> {
       for (Version version : versions) {
         String current = lifetimes.findCurrentPath(version, path);
@@ -112,12 +126,33 @@ record MovedFiles(Scheduler scheduler, FolderIndex index) {
             PathKeys.isWithin(current, root) && PathKeys.findProblem(current).isEmpty()
                 ? current
                 : path;
-        mapped
+        versionsByTarget
             .computeIfAbsent(target, _ -> new ArrayList<>(1))
-            .add(version.changePath(path, target));
+            .add(new FormerVersion(path, version.changePath(path, target)));
       }
     });
+    NavigableMap<String, List<Version>> mapped = new TreeMap<>();
+    versionsByTarget.forEach((target, versions) -> {
+      if (versions.size() > 1 && removeDisplacedVersions(target, versions)) {
+        onNameTaken.accept(target);
+      }
+      mapped.put(target, versions.stream().map(FormerVersion::version).toList());
+    });
     return mapped;
+  }
+
+  /** Keeps the files that are at {@code target}, if any, and those that shared a path with them. */
+  private boolean removeDisplacedVersions(String target, List<FormerVersion> versions) {
+    List<String> keptPaths =
+        versions.stream()
+            .filter(former ->
+                !former.isDirectory()
+                    && target.equals(
+                        FileLifetimes.findLivePath(index, former.version().getFileId(target))))
+            .map(FormerVersion::path)
+            .toList();
+    return !keptPaths.isEmpty()
+        && versions.removeIf(former -> !former.isDirectory() && !keptPaths.contains(former.path()));
   }
 
   /** Returns where the file {@code id} is, or would be after its delete at {@code lastPath}. */

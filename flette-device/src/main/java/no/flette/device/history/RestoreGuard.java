@@ -112,9 +112,13 @@ final class RestoreGuard {
             .map(live -> live.getFileId(entry.path()))
             .noneMatch(id ->
                 versions.stream().anyMatch(version -> isSameFile(id, version, entry.path())))) {
-      throw new IOException(
-          "another file has this name now; rename that first, or restore with --output");
+      throw createTakenNameError();
     }
+  }
+
+  static IOException createTakenNameError() {
+    return new IOException(
+        "another file has this name now; rename that first, or restore with --output");
   }
 
   /** Fails unless the file of {@code entry} was shown at the request, and is not protected. */

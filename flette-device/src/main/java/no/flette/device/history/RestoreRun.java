@@ -102,6 +102,12 @@ final class RestoreRun implements HistoryApi.Restore {
     return pageDone;
   }
 
+  /** Reports a file that is not restored, because another one is at {@code path}. */
+  void skipTakenName(String path) {
+    totalCount++;
+    skipPath(path, RestoreGuard.createTakenNameError());
+  }
+
   /** Counts the result of {@code removal}. Never fails. */
   CompletableFuture<Void> countRemoval(String path, CompletableFuture<Boolean> removal) {
     totalCount++;

@@ -55,6 +55,16 @@ public record PathChange(
     return lineage.getWrittenPath(homePath);
   }
 
+  PathChange withPath(String path) {
+    Lineage moved =
+        Lineage.of(
+            lineage.creationDot(),
+            path.equals(homePath) ? null : path,
+            lineage.originalDot(),
+            lineage.keptSave());
+    return new PathChange(homePath, moved, dot, author, timeMillis, rank, item, holders);
+  }
+
   public FileId getFileId() {
     return lineage.getFileId(homePath, dot);
   }

@@ -21,6 +21,7 @@ import no.flette.core.Dot;
 import no.flette.core.DotSet;
 import no.flette.core.FileId;
 import no.flette.core.FileState;
+import no.flette.core.Item;
 import no.flette.core.LogRecord;
 import no.flette.core.PathKeys;
 import no.flette.core.SegmentMerge;
@@ -34,7 +35,8 @@ import org.jspecify.annotations.Nullable;
  * <p>Segments arrive in any order, and keeping a context per path would take too much memory. So
  * the first pass keeps each record that no later arrival replaces. A path that keeps one record is
  * decided. For the other paths a second pass reads only the kept records again, which suffices
- * because replacement is transitive.
+ * because replacement is transitive. A path at which a merged record follows an omitted one is
+ * computed again from all its {@link PathRecords}.
  *
  * <p>If nothing was at the path, and the entry that moved there later already existed, the result
  * is that entry's tree under the later name.
@@ -77,6 +79,10 @@ public final class PointInTime implements LogSearch.Visitor {
   private final Map<String, DotSet> pendingByPath = new HashMap<>();
   private final Map<Dot, Integer> listingCountByDot = new HashMap<>();
   private final Set<FileId> undeletedFiles = new HashSet<>();
+  private final Map<String, List<Dot>> omittedDotsByPath = new HashMap<>();
+  private final Map<String, PathRecords> recordsByPath = new HashMap<>();
+  private final Map<FileId, PathChange> firstOmittedMoves = new HashMap<>();
+  private DotSet burstContext = DotSet.EMPTY;
   private @Nullable String nextPath;
 
   /** The candidates of undecided paths. Empty during the first pass. */
@@ -162,7 +168,14 @@ public final class PointInTime implements LogSearch.Visitor {
     List<LogRecord> records = committed.segment().records();
     for (int index = 0; index < records.size(); index++) {
       LogRecord record = records.get(index);
-      if (!isMerged(committed, index) || !isRead(record.path())) {
+      if (!isRead(record.path())) {
+        continue;
+      }
+      if (!isMerged(committed, index)) {
+        PathChange change = PathChange.ofRecord(committed, index);
+        if (undecidedDots.isEmpty() && isInScope(change)) {
+          addOmittedChange(change);
+        }
         continue;
       }
       List<PathChange> candidates = candidatesByPath.get(record.path());
@@ -182,7 +195,12 @@ public final class PointInTime implements LogSearch.Visitor {
   private boolean isMerged(CommittedSegment committed, int index) {
     LogRecord record = committed.segment().records().get(index);
     if (undoneBurst != null && record.isDelete()) {
-      return !undeletedFiles.contains(PathChange.ofRecord(committed, index).getFileId());
+      PathChange delete = PathChange.ofRecord(committed, index);
+      boolean isEarlierChoice =
+          !record.survivors().isEmpty()
+              && record.timeMillis() <= timeMillis
+              && burstContext.containsDot(delete.dot());
+      return isEarlierChoice || !undeletedFiles.contains(delete.getFileId());
     }
     return record.timeMillis() <= timeMillis || (undoneBurst != null && !record.isCollection());
   }
@@ -190,11 +208,15 @@ public final class PointInTime implements LogSearch.Visitor {
   /** An undo also skips other devices' deletes of the burst's files, which arrive in any order. */
   private CompletableFuture<Void> readUndeletedFiles(DeleteBurst burst) {
     return history.readSegments(committed -> {
+      int previousCount = undeletedFiles.size();
       for (int index = 0; index < committed.segment().records().size(); index++) {
         PathChange change = PathChange.ofRecord(committed, index);
         if (committed.segment().records().get(index).isDelete() && burst.isUndone().test(change)) {
           undeletedFiles.add(change.getFileId());
         }
+      }
+      if (undeletedFiles.size() > previousCount) {
+        burstContext = burstContext.computeUnion(committed.segment().context());
       }
     });
   }
@@ -222,8 +244,22 @@ public final class PointInTime implements LogSearch.Visitor {
     }
   }
 
+  private void addOmittedChange(PathChange change) {
+    omittedDotsByPath.computeIfAbsent(change.homePath(), _ -> new ArrayList<>(1)).add(change.dot());
+    if (change.item() instanceof Item.Location) {
+      firstOmittedMoves.merge(
+          change.getFileId(),
+          change,
+          (first, second) -> first.rank() < second.rank() ? first : second);
+    }
+  }
+
+  private boolean isInScope(PathChange change) {
+    return scope.containsPath(change.homePath()) || scope.containsMovedFile(change.getFileId());
+  }
+
   private void addCandidate(PathChange change) {
-    if (!scope.containsPath(change.homePath()) && !scope.containsMovedFile(change.getFileId())) {
+    if (!isInScope(change)) {
       return;
     }
     candidatesByPath.computeIfAbsent(change.homePath(), _ -> new ArrayList<>(1)).add(change);
@@ -247,6 +283,11 @@ public final class PointInTime implements LogSearch.Visitor {
                 : readUndeletedFiles(undoneBurst))
         .thenCompose(_ -> history.searchSegments(this))
         .thenCompose(_ -> runSecondPass())
+        .thenCompose(_ ->
+            omittedDotsByPath.isEmpty()
+                ? CompletableFuture.completedFuture(null)
+                : history.readSegments(this::findDependentPaths))
+        .thenCompose(_ -> recomputeDependentPaths())
         .thenApply(_ -> createPage());
   }
 
@@ -284,6 +325,65 @@ public final class PointInTime implements LogSearch.Visitor {
         : history.searchSegments(this);
   }
 
+  /** Selects the paths at which a merged record of {@code committed} follows an omitted one. */
+  private void findDependentPaths(CommittedSegment committed) {
+    DotSet context = committed.segment().context();
+    List<LogRecord> records = committed.segment().records();
+    for (int index = 0; index < records.size(); index++) {
+      LogRecord record = records.get(index);
+      if (isRead(record.path())
+          && isMerged(committed, index)
+          && omittedDotsByPath.getOrDefault(record.path(), List.of()).stream()
+              .anyMatch(
+                  dot -> context.containsDot(dot) || record.extraContext().containsDot(dot))) {
+        recordsByPath.computeIfAbsent(record.path(), _ -> new PathRecords());
+      }
+    }
+  }
+
+  private CompletableFuture<Void> recomputeDependentPaths() {
+    if (recordsByPath.isEmpty()) {
+      return CompletableFuture.completedFuture(null);
+    }
+    candidatesByPath.keySet().removeAll(recordsByPath.keySet());
+    pendingByPath.keySet().removeAll(recordsByPath.keySet());
+    listingCountByDot.clear();
+    return history
+        .readBaseEntries(entry -> {
+          if (recordsByPath.containsKey(entry.path())) {
+            addBaseEntry(entry);
+          }
+        })
+        .thenCompose(_ -> history.readSegments(this::addDependentRecords))
+        .thenRun(() -> recordsByPath.forEach(this::mergeRecords));
+  }
+
+  private void addDependentRecords(CommittedSegment committed) {
+    for (int index = 0; index < committed.segment().records().size(); index++) {
+      PathRecords records = recordsByPath.get(committed.segment().records().get(index).path());
+      if (records != null) {
+        records.addRecord(committed, index, isMerged(committed, index));
+      }
+    }
+  }
+
+  private void mergeRecords(String homePath, PathRecords records) {
+    records.listMergedChanges().forEach(this::addCandidate);
+    DotSet dots =
+        DotSet.ofDots(
+            candidatesByPath.getOrDefault(homePath, List.of()).stream()
+                .map(PathChange::dot)
+                .toList());
+    addPendingDots(homePath, records.selectReplacedDots(dots, this::isReverted));
+  }
+
+  /** An undo leaves a delete in effect if the file has returned, or another one took its name. */
+  private boolean isReverted(PathChange omitted, PathChange merged) {
+    return undoneBurst == null
+        || !(omitted.getFileId().equals(merged.getFileId())
+            || omitted.getPath().equals(merged.getPath()));
+  }
+
   private Page createPage() {
     NavigableMap<String, List<Version>> versionsByPath = new TreeMap<>();
     Map<FileId, String> outsidePathsByFile = new HashMap<>();
@@ -291,8 +391,9 @@ public final class PointInTime implements LogSearch.Visitor {
     scope.addFormerRoot(formerRoot);
     for (String homePath : pagePaths) {
       for (FileState file : listFiles(homePath)) {
-        if (PathKeys.isWithin(file.getPath(), formerRoot)) {
-          String path = PathKeys.replacePrefix(file.getPath(), formerRoot, scope.getRoot());
+        String formerPath = findFormerPath(file, formerRoot);
+        if (PathKeys.isWithin(formerPath, formerRoot)) {
+          String path = PathKeys.replacePrefix(formerPath, formerRoot, scope.getRoot());
           List<Version> versions = versionsByPath.computeIfAbsent(path, _ -> new ArrayList<>(1));
           file.listContentVersions()
               .forEach(version -> versions.add(version.changePath(file.getPath(), path)));
@@ -306,6 +407,31 @@ public final class PointInTime implements LogSearch.Visitor {
       problems.addFirst("changes before " + Instant.ofEpochMilli(baseTimeMillis) + " have expired");
     }
     return new Page(versionsByPath, outsidePathsByFile, nextPath, problems);
+  }
+
+  /**
+   * A file that had yet to follow the rename of the root, or of an ancestor, belongs in the root.
+   */
+  private String findFormerPath(FileState file, String formerRoot) {
+    PathChange move = firstOmittedMoves.get(file.id());
+    return move != null
+            && move.item() instanceof Item.Location location
+            && location.shownDots().isEmpty()
+            && location.sourcePath().equals(file.getPath())
+            && PathKeys.isWithin(move.getPath(), formerRoot)
+            && !PathKeys.isWithin(file.getPath(), formerRoot)
+            && wasRootBelow(PathKeys.getAncestor(file.getPath(), location.depth()), formerRoot)
+        ? move.getPath()
+        : file.getPath();
+  }
+
+  /** Returns whether the entry at {@code formerRoot} had moved there from within {@code path}. */
+  private boolean wasRootBelow(String path, String formerRoot) {
+    return rootHomes.stream()
+        .flatMap(home -> listFiles(home).stream())
+        .filter(root -> root.getPath().equals(formerRoot))
+        .flatMap(root -> root.listLocations().stream())
+        .anyMatch(location -> PathKeys.isWithin(FileState.getMove(location).sourcePath(), path));
   }
 
   private String findFormerRoot() {

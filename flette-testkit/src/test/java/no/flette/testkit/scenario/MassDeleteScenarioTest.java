@@ -78,6 +78,39 @@ class MassDeleteScenarioTest extends BaseHistoryScenarioTest {
   }
 
   @Test
+  void undoRestoresAMovedFileWhoseFirstPathIsUsedAgain() throws IOException {
+    writeSite();
+    alpha.getDisk().renamePath("site", "archive");
+    cluster.awaitSynced();
+    Map<String, String> expected = new TreeMap<>(alpha.readAllTexts());
+    beta.getDisk().deleteRecursively("archive");
+    cluster.awaitSynced();
+    writeAndSync(alpha, "site/part0/file0", "next phase");
+    writeAndSync(alpha, "site/part0/file0", "edited");
+    expected.put("site/part0/file0", "edited");
+
+    undoDelete(alpha, Set.of());
+
+    assertEverywhere(expected);
+  }
+
+  @Test
+  void undoLeavesTheEarlierDeleteOfOneVersionOfAConflict() throws IOException {
+    writeSite();
+    createConflict("site/plan");
+    beta.getDisk().deleteFile("site/plan");
+    syncAfterDelay();
+    Map<String, String> expected = beta.readAllTexts();
+    assertThat(expected).containsEntry("site/plan", "from alpha");
+    beta.getDisk().deleteRecursively("site");
+    cluster.awaitSynced();
+
+    undoDelete(beta, Set.of());
+
+    assertEverywhere(expected);
+  }
+
+  @Test
   void dismissalSurvivesARestartAndStaysLocal() throws IOException {
     writeSite();
     alpha.getDisk().deleteRecursively("site");

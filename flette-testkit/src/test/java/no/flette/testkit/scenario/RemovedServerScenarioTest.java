@@ -172,6 +172,22 @@ class RemovedServerScenarioTest {
   }
 
   @Test
+  void renameOfAVersionThatOnlyTheBranchHoldsLeavesThePriorVersion() throws IOException {
+    saveInBranch(false);
+    moveLaptopToOffice();
+    laptop.getDisk().renamePath("plan", "final");
+    laptop.awaitAcknowledged();
+    cluster.getWorld().runFor(Duration.ofSeconds(60));
+
+    assertThat(desktop.readAllTexts()).containsOnlyKeys("final");
+
+    cluster.getWorld().getNetwork().healPartitions();
+    cluster.getWorld().runFor(Duration.ofSeconds(60));
+    cluster.awaitSynced();
+    assertThat(desktop.readAllTexts()).isEqualTo(Map.of("final", "version 2", "survey", "survey"));
+  }
+
+  @Test
   void syncWaitWarnsThatItOmitsWrittenOffServers() throws IOException {
     saveInBranch(false);
 

@@ -27,6 +27,27 @@ class RestoreIdentityScenarioTest extends BaseHistoryScenarioTest {
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
+  void reportsADeletedFileWhoseNameARenamedFileHasTaken(boolean isMissingOnly) throws IOException {
+    writeAndSync(alpha, "site/draft", "draft");
+    writeAndSync(alpha, "site/plan", "plan");
+    long timeMillis = markTime().timeMillis();
+    alpha.getDisk().deleteFile("site/plan");
+    cluster.awaitSynced();
+    alpha.getDisk().renamePath("site/draft", "site/plan");
+    cluster.awaitSynced();
+    writeAndSync(alpha, "site/plan", "damaged");
+
+    RestoreStatus status =
+        restorePath(alpha, "site", new HistoryApi.Time(timeMillis, isMissingOnly, false));
+
+    assertThat(status.skipped())
+        .singleElement()
+        .matches(skipped -> skipped.path().equals("site/plan"));
+    assertEverywhere(Map.of("site/plan", isMissingOnly ? "damaged" : "draft"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
   void keepsSavesThatArriveAfterTheRequest(boolean removesNewPaths) throws IOException {
     alpha.writeText("site/plan", "v1");
     HistoryApi.Time time = markTime();

@@ -1,0 +1,89 @@
+package no.flette.grid.history;
+
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.function.BiPredicate;
+import no.flette.core.CommittedSegment;
+import no.flette.core.DotSet;
+import no.flette.core.Item;
+import no.flette.core.LogRecord;
+
+/**
+ * The records of one home path, of which a query merges some and omits the others.
+ *
+ * <p>An offline change has the time of its save, but the context and path of its publication. So a
+ * merged record can repeat the effect of an omitted one, which this class removes.
+ */
+final class PathRecords {
+  private record Entry(PathChange change, LogRecord record, DotSet context) {
+    boolean followsEntry(Entry other) {
+      return context.containsDot(other.change.dot())
+          || record.extraContext().containsDot(other.change.dot());
+    }
+
+    DotSet selectReplacedDots(DotSet dots) {
+      return dots.intersect(record.usesContext() ? context : DotSet.EMPTY)
+          .computeUnion(dots.intersect(record.extraContext()))
+          .computeDifference(record.survivors());
+    }
+  }
+
+  private final List<Entry> mergedEntries = new ArrayList<>();
+  private final List<Entry> omittedEntries = new ArrayList<>();
+
+  void addRecord(CommittedSegment committed, int index, boolean isMerged) {
+    (isMerged ? mergedEntries : omittedEntries)
+        .add(
+            new Entry(
+                PathChange.ofRecord(committed, index),
+                committed.segment().records().get(index),
+                committed.segment().context()));
+  }
+
+  /** Returns the merged changes, each at the path that it had before the omitted moves. */
+  List<PathChange> listMergedChanges() {
+    List<Entry> moves =
+        omittedEntries.stream()
+            .filter(omitted -> omitted.change.item() instanceof Item.Location)
+            .sorted(Comparator.comparingLong(omitted -> omitted.change.rank()))
+            .toList();
+    return mergedEntries.stream().map(merged -> revertMoves(merged, moves)).toList();
+  }
+
+  /**
+   * Returns those of {@code dots} that a merged record replaces, unless it only knew that an
+   * omitted one had.
+   *
+   * @param isReverted whether the effect of an omitted change is removed from a merged one
+   */
+  DotSet selectReplacedDots(DotSet dots, BiPredicate<PathChange, PathChange> isReverted) {
+    DotSet liveDots = dots;
+    for (Entry merged : mergedEntries) {
+      DotSet replaced = merged.selectReplacedDots(liveDots);
+      for (Entry omitted : omittedEntries) {
+        if (replaced.isEmpty()) {
+          break;
+        }
+        if (merged.followsEntry(omitted) && isReverted.test(omitted.change, merged.change)) {
+          replaced = replaced.computeDifference(omitted.selectReplacedDots(replaced));
+        }
+      }
+      liveDots = liveDots.computeDifference(replaced);
+    }
+    return dots.computeDifference(liveDots);
+  }
+
+  private static PathChange revertMoves(Entry merged, List<Entry> moves) {
+    PathChange change = merged.change;
+    for (Entry move : moves) {
+      if (move.change.item() instanceof Item.Location location
+          && !(change.item() instanceof Item.Location)
+          && move.change.getFileId().equals(change.getFileId())
+          && merged.followsEntry(move)) {
+        return change.withPath(location.sourcePath());
+      }
+    }
+    return change;
+  }
+}
