@@ -69,6 +69,14 @@ public record Version(
         && lineage.originalDot() == null;
   }
 
+  /**
+   * Returns whether this version publishes the save of {@code other} again, after any number of
+   * such versions.
+   */
+  public boolean keepsSaveOf(Version other) {
+    return lineage.keptSave() != null && lineage.keptSave().isSaveOf(other) && hasContentOf(other);
+  }
+
   public boolean hasContentOf(Version other) {
     return Projection.getContentKey(item).equals(Projection.getContentKey(other.item));
   }

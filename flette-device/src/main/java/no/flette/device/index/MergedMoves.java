@@ -81,7 +81,7 @@ public record MergedMoves(FolderIndex index) {
                 ? listLaterLocations(file, removed)
                 : file.listUnappliedLocations(path),
             path,
-            removed.base(),
+            getDeletedDots(file, removed),
             root -> root.equals(path) || isDeletedWith(root, path, removed));
   }
 
@@ -157,7 +157,7 @@ public record MergedMoves(FolderIndex index) {
     return MoveRules.survivesLocalDelete(
         Objects.requireNonNull(file.findPublishedState()).listUnappliedLocations(source),
         source,
-        removed.base(),
+        getDeletedDots(file, removed),
         root -> {
           int distance = PathKeys.countLevels(source) - PathKeys.countLevels(root);
           return distance > move.depth()
@@ -166,6 +166,26 @@ public record MergedMoves(FolderIndex index) {
                   || isDeletedWith(
                       PathKeys.getAncestor(file.getPath(), distance), file.getPath(), removed);
         });
+  }
+
+  /**
+   * Returns the dots by which a move of {@code file} may name the content of {@code removed}. If
+   * that was published again, as with other permissions, the merged state does not identify the
+   * intermediate versions.
+   */
+  private static DotSet getDeletedDots(FileState file, LocalFile removed) {
+    Version shown = removed.version();
+    boolean isRepeated =
+        file.listContentVersions().stream()
+            .filter(version -> !removed.base().containsDot(version.dot()))
+            .anyMatch(version ->
+                version.isSubstituteFor(removed.base())
+                    || (shown != null && version.keepsSaveOf(shown)));
+    return isRepeated
+        ? file.listLocations().stream()
+            .map(location -> FileState.getMove(location).shownDots())
+            .reduce(removed.base(), DotSet::computeUnion)
+        : removed.base();
   }
 
   /** A settled delete may lack the row of {@code ancestor} because that was renamed afterwards. */

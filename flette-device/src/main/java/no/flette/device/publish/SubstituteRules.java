@@ -68,17 +68,7 @@ public record SubstituteRules(FolderIndex index) {
     }
     List<Version> live = listLiveVersions(path, file);
     DotSet ownDots = DotSet.of(shown.dot());
-    DotSet base = file.base();
-    // A substitute names only its predecessor, which may be another substitute.
-    for (Version version : live) {
-      KeptSave kept = version.lineage().keptSave();
-      if (kept != null
-          && kept.replacedDot() != null
-          && kept.isSaveOf(shown)
-          && Snapshot.getHash(version.item()).equals(Snapshot.getHash(shown.item()))) {
-        base = base.computeUnion(DotSet.of(version.dot()));
-      }
-    }
+    DotSet base = addIndirectSubstitutes(file.base(), live, shown);
     // A colleague's choice of a rejected version stays, because it may have rejected this one.
     return addSubstitutes(
         addSubstitutes(base, live, ownDots),
@@ -117,12 +107,15 @@ public record SubstituteRules(FolderIndex index) {
    * choice.
    */
   DotSet getDeleteBase(String ownerPath, LocalFile file, DotSet shownDots) {
-    DotSet base =
-        addSubstitutes(shownDots, removeChoices(listLiveVersions(ownerPath, file)), shownDots);
+    List<Version> live = listLiveVersions(ownerPath, file);
+    DotSet base = addSubstitutes(shownDots, removeChoices(live), shownDots);
     Entry owner = index.getEntry(ownerPath);
     LocalFile main = owner.getMain();
     if (main == null || (owner.copyPaths().isEmpty() && !main.isUnpublished())) {
-      return base;
+      // In a conflict, a change of permissions may continue a colleague's choice.
+      return file.copy() == null && owner.copyPaths().isEmpty()
+          ? addIndirectSubstitutes(base, removeChoices(live), file.version())
+          : base;
     }
     List<LocalFile> files = new ArrayList<>(List.of(main));
     owner.copyPaths().stream()
@@ -134,7 +127,7 @@ public record SubstituteRules(FolderIndex index) {
     boolean isWholeConflict =
         (files.size() > 1 || main.isUnpublished()) && files.stream().allMatch(LocalFile::isRemoved);
     return isWholeConflict
-        ? addSubstitutes(base, listLiveVersions(ownerPath, file), deletedDots)
+        ? addIndirectSubstitutes(addSubstitutes(base, live, deletedDots), live, file.version())
         : base;
   }
 
@@ -159,6 +152,20 @@ public record SubstituteRules(FolderIndex index) {
         DotSet.ofDots(
             live.stream()
                 .filter(version -> version.isSubstituteFor(dots))
+                .map(Version::dot)
+                .toList()));
+  }
+
+  /** A substitute names only its predecessor, which may be another substitute. */
+  private static DotSet addIndirectSubstitutes(
+      DotSet base, List<Version> live, @Nullable Version shown) {
+    return base.computeUnion(
+        DotSet.ofDots(
+            live.stream()
+                .filter(version ->
+                    shown != null
+                        && version.findRepeatedDot() != null
+                        && version.keepsSaveOf(shown))
                 .map(Version::dot)
                 .toList()));
   }
