@@ -13,4 +13,4 @@ of 0.1.0, and the renaming device moves that version instead.
 **Limit.** The evidence is in the segment. After a checkpoint, a gap, or a restart before the rename is found, the state equals that of a
 delete and a creation, which must keep both files.
 
-**Test.** `regressions/load/rename_against_edit_before_upgrade.py`.
+**Test.** `regressions/load/rename_against_edit_before_upgrade.py`. Its argument `checkpoint` shows the limit, as an open case.

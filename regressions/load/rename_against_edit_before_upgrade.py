@@ -4,6 +4,7 @@ import harness
 from harness import Cluster, exit_with_result, list_files, start_nodes
 
 IS_CONTROL = "control" in sys.argv
+USES_CHECKPOINT = "checkpoint" in sys.argv
 NEW_BINARY = os.environ["FLETTE_BINARY"]
 
 
@@ -15,6 +16,22 @@ def require_condition(condition, description):
 def sync_devices(*devices):
     for state in ("acknowledged", "synced"):
         require_condition(all(device.wait_for_state(state, 90) for device in devices), f"the devices are {state}")
+
+
+def is_history_collected(device):
+    """Returns whether a checkpoint has replaced the log up to the delete of marker.txt."""
+    device.write_file("heartbeat.txt", str(time.time()).encode())
+    return device.call_api("history", folder="a", path="marker.txt", limit=10).get("versions") == []
+
+
+def collect_history(device):
+    device.write_file("marker.txt", b"marker")
+    sync_devices(device)
+    os.remove(f"{device.root}/marker.txt")
+    sync_devices(device)
+    require_condition(harness.wait_until(lambda: is_history_collected(device), 150, 3) is not None, "the history is collected")
+    os.remove(f"{device.root}/heartbeat.txt")
+    sync_devices(device)
 
 
 def find_violations(cluster):
@@ -30,6 +47,8 @@ def find_violations(cluster):
         node.stop_daemon(signal.SIGTERM)
     require_condition(start_nodes(cluster.nodes), "the upgraded nodes start")
     time.sleep(3)
+    if USES_CHECKPOINT:
+        collect_history(desktop)
     os.rename(f"{laptop.root}/draft.dwg", f"{laptop.root}/final.dwg")
     time.sleep(5)
     laptop.call_api("resume", "POST")
@@ -43,6 +62,7 @@ def find_violations(cluster):
 
 if __name__ == "__main__":
     harness.FLETTE_BINARY = NEW_BINARY if IS_CONTROL else os.environ["RELEASED_BINARY"]
-    with Cluster("rename-against-edit-before-upgrade", 19000, server_count=10) as cluster:
+    options = {"retention": "20s"} if USES_CHECKPOINT else {}
+    with Cluster("rename-against-edit-before-upgrade", 19000, server_count=10, **options) as cluster:
         violations = find_violations(cluster)
     exit_with_result(violations)
