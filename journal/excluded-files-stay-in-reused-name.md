@@ -11,6 +11,8 @@
 The first version also moved the row of a file that had just been moved into the new directory, which published a wrong move and its reversal. The
 simulator found that (seed 800077 of c8c2f15; `PendingRenameScenarioTest.fileThatIsMovedIntoTheOldNameDoesNotMoveWithTheDirectory`).
 
-**Limit.** Within 1 s, or if the renamed directory's entries change afterwards, the evidence is that of a bundle's save.
+**Limit.** Within 1 s, or if the renamed directory's entries change afterwards, the evidence is that of a bundle's save: `mv B B.old; mkdir B`
+and the same file names again. There the excluded files must stay in `B`, or the removal of `B.old` would take them out of the document. No fix is possible.
+`LateDirectoryRenameScenarioTest.excludedFilesFollowARenameWhoseOldNameIsReusedAtOnce` is the expected failure.
 
 **Test.** `FollowUpScenarioTest.excludedFilesFollowARenameWhoseOldNameGetsTheSameChildren` and `excluded_files_stay_in_reused_name.py`.

@@ -41,6 +41,10 @@ public final class PreexistingFiles {
     inodes.clear();
   }
 
+  boolean isFirstScanRunning() {
+    return isFirstScanRunning;
+  }
+
   boolean containsFile(FileStat stat) {
     return inodes.contains(stat.inode());
   }

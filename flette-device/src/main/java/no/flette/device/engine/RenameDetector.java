@@ -13,7 +13,6 @@ import java.util.Optional;
 import java.util.SequencedMap;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import no.flette.core.DotSet;
@@ -33,6 +32,7 @@ import no.flette.device.install.OpenDocuments;
 import no.flette.device.publish.RenameProbe;
 import no.flette.device.reconcile.DeleteRules;
 import no.flette.device.reconcile.DiskState;
+import no.flette.device.reconcile.HeuristicDelay;
 import no.flette.device.reconcile.RebuildPhase;
 import no.flette.device.reconcile.Step;
 import no.flette.device.reconcile.WaitCondition;
@@ -176,6 +176,31 @@ final class RenameDetector {
             stat.inode(),
             new DirectoryInodes.Directory(path, stat.changeNanos(), stat.generation()))) {
       state.scans().startRenameSearch();
+      suspendReplacedDirectory(path);
+    }
+  }
+
+  /**
+   * The first scan can reach the old name of a renamed directory long before its new one. The
+   * entries of another directory at the old name must not be compared with the rows until then.
+   */
+  private void suspendReplacedDirectory(String path) {
+    if (preexistingFiles.isFirstScanRunning()
+        && index.getMoves().inodes().getReplacementNanos(PathKeys.getParent(path)) == 0) {
+      resumeAfterRenameSearch(
+          state.suspensions().suspendRoots(List.of(path), false, Generations.OLDEST),
+          context.getMonotonicNanos());
+    }
+  }
+
+  private void resumeAfterRenameSearch(Suspensions.Suspension suspension, long startNanos) {
+    if ((state.scans().isSearchingRenames() || state.suspensions().hasDirectories())
+        && !context.hasElapsed(startNanos, HeuristicDelay.MAX_DELAY)) {
+      context
+          .getScheduler()
+          .scheduleTask(BUSY_POLL_INTERVAL, () -> resumeAfterRenameSearch(suspension, startNanos));
+    } else {
+      resumeSuspension(suspension);
     }
   }
 
@@ -509,14 +534,16 @@ final class RenameDetector {
     }
     MoveJournal.Move move =
         new MoveJournal.Move(rename.sources.getFirst().path(), rename.targetPath);
-    RenameProbe.Successor successor = omitRenamedChildren(rename.successor, move.sourcePath());
+    RenameProbe.Successor successor = rename.successor;
     DirectoryInodes.Directory successorOrigin = findOrigin(successor, move.sourcePath());
     rowMover.moveRows(
         new RowMover.Request(
             move,
             rename.diskName,
             rename.isDirectory,
-            successorOrigin == null ? successor : null,
+            successor != null && successorOrigin == null
+                ? new SuccessorRows(context, move.sourcePath(), successor)
+                : null,
             rename.earlierDots,
             rename.spoolSequence,
             rename.suspension.generation),
@@ -528,9 +555,19 @@ final class RenameDetector {
             task.getChange().setHint(new DiskState.Suspected(), context.getMonotonicNanos());
             table.wakeTask(task);
           }
-          if (successor != null && successorOrigin != null) {
-            // The next scan finds the old name without a row, and examines that second rename.
-            index.getMoves().inodes().putDirectory(successor.stat().inode(), successorOrigin);
+          if (successor != null) {
+            // With an origin, the next scan finds the old name without a row, and examines that
+            // second rename.
+            FileStat stat = successor.stat();
+            index
+                .getMoves()
+                .inodes()
+                .putDirectory(
+                    stat.inode(),
+                    Objects.requireNonNullElse(
+                        successorOrigin,
+                        new DirectoryInodes.Directory(
+                            move.sourcePath(), stat.changeNanos(), stat.generation())));
           }
           // An offline device makes no commit, and a scan has less evidence than the watcher had.
           context.syncIndex(Lane.BULK, () -> {});
@@ -548,6 +585,7 @@ final class RenameDetector {
       return null;
     }
     long inode = successor.stat().inode();
+    SuccessorRows rows = new SuccessorRows(context, directory, successor);
     DirectoryInodes.Directory origin = index.getMoves().inodes().findDirectory(inode);
     if (origin != null && origin.path().equals(directory)) {
       origin = formerDirectoriesByInode.remove(inode);
@@ -559,38 +597,11 @@ final class RenameDetector {
             && index.isLocalDirectory(origin.path())
             && successor.childNames().stream()
                 .map(name -> PathKeys.joinPath(directory, name))
+                .filter(rows::containsPath)
                 .allMatch(path ->
                     index.getEntry(path).local() == null && state.spool().findOldest(path) == null)
         ? origin
         : null;
-  }
-
-  /** A late successor can have the names of indexed children, whose rows must move. */
-  private RenameProbe.@Nullable Successor omitRenamedChildren(
-      RenameProbe.@Nullable Successor successor, String directory) {
-    if (successor == null || !successor.isLate()) {
-      return successor;
-    }
-    Set<String> newNames = new HashSet<>();
-    for (String name : successor.childNames()) {
-      if (hasArrivedSince(PathKeys.joinPath(directory, name), successor.birthMillis())) {
-        newNames.add(name);
-      }
-    }
-    return new RenameProbe.Successor(successor.stat(), newNames, true, successor.birthMillis());
-  }
-
-  /** Returns whether the row at {@code path} was created, written or moved there since then. */
-  private boolean hasArrivedSince(String path, long wallMillis) {
-    LocalFile row = index.getEntry(path).local();
-    return row != null
-        && (row.hasUnknownBase()
-            || TimeUnit.NANOSECONDS.toMillis(row.snapshot().stat().changeNanos()) >= wallMillis
-            || index.listFiles(path).stream()
-                .flatMap(file -> file.versions().stream())
-                .anyMatch(version ->
-                    version.author().equals(context.deviceName())
-                        && version.timeMillis() >= wallMillis));
   }
 
   private Stream<PathTask> streamTasks(Rename rename) {
@@ -610,9 +621,6 @@ final class RenameDetector {
               rename.suspension,
               task.change == null ? task.rescanGeneration : task.change.generation);
     }
-    rename.suspension.waitingTasks.stream()
-        .filter(task -> task.isWaitingFor(WaitCondition.SUSPENSION))
-        .forEach(table::wakeTask);
     if (rename.diskName != null) {
       // Without a row, only a listing finds a name that is not in NFC.
       state
@@ -622,6 +630,13 @@ final class RenameDetector {
               Lane.INTERACTIVE,
               rename.suspension.generation);
     }
-    state.suspensions().resumeRoots(rename.suspension);
+    resumeSuspension(rename.suspension);
+  }
+
+  private void resumeSuspension(Suspensions.Suspension suspension) {
+    suspension.waitingTasks.stream()
+        .filter(task -> task.isWaitingFor(WaitCondition.SUSPENSION))
+        .forEach(table::wakeTask);
+    state.suspensions().resumeRoots(suspension);
   }
 }

@@ -17,7 +17,7 @@ import no.flette.device.index.LocalFile;
 import no.flette.device.index.MergedMoves;
 import no.flette.device.index.MoveJournal;
 import no.flette.device.index.Snapshot;
-import no.flette.device.publish.RenameProbe;
+import no.flette.device.index.SpooledFile;
 import no.flette.device.reconcile.LocalState;
 import no.flette.device.recovery.ForgottenMoves;
 import no.flette.device.work.Generations;
@@ -43,7 +43,7 @@ final class RowMover {
       MoveJournal.Move move,
       @Nullable String diskName,
       boolean isDirectory,
-      RenameProbe.@Nullable Successor successor,
+      @Nullable SuccessorRows successor,
       DotSet earlierDots,
       long spoolSequence,
       long generation) {
@@ -52,14 +52,7 @@ final class RowMover {
      */
     String mapPath(String path) {
       String source = move.sourcePath();
-      int depth = PathKeys.countLevels(path) - PathKeys.countLevels(source);
-      boolean isInSuccessor =
-          successor != null
-              && depth > 0
-              && successor
-                  .childNames()
-                  .contains(PathKeys.getName(PathKeys.getAncestor(path, depth - 1)));
-      return PathKeys.isWithin(path, source) && !isInSuccessor
+      return PathKeys.isWithin(path, source) && (successor == null || !successor.containsPath(path))
           ? PathKeys.replacePrefix(path, source, move.targetPath())
           : path;
     }
@@ -109,7 +102,7 @@ final class RowMover {
         .spool()
         .movePaths(
             path -> request.isDirectory() && path.equals(sourcePath) ? path : request.mapPath(path),
-            request.spoolSequence());
+            findFirstLaterSequence(request));
     // No scan reports a spooled save whose file has been removed.
     state.spool().listPaths().stream()
         .filter(path -> PathKeys.isWithin(path, targetPath))
@@ -138,21 +131,59 @@ final class RowMover {
     index.setLocal(
         targetPath, moved.base().isEmpty() ? moved.markUnpublished(DotSet.EMPTY) : moved);
     if (request.successor() != null) {
-      Snapshot snapshot = Snapshot.ofDirectory(request.successor().permissions());
+      Snapshot snapshot = Snapshot.ofDirectory(request.successor().getPermissions());
       index.setLocal(
           sourcePath,
           LocalFile.ofUnpublished(snapshot, Objects.requireNonNull(root.local()).diskName()));
     }
   }
 
+  /** Returns the sequence number from which spooled saves were made after the rename. */
+  private long findFirstLaterSequence(Request request) {
+    SuccessorRows successor = request.successor();
+    return successor == null
+        ? request.spoolSequence()
+        : state.spool().listPaths().stream()
+            .flatMap(path -> state.spool().listPredecessors(path).stream())
+            .filter(successor::containsSave)
+            .mapToLong(SpooledFile::sequence)
+            .reduce(request.spoolSequence(), Math::min);
+  }
+
+  /**
+   * If an entry has stayed at {@code path}, publishes those of its ancestors that the successor
+   * has, without delay. Other devices would otherwise move their files as left behind by the
+   * rename.
+   */
+  private void keepAncestors(String path, SuccessorRows successor, long generation) {
+    Entry entry = index.getEntry(path);
+    if (entry.local() == null && !entry.hasLiveFile()) {
+      return;
+    }
+    for (String parent = PathKeys.getParent(path);
+        index.getEntry(parent).local() == null && !parent.isEmpty();
+        parent = PathKeys.getParent(parent)) {
+      state
+          .table()
+          .setRow(
+              state.table().requestRead(parent, Lane.INTERACTIVE, generation),
+              LocalFile.ofUnpublished(Snapshot.ofDirectory(successor.getPermissions()), null));
+    }
+    state.restoreDetector().addUsedDirectories(path);
+  }
+
   private void moveDescendants(Request request, String afterPath, Runnable onDone) {
     MoveJournal.Move move = request.move();
     List<Entry> entries = index.listDescendants(move.sourcePath(), afterPath, SLICE_ENTRY_COUNT);
     index.cacheEntries(entries);
+    SuccessorRows successor = request.successor();
     int rootLevel =
         PathKeys.countLevels(move.sourcePath())
             + (index.listFiles(move.targetPath()).isEmpty() ? 1 : 0);
     for (Entry entry : entries) {
+      if (successor != null) {
+        successor.examineEntry(entry);
+      }
       String targetPath = request.mapPath(entry.path());
       if (PathKeys.findProblem(targetPath).isPresent()) {
         // The file stays at its old path on the grid, and is downloaded there again.
@@ -168,6 +199,9 @@ final class RowMover {
             new FileMove(entry.path(), targetPath, depth, shownDots),
             shownDots,
             request.generation());
+      }
+      if (successor != null) {
+        keepAncestors(entry.path(), successor, request.generation());
       }
     }
     if (entries.size() == SLICE_ENTRY_COUNT) {

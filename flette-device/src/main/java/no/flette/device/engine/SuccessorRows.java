@@ -1,0 +1,80 @@
+package no.flette.device.engine;
+
+import java.util.HashSet;
+import java.util.Set;
+import java.util.concurrent.TimeUnit;
+import no.flette.core.PathKeys;
+import no.flette.core.Permissions;
+import no.flette.device.index.Entry;
+import no.flette.device.index.LocalFile;
+import no.flette.device.index.SpooledFile;
+import no.flette.device.publish.RenameProbe;
+import no.flette.device.work.FolderContext;
+
+/**
+ * Selects the rows and saves that belong to the new directory at the old name of a renamed one.
+ * They were indexed before the rename was found, and must not move with it.
+ */
+final class SuccessorRows {
+  private final FolderContext context;
+  private final String directory;
+  private final RenameProbe.Successor successor;
+  private final Set<String> rootPaths = new HashSet<>();
+
+  SuccessorRows(FolderContext context, String directory, RenameProbe.Successor successor) {
+    this.context = context;
+    this.directory = directory;
+    this.successor = successor;
+    for (String name : successor.childNames()) {
+      Entry child = context.index().getEntry(PathKeys.joinPath(directory, name));
+      // A late successor can have the names of indexed children, whose rows must move. So must
+      // the versions that only a conflict copy shows.
+      if ((!successor.isLate() && (child.local() != null || child.copyPaths().isEmpty()))
+          || (child.local() != null && child.local().hasUnknownBase())
+          || postdatesSuccessor(child)) {
+        rootPaths.add(child.path());
+      }
+    }
+  }
+
+  Permissions getPermissions() {
+    return successor.permissions();
+  }
+
+  boolean containsPath(String path) {
+    return PathKeys.findAncestor(path, rootPaths::contains) != null;
+  }
+
+  /** Adds {@code entry} if it is the successor's, below a name that both directories have. */
+  void examineEntry(Entry entry) {
+    int depth = PathKeys.countLevels(entry.path()) - PathKeys.countLevels(directory);
+    String childName = PathKeys.getName(PathKeys.getAncestor(entry.path(), depth - 1));
+    if (successor.childNames().contains(childName)
+        && !containsPath(entry.path())
+        && postdatesSuccessor(entry)) {
+      rootPaths.add(entry.path());
+    }
+  }
+
+  /** Returns whether {@code save} was copied from the successor, even if its path's row moves. */
+  boolean containsSave(SpooledFile save) {
+    return successor.isLate()
+        && PathKeys.isWithin(save.path(), directory)
+        && TimeUnit.NANOSECONDS.toMillis(save.snapshot().stat().changeNanos())
+            >= successor.birthMillis();
+  }
+
+  /** Returns whether the row was written, installed or moved to its path after the birth. */
+  private boolean postdatesSuccessor(Entry entry) {
+    LocalFile row = entry.local();
+    long birthMillis = successor.birthMillis();
+    return row != null
+        && (TimeUnit.NANOSECONDS.toMillis(row.snapshot().stat().changeNanos()) >= birthMillis
+            || entry.listFiles().stream()
+                .flatMap(file -> file.versions().stream())
+                .filter(version ->
+                    version.author().equals(context.deviceName())
+                        || (row.isDirectory() && row.base().containsDot(version.dot())))
+                .anyMatch(version -> version.timeMillis() >= birthMillis));
+  }
+}
