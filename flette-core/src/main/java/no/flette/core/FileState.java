@@ -6,6 +6,7 @@ import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -206,8 +207,22 @@ public record FileState(FileId id, List<Version> versions) {
             .mapToLong(Version::rank)
             .reduce(winner.rank(), Math::min);
     return listLocations().stream()
-        .filter(location -> location.rank() >= firstRank && !getWrittenPath(location).equals(path))
+        .filter(location -> !getWrittenPath(location).equals(path))
+        .filter(location ->
+            location.rank() >= firstRank
+                || !hasSameSuffix(path, getWrittenPath(winner), getMove(location).depth() + 1))
         .toList();
+  }
+
+  /**
+   * Compares the last {@code levelCount} components. Only a move with a depth below {@code
+   * levelCount} changes them.
+   */
+  private static boolean hasSameSuffix(String path, String otherPath, int levelCount) {
+    return IntStream.range(0, Math.min(levelCount, PathKeys.countLevels(path) + 1))
+        .allMatch(level ->
+            PathKeys.getName(PathKeys.getAncestor(path, level))
+                .equals(PathKeys.getName(PathKeys.getAncestor(otherPath, level))));
   }
 
   private Version applyModifiedTime(Version content) {

@@ -77,9 +77,7 @@ public record MergedMoves(FolderIndex index) {
     file = file != null && removed.copy() != null ? file.findPublishedState() : file;
     return file != null
         && MoveRules.survivesLocalDelete(
-            file.getPath().equals(path)
-                ? listLaterLocations(file, removed)
-                : file.listUnappliedLocations(path),
+            listUnseenLocations(file, path, removed),
             path,
             getDeletedDots(file, removed),
             root -> root.equals(path) || isDeletedWith(root, path, removed));
@@ -121,13 +119,34 @@ public record MergedMoves(FolderIndex index) {
         .reduce(locationDots, DotSet::computeDifference);
   }
 
-  /** Returns the locations that were merged after the removal, as by a rename and its reversal. */
-  private static List<Version> listLaterLocations(FileState file, LocalFile removed) {
-    return removed.hasKnownDots()
-        ? file.listLocations().stream()
-            .filter(location -> !removed.chosenBase().containsDot(location.dot()))
-            .toList()
-        : List.of();
+  /**
+   * Returns the locations that the removal at {@code path} had not seen. The paths alone omit a
+   * rename and its reversal, and repeated moves that keep the name.
+   */
+  private List<Version> listUnseenLocations(FileState file, String path, LocalFile removed) {
+    List<Version> unapplied = file.listUnappliedLocations(path);
+    return file.listLocations().stream()
+        .filter(location ->
+            unapplied.contains(location)
+                || (removed.hasKnownDots() && !removed.chosenBase().containsDot(location.dot()))
+                || hasOtherAncestor(file, path, FileState.getMove(location).depth() + 1))
+        .toList();
+  }
+
+  /**
+   * Returns whether the directory {@code distance} levels above {@code file} is known not to be the
+   * one that the working copy has at that distance above {@code path}.
+   */
+  private boolean hasOtherAncestor(FileState file, String path, int distance) {
+    String localPath = PathKeys.getAncestor(path, distance);
+    String mergedPath = PathKeys.getAncestor(file.getPath(), distance);
+    if (localPath.isEmpty() || localPath.equals(mergedPath)) {
+      return !localPath.equals(mergedPath);
+    }
+    FileState directory = findShownFile(localPath);
+    return directory != null
+        && !directory.getPath().equals(mergedPath)
+        && MoveRules.hasDirectory(index, mergedPath);
   }
 
   /**
