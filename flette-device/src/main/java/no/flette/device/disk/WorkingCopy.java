@@ -60,6 +60,12 @@ public record WorkingCopy(FileSystem fileSystem, Clock clock, RootMarker marker)
 
   /** Reads and identifies the entry at {@code diskPath}. Returns null if there is none. */
   public @Nullable Snapshot takeSnapshot(String diskPath) throws IOException {
+    return readSnapshot(fileSystem, diskPath);
+  }
+
+  /** The same for any {@code fileSystem}. */
+  public static @Nullable Snapshot readSnapshot(FileSystem fileSystem, String diskPath)
+      throws IOException {
     FileStat stat = fileSystem.statPath(diskPath);
     if (stat == null) {
       return null;

@@ -2,11 +2,18 @@ package no.flette.testkit.simulator;
 
 import java.io.IOException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import no.flette.core.PathKeys;
 import no.flette.device.DeviceApi;
+import no.flette.device.disk.WorkingCopy;
+import no.flette.device.index.Snapshot;
+import no.flette.device.recovery.ShownVersionFile;
+import no.flette.device.recovery.ShownVersionTable;
+import no.flette.grid.format.FormatException;
 import no.flette.simulation.DelayRange;
 import no.flette.simulation.SimulatedDisk;
 import no.flette.simulation.SimulatedDisk.Action;
@@ -196,16 +203,35 @@ final class DeviceFaults {
       }
     }
     if (context.scenario.hasShortRetention()) {
-      excuseCollectedVersions(workstation, files);
+      excuseCollectedVersions(workstation, listUnrecordedFiles(workstation.disk, files));
     }
     context.history.listUnacknowledged(workstation.name).forEach(context.history::forgetBase);
     workstation.inheritedWrites.forEach(write -> write.certainParents.clear());
     recordIndexReset(workstation, true);
   }
 
+  /** Returns those {@code files} whose content has no record in the log of shown versions. */
+  private static List<ShownVersion> listUnrecordedFiles(
+      SimulatedDisk disk, List<ShownVersion> files) throws IOException {
+    ShownVersionTable records;
+    try {
+      records = ShownVersionFile.readTable(disk);
+    } catch (FormatException _) {
+      return files;
+    }
+    List<ShownVersion> unrecorded = new ArrayList<>();
+    for (ShownVersion file : files) {
+      Snapshot snapshot = Objects.requireNonNull(WorkingCopy.readSnapshot(disk, file.diskPath()));
+      if (records.findDot(file.diskPath(), snapshot) == null) {
+        unrecorded.add(file);
+      }
+    }
+    return unrecorded;
+  }
+
   /**
-   * A new index cannot recognize a collected version, and publishes it again. That excuses only the
-   * versions whose retention expires before the adoption ends.
+   * A new index cannot recognize a collected version without a record, and publishes it again. That
+   * excuses only the versions whose retention expires before the adoption ends.
    */
   private void excuseCollectedVersions(Workstation workstation, List<ShownVersion> files) {
     context.scheduleAction(

@@ -105,7 +105,6 @@ final class Oracle {
       for (VersionKey key : shown) {
         if (isShownAs(write, key)
             && !RenameRules.survivesAsCopy(history, write, key.path())
-            && !RenameRules.survivesWithoutEdit(history, write, key.path())
             && history.findVersions(key).stream()
                 .allMatch(version -> replaced.contains(version) && !version.isRepeatable)) {
           throw new Violation(

@@ -92,27 +92,6 @@ final class RenameRules {
             .allMatch(child -> losesToOwnerRename(history, version, child, path));
   }
 
-  /**
-   * Returns whether a rename to {@code path} may have moved {@code version} instead of its edit,
-   * which may never take effect, and only other users' deletes have certainly replaced it.
-   */
-  static boolean survivesWithoutEdit(History history, Write version, String path) {
-    return !version.path.equals(path)
-        && RenameGraph.computeClosure(
-                version, write -> write.possibleChildren.stream().filter(edit -> edit.isOptional))
-            .stream()
-            .filter(edit -> !edit.equals(version))
-            .flatMap(edit -> edit.renameTargets.stream())
-            .filter(target -> target.isOptional && history.renames.canAppearAt(target, path))
-            .anyMatch(target ->
-                version.possibleChildren.stream()
-                    .filter(child -> !child.isOptional)
-                    .allMatch(child ->
-                        child.isDelete()
-                            && !child.path.equals(path)
-                            && !child.machine.equals(target.machine)));
-  }
-
   /** The delete of a copy alone is a resolution, which no rename undoes. */
   private static boolean losesToOwnerRename(
       History history, Write version, Write change, String path) {

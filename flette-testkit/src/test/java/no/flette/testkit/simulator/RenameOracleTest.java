@@ -153,18 +153,6 @@ class RenameOracleTest {
     assertThat(history.findVersions(moved)).contains(target);
   }
 
-  @Test
-  void renameProtectsTheBaseOfAnEditOnlyIfThatEditMayBeLost() {
-    Write edit = changeOriginal("x", 2);
-    Write target = renameFile("x", edit.getKey(), "b.dwg");
-    changeOriginal("y", Write.NO_CONTENT);
-    assertRejected(Invariant.P2_REPLACED, new VersionKey("b.dwg", 1));
-    history.listUnacknowledged("x").forEach(write -> write.isOptional = true);
-    assertThat(target.isOptional).isTrue();
-    assertAccepted(new VersionKey("b.dwg", 1));
-    assertRejected(Invariant.P2_REPLACED, ORIGINAL);
-  }
-
   /** Records an unacknowledged rename of {@code source}, and returns the write of its new name. */
   private Write renameFile(String machine, VersionKey source, String targetPath) {
     Write delete =
