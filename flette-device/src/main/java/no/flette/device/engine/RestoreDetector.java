@@ -58,6 +58,9 @@ public final class RestoreDetector {
   /** The directories above recent saves. Others must not see such a save without its directory. */
   private final Set<String> usedDirectories = new HashSet<>();
 
+  /** The withheld files that their user has decided to publish. */
+  private final Set<String> releasedPaths = new HashSet<>();
+
   private @Nullable RestoreBurst burst;
   private long lastBackupFileNanos = Long.MIN_VALUE;
 
@@ -121,6 +124,7 @@ public final class RestoreDetector {
    */
   boolean mayBeObsolete(PathTask task, Entry entry, FileStat stat, Hash hash) {
     if (task.getChange().renamedFrom != null
+        || releasedPaths.contains(task.path)
         || !forgottenSaves.mayBeCollected(stat, task.createdNanos)) {
       return false;
     }
@@ -285,6 +289,8 @@ public final class RestoreDetector {
     formerContents.recordChange(after.path(), before.local(), file);
     if (file == null) {
       usedDirectories.remove(after.path());
+    } else if (file.hasUnknownBase() && before.local() != null && before.local().isWithheld()) {
+      releasedPaths.add(after.path());
     }
     // A new directory is indexed before it is read.
     if (file != null

@@ -42,6 +42,10 @@ class DiskImageScenarioTest extends BaseScenarioTest {
     assertThat(beta.readAllTexts()).containsEntry("notes", "queued file");
     assertThat(beta.getProgram().listWithheldPaths(SimulatedCluster.FOLDER))
         .containsExactly("notes", "plan");
+
+    beta.awaitResult(() -> beta.getProgram().releaseWithheldFiles(SimulatedCluster.FOLDER, true));
+    syncAfterDelay();
+    assertThat(alpha.readAllTexts()).containsEntry("notes", "queued file");
   }
 
   @Test
