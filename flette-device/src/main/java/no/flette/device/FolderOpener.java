@@ -28,6 +28,7 @@ import no.flette.device.index.IndexMetadata;
 import no.flette.device.index.SpooledFile;
 import no.flette.device.recovery.MarkerRotation;
 import no.flette.device.recovery.RestoreCompletion;
+import no.flette.device.recovery.SpoolLog;
 import no.flette.grid.trust.FolderAccess;
 import no.flette.platform.Environment;
 import no.flette.platform.Lane;
@@ -104,7 +105,17 @@ final class FolderOpener {
         && !index.listEntriesAfter("", 1).isEmpty()) {
       return CompletableFuture.failedFuture(RootMarker.createMissingError());
     }
-    boolean isKnown = !isRestored && !evidence.markerNames().isEmpty();
+    if (!isRestored && !evidence.markerNames().isEmpty()) {
+      return rotateMarker(evidence, true, List.of());
+    }
+    return scheduler
+        .offloadWork(Lane.INTERACTIVE, () -> SpoolLog.readFiles(root))
+        .thenCompose(loggedFiles -> rotateMarker(evidence, false, loggedFiles));
+  }
+
+  /** Resets the index unless {@code isKnown}, and then gives the root a new marker. */
+  private CompletableFuture<WorkingCopy> rotateMarker(
+      RootEvidence evidence, boolean isKnown, List<SpooledFile> loggedFiles) {
     String newName =
         MarkerNames.createName(
             folder.id(),
@@ -114,7 +125,7 @@ final class FolderOpener {
     List<String> delayedPaths =
         index.getJournal().listDelayed().stream().map(SpooledFile::spoolPath).toList();
     if (!isKnown) {
-      List<SpooledFile> saves = listUnpublishedSaves(evidence);
+
       boolean isCurrentCopy = index.hasOriginalStore() && evidence.isCurrentCopyOf(metadata);
       boolean isRootIntact =
           metadata.getRootMarkers().isEmpty()
@@ -131,9 +142,16 @@ final class FolderOpener {
           isRetry
               ? metadata.isJoin()
               : metadata.getRootMarkers().isEmpty() && evidence.markerNames().isEmpty();
+      List<SpooledFile> saves =
+          isRetry || isCurrentCopy
+              ? index.getJournal().listSpooled()
+              : listUnpublishedSaves(evidence);
+      if (saves.isEmpty() && isRootIntact) {
+        saves = renumberFiles(loggedFiles);
+      }
       index.resetIndex();
       metadata.startRebuild(isRootIntact, isCurrentCopy, isJoin, startMillis);
-      saves.forEach(index.getJournal()::putSpooled);
+      adoptFiles(saves);
     }
     // A crash may leave either name on disk, so the index accepts both until the rename is durable.
     metadata.setRootMarkers(
@@ -216,6 +234,32 @@ final class FolderOpener {
             .map(file -> file.removal() != null ? file : file.withDisplacedBase(DotSet.EMPTY))
             .toList()
         : List.of();
+  }
+
+  /**
+   * Returns {@code loggedFiles} with sequence numbers that no commit of a restored index names.
+   * Omits the displaced files, which may still be open and are recovered from the orphans.
+   */
+  private List<SpooledFile> renumberFiles(List<SpooledFile> loggedFiles) {
+    long offset =
+        index.getJournal().listCommittedSequences().stream()
+            .mapToLong(sequence -> sequence + 1)
+            .max()
+            .orElse(0);
+    return loggedFiles.stream()
+        .filter(file -> DisplacedName.parseSuffix(file.spoolPath()) == null)
+        .map(file -> file.withSequence(offset + file.sequence()))
+        .toList();
+  }
+
+  private void adoptFiles(List<SpooledFile> files) {
+    Set<Long> committedSequences = index.getJournal().listCommittedSequences();
+    for (SpooledFile file : files) {
+      index.getJournal().putSpooled(file);
+      if (file.displacedBase() == null && !committedSequences.contains(file.sequence())) {
+        index.getJournal().getUnverifiedSaves().addFile(file);
+      }
+    }
   }
 
   /** Folders share transfers that cannot be cancelled one by one, so the whole device restarts. */

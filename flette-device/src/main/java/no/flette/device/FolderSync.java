@@ -59,7 +59,7 @@ final class FolderSync implements Closeable {
         new FolderEngine(context, scans, rebuildState, search, uploadSlots, downloadSlots);
     this.monitor = new ChangeMonitor(context, engine, scans);
     this.receiver = new LogReceiver(context, engine, rebuildState);
-    DisplacedFileRecovery displacedFiles = engine.createDisplacedFileRecovery();
+    DisplacedFileRecovery displacedFiles = engine.createDisplacedFileRecovery(search);
     this.statusReporter =
         new FolderStatusReporter(
             context,

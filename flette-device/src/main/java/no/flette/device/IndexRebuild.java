@@ -11,6 +11,7 @@ import no.flette.device.rebuild.Rebuild;
 import no.flette.device.reconcile.WaitCondition;
 import no.flette.device.recovery.ShownVersionLog;
 import no.flette.device.recovery.ShownVersionTable;
+import no.flette.device.recovery.SpoolLog;
 import no.flette.device.work.BlockedPath;
 import no.flette.device.work.FolderContext;
 import no.flette.device.work.Generations;
@@ -59,13 +60,14 @@ final class IndexRebuild {
     this.rebuild = rebuild;
     this.engine = engine;
     this.scans = scans;
-    this.proposer = new MatchProposer(context, rebuild, engine, search);
     this.listUnsaved = listUnsaved;
     this.shownLog = new ShownVersionLog(context);
+    this.proposer = new MatchProposer(context, rebuild, engine, search, shownLog);
   }
 
   /** Starts after the subscription, and after the first scan was requested. */
   void startRebuild() {
+    new SpoolLog(context).startRecording();
     CompletableFuture<Void> loaded =
         shownLog
             .openLog()

@@ -6,21 +6,24 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import no.flette.core.PathKeys;
 import no.flette.core.Version;
 import no.flette.device.engine.FolderEngine;
-import no.flette.device.filter.PathFilter;
+import no.flette.device.engine.SpoolVerifier;
 import no.flette.device.index.Counter;
 import no.flette.device.index.Entry;
 import no.flette.device.index.FolderIndex;
 import no.flette.device.index.IndexCursor;
 import no.flette.device.index.LocalFile;
+import no.flette.device.rebuild.EditMatcher;
 import no.flette.device.rebuild.HistorySearch;
 import no.flette.device.rebuild.Rebuild;
 import no.flette.device.reconcile.LocalState;
 import no.flette.device.reconcile.RebuildPhase;
 import no.flette.device.reconcile.Step;
 import no.flette.device.recovery.LostChanges;
+import no.flette.device.recovery.ShownVersionLog;
 import no.flette.device.recovery.ShownVersionTable;
 import no.flette.device.work.FolderContext;
 import no.flette.grid.history.LogSearch;
@@ -38,15 +41,25 @@ final class MatchProposer {
   private final Rebuild rebuild;
   private final FolderEngine engine;
   private final LogSearch search;
+  private final ShownVersionLog shownLog;
   private final List<CompletableFuture<Void>> proposals = new ArrayList<>();
+  private boolean hasUnverifiedSaves;
 
-  MatchProposer(FolderContext context, Rebuild rebuild, FolderEngine engine, LogSearch search) {
+  MatchProposer(
+      FolderContext context,
+      Rebuild rebuild,
+      FolderEngine engine,
+      LogSearch search,
+      ShownVersionLog shownLog) {
+    this.shownLog = shownLog;
     this.context = context;
     this.scheduler = context.getScheduler();
     this.index = context.index();
     this.rebuild = rebuild;
     this.engine = engine;
     this.search = search;
+    this.hasUnverifiedSaves =
+        index.getMetadata().isRebuilding() && !index.getJournal().getUnverifiedSaves().isEmpty();
   }
 
   /** Completes once every hashed file is matched, withheld or known to be new. */
@@ -56,6 +69,8 @@ final class MatchProposer {
             index,
             context.deviceName(),
             hasLostChanges() ? rebuild.matcher().getShownVersions() : ShownVersionTable.EMPTY);
+    EditMatcher edits = new EditMatcher(context, rebuild.matcher(), shownLog::isRecordReplaced);
+    SpoolVerifier spooled = engine.createSpoolVerifier();
     // A file that was moved back to a former path would match as one that has yet to leave it.
     List<Runnable> deferredMatches = new ArrayList<>();
     Map<String, Step.Match> unrecordedMatches = new LinkedHashMap<>();
@@ -65,6 +80,8 @@ final class MatchProposer {
             search,
             this::needsSearch,
             (path, version) -> {
+              edits.addVersion(path, version);
+              spooled.addVersion(version.changePath(path, ""));
               if (hasLostChanges()
                   && rebuild.matcher().getShownVersions().hasMoveRecord(index.getEntry(path))) {
                 deferredMatches.add(() -> proposeMatches(path, version));
@@ -91,14 +108,28 @@ final class MatchProposer {
         .log()
         .awaitBarrier()
         .thenCompose(_ ->
-            visitIndex(entry -> proposeMatch(entry.path(), rebuild.matcher().findMatch(entry))))
+            visitIndex(entry -> {
+              edits.addEntry(entry);
+              proposeMatch(entry.path(), rebuild.matcher().findMatch(entry));
+            }))
         .thenCompose(_ -> history.visitVersions())
         .thenCompose(startMillis ->
             proposeUnrecordedMatches(unrecordedMatches, lostChanges)
                 .thenCompose(_ -> recoverChanges(lostChanges, startMillis))
                 .thenRun(() -> deferredMatches.forEach(Runnable::run))
                 .thenCompose(_ -> awaitProposals())
-                .thenCompose(_ -> visitIndex(entry -> decideUnmatchedFile(entry, startMillis))));
+                .thenRun(() -> {
+                  spooled.verifySaves(startMillis);
+                  hasUnverifiedSaves = false;
+                })
+                .thenCompose(_ ->
+                    visitIndex(entry ->
+                        decideUnmatchedFile(
+                            entry,
+                            file ->
+                                edits.matchEdit(
+                                    entry, file, findOrigin(entry, file, lostChanges, spooled)),
+                            startMillis))));
   }
 
   /** A file with the content of a removed one may be that file, back under a former name. */
@@ -153,17 +184,21 @@ final class MatchProposer {
         .visitVersions();
   }
 
-  private void decideUnmatchedFile(Entry entry, long historyStartMillis) {
-    proposeMatch(
-        entry.path(),
-        rebuild
-            .matcher()
-            .findLastMatch(
-                entry,
-                context.filter().classifyEntry(entry) == PathFilter.Verdict.SYNCED,
-                // Only the lost index knew whether an application had read the recorded version.
-                engine.getRestoreDetector().hasFormerContent(entry)
-                    || context.locklessTypes().matchesPath(entry.path())));
+  private EditMatcher.Origin findOrigin(
+      Entry entry, LocalFile file, LostChanges changes, SpoolVerifier spooled) {
+    if (changes.isChangedContent(file.snapshot())) {
+      return EditMatcher.Origin.RENAME;
+    } else if (spooled.isSpooled(entry.path(), file.snapshot())) {
+      return EditMatcher.Origin.SPOOLED_SAVE;
+    }
+    return engine.getRestoreDetector().hasFormerContent(entry)
+        ? EditMatcher.Origin.FORMER_CONTENT
+        : EditMatcher.Origin.UNKNOWN;
+  }
+
+  private void decideUnmatchedFile(
+      Entry entry, Function<LocalFile, Step.@Nullable Match> matchEdit, long historyStartMillis) {
+    proposeMatch(entry.path(), rebuild.matcher().findLastMatch(entry, matchEdit));
     if (rebuild.matcher().mustWithhold(entry, historyStartMillis)) {
       // Its directories may have been deleted with it.
       for (String path = entry.path(); !path.isEmpty(); path = PathKeys.getParent(path)) {
@@ -186,7 +221,7 @@ final class MatchProposer {
   }
 
   boolean needsSearch() {
-    return index.getCount(Counter.UNPUBLISHED) > 0 || hasLostChanges();
+    return index.getCount(Counter.UNPUBLISHED) > 0 || hasLostChanges() || hasUnverifiedSaves;
   }
 
   boolean hasLostChanges() {

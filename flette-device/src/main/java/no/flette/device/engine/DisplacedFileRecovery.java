@@ -12,8 +12,11 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import no.flette.core.CommittedSegment;
 import no.flette.core.DotSet;
 import no.flette.core.FileState;
+import no.flette.core.Item;
+import no.flette.core.LogRecord;
 import no.flette.device.disk.DisplacedName;
 import no.flette.device.disk.Orphans;
 import no.flette.device.index.FolderIndex;
@@ -22,6 +25,7 @@ import no.flette.device.index.LocalFile;
 import no.flette.device.index.Snapshot;
 import no.flette.device.publish.Spool;
 import no.flette.device.work.FolderContext;
+import no.flette.grid.history.LogSearch;
 import no.flette.platform.Errors;
 import no.flette.platform.Futures;
 import no.flette.platform.Lane;
@@ -39,6 +43,7 @@ public final class DisplacedFileRecovery {
   private final FolderContext context;
   private final Spool spool;
   private final EngineState state;
+  private final LogSearch search;
 
   /** The displaced files that are queued, or whose path the folder no longer has. */
   private final Set<String> examinedPaths = new HashSet<>();
@@ -48,7 +53,8 @@ public final class DisplacedFileRecovery {
 
   private @Nullable String problem;
 
-  DisplacedFileRecovery(EngineState state) {
+  DisplacedFileRecovery(EngineState state, LogSearch search) {
+    this.search = search;
     this.context = state.context();
     this.spool = state.spool();
     this.state = state;
@@ -93,6 +99,7 @@ public final class DisplacedFileRecovery {
             () -> !files.isEmpty(),
             entry ->
                 pathsByDigest.replace(DisplacedName.computePathDigest(entry.path()), entry.path()))
+        .thenCompose(_ -> findFormerPaths(files, pathsByDigest))
         .thenCompose(_ ->
             Futures.awaitAll(
                 files.stream()
@@ -100,7 +107,48 @@ public final class DisplacedFileRecovery {
                     .toList()));
   }
 
-  /** {@code path} is null if the folder no longer has the file's path. */
+  /**
+   * Adds the paths of saves that only the history has, because they were deleted or renamed since.
+   */
+  private CompletableFuture<Void> findFormerPaths(
+      List<Orphans.DisplacedFile> files, Map<Long, @Nullable String> pathsByDigest) {
+    List<Orphans.DisplacedFile> saves =
+        files.stream()
+            .filter(file -> file.isSave() && pathsByDigest.get(file.name().pathDigest()) == null)
+            .toList();
+    if (saves.isEmpty()) {
+      return CompletableFuture.completedFuture(null);
+    }
+    LogSearch.Visitor visitor =
+        new LogSearch.Visitor() {
+          @Override
+          public boolean needsSegment(DotSet dots) {
+            return true;
+          }
+
+          @Override
+          public void onSegment(CommittedSegment committed) {
+            for (LogRecord record : committed.segment().records()) {
+              Item item = record.item();
+              String path =
+                  item instanceof Item.Location location
+                      ? location.sourcePath()
+                      : record.getWrittenPath();
+              pathsByDigest.replace(DisplacedName.computePathDigest(path), path);
+              if (item instanceof Item.File && committed.author().equals(context.deviceName())) {
+                saves.stream()
+                    .filter(save ->
+                        save.snapshot().hasContentOf(item)
+                            && save.snapshot().hasSizeAndTimeOf(Snapshot.ofItem(item).stat()))
+                    .forEach(save -> queuedPaths.add(save.orphanPath()));
+              }
+            }
+          }
+        };
+    return search.searchSegments("", visitor).thenAccept(_ -> {});
+  }
+
+  /** {@code path} is null if neither the folder nor its history has the file's path. */
   private CompletableFuture<Void> queueFile(Orphans.DisplacedFile file, @Nullable String path) {
     boolean isLastCopy =
         state
@@ -116,10 +164,11 @@ public final class DisplacedFileRecovery {
           .thenRun(() -> queuedPaths.add(file.orphanPath()));
     }
     examinedPaths.add(file.orphanPath());
+    boolean isPublished = queuedPaths.contains(file.orphanPath());
     if (path != null || !isNeeded) {
       queuedPaths.add(file.orphanPath());
     }
-    if (path != null && file.isSave() && !isLive(path, file.snapshot())) {
+    if (path != null && file.isSave() && !isPublished && !isLive(path, file.snapshot())) {
       state.addDisplacedSave(path, file.orphanPath(), file.snapshot(), DotSet.EMPTY);
     }
     return CompletableFuture.completedFuture(null);

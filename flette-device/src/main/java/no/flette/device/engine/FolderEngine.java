@@ -128,8 +128,12 @@ public final class FolderEngine {
     return new Commands(state, runner.getMovePublisher());
   }
 
-  public DisplacedFileRecovery createDisplacedFileRecovery() {
-    return new DisplacedFileRecovery(state);
+  public SpoolVerifier createSpoolVerifier() {
+    return new SpoolVerifier(state);
+  }
+
+  public DisplacedFileRecovery createDisplacedFileRecovery(LogSearch search) {
+    return new DisplacedFileRecovery(state, search);
   }
 
   /** Completes when every earlier save through a descriptor of a displaced file is queued. */

@@ -21,6 +21,7 @@ import no.flette.device.reconcile.LocalState;
 import no.flette.device.reconcile.Outcome;
 import no.flette.device.reconcile.Step;
 import no.flette.device.work.FolderContext;
+import no.flette.device.work.Generations;
 import no.flette.device.work.Slices;
 import no.flette.platform.Errors;
 import no.flette.platform.Lane;
@@ -70,6 +71,7 @@ final class ProbeSteps {
       return;
     }
     String diskPath = context.index().getDiskPath(task.path);
+    boolean hasChmod = hasChmod(task, match.file());
     Runnable reject = () -> task.install.isMatchRejected = true;
     addProbe(
         task,
@@ -78,7 +80,8 @@ final class ProbeSteps {
           if (stat == null || !match.file().snapshot().hasSizeAndTimeOf(stat)) {
             return reject;
           }
-          LocalFile matched = addMissingPermissions(diskPath, stat, match.file());
+          LocalFile matched =
+              hasChmod ? match.file() : addMissingPermissions(diskPath, stat, match.file());
           return () -> acceptMatch(task, matched);
         },
         () -> {
@@ -88,7 +91,20 @@ final class ProbeSteps {
         });
   }
 
+  /**
+   * Returns whether the unmatched file's permissions differ from those that {@code matched} has
+   * recorded.
+   */
+  private boolean hasChmod(PathTask task, LocalFile matched) {
+    LocalFile file = context.index().getEntry(task.path).local();
+    return file != null
+        && !file.snapshot().stat().permissions().equals(matched.snapshot().stat().permissions());
+  }
+
   private void acceptMatch(PathTask task, LocalFile matched) {
+    if (hasChmod(task, matched)) {
+      table.requireChange(task, Generations.OLDEST);
+    }
     table.setRow(task, matched);
     table.requestInstall(task.path, task.lane, task.installGeneration);
   }

@@ -132,6 +132,13 @@ record PublishView(EngineState state, PathTask task, Entry entry) implements Pub
 
   @Override
   public boolean isSpooledBaseKnown() {
+    FolderIndex index = state.context().index();
+    SpooledFile oldest = state.spool().findOldest(task.path);
+    if (oldest != null
+        && index.getMetadata().isRebuilding()
+        && index.getJournal().getUnverifiedSaves().containsFile(oldest)) {
+      return false;
+    }
     return hasSpooledDelete()
         || !(hasSpooledPredecessor() && getLocalState() instanceof LocalState.Unmatched);
   }
@@ -161,9 +168,10 @@ record PublishView(EngineState state, PathTask task, Entry entry) implements Pub
 
   @Override
   public boolean mayBeObsolete(SpooledFile spooled) {
-    return state
-        .restoreDetector()
-        .mayBeObsolete(task, entry, spooled.snapshot().stat(), spooled.snapshot().hash());
+    return state.context().index().getJournal().getUnverifiedSaves().containsFile(spooled)
+        || state
+            .restoreDetector()
+            .mayBeObsolete(task, entry, spooled.snapshot().stat(), spooled.snapshot().hash());
   }
 
   @Override

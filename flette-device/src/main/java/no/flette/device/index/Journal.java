@@ -1,7 +1,9 @@
 package no.flette.device.index;
 
 import java.util.List;
+import java.util.Set;
 import java.util.function.BiConsumer;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import no.flette.device.proto.OutboxCommitProto;
 import no.flette.platform.store.KeyValueStore;
@@ -17,6 +19,7 @@ public final class Journal {
   private final KeyValueStore store;
   private final Transactions transactions;
   private BiConsumer<SpooledFile, Boolean> spoolObserver = (_, _) -> {};
+  private BiConsumer<String, Boolean> pinObserver = (_, _) -> {};
 
   Journal(KeyValueStore store, Transactions transactions) {
     this.store = store;
@@ -25,6 +28,10 @@ public final class Journal {
 
   public RestoreTable getRestoreTable() {
     return new RestoreTable(store, transactions);
+  }
+
+  public UnverifiedSaves getUnverifiedSaves() {
+    return new UnverifiedSaves(store, transactions);
   }
 
   public void putIntent(Intent intent) {
@@ -71,6 +78,13 @@ public final class Journal {
         .toList();
   }
 
+  /** Returns the sequence numbers of the spooled files that the unacknowledged commits publish. */
+  public Set<Long> listCommittedSequences() {
+    return listCommits().stream()
+        .flatMap(commit -> commit.spoolSequences().stream())
+        .collect(Collectors.toSet());
+  }
+
   public void putSpooled(SpooledFile file) {
     putRow(Table.SPOOL.getKey(file.sequence()), RowCodec.encodeSpooled(file));
     spoolObserver.accept(file, true);
@@ -79,8 +93,8 @@ public final class Journal {
   /**
    * {@code observer} receives each spooled file that is stored or removed, and which of the two.
    */
-  public void setSpoolObserver(BiConsumer<SpooledFile, Boolean> observer) {
-    spoolObserver = observer;
+  public void addSpoolObserver(BiConsumer<SpooledFile, Boolean> observer) {
+    spoolObserver = spoolObserver.andThen(observer);
   }
 
   public void removeSpooled(SpooledFile file) {
@@ -156,10 +170,20 @@ public final class Journal {
 
   public void putLoaded(LoadedDocument document) {
     putRow(Table.LOADED_DOCUMENTS.getKey(document.path()), RowCodec.encodeLoaded(document));
+    pinObserver.accept(document.path(), document.pinned() != null);
+  }
+
+  /**
+   * {@code observer} receives the path of each stored or removed document, and whether it is
+   * pinned.
+   */
+  public void setPinObserver(BiConsumer<String, Boolean> observer) {
+    pinObserver = observer;
   }
 
   public void removeLoaded(String path) {
     removeRow(Table.LOADED_DOCUMENTS.getKey(path));
+    pinObserver.accept(path, false);
   }
 
   public List<LoadedDocument> listLoaded() {

@@ -142,6 +142,22 @@ public record Snapshot(FileStat stat, Hash hash, boolean isRacy) {
         : version.item().permissions().applyChange(stat.permissions(), current.permissions());
   }
 
+  public Snapshot withPermissions(Permissions permissions) {
+    return new Snapshot(
+        new FileStat(
+            stat.type(),
+            stat.size(),
+            stat.modifiedNanos(),
+            stat.changeNanos(),
+            stat.inode(),
+            permissions,
+            stat.isMountPoint(),
+            stat.linkCount(),
+            stat.generation()),
+        hash,
+        isRacy);
+  }
+
   public Snapshot markRacy() {
     return new Snapshot(stat, hash, !isDirectory());
   }

@@ -1,5 +1,6 @@
 package no.flette.device.index;
 
+import java.io.IOException;
 import java.util.Objects;
 import no.flette.core.DotSet;
 import no.flette.core.PathKeys;
@@ -33,6 +34,14 @@ public record SpooledFile(
     this(sequence, path, spoolPath, snapshot, diskName, displacedBase, false, null);
   }
 
+  public static SpooledFile decodeRow(long sequence, byte[] row) throws IOException {
+    return RowCodec.decodeSpooled(sequence, row);
+  }
+
+  public byte[] encodeRow() {
+    return RowCodec.encodeSpooled(this);
+  }
+
   /** Returns this save after a rename of its file or of an ancestor. */
   public SpooledFile withPath(String newPath) {
     boolean hasSameName = PathKeys.getName(newPath).equals(PathKeys.getName(path));
@@ -45,6 +54,11 @@ public record SpooledFile(
         displacedBase,
         isImport,
         removal);
+  }
+
+  public SpooledFile withSequence(long newSequence) {
+    return new SpooledFile(
+        newSequence, path, spoolPath, snapshot, diskName, displacedBase, isImport, removal);
   }
 
   public SpooledFile withDisplacedBase(@Nullable DotSet base) {

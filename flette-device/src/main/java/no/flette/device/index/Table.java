@@ -42,6 +42,7 @@ enum Table {
   VERIFICATION('K'),
   SPOOL('s'),
   DELAYED_SAVES('S'),
+  UNVERIFIED_SAVES('v'),
   RETAINED_FILES('h'),
   REPLACED_DOTS('D'),
   LOADED_DOCUMENTS('L'),

@@ -80,10 +80,7 @@ public final class Spool {
   public Spool(FolderContext context) {
     this.context = context;
     Journal journal = context.index().getJournal();
-    Set<Long> committed =
-        journal.listCommits().stream()
-            .flatMap(commit -> commit.spoolSequences().stream())
-            .collect(Collectors.toSet());
+    Set<Long> committed = journal.listCommittedSequences();
     for (SpooledFile file : journal.listSpooled()) {
       addToMemory(file);
       if (committed.contains(file.sequence())) {
@@ -140,13 +137,21 @@ public final class Spool {
 
   /** Replaces the base in the queued {@code entry} of a removed file. */
   public void setRemovedFile(SpooledFile entry, LocalFile file) {
-    SpooledFile updated = entry.withRemoval(new SpooledFile.Removal(file, entry.isDelete()));
-    removalsByPath.computeIfPresent(
-        entry.path(),
-        (_, files) ->
-            files.stream()
-                .map(other -> other.sequence() == entry.sequence() ? updated : other)
-                .collect(Collectors.toCollection(ArrayDeque::new)));
+    replaceFile(entry.withRemoval(new SpooledFile.Removal(file, entry.isDelete())));
+  }
+
+  /**
+   * Replaces the queued file with the sequence number of {@code updated}, which is in the same
+   * queue.
+   */
+  public void replaceFile(SpooledFile updated) {
+    getQueues(updated)
+        .computeIfPresent(
+            updated.path(),
+            (_, files) ->
+                files.stream()
+                    .map(other -> other.sequence() == updated.sequence() ? updated : other)
+                    .collect(Collectors.toCollection(ArrayDeque::new)));
     context.index().getJournal().putSpooled(updated);
   }
 

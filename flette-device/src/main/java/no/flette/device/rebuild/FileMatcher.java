@@ -4,9 +4,8 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
-import java.util.stream.Stream;
+import java.util.function.Function;
 import no.flette.core.CopyNames;
 import no.flette.core.Dot;
 import no.flette.core.DotSet;
@@ -18,6 +17,7 @@ import no.flette.device.index.Entry;
 import no.flette.device.index.FolderIndex;
 import no.flette.device.index.IndexMetadata;
 import no.flette.device.index.LocalFile;
+import no.flette.device.index.RootIdentity;
 import no.flette.device.index.Snapshot;
 import no.flette.device.reconcile.Step;
 import no.flette.device.recovery.ShownVersion;
@@ -26,9 +26,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Finds the version that an unmatched file shows. Reads the index and changes nothing. */
 public final class FileMatcher {
-  /** Copy tools write, and file systems allocate, multiples of this size. */
-  private static final int COPY_BLOCK_BYTES = 512;
-
   private final FolderIndex index;
   private final LogReplay replay;
 
@@ -36,6 +33,9 @@ public final class FileMatcher {
   private final Map<String, String> sourcesByTarget = new HashMap<>();
 
   private ShownVersionTable shownVersions = ShownVersionTable.EMPTY;
+
+  /** Whether the recorded permissions are those of these files. A copy may have lost them. */
+  private boolean isOriginalRoot;
 
   public FileMatcher(FolderIndex index, LogReplay replay) {
     this.replay = replay;
@@ -48,6 +48,9 @@ public final class FileMatcher {
 
   public void setShownVersions(ShownVersionTable table) {
     shownVersions = table;
+    RootIdentity identity = index.getMetadata().getRootIdentity();
+    isOriginalRoot =
+        index.getMetadata().isRootIntact() && identity != null && table.hasIdentity(identity);
     replay.setChangeRecords(
         index.getMetadata().isRootIntact() || index.getMetadata().isRootCurrentCopy()
             ? table
@@ -111,6 +114,15 @@ public final class FileMatcher {
         && replay.hasHiddenDots()) {
       return null; // The same, for a file that may be a removed one under a former name.
     }
+    if (match != null
+        && replay.hasHiddenDots()
+        && shownVersions.hasMoveRecord(entry)
+        && !match
+            .file()
+            .base()
+            .containsDot(Objects.requireNonNull(shownVersions.findChangedDot(entry.path())))) {
+      return null; // The entry has replaced an equal one, as any directory does.
+    }
     return match != null
         ? match
         : matchReplacedVersion(entry, file, findShownDot(entry.path(), file));
@@ -142,74 +154,15 @@ public final class FileMatcher {
         : oldDot;
   }
 
-  private Step.@Nullable Match matchEdit(Entry entry, LocalFile file, boolean mayBeStale) {
-    if (index.getMetadata().isJoin() || file.isDirectory()) {
-      return null;
-    }
-    boolean isSavedDuringRebuild =
-        index.getMetadata().isRootIntact()
-            && getModifiedMillis(file) > index.getMetadata().getRebuildStartMillis();
-    return entry.getLive().stream()
-        .filter(version ->
-            !(version.item() instanceof Item.Directory)
-                && (shownVersions.wasShowing(entry.path(), version.dot())
-                    || wasMovedOrRemoved(entry.path(), version))
-                && (isSavedDuringRebuild
-                    || !(mayBeStale
-                        || mayBeRestored(file, version)
-                        || isRestricted(file, version))))
-        .map(version ->
-            new Step.Match(
-                new LocalFile(
-                    null,
-                    DotSet.of(version.dot()),
-                    version,
-                    file.snapshot(),
-                    file.diskName(),
-                    true),
-                true))
-        .findAny()
-        .orElse(null);
-  }
-
-  /** As an edit of {@code version} the file would get that version's wider permissions. */
-  private static boolean isRestricted(LocalFile file, Version version) {
-    return file.snapshot().stat().permissions().isOwnerOnly()
-        && !version.item().permissions().isOwnerOnly();
-  }
-
-  private boolean wasMovedOrRemoved(String path, Version version) {
-    return Stream.of(ShownVersion.Kind.MOVED, ShownVersion.Kind.REMOVED)
-        .anyMatch(kind ->
-            version
-                .dot()
-                .equals(shownVersions.findDot(path, Snapshot.ofItem(version.item()), kind)));
-  }
-
-  /**
-   * Returns whether {@code file} may precede the recorded {@code version}, as in a backup that read
-   * it before the log, or may be the part of it that an aborted restore wrote.
-   */
-  private static boolean mayBeRestored(LocalFile file, Version version) {
-    long size = file.snapshot().stat().size();
-    return getModifiedMillis(file) <= version.timeMillis()
-        || (size % COPY_BLOCK_BYTES == 0 && size < Snapshot.ofItem(version.item()).stat().size());
-  }
-
-  private static long getModifiedMillis(LocalFile file) {
-    return TimeUnit.NANOSECONDS.toMillis(file.snapshot().stat().modifiedNanos());
-  }
-
   /**
    * Matches a file that no version in the history explains: an edit, or a file whose unpublished
    * move is not recovered. A backup's move may have been published or undone since, so its file
    * returns to the grid's path. A join leaves all but copies where they are.
    *
-   * @param isSynced if false, the recorded file may have been evicted, and this one is no edit of
-   *     it
-   * @param mayBeStale whether the file may derive from an older version than the recorded one
+   * @param matchEdit returns the match of the file as an edit, if it is one
    */
-  public Step.@Nullable Match findLastMatch(Entry entry, boolean isSynced, boolean mayBeStale) {
+  public Step.@Nullable Match findLastMatch(
+      Entry entry, Function<LocalFile, Step.@Nullable Match> matchEdit) {
     LocalFile file = entry.local();
     if (file == null || !file.hasUnknownBase()) {
       return null;
@@ -217,7 +170,7 @@ public final class FileMatcher {
     Dot movedDot = shownVersions.findDot(entry.path(), file.snapshot(), ShownVersion.Kind.MOVED);
     return CopyNames.hasMarker(PathKeys.getName(entry.path())) || (movedDot != null && isRestore())
         ? matchReplacedVersion(entry, file, movedDot)
-        : isSynced ? matchEdit(entry, file, mayBeStale) : null;
+        : matchEdit.apply(file);
   }
 
   private boolean isRestore() {
@@ -259,7 +212,12 @@ public final class FileMatcher {
           path,
           new Step.Match(
               new LocalFile(
-                  copy, DotSet.of(version.dot()), version, file.snapshot(), file.diskName(), false),
+                  copy,
+                  DotSet.of(version.dot()),
+                  version,
+                  applyRecordedPermissions(path, file.snapshot(), version),
+                  file.diskName(),
+                  false),
               // A directory is indexed from a listing, which can be stale.
               !file.isDirectory()
                   && version.dot().equals(shownVersions.findDot(path, file.snapshot()))));
@@ -287,8 +245,26 @@ public final class FileMatcher {
     return moved != null && replay.isHidingVersions()
         ? null
         : new Step.Match(
-            new LocalFile(copy, DotSet.of(dot), moved, file.snapshot(), file.diskName(), false),
+            new LocalFile(
+                copy,
+                DotSet.of(dot),
+                moved,
+                applyRecordedPermissions(entry.path(), file.snapshot(), moved),
+                file.diskName(),
+                false),
             !file.isDirectory());
+  }
+
+  /**
+   * Returns {@code snapshot} with the permissions that {@code path} had when it showed {@code
+   * version}, so that the next read publishes a later chmod.
+   */
+  Snapshot applyRecordedPermissions(String path, Snapshot snapshot, @Nullable Version version) {
+    ShownVersion.Flags flags =
+        isOriginalRoot && version != null ? shownVersions.findFlags(path, version) : null;
+    return flags == null || flags.permissions().isPartial()
+        ? snapshot
+        : snapshot.withPermissions(flags.permissions());
   }
 
   private static @Nullable Version findLiveVersion(Entry entry, Dot dot) {

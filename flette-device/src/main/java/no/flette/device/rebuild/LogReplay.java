@@ -112,8 +112,10 @@ public final class LogReplay {
 
   /** Returns {@code entry} with only the versions that are safe to install or already shown. */
   public Entry hideVersions(Entry entry) {
+    LocalFile file = entry.local();
+    // A directory that the rebuild has created for its children is not the one that the user had.
     if (!hiddenDots.isEmpty()
-        && entry.local() == null
+        && (file == null || (file.isDirectory() && file.base().isEmpty() && !file.isUnpublished()))
         && entry.copyPaths().isEmpty()
         && entry.getLive().stream().allMatch(version -> hiddenDots.containsDot(version.dot()))) {
       return entry.withState(PathState.EMPTY);

@@ -183,8 +183,7 @@ final class PublishRules {
       return new Step.Spool(present);
     }
     if (facts.getRebuildPhase() == RebuildPhase.HASHING
-        && (file == null || file.base().isEmpty())
-        && !facts.hasSpooledPredecessor()) {
+        && (file == null || (file.base().isEmpty() && !facts.hasSpooledPredecessor()))) {
       return present.hash() == null
           ? new Step.Observe()
           : new Step.UpdateRow(LocalFile.ofUnpublished(present.toSnapshot(), facts.getDiskName()));

@@ -5,12 +5,14 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.BinaryOperator;
+import java.util.stream.Stream;
 import no.flette.core.CopyNames;
 import no.flette.core.Dot;
 import no.flette.core.DotSet;
@@ -19,6 +21,7 @@ import no.flette.core.FileMove;
 import no.flette.core.FileState;
 import no.flette.core.Hash;
 import no.flette.core.Item;
+import no.flette.core.MoveRules;
 import no.flette.core.PathKeys;
 import no.flette.core.Version;
 import no.flette.device.index.Entry;
@@ -54,6 +57,7 @@ public final class LostChanges {
   /** The paths with the records of the files that were removed from a renamed directory. */
   private final Map<String, String> recordedPathsByTarget = new HashMap<>();
 
+  private final Map<FileId, Set<String>> formerPathsById = new HashMap<>();
   private boolean hasLaterOwnVersion;
 
   public LostChanges(FolderIndex index, String deviceName, ShownVersionTable records) {
@@ -69,6 +73,11 @@ public final class LostChanges {
         version.author().equals(deviceName)
             && version.timeMillis() - MAX_RECORD_LAG.toMillis() > records.getModifiedMillis()
             && version.timeMillis() < index.getMetadata().getRebuildStartMillis();
+    if (changedIds.contains(id) || records.getChangedDots().containsDot(version.dot())) {
+      formerPathsById
+          .computeIfAbsent(id, _ -> new LinkedHashSet<>())
+          .add(version.lineage().getWrittenPath(homePath));
+    }
     if (version.item() instanceof Item.Location) {
       if (changedIds.contains(id) && version.author().equals(deviceName)) {
         lastOwnLocationsById.merge(
@@ -205,7 +214,8 @@ public final class LostChanges {
       return null;
     }
     for (Version main : entry.getLive()) {
-      if (isRemoved(recordedPathsByTarget.getOrDefault(entry.path(), entry.path()), main)) {
+      if (isRemoved(recordedPathsByTarget.getOrDefault(entry.path(), entry.path()), main)
+          || isRemovedAtFormerPath(entry.path(), main)) {
         List<Dot> dots =
             entry.getLive().stream()
                 .filter(version ->
@@ -219,6 +229,29 @@ public final class LostChanges {
       }
     }
     return null;
+  }
+
+  /**
+   * Returns whether the user removed {@code version} before a merged move to {@code path}, and the
+   * delete wins.
+   */
+  private boolean isRemovedAtFormerPath(String path, Version version) {
+    FileId id = idsByDot.get(version.dot());
+    FileState file = id == null ? null : index.findFile(id);
+    return file != null
+        && file.findUnpublishedLocation() == null
+        && Stream.concat(
+                formerPathsById.getOrDefault(id, Set.of()).stream(),
+                file.listLocations().stream()
+                    .map(location -> FileState.getMove(location).sourcePath()))
+            .anyMatch(formerPath ->
+                !formerPath.equals(path)
+                    && isRemoved(formerPath, version)
+                    && !MoveRules.survivesLocalDelete(
+                        file.listUnappliedLocations(formerPath),
+                        formerPath,
+                        DotSet.of(version.dot()),
+                        root -> !records.hasShownRecord(root)));
   }
 
   /** Returns the unmatched file that the delete of {@code removed} must follow, if any. */
@@ -282,9 +315,6 @@ public final class LostChanges {
 
   private boolean isRemoved(String path, Version version) {
     return removedHashes.contains(Snapshot.getHash(version.item()))
-        && version
-            .dot()
-            .equals(
-                records.findDot(path, Snapshot.ofItem(version.item()), ShownVersion.Kind.REMOVED));
+        && records.hasRecord(path, ShownVersion.Kind.REMOVED, version);
   }
 }

@@ -3,12 +3,14 @@ package no.flette.device.recovery;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.nio.ByteBuffer;
+import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import no.flette.core.Dot;
 import no.flette.core.Hash;
 import no.flette.core.Permissions;
 import no.flette.device.index.Entry;
 import no.flette.device.index.LocalFile;
+import no.flette.device.index.RootIdentity;
 import no.flette.device.index.Snapshot;
 import org.jspecify.annotations.Nullable;
 
@@ -16,8 +18,10 @@ import org.jspecify.annotations.Nullable;
  * What the index knew of the file at {@code path}.
  *
  * @param dot null if the path is empty or its file is not published; {@code snapshot} then too
+ * @param isUnread whether an application may have loaded an earlier version, and not this one
  */
-public record ShownVersion(String path, Kind kind, @Nullable Dot dot, @Nullable Snapshot snapshot) {
+public record ShownVersion(
+    String path, Kind kind, @Nullable Dot dot, @Nullable Snapshot snapshot, boolean isUnread) {
   /** The path hash, the replica ID, the counter and the tag. */
   static final int RECORD_BYTES = 28;
 
@@ -25,12 +29,24 @@ public record ShownVersion(String path, Kind kind, @Nullable Dot dot, @Nullable 
   private static final int COUNTER_OFFSET = 16;
   private static final int TAG_OFFSET = 20;
 
+  // The flags, which are XORed into the tag. The low 4 bits are the file's permissions.
+  private static final int HAS_FLAGS = 1 << 4;
+  private static final int IS_UNREAD = 1 << 5;
+  private static final int FLAG_BIT_COUNT = 6;
+
   /** No replica has the ID 0. */
   private static final Dot WITHHELD_DOT = new Dot(0, 1);
 
   /** Starts a log that lacks the files which were in the working copy before it. */
   static final ShownVersion WITHHELD_ROOT =
       new ShownVersion("", Kind.WITHHELD, WITHHELD_DOT, Snapshot.ofDirectory(Permissions.DEFAULT));
+
+  public ShownVersion(String path, Kind kind, @Nullable Dot dot, @Nullable Snapshot snapshot) {
+    this(path, kind, dot, snapshot, false);
+  }
+
+  /** The recorded {@code permissions} of a file, and {@link ShownVersion#isUnread}. */
+  public record Flags(Permissions permissions, boolean isUnread) {}
 
   /** The relation of a file to the dot of its record. */
   public enum Kind {
@@ -50,7 +66,7 @@ public record ShownVersion(String path, Kind kind, @Nullable Dot dot, @Nullable 
   }
 
   /** Returns the record of {@code entry}, whose file belongs to {@code owner} if it is a copy. */
-  static ShownVersion fromEntry(Entry entry, Entry owner) {
+  static ShownVersion fromEntry(Entry entry, Entry owner, boolean isUnread) {
     LocalFile local = entry.local();
     if (local != null && local.isWithheld()) {
       return new ShownVersion(entry.path(), Kind.WITHHELD, WITHHELD_DOT, local.snapshot());
@@ -64,7 +80,13 @@ public record ShownVersion(String path, Kind kind, @Nullable Dot dot, @Nullable 
             : new Dot(interval.replicaId(), interval.first());
     Kind kind =
         owner.hasUnpublishedMove() ? Kind.MOVED : local.isRemoved() ? Kind.REMOVED : Kind.SHOWN;
-    return new ShownVersion(entry.path(), kind, dot, local.snapshot());
+    return new ShownVersion(entry.path(), kind, dot, local.snapshot(), isUnread);
+  }
+
+  /** Returns the record that ties a log to the working copy with {@code identity}. */
+  static ShownVersion fromIdentity(RootIdentity identity) {
+    long nanos = identity.birthNanos() != 0 ? identity.birthNanos() : identity.changeNanos();
+    return new ShownVersion("/" + nanos, Kind.SHOWN, null, null);
   }
 
   static long hashPath(String path) {
@@ -79,9 +101,20 @@ public record ShownVersion(String path, Kind kind, @Nullable Dot dot, @Nullable 
     // Release 0.1.0 included the modification time, which a copy of the working copy can lose.
     long legacySeconds = TimeUnit.NANOSECONDS.toSeconds(snapshot.stat().modifiedNanos());
     return dot != null
-            && (tag == computeTag(path, dot, snapshot, kind.tagInput)
+            && ((tag ^ computeTag(path, dot, snapshot, kind.tagInput)) >>> FLAG_BIT_COUNT == 0
                 || (kind == Kind.SHOWN && tag == computeTag(path, dot, snapshot, legacySeconds)))
         ? dot
+        : null;
+  }
+
+  /** Returns the flags of the record at {@code offset}, if it is this record and has any. */
+  @Nullable Flags readFlags(ByteBuffer records, int offset) {
+    long bits =
+        records.getLong(offset + TAG_OFFSET)
+            ^ computeTag(
+                path, Objects.requireNonNull(dot), Objects.requireNonNull(snapshot), kind.tagInput);
+    return bits >>> FLAG_BIT_COUNT == 0 && (bits & HAS_FLAGS) != 0
+        ? new Flags(Permissions.of((int) bits & (HAS_FLAGS - 1)), (bits & IS_UNREAD) != 0)
         : null;
   }
 
@@ -96,7 +129,16 @@ public record ShownVersion(String path, Kind kind, @Nullable Dot dot, @Nullable 
     if (dot == null || snapshot == null || other.snapshot == null) {
       return dot == null && other.dot == null;
     }
-    return kind == other.kind && dot.equals(other.dot) && snapshot.hasContentOf(other.snapshot);
+    return kind == other.kind
+        && dot.equals(other.dot)
+        && snapshot.hasContentOf(other.snapshot)
+        && encodeFlags() == other.encodeFlags();
+  }
+
+  private int encodeFlags() {
+    return HAS_FLAGS
+        | (isUnread ? IS_UNREAD : 0)
+        | Objects.requireNonNull(snapshot).stat().permissions().bits();
   }
 
   void writeRecord(ByteBuffer output) {
@@ -105,7 +147,7 @@ public record ShownVersion(String path, Kind kind, @Nullable Dot dot, @Nullable 
       output.putLong(0).putInt(0).putLong(0);
     } else {
       output.putLong(dot.replicaId()).putInt((kind == Kind.SHOWN ? 1 : -1) * (int) dot.counter());
-      output.putLong(computeTag(path, dot, snapshot, kind.tagInput));
+      output.putLong(computeTag(path, dot, snapshot, kind.tagInput) ^ encodeFlags());
     }
   }
 

@@ -4,7 +4,9 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongConsumer;
@@ -47,6 +49,7 @@ public final class ShownVersionLog {
   private List<ShownVersion> unwritten = new ArrayList<>();
   private ShownVersionTable previousRecords = ShownVersionTable.EMPTY;
   private final BitSet replacedSlots = new BitSet();
+  private final Set<String> pinnedPaths = new HashSet<>();
   private long size;
 
   /** Includes the withheld files, which the index does not count. */
@@ -78,11 +81,15 @@ public final class ShownVersionLog {
         .forEach(spooled -> indirectRemovals.updateSpool(spooled, true));
     index
         .getJournal()
-        .setSpoolObserver((spooled, isStored) -> {
+        .addSpoolObserver((spooled, isStored) -> {
           if (indirectRemovals.updateSpool(spooled, isStored)) {
             addRecord(createRecord(index.getEntry(spooled.path())));
           }
         });
+    index.getJournal().listLoaded().stream()
+        .filter(document -> document.pinned() != null)
+        .forEach(document -> pinnedPaths.add(document.path()));
+    index.getJournal().setPinObserver(this::recordPin);
     index.listConflictPaths("", Integer.MAX_VALUE).stream()
         .map(index::getEntry)
         .forEach(entry -> indirectRemovals.updateEntry(entry, entry));
@@ -109,6 +116,11 @@ public final class ShownVersionLog {
             hasUnreadRoots ? previousRecords.encodeShownRecords(replacedSlots) : new byte[0]);
     previousRecords = hasUnreadRoots ? previousRecords : ShownVersionTable.EMPTY;
     scheduleStep();
+  }
+
+  /** Returns whether this run has replaced the earlier record of {@code path}. */
+  public boolean isRecordReplaced(String path) {
+    return replacedSlots.get(previousRecords.findSlot(path));
   }
 
   private ShownVersionTable loadUnmatchedRecords() {
@@ -167,6 +179,16 @@ public final class ShownVersionLog {
     }
   }
 
+  private void recordPin(String path, boolean isPinned) {
+    LocalFile file =
+        (isPinned ? pinnedPaths.add(path) : pinnedPaths.remove(path))
+            ? index.getEntry(path).local()
+            : null;
+    if (file != null && file.isPublished()) {
+      addRecord(createRecord(index.getEntry(path)));
+    }
+  }
+
   /** Returns the record of {@code entry}, and those that it implies for other paths. */
   private Stream<ShownVersion> streamRecords(Entry entry) {
     return Stream.concat(
@@ -182,7 +204,7 @@ public final class ShownVersionLog {
     }
     LocalFile.Copy copy = entry.local() == null ? null : entry.local().copy();
     Entry owner = copy == null ? entry : index.getEntry(copy.ownerPath());
-    return ShownVersion.fromEntry(entry, owner);
+    return ShownVersion.fromEntry(entry, owner, pinnedPaths.contains(entry.path()));
   }
 
   private void addRecord(ShownVersion shown) {
@@ -229,6 +251,7 @@ public final class ShownVersionLog {
                 records.stream().filter(shown -> !shown.equals(ShownVersion.WITHHELD_ROOT)),
                 entries.stream().flatMap(this::streamRecords).filter(shown -> shown.dot() != null))
             .toList();
+    ShownVersion identity = ShownVersion.fromIdentity(context.workingCopy().marker().getIdentity());
     rewriteCursor = isLast ? null : cursor;
     needsRewrite = !isLast;
     index.getMetadata().setShownLogSize(IndexMetadata.UNKNOWN_SIZE);
@@ -237,6 +260,7 @@ public final class ShownVersionLog {
         () -> {
           if (isFirst) {
             file.startReplacement();
+            file.appendToReplacement(List.of(identity));
           }
           long oldSize = file.appendRecords(records);
           file.appendToReplacement(block);

@@ -13,7 +13,9 @@ import java.util.zip.CRC32C;
 import no.flette.core.Dot;
 import no.flette.core.DotSet;
 import no.flette.core.Permissions;
+import no.flette.core.Version;
 import no.flette.device.index.Entry;
+import no.flette.device.index.RootIdentity;
 import no.flette.device.index.Snapshot;
 import no.flette.grid.format.FormatException;
 import org.jspecify.annotations.Nullable;
@@ -204,6 +206,43 @@ public final class ShownVersionTable {
   public @Nullable Dot findDot(String path, Snapshot snapshot, ShownVersion.Kind kind) {
     int offset = findOffset(path);
     return offset == 0 ? null : ShownVersion.readDot(bytes, offset, path, snapshot, kind);
+  }
+
+  /** Returns the flags with which {@code path} showed {@code version}, if they are recorded. */
+  public ShownVersion.@Nullable Flags findFlags(String path, Version version) {
+    int offset = findOffset(path);
+    if (offset == 0) {
+      return null;
+    }
+    ShownVersion.Kind kind =
+        ShownVersion.readUncheckedDot(bytes, offset, true) != null
+            ? ShownVersion.Kind.SHOWN
+            : ShownVersion.Kind.MOVED;
+    return new ShownVersion(path, kind, version.dot(), Snapshot.ofItem(version.item()))
+        .readFlags(bytes, offset);
+  }
+
+  /**
+   * Returns whether the log was written in the working copy with {@code identity}, and is no copy.
+   */
+  public boolean hasIdentity(RootIdentity identity) {
+    return findOffset(ShownVersion.fromIdentity(identity).path()) != 0;
+  }
+
+  /** Returns the dot in the record of {@code path}, whatever its kind and content. */
+  public @Nullable Dot findUncheckedDot(String path) {
+    int offset = findOffset(path);
+    Dot shownDot = offset == 0 ? null : ShownVersion.readUncheckedDot(bytes, offset, true);
+    return shownDot != null ? shownDot : findChangedDot(path);
+  }
+
+  boolean hasShownRecord(String path) {
+    return isShown(findSlot(path));
+  }
+
+  /** Returns whether the record of {@code path} has {@code kind} and {@code version}. */
+  public boolean hasRecord(String path, ShownVersion.Kind kind, Version version) {
+    return version.dot().equals(findDot(path, Snapshot.ofItem(version.item()), kind));
   }
 
   /** Returns the number of paths whose files showed a version. */

@@ -5,7 +5,7 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
-import java.util.zip.CRC32C;
+import no.flette.device.disk.ChecksummedRecords;
 import no.flette.device.proto.StoredPackProto;
 import no.flette.grid.content.UploadSession;
 import no.flette.grid.format.WireTypes;
@@ -26,7 +26,6 @@ final class UploadJournal extends UploadSession {
   private static final Duration FIRST_WRITE_DELAY = Duration.ofMillis(50);
 
   private static final Duration SYNC_INTERVAL = Duration.ofSeconds(2);
-  private static final int HEADER_BYTES = 2 * Integer.BYTES;
 
   private final Environment environment;
   private final SessionFiles files;
@@ -125,26 +124,13 @@ final class UploadJournal extends UploadSession {
             .addAllChunks(WireTypes.toChunkProtos(pack.chunks()))
             .build()
             .toByteArray();
-    return ByteBuffer.allocate(HEADER_BYTES + payload.length)
-        .putInt(payload.length)
-        .putInt(computeChecksum(payload))
-        .put(payload)
-        .array();
+    return ChecksummedRecords.encodeRecord(payload);
   }
 
   /** Returns null at the end of {@code input}, and at a torn or damaged record. */
   private static @Nullable StoredPack decodeRecord(ByteBuffer input) {
-    if (input.remaining() < HEADER_BYTES) {
-      return null;
-    }
-    int length = input.getInt();
-    int checksum = input.getInt();
-    if (length <= 0 || length > input.remaining()) {
-      return null;
-    }
-    byte[] payload = new byte[length];
-    input.get(payload);
-    if (computeChecksum(payload) != checksum) {
+    byte[] payload = ChecksummedRecords.readPayload(input);
+    if (payload == null) {
       return null;
     }
     try {
@@ -155,11 +141,5 @@ final class UploadJournal extends UploadSession {
     } catch (IOException _) {
       return null;
     }
-  }
-
-  private static int computeChecksum(byte[] payload) {
-    CRC32C checksum = new CRC32C();
-    checksum.update(payload);
-    return (int) checksum.getValue();
   }
 }

@@ -86,10 +86,23 @@ class LostIndexScenarioTest extends BaseScenarioTest {
   }
 
   @Test
-  void displacedSaveOfADeletedPathIsReportedUntilItIsRemoved() throws IOException {
+  void displacedSaveOfADeletedPathIsPublished() throws IOException {
     writeAndSync(alpha, "d/f", "original");
     crashAfterSwap(Operation.RENAME, true);
     alpha.getDisk().deleteFile("d/f");
+    restartAfterIndexLoss();
+    assertEverywhere(Map.of("d/f", "racing save"));
+    assertNoOrphans();
+  }
+
+  @Test
+  void displacedSaveOfACollectedPathIsReportedUntilItIsRemoved() throws IOException {
+    startCluster(
+        new SimulatedCluster(1, SERVER_COUNT, 3, Duration.ofSeconds(8)), FileSystemProfile.LINUX);
+    writeAndSync(alpha, "d/f", "original");
+    crashAfterSwap(Operation.RENAME, true);
+    alpha.getDisk().deleteFile("d/f");
+    runFor(120);
     restartAfterIndexLoss();
     cluster.awaitSynced();
     beta.restartProcess();

@@ -5,10 +5,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import no.flette.core.Permissions;
+import no.flette.platform.fs.FileOperations;
 import no.flette.simulation.DelayRange;
 import no.flette.simulation.FileSystemProfile;
+import no.flette.simulation.OperationHook;
 import no.flette.simulation.SimulatedNode;
 import no.flette.testkit.ExpectedFailure;
 import no.flette.testkit.simulator.SimulatedCluster;
@@ -226,7 +229,6 @@ class UnrecordedChangeScenarioTest extends BaseScenarioTest {
   }
 
   @Test
-  @ExpectedFailure(messagePart = "versions in the history")
   void overwrittenOfflineSaveReachesTheHistoryAfterALostIndex() throws IOException {
     setPaused(gamma, true);
     gamma.writeText("plan", "first");
@@ -236,7 +238,7 @@ class UnrecordedChangeScenarioTest extends BaseScenarioTest {
 
     startGamma();
 
-    assertThat(gamma.listOrphanPaths()).isNotEmpty();
+    assertThat(gamma.listOrphanPaths()).isEmpty();
     assertThat(
             alpha
                 .awaitResult(() ->
@@ -244,6 +246,128 @@ class UnrecordedChangeScenarioTest extends BaseScenarioTest {
                 .versions())
         .as("versions in the history")
         .hasSize(2);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void locklessSaveConflictsOnlyWithAnUnreadVersion(boolean isReloaded) throws IOException {
+    writeAndSync(alpha, "facade.psd", "first");
+    var _ = FileOperations.readAll(gamma.getDisk(), "facade.psd");
+    writeAndSync(alpha, "facade.psd", "second");
+    if (isReloaded) {
+      var _ = FileOperations.readAll(gamma.getDisk(), "facade.psd");
+    }
+    loseIndex();
+    gamma.writeText("facade.psd", "third");
+
+    startGamma();
+
+    if (isReloaded) {
+      assertEverywhere(Map.of("facade.psd", "third"));
+    } else {
+      assertConflictEverywhere("facade.psd", "second", "third");
+    }
+  }
+
+  @Test
+  void offlineSaveWhoseFileIsLostWithTheIndexIsPublished() throws IOException {
+    queueTwoSaves();
+    loseIndex();
+    gamma.getDisk().deleteFile("plan");
+
+    startGamma();
+
+    assertEverywhere(Map.of("plan", "third"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {8, 3600})
+  void publishedSavesInARestoredSpoolDoNotReturn(int retentionSeconds) throws IOException {
+    startCluster(
+        new SimulatedCluster(1, SERVER_COUNT, 3, Duration.ofSeconds(retentionSeconds)),
+        FileSystemProfile.LINUX);
+    queueTwoSaves();
+    Backup backup = takeBackup();
+    setPaused(gamma, false);
+    syncAfterDelay();
+    writeAndSync(alpha, "plan", "fourth");
+    runFor(120);
+    loseIndex();
+    for (Map.Entry<String, byte[]> file : backup.files().entrySet()) {
+      if (file.getKey().startsWith(".flette/files/") || file.getKey().equals(".flette/spool-v1")) {
+        gamma.getDisk().writeFile(file.getKey(), file.getValue());
+      }
+    }
+    alpha.getDisk().deleteFile("plan");
+
+    startGamma();
+
+    assertEverywhere(Map.of());
+  }
+
+  @Test
+  void recoveredSavesSurviveAPowerLossAtAnyStepOfTheRebuild() throws IOException {
+    for (int step = 1; step <= 60; step++) {
+      startCluster(step, SERVER_COUNT, FileSystemProfile.LINUX);
+      queueTwoSaves();
+      loseIndex();
+      gamma.startProcess();
+      losePowerAtStep(gamma, step);
+      runFor(10);
+      gamma.getNode().setOperationHook(OperationHook.NONE);
+      gamma.restartProcess();
+      cluster.awaitSynced();
+
+      assertThat(
+              alpha
+                  .awaitResult(() ->
+                      alpha
+                          .getProgram()
+                          .getHistory(SimulatedCluster.FOLDER)
+                          .readHistory("plan", 10))
+                  .versions())
+          .as("versions after a power loss at step %d", step)
+          .hasSize(3);
+      assertEverywhere(Map.of("plan", "third"));
+    }
+  }
+
+  @Test
+  void copyWithoutPermissionsLiftsNoRestrictionAfterALostIndex() throws IOException {
+    alpha.writeText("salaries", "salaries");
+    alpha.getDisk().setPermissions("salaries", Permissions.of(Permissions.OWNER_ONLY));
+    syncAfterDelay();
+    restoreBackup(takeBackup());
+    loseIndex();
+
+    startGamma();
+
+    assertThat(alpha.getDisk().statPath("salaries").permissions().isOwnerOnly()).isTrue();
+  }
+
+  /**
+   * It cannot be told from a file that an aborted restore truncated; see
+   * journal/edit-before-rebuild.md.
+   */
+  @Test
+  @ExpectedFailure(messagePart = "files on d000")
+  void fileThatIsEmptiedWhileTheIndexIsMissingReplacesItsPredecessor() throws IOException {
+    writeAndSync(alpha, "plan", "first");
+    loseIndex();
+    gamma.writeText("plan", "");
+
+    startGamma();
+
+    assertEverywhere(Map.of("plan", ""));
+  }
+
+  private void queueTwoSaves() throws IOException {
+    writeAndSync(alpha, "plan", "first");
+    setPaused(gamma, true);
+    for (String text : List.of("second", "third")) {
+      runFor(5);
+      gamma.writeText("plan", text);
+    }
   }
 
   private Backup takeBackup() throws IOException {

@@ -1,0 +1,171 @@
+package no.flette.device.engine;
+
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
+import no.flette.core.Dot;
+import no.flette.core.DotSet;
+import no.flette.core.Hash;
+import no.flette.core.Version;
+import no.flette.device.filter.PathFilter;
+import no.flette.device.index.Entry;
+import no.flette.device.index.FolderIndex;
+import no.flette.device.index.LocalFile;
+import no.flette.device.index.Snapshot;
+import no.flette.device.index.SpooledFile;
+import no.flette.device.index.UnverifiedSaves;
+import no.flette.device.publish.Spool;
+import no.flette.device.rebuild.FileMatcher;
+import no.flette.device.reconcile.LocalState;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Compares the {@link UnverifiedSaves} with the history, and releases the unpublished ones. Serves
+ * one search.
+ */
+public final class SpoolVerifier {
+  /** Identifies a save. A symbolic link has no modification time on the grid. */
+  private record SaveKey(Hash hash, long modifiedNanos) {
+    static SaveKey fromSnapshot(Snapshot snapshot) {
+      return new SaveKey(snapshot.hash(), snapshot.isFile() ? snapshot.stat().modifiedNanos() : 0);
+    }
+  }
+
+  private final EngineState state;
+  private final FolderIndex index;
+  private final Spool spool;
+  private final UnverifiedSaves unverified;
+  private final Map<SaveKey, @Nullable Version> versionsByKey = new HashMap<>();
+
+  SpoolVerifier(EngineState state) {
+    this.state = state;
+    this.index = state.context().index();
+    this.spool = state.spool();
+    this.unverified = index.getJournal().getUnverifiedSaves();
+    listFiles().forEach(file -> versionsByKey.put(SaveKey.fromSnapshot(file.snapshot()), null));
+  }
+
+  /** Reports a version of the history, in the form that the empty path shows. */
+  public void addVersion(Version version) {
+    if (!versionsByKey.isEmpty() && version.getSaveAuthor().equals(state.context().deviceName())) {
+      versionsByKey.replace(SaveKey.fromSnapshot(Snapshot.ofItem(version.item())), version);
+    }
+  }
+
+  /** Returns whether the newest queued save of {@code path} has the content of {@code snapshot}. */
+  public boolean isSpooled(String path, Snapshot snapshot) {
+    List<SpooledFile> saves = spool.listPredecessors(path);
+    return !saves.isEmpty() && saves.getLast().snapshot().hasContentOf(snapshot);
+  }
+
+  /**
+   * Call after the search and the recovery of deletes.
+   *
+   * @param historyStartMillis the time before which versions may have been collected
+   */
+  public void verifySaves(long historyStartMillis) {
+    for (String path : listFiles().stream().map(SpooledFile::path).distinct().toList()) {
+      discardPublishedSaves(path);
+      verifyRemovals(path);
+      verifyPredecessors(index.getEntry(path), historyStartMillis);
+    }
+  }
+
+  private List<SpooledFile> listFiles() {
+    return index.getMetadata().isRebuilding()
+        ? index.getJournal().listSpooled().stream().filter(unverified::containsFile).toList()
+        : List.of();
+  }
+
+  /**
+   * A path's entries are published in order, so those before a published save are published too.
+   */
+  private void discardPublishedSaves(String path) {
+    List<SpooledFile> published =
+        Stream.concat(spool.listRemovals(path).stream(), spool.listPredecessors(path).stream())
+            .filter(unverified::containsFile)
+            .toList()
+            .reversed()
+            .stream()
+            .dropWhile(file -> findVersion(file) == null)
+            .toList();
+    published.forEach(spool::discardFile);
+    published.forEach(unverified::removeFile);
+    if (!published.isEmpty() && published.getFirst().removal() != null) {
+      SpooledFile last = published.getFirst();
+      Version version = Objects.requireNonNull(findVersion(last)).changePath("", path);
+      state
+          .getQueuedDeletes()
+          .recordSave(
+              last,
+              new LocalFile(
+                  null,
+                  DotSet.of(version.dot()),
+                  version,
+                  last.snapshot(),
+                  last.diskName(),
+                  false));
+    }
+  }
+
+  /** A version from before the save is one that the user has copied back with its timestamp. */
+  private @Nullable Version findVersion(SpooledFile file) {
+    Version version =
+        file.isDelete() ? null : versionsByKey.get(SaveKey.fromSnapshot(file.snapshot()));
+    return version != null && version.timeMillis() >= getSaveMillis(file) ? version : null;
+  }
+
+  /** A base that the log lacks is a commit that was lost with the index. */
+  private void verifyRemovals(String path) {
+    for (SpooledFile entry : spool.listRemovals(path)) {
+      LocalFile removed = entry.getRemovedFile();
+      if (unverified.containsFile(entry) && !index.getKnowledge().containsAll(removed.base())) {
+        spool.setRemovedFile(
+            entry,
+            LocalFile.ofUnpublished(removed.snapshot(), removed.diskName())
+                .markRemoved(removed.removedMillis())
+                .withDeletedLevels(removed.deletedLevels()));
+      }
+      unverified.removeFile(entry);
+    }
+  }
+
+  private void verifyPredecessors(Entry entry, long historyStartMillis) {
+    List<SpooledFile> saves = spool.listPredecessors(entry.path());
+    if (saves.isEmpty()) {
+      return;
+    }
+    FileMatcher matcher = state.rebuild().matcher();
+    Dot recordedDot = matcher.getShownVersions().findUncheckedDot(entry.path());
+    boolean hasLiveBase =
+        entry.getLive().stream().anyMatch(version -> version.dot().equals(recordedDot));
+    LocalState local = state.getLocalState(entry);
+    // The working copy's change follows the saves, so even collected ones would not return.
+    boolean hasSuccessor =
+        local instanceof LocalState.Removed
+            || (local instanceof LocalState.Unmatched
+                && !matcher.mustWithhold(entry, historyStartMillis));
+    SpooledFile last = saves.getLast();
+    if (!hasLiveBase && !hasSuccessor && getSaveMillis(last) < historyStartMillis) {
+      return;
+    }
+    PathFilter filter = state.context().filter();
+    if (local instanceof LocalState.Absent
+        && unverified.containsFile(last)
+        && filter.getProblem().isEmpty()
+        && filter.classifyPath(entry.path(), false) != PathFilter.Verdict.IGNORED) {
+      // No delete is recorded, so the file may have been lost with the index.
+      spool.replaceFile(
+          last.withDisplacedBase(
+              hasLiveBase ? DotSet.of(Objects.requireNonNull(recordedDot)) : DotSet.EMPTY));
+    }
+    saves.forEach(unverified::removeFile);
+  }
+
+  private static long getSaveMillis(SpooledFile file) {
+    return TimeUnit.NANOSECONDS.toMillis(file.snapshot().stat().getLastChangeNanos());
+  }
+}

@@ -1,0 +1,145 @@
+package no.flette.testkit.scenario;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+import no.flette.core.CopyNames;
+import no.flette.core.PathKeys;
+import no.flette.core.Permissions;
+import no.flette.simulation.FileSystemProfile;
+import no.flette.testkit.simulator.SimulatedDevice;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.Arguments;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/** The queued changes of {@code gamma} have the same outcome with and without its index. */
+class LostQueueScenarioTest extends BaseSpoolScenarioTest {
+  private static final List<String> LOCAL_SCRIPTS =
+      List.of(
+          "save D/a.txt",
+          "save D/a.txt; save D/a.txt; save D/a.txt",
+          "save D/a.txt; revert D/a.txt",
+          "save D/new.txt; save D/new.txt",
+          "save D/new.txt; save D/new.txt; rm D/new.txt",
+          "save D/a.txt; save D/a.txt; rm D/a.txt",
+          "save D/a.txt; rm D/a.txt; save D/a.txt; save D/a.txt",
+          "save D/a.txt; mv D/a.txt D/c.txt; save D/c.txt",
+          "save D/a.txt; mv D E; save E/a.txt",
+          "mv D/a.txt D/c.txt; save D/c.txt",
+          "rm D/a.txt",
+          "mv D/b.txt D/a.txt",
+          "rm D/a.txt; mv D/b.txt D/a.txt",
+          "rm D; mv G D",
+          "truncate D/a.txt",
+          "chmod D/a.txt",
+          "chmod D",
+          "chmod D/a.txt; save D/a.txt",
+          "mv D/a.txt D/c.txt; chmod D/c.txt");
+
+  private static final List<String> REMOTE_SCRIPTS =
+      List.of("save other.txt", "save D/a.txt", "rm D/a.txt", "mv D/a.txt D/z.txt", "mv D F");
+
+  private enum Fault {
+    NONE,
+    LOST_INDEX,
+    DAMAGED_INDEX
+  }
+
+  private int saveCount;
+
+  static Stream<Arguments> streamCases() {
+    return LOCAL_SCRIPTS.stream()
+        .flatMap(local ->
+            Stream.concat(
+                Stream.of(Arguments.of(local, REMOTE_SCRIPTS.getFirst(), Fault.DAMAGED_INDEX)),
+                REMOTE_SCRIPTS.stream()
+                    // No record has the source of a move, so the user may have renamed z.txt back.
+                    .filter(remote -> !(local.contains("mv D E") && remote.contains("z.txt")))
+                    .map(remote -> Arguments.of(local, remote, Fault.LOST_INDEX))));
+  }
+
+  @ParameterizedTest
+  @MethodSource("streamCases")
+  void rebuildDoesNotChangeTheOutcome(String localScript, String remoteScript, Fault fault)
+      throws IOException {
+    List<String> expected = runCase(localScript, remoteScript, Fault.NONE);
+    startCluster(1, SERVER_COUNT, FileSystemProfile.LINUX);
+
+    assertThat(runCase(localScript, remoteScript, fault))
+        .as("'%s' against '%s' with %s", localScript, remoteScript, fault)
+        .containsExactlyInAnyOrderElementsOf(expected);
+  }
+
+  /** Returns the entries of each device, the problems of {@code gamma} and the history. */
+  private List<String> runCase(String localScript, String remoteScript, Fault fault)
+      throws IOException {
+    saveCount = 0;
+    writeFiles(alpha, Map.of("D/b.txt", "b", "D/kept.txt", "kept", "G/a.txt", "g"));
+    runFor(SETTLE_SECONDS);
+    writeAndSync(alpha, "D/a.txt", "a");
+    runFor(SETTLE_SECONDS);
+    setPaused(gamma, true);
+    runScript(gamma, localScript);
+    runScript(alpha, remoteScript);
+    switch (fault) {
+      case NONE -> {}
+      case LOST_INDEX -> gamma.getNode().wipeStores();
+      case DAMAGED_INDEX -> gamma.getNode().damageStores();
+    }
+    gamma.getNode().crashNode();
+    runFor(SETTLE_SECONDS);
+    gamma.startProcess();
+    setPaused(gamma, false);
+    syncAfterDelay();
+
+    List<String> outcome = new ArrayList<>();
+    outcome.addAll(describeEntries(alpha));
+    outcome.addAll(describeEntries(gamma));
+    outcome.add("history " + readHistoryTexts("").stream().distinct().sorted().toList());
+    // The copy of a renamed file is not queued, and the grid has its content.
+    if (!localScript.startsWith("mv D/b.txt")) {
+      outcome.addAll(gamma.getFolderStatus().problems());
+    }
+    return outcome;
+  }
+
+  private static List<String> describeEntries(SimulatedDevice device) throws IOException {
+    Map<String, String> textsByPath = device.readAllTexts();
+    return device.listEntries().entrySet().stream()
+        .map(entry ->
+            "%s %s/%s=%s mode %d"
+                .formatted(
+                    device,
+                    PathKeys.getParent(entry.getKey()),
+                    CopyNames.removeMarker(PathKeys.getName(entry.getKey())),
+                    textsByPath.get(entry.getKey()),
+                    entry.getValue().permissions().bits()))
+        .toList();
+  }
+
+  private void runScript(SimulatedDevice device, String script) throws IOException {
+    for (String command : script.split("; ", -1)) {
+      String[] words = command.split(" ", -1);
+      switch (words[0]) {
+        case "save" -> device.writeText(words[1], "save " + ++saveCount);
+        case "revert" -> device.writeText(words[1], "a");
+        case "truncate" -> device.writeText(words[1], "");
+        case "rm" -> device.getDisk().deleteRecursively(words[1]);
+        case "chmod" ->
+            device.getDisk().setPermissions(words[1], Permissions.of(Permissions.OWNER_ONLY));
+        case "mv" -> {
+          if (device.listEntries().containsKey(words[2])) {
+            device.getDisk().deleteFile(words[2]);
+          }
+          device.getDisk().renamePath(words[1], words[2]);
+        }
+        default -> throw new IllegalArgumentException("unknown command: " + command);
+      }
+      runFor(SETTLE_SECONDS);
+    }
+  }
+}
