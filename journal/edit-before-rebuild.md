@@ -13,7 +13,9 @@ a multiple of 512 bytes still conflicts. A comparison with the version's first b
 **Failed attempt.** The first version gave a base at unselected paths too. In simulator seed 34303 the record of an eviction was lost, and an
 unrelated file then replaced the version without a flag.
 
-**Cost.** An edit that shrinks a file to a multiple of 512 bytes in that window is still a conflict.
+**Cost.** An edit that shrinks a file to a multiple of 512 bytes while the daemon has no index is still a conflict; one that it had spooled is not.
+An emptied file is a prefix of every version, so that comparison would not decide the commonest case. The expected failure is
+`UnrecordedChangeScenarioTest.fileThatIsEmptiedWhileTheIndexIsMissingReplacesItsPredecessor`.
 
 **Test.** `UnrecordedChangeScenarioTest.editAfterARestoreReplacesItsPredecessor`, `RecoveryRaceScenarioTest.editBeforeTheRebuildReplacesItsPredecessor`,
 `LostChangesScenarioTest.newFileAtAnEvictedPathReplacesNothing` and `edit_after_restored_backup.py`.

@@ -8,9 +8,9 @@
 **Cause.** Two regressions. A newer file got the recorded version as its base, but the record says neither whether an application
 had read that version nor which mode the file had.
 
-**Fix.** Lockless types, and files that are owner-only while their version is not, get no base.
+**First fix.** Lockless types and newly owner-only files got no base, and so conflicted with their own predecessor.
 
-**Cost.** Such an edit conflicts with its own predecessor.
+**Fix.** The record has both facts. A lockless file gets no base if its version was unread, or its record is from an older release.
 
 **Test.** `regressions/files/lost_index_hides_conflict_of_stale_save.py`,
-`UnrecordedChangeScenarioTest.ownerOnlySaveAroundALostIndexStaysOwnerOnly`.
+`UnrecordedChangeScenarioTest.ownerOnlySaveAroundALostIndexStaysOwnerOnly` and `locklessSaveConflictsOnlyWithAnUnreadVersion`, and `LostQueueScenarioTest`.

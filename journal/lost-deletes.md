@@ -13,8 +13,5 @@ The [edits](edit-before-rebuild.md) are fixed. Nothing below loses bytes.
 **Fix.** None. A record of the root's identity in `shown-v1` was designed, and would exclude partial restores, but not the second history of the first row.
 That one would empty the folder on every device, so a delete still needs a record of its own.
 
-Overwritten offline saves also stay unpublished. Only the index has their paths and order, so they move to `.flette/orphans-*` and are reported.
-Names that carry both were not attempted.
-
-**Test.** Expected failures in `UnrecordedChangeScenarioTest`: `deleteWhileTheIndexIsMissingIsPublished`,
-`collectedVersionThatArrivedWithoutARecordDoesNotReturn` and `overwrittenOfflineSaveReachesTheHistoryAfterALostIndex`.
+**Test.** Expected failures in `UnrecordedChangeScenarioTest`: `deleteWhileTheIndexIsMissingIsPublished` and
+`collectedVersionThatArrivedWithoutARecordDoesNotReturn`.

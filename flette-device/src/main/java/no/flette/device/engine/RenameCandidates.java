@@ -86,7 +86,7 @@ final class RenameCandidates {
   /** The keys in {@link #sources} of each unfinished path. */
   private final Map<String, List<Key>> sourceKeysByPath = new HashMap<>();
 
-  /** The paths of the new files that a rebuild has left without a base, by their content. */
+  /** The paths of the files that a rebuild has left unpublished, by their content. */
   private final Map<Hash, String> recoveredTargetsByHash = new HashMap<>();
 
   /** The other keys, oldest first. */
@@ -148,8 +148,7 @@ final class RenameCandidates {
     }
     task.getChange().scannedStat = stat;
     if (file != null
-        && file.hasUnknownBase()
-        && !index.getMetadata().isRebuilding()
+        && file.isUnpublished() && !index.getMetadata().isRebuilding()
         && recoveredTargetsByHash.size() < MAX_SOURCE_COUNT) {
       // A restart has lost the result of addRecoveredTarget.
       recoveredTargetsByHash.putIfAbsent(file.snapshot().hash(), task.path);
@@ -192,7 +191,7 @@ final class RenameCandidates {
         removed == null ? null : recoveredTargetsByHash.get(removed.snapshot().hash());
     // The row of such a delete describes its version, and no file that the disk had.
     return targetPath != null
-            && hasUnknownBase(targetPath)
+            && isUncommitted(targetPath)
             && removed != null
             && removed.version() != null
             && removed.snapshot().equals(Snapshot.ofItem(removed.version().item()))
@@ -200,13 +199,15 @@ final class RenameCandidates {
         : null;
   }
 
-  private boolean hasUnknownBase(String path) {
-    LocalFile file = index.getEntry(path).local();
-    return file != null && file.hasUnknownBase();
+  /** The commit of a spooled predecessor leaves a published row. */
+ private boolean isUncommitted(String path) {
+ LocalFile file = index.getEntry(path).local();
+ PathTask task = table.findTask(path);
+ return file != null && (file.isUnpublished() || (!file.isRemoved() && task != null && task.change != null));
   }
 
   void removeFinishedSources() {
-    recoveredTargetsByHash.values().removeIf(path -> !hasUnknownBase(path));
+    recoveredTargetsByHash.values().removeIf(path -> !isUncommitted(path));
     while (!finishedSourceKeys.isEmpty()) {
       sources.remove(finishedSourceKeys.removeFirst());
     }

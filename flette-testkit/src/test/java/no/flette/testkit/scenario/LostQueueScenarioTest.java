@@ -43,7 +43,7 @@ class LostQueueScenarioTest extends BaseSpoolScenarioTest {
   private static final List<String> REMOTE_SCRIPTS =
       List.of("save other.txt", "save D/a.txt", "rm D/a.txt", "mv D/a.txt D/z.txt", "mv D F");
 
-  private enum Fault {
+  enum Fault {
     NONE,
     LOST_INDEX,
     DAMAGED_INDEX
