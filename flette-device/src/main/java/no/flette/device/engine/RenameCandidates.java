@@ -148,7 +148,8 @@ final class RenameCandidates {
     }
     task.getChange().scannedStat = stat;
     if (file != null
-        && file.isUnpublished() && !index.getMetadata().isRebuilding()
+        && file.isUnpublished()
+        && !index.getMetadata().isRebuilding()
         && recoveredTargetsByHash.size() < MAX_SOURCE_COUNT) {
       // A restart has lost the result of addRecoveredTarget.
       recoveredTargetsByHash.putIfAbsent(file.snapshot().hash(), task.path);
@@ -200,10 +201,11 @@ final class RenameCandidates {
   }
 
   /** The commit of a spooled predecessor leaves a published row. */
- private boolean isUncommitted(String path) {
- LocalFile file = index.getEntry(path).local();
- PathTask task = table.findTask(path);
- return file != null && (file.isUnpublished() || (!file.isRemoved() && task != null && task.change != null));
+  private boolean isUncommitted(String path) {
+    LocalFile file = index.getEntry(path).local();
+    PathTask task = table.findTask(path);
+    return file != null
+        && (file.isUnpublished() || (!file.isRemoved() && task != null && task.change != null));
   }
 
   void removeFinishedSources() {
