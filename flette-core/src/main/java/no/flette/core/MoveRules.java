@@ -79,7 +79,9 @@ public final class MoveRules {
   public static boolean survivesLocalDelete(
       List<Version> unseenLocations, String path, DotSet base, Predicate<String> isDeleted) {
     return unseenLocations.stream()
-        .filter(location -> !FileState.getMove(location).shownDots().intersect(base).isEmpty())
+        .filter(location ->
+            continuesUserMove(location)
+                || !FileState.getMove(location).shownDots().intersect(base).isEmpty())
         .map(location -> PathKeys.getAncestor(path, FileState.getMove(location).depth()))
         .anyMatch(root -> !root.isEmpty() && isDeleted.test(root));
   }
@@ -116,6 +118,14 @@ public final class MoveRules {
                     .anyMatch(location -> other.isMovedBy(location.author())))
         .flatMap(other -> other.listContentVersions().stream())
         .anyMatch(content -> content.lineage().originalDot() == null);
+  }
+
+  /**
+   * Returns whether the delete of one version has left {@code location} in place of a user's move.
+   */
+  private static boolean continuesUserMove(Version location) {
+    Item.Location move = FileState.getMove(location);
+    return move.shownDots().isEmpty() && move.sourcePath().equals(location.lineage().writtenPath());
   }
 
   /** Stays true after the republishing, whose version has a higher rank than the location. */

@@ -41,8 +41,15 @@ record CopyOwners(EngineState state) {
         copy.version() == null ? null : index.findFile(copy.version().getFileId(ownerPath));
     // The copy's file can also have moved alone, to a main file that its user never saw beside it.
     FileState mainFile = file == null ? null : new MergedMoves(index).findShownFile(file.getPath());
+    // A colleague who rejects the main file and renames the copy's leaves the former where it is.
+    LocalFile main = index.getEntry(ownerPath).getMain();
+    boolean isMainRejected =
+        main != null
+            && main.version() != null
+            && new MergedMoves(index).findShownFile(ownerPath) == null;
     return file != null
             && mainFile != null
+            && (!isMainRejected || mainFile.isMovedBy(state.context().deviceName()))
             && mainFile.listLocations().stream()
                 .anyMatch(location -> FileState.getMove(location).sourcePath().equals(ownerPath))
             && !file.getPath().equals(new MergedMoves(index).findTarget(ownerPath))

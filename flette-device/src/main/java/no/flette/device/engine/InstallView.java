@@ -224,7 +224,7 @@ final class InstallView implements InstallFacts {
     Operation.Target target = getOperation().target();
     return findRelative(relative -> relative.status == PathTask.Status.SWAPPING)
         .or(this::findSwappingDirectory)
-        .or(() -> target == null ? Optional.empty() : findChangedConflictCopy(target));
+        .or(() -> target == null ? findEditedConflictCopy() : findChangedConflictCopy(target));
   }
 
   /** Returns the main file's or a copy's task, other than this one, that {@code filter} accepts. */
@@ -250,6 +250,20 @@ final class InstallView implements InstallFacts {
             Stream.ofNullable(moves.findSource(entry)))
         .filter(table::isSwapping)
         .findFirst();
+  }
+
+  /** A main file that a colleague has rejected is not removed before a copy's edit can keep it. */
+  private Optional<String> findEditedConflictCopy() {
+    for (String path : entry.isLocalDirectory() ? List.<String>of() : entry.copyPaths()) {
+      PathTask copy = table.findTask(path);
+      if (copy != null
+          && copy.change != null
+          && copy.change.isModified
+          && isConcurrentChoice(Objects.requireNonNull(index.getEntry(path).local()))) {
+        return Optional.of(path);
+      }
+    }
+    return Optional.empty();
   }
 
   /** The main file stays while the user's change of a conflict copy is pending. */

@@ -3,6 +3,7 @@ package no.flette.device.publish;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.stream.Stream;
 import no.flette.core.DotSet;
 import no.flette.core.FileState;
 import no.flette.core.Item;
@@ -42,7 +43,27 @@ public record SubstituteRules(FolderIndex index) {
     }
     // Unless a removed version is still live beside another, a colleague may have chosen otherwise.
     long removedCount = getLiveCopyDots(path, file).countDots();
-    return !live.isEmpty() && (removedCount == 0 || removedCount == live.size());
+    return live.isEmpty()
+        ? hasLiveSibling(path, file)
+        : removedCount == 0 || removedCount == live.size();
+  }
+
+  /**
+   * Returns whether a copy that {@code file} replaces shows another file, which is live at any
+   * path.
+   */
+  private boolean hasLiveSibling(String path, LocalFile file) {
+    Stream<FileState> copyFiles =
+        index.getEntry(path).copyPaths().stream()
+            .flatMap(copy ->
+                Stream.ofNullable(Objects.requireNonNull(index.getEntry(copy).local()).version()))
+            .filter(version -> file.base().containsDot(version.dot()))
+            .flatMap(version -> Stream.ofNullable(index.findFile(version.getFileId(path))));
+    // An edited or renamed copy may have lost its row.
+    Stream<FileState> createdFiles =
+        index.listHomeFiles(path).stream()
+            .filter(other -> file.base().containsDot(other.id().creationDot()));
+    return Stream.concat(copyFiles, createdFiles).anyMatch(other -> !other.isOrphan());
   }
 
   /** Returns whether a live version has, or may have, the content of {@code file}. */

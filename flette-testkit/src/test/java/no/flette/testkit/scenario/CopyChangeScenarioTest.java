@@ -10,6 +10,7 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import no.flette.core.Permissions;
 import no.flette.grid.proto.Frame;
 import no.flette.simulation.SimulatedDisk;
+import no.flette.testkit.ExpectedFailure;
 import no.flette.testkit.simulator.SimulatedDevice;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -213,6 +214,83 @@ class CopyChangeScenarioTest extends BaseHistoryScenarioTest {
     assertThat(gamma.readAllTexts().values())
         .as("the contents after both choices")
         .containsExactlyInAnyOrder("from alpha", "edit");
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "paused, true",
+    "paused, false",
+    "stopped, true",
+    "stopped, false",
+    "online, true",
+    "edited, true"
+  })
+  void choiceAmongCreatedFilesSurvivesTheOppositeChoiceAndARename(
+      String variant, boolean isDirectory) throws IOException {
+    writeAndSync(alpha, "Draft/other", "other");
+    setPaused(beta, true);
+    beta.writeText("Draft/minutes.txt", "laptop");
+    alpha.writeText("Draft/minutes.txt", "desktop");
+    runFor(3);
+    setPaused(beta, false);
+    syncAfterDelay();
+    setPaused(beta, variant.equals("paused") || variant.equals("edited"));
+    if (variant.equals("stopped")) {
+      beta.getNode().crashNode();
+    }
+    beta.setIsolated(variant.equals("online"));
+    alpha.getDisk().deleteFile(findPath(alpha, "laptop"));
+    runFor(3);
+    alpha
+        .getDisk()
+        .renamePath(
+            isDirectory ? "Draft" : "Draft/minutes.txt", isDirectory ? "Final" : "Draft/final.txt");
+    runFor(3);
+    if (variant.equals("edited")) {
+      beta.writeText(findPath(beta, "desktop"), "edited copy");
+    } else {
+      beta.getDisk().deleteFile(findPath(beta, "desktop"));
+    }
+    runFor(variant.equals("online") ? 0 : 3);
+    beta.setIsolated(false);
+    cluster.startAll();
+    setPaused(beta, false);
+    syncAfterDelay();
+
+    assertThat(gamma.readAllTexts()).containsValues("laptop", "desktop");
+  }
+
+  @Test
+  void renamedCopyWhoseMainFileIsDeletedSurvivesAnOfflineDelete() throws IOException {
+    setPaused(gamma, true);
+    for (String path : gamma.readAllTexts().keySet()) {
+      gamma.getDisk().deleteFile(path);
+    }
+    alpha.getDisk().renamePath(PATH, "final.dwg");
+    runFor(10);
+    alpha.getDisk().deleteFile("final.dwg");
+    runFor(10);
+    setPaused(gamma, false);
+    syncAfterDelay();
+
+    assertEverywhere(Map.of("final.dwg", "from beta"));
+  }
+
+  @Test
+  @ExpectedFailure(messagePart = "the contents after both choices")
+  void offlineChoiceSurvivesTheOppositeChoiceAndANewExtension() throws IOException {
+    setPaused(beta, true);
+    beta.getDisk().deleteFile(findPath(beta, "from alpha"));
+    alpha.getDisk().deleteFile(findPath(alpha, "from beta"));
+    runFor(5);
+    alpha.getDisk().renamePath(PATH, "plan.bak");
+    runFor(5);
+    setPaused(beta, false);
+    syncAfterDelay();
+
+    assertThat(gamma.readAllTexts().values())
+        .as("the contents after both choices")
+        .containsExactlyInAnyOrder("from alpha", "from beta");
   }
 
   @Test
