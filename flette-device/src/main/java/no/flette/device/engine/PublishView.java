@@ -260,6 +260,11 @@ record PublishView(EngineState state, PathTask task, Entry entry) implements Pub
   }
 
   @Override
+  public boolean hasRecreatedAncestor() {
+    return new RecreatedDirectories(state.context()).findAncestor(task.path) != null;
+  }
+
+  @Override
   public boolean hasPassedBarrier() {
     return state.barrier().hasPassed(task.getChange())
         || (state.context().index().getMetadata().isHashing()

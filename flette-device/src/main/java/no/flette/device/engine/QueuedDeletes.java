@@ -9,12 +9,15 @@ import no.flette.core.PathKeys;
 import no.flette.core.PathState;
 import no.flette.device.index.Entry;
 import no.flette.device.index.FolderIndex;
+import no.flette.device.index.FormerFiles;
 import no.flette.device.index.LocalFile;
 import no.flette.device.index.MergedMoves;
 import no.flette.device.index.Snapshot;
 import no.flette.device.index.SpooledFile;
 import no.flette.device.publish.Spool;
+import no.flette.device.reconcile.DiskState;
 import no.flette.device.reconcile.Step;
+import no.flette.device.reconcile.WaitCondition;
 import no.flette.device.work.FolderContext;
 import no.flette.device.work.Generations;
 import no.flette.platform.Lane;
@@ -27,8 +30,56 @@ import org.jspecify.annotations.Nullable;
  * it precedes the changes of the new file.
  */
 record QueuedDeletes(FolderContext context, PathTable table, Spool spool) {
-  /** Runs {@link Step.SettleDelete}. */
+  /**
+   * Runs {@link Step.SettleDelete}. Also separates the {@link RecreatedDirectories} of the task.
+   */
   void settleDelete(PathTask task) {
+    RecreatedDirectories recreated = new RecreatedDirectories(context);
+    String root = recreated.findAncestor(task.path);
+    if (root == null || context.index().getEntry(task.path).local() == null) {
+      settleRow(task);
+      return;
+    }
+    FormerFiles formerFiles = recreated.getFormerFiles();
+    List<String> directories =
+        Stream.concat(formerFiles.listSubdirectories(root).stream(), Stream.of(root))
+            .filter(recreated::isPresent)
+            .toList();
+    if (directories.stream().anyMatch(this::hasRunningStep)) {
+      task.getChange().releaseContent();
+      table.startWait(task, new Step.Wait(WaitCondition.SETTLING, ReusedDirectories.POLL_INTERVAL));
+      return;
+    }
+    settleRow(task);
+    for (PathTask other : table.listTreeTasks(root)) {
+      // Beside a settled mark, these saves would count as those of a new file.
+      LocalFile file = context.index().getEntry(other.path).getMain();
+      if (other.change != null
+          && file != null
+          && file.isRemoved()
+          && !file.isDeleteSettled()
+          && !spool.listPredecessors(other.path).isEmpty()
+          && other.change.getState() instanceof DiskState.Absent) {
+        settleRow(other);
+      }
+    }
+    for (String directory : directories) {
+      formerFiles.removeSample(directory, formerFiles.getSample(directory));
+      PathTask directoryTask = table.requestRead(directory, task.lane, task.getChange().generation);
+      LocalFile row = Objects.requireNonNull(context.index().getEntry(directory).local());
+      spoolDelete(directoryTask, row, List.of());
+      settleDescendants(directory, 2);
+      table.setRow(directoryTask, LocalFile.ofUnpublished(row.snapshot(), row.diskName()));
+      directoryTask.getChange().setHint(new DiskState.Suspected(), context.getMonotonicNanos());
+    }
+  }
+
+  private boolean hasRunningStep(String path) {
+    PathTask task = table.findTask(path);
+    return table.isSwapping(path) || (task != null && task.status == PathTask.Status.RUNNING);
+  }
+
+  private void settleRow(PathTask task) {
     LocalFile file = context.index().getEntry(task.path).local();
     if (spool.listPredecessors(task.path).isEmpty() || (file != null && file.isDirectory())) {
       table.setRow(task, Objects.requireNonNull(file).withDeletedLevels(1));

@@ -169,7 +169,10 @@ final class RenameDetector {
         formerDirectoriesByInode.pollFirstEntry();
       }
     }
-    inodes.recordIfReplaced(path, stat);
+    if ((known == null || !known.isAt(path, stat)) && inodes.isReplaced(path, stat)) {
+      inodes.recordIfReplaced(path, stat);
+      new RecreatedDirectories(context).sampleFiles(path);
+    }
     if (stat.inode() != 0
         && (known == null || !known.isAt(path, stat) || known.changeNanos() < stat.changeNanos())
         && inodes.putDirectory(

@@ -25,6 +25,7 @@ public final class DirectoryInodes {
   private final KeyValueStore store;
   private final Transactions transactions;
   private final Map<String, Long> replacementNanosByPath = new HashMap<>();
+  private final FormerFiles formerFiles = new FormerFiles();
 
   DirectoryInodes(KeyValueStore store, Transactions transactions) {
     this.store = store;
@@ -58,13 +59,19 @@ public final class DirectoryInodes {
     return !isKnown && !previous.isEmpty();
   }
 
+  public FormerFiles getFormerFiles() {
+    return formerFiles;
+  }
+
+  /** Returns whether {@code path} is recorded with another directory than that of {@code stat}. */
+  public boolean isReplaced(String path, FileStat stat) {
+    Directory known = findDirectory(stat.inode());
+    return stat.inode() != 0 && (known == null || !known.isAt(path, stat)) && containsPath(path);
+  }
+
   /** Remembers for this run if {@code path} had another directory than that of {@code stat}. */
   public void recordIfReplaced(String path, FileStat stat) {
-    Directory known = findDirectory(stat.inode());
-    if (stat.inode() != 0
-        && (known == null || !known.isAt(path, stat))
-        && containsPath(path)
-        && stat.changeNanos() > getReplacementNanos(path)) {
+    if (isReplaced(path, stat) && stat.changeNanos() > getReplacementNanos(path)) {
       replacementNanosByPath.put(path, stat.changeNanos());
     }
   }

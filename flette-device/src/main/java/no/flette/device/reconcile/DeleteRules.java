@@ -69,6 +69,12 @@ public final class DeleteRules {
     if (isWithdrawnEdit(facts)) {
       return new Step.WithdrawSpooled();
     }
+    if (hasUnsettledDelete(facts, file)
+        && facts.findPartner() == null
+        && facts.findSuccessor() == null
+        && facts.hasRecreatedAncestor()) {
+      return new Step.SettleDelete();
+    }
     return isDelete ? decidePublication(facts, file) : new Step.UpdateRow(null);
   }
 

@@ -89,6 +89,9 @@ public interface PublishFacts {
   /** Returns whether the spool has the delete of a former file at the path. */
   boolean hasSpooledDelete();
 
+  /** Returns whether an ancestor was deleted and created again, and still has its former row. */
+  boolean hasRecreatedAncestor();
+
   /** Returns an ancestor that has such a delete. */
   Optional<String> findDeletedAncestor();
 

@@ -151,6 +151,14 @@ final class PublishRules {
 
   static Step decidePresent(PublishFacts facts, DiskState.Present present) {
     LocalFile file = facts.getLocalState().file();
+    if (file != null
+        && file.isDirectory()
+        && !present.isDirectory()
+        && DeleteRules.needsRemovalMark(file, facts.getVerdict())
+        && facts.getLocalChildren() != PublishFacts.LocalChildren.NONE) {
+      // The deletes of the children are part of the directory's.
+      return new Step.MarkRemoved();
+    }
     Step children = present.isDirectory() ? null : DeleteRules.decideChildren(facts, file);
     if (children != null) {
       // The children may wait for the path's spooled delete, which the next read selects.

@@ -303,6 +303,11 @@ final class FakeFacts implements PublishFacts, InstallFacts {
   }
 
   @Override
+  public boolean hasRecreatedAncestor() {
+    return false;
+  }
+
+  @Override
   public boolean hasPassedBarrier() {
     return hasPassedBarrier;
   }

@@ -76,9 +76,10 @@ class ReconcilerTest {
           no-row edited invalid-rules | Spool
           no-row edited invalid-rules offered| Wait IGNORE_RULES UNSAVED
           no-row edited pending-rules offered| Wait IGNORE_RULES
-          directory edited changed-children | Spool
+          directory edited changed-children | MarkRemoved
+          directory removed edited changed-children | Spool
           directory spooled changed-children| Wait CHILD_CHANGES
-          directory edited changed-children offered| Wait CHILD_CHANGES
+          directory removed edited changed-children offered| Wait CHILD_CHANGES
           open-for-writing | Wait SETTLING
           unreadable | Wait READ_RETRY
           unreadable many-failures | Wait READ_RETRY UNSAVED

@@ -1,0 +1,83 @@
+package no.flette.device.engine;
+
+import java.time.Duration;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import no.flette.core.PathKeys;
+import no.flette.device.index.Entry;
+import no.flette.device.index.FormerFiles;
+import no.flette.device.index.LocalFile;
+import no.flette.device.work.FolderContext;
+import no.flette.platform.fs.FileStat;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Recognizes a directory that was deleted and created again before its delete settled: it has
+ * another inode, and none of its former files. With one of them it is a saved bundle.
+ */
+record RecreatedDirectories(FolderContext context) {
+  private static final int MAX_LISTED_ENTRY_COUNT = 256;
+  private static final int MAX_SAMPLED_FILE_COUNT = 32;
+
+  /** Exceeds the heuristic delays of a delete. */
+  private static final Duration SAMPLE_RETENTION = Duration.ofMinutes(15);
+
+  /** Call when {@code directory} has another inode, before its entries are scanned. */
+  void sampleFiles(String directory) {
+    FormerFiles formerFiles = getFormerFiles();
+    LocalFile row = context.index().getEntry(directory).getMain();
+    if (row == null || !row.isDirectory() || row.isDeleteSettled() || formerFiles.isFull()) {
+      return;
+    }
+    Map<String, FileStat> statsByPath = new LinkedHashMap<>();
+    for (Entry entry : context.index().listDescendants(directory, "", MAX_LISTED_ENTRY_COUNT)) {
+      LocalFile file = entry.getMain();
+      if (file != null
+          && !file.isDirectory()
+          && !file.base().isEmpty()
+          && statsByPath.size() < MAX_SAMPLED_FILE_COUNT) {
+        statsByPath.put(entry.path(), file.snapshot().stat());
+      }
+    }
+    formerFiles.putSample(directory, statsByPath);
+    context
+        .getScheduler()
+        .scheduleTask(SAMPLE_RETENTION, () -> formerFiles.removeSample(directory, statsByPath));
+  }
+
+  /** Returns the outermost such directory above {@code path}. */
+  @Nullable String findAncestor(String path) {
+    String outermost = null;
+    for (String ancestor = PathKeys.getParent(path);
+        !ancestor.isEmpty();
+        ancestor = PathKeys.getParent(ancestor)) {
+      if (hasOnlyRemovedFiles(getFormerFiles().getSample(ancestor)) && isPresent(ancestor)) {
+        outermost = ancestor;
+      }
+    }
+    return outermost;
+  }
+
+  boolean isPresent(String directory) {
+    LocalFile row = context.index().getEntry(directory).getMain();
+    return row != null && row.isDirectory() && !row.isRemoved();
+  }
+
+  FormerFiles getFormerFiles() {
+    return context.index().getMoves().inodes().getFormerFiles();
+  }
+
+  /** A file without a row is no evidence, because it may have moved with the former directory. */
+  private boolean hasOnlyRemovedFiles(Map<String, FileStat> statsByPath) {
+    boolean hasRemovedFile = false;
+    for (Map.Entry<String, FileStat> sampled : statsByPath.entrySet()) {
+      LocalFile file = context.index().getEntry(sampled.getKey()).getMain();
+      if (file != null
+          && !(file.isRemoved() && file.snapshot().stat().equals(sampled.getValue()))) {
+        return false;
+      }
+      hasRemovedFile |= file != null;
+    }
+    return hasRemovedFile;
+  }
+}
