@@ -130,6 +130,8 @@ record CopyOwners(EngineState state) {
         && canReplaceCopy(ownerPath, copy)
         && !getRow(ownerPath).isWithheld()) {
       replaceCopy(task);
+      Objects.requireNonNull(state.table().findTask(ownerPath)).getChange().copyTargetPath =
+          Objects.requireNonNullElse(partner, task).path;
     }
   }
 

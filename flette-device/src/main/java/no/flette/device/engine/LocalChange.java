@@ -49,6 +49,9 @@ final class LocalChange {
   /** What the last scan found, if that is a directory. */
   @Nullable FileStat directoryStat;
 
+  /** The new file that a conflict copy of this path has become, and that must arrive first. */
+  @Nullable String copyTargetPath;
+
   /** The other half of a rename. */
   @Nullable PathTask partner;
 

@@ -498,7 +498,9 @@ record PublishView(EngineState state, PathTask task, Entry entry) implements Pub
   @Override
   public boolean isSuccessorUnacknowledged() {
     PathTask successor = task.install.lastAwaitedTask;
-    return successor != null && state.outbox().containsPath(successor.path);
+    String copyTargetPath = task.getChange().copyTargetPath;
+    return (successor != null && state.outbox().containsPath(successor.path))
+        || (copyTargetPath != null && state.outbox().containsPath(copyTargetPath));
   }
 
   /**

@@ -107,7 +107,9 @@ final class PublishRules {
           WaitCondition.NEW_NAME, List.of(target.get()), DeleteRules.RENAME_POLL_INTERVAL, null);
     }
     // The commits of two lanes can arrive in either order.
-    if (file != null && file.isDirectory() && facts.isSuccessorUnacknowledged()) {
+    if (file != null
+        && (file.isDirectory() || file.replacesCopies())
+        && facts.isSuccessorUnacknowledged()) {
       return new Step.Wait(WaitCondition.UPLOAD_RETRY, DeleteRules.RENAME_POLL_INTERVAL);
     }
     // The log may have a republication of the base, or show that the file needs no substitute.

@@ -63,6 +63,7 @@ class ReconcilerTest {
           stored young renamed-predecessor | Wait NEW_NAME
           stored renamed-predecessor | Seal
           directory stored successor-committed | Wait UPLOAD_RETRY
+          replaces-copy stored successor-committed | Wait UPLOAD_RETRY
           edited offline | Spool
           edited offline bulk | Spool
           edited offline offered| Wait WRITABLE_FOLDER
@@ -256,6 +257,7 @@ class ReconcilerTest {
       case "copy" ->
           facts.file = createLocalFile(createVersion(1), new LocalFile.Copy("owner", false));
       case "unpublished" -> facts.file = FILE.markUnpublished(FILE.base());
+      case "replaces-copy" -> facts.file = FILE.addCopyBase(FILE.base());
       case "unknown-base" -> facts.file = LocalFile.ofUnpublished(FILE.snapshot(), null);
       case "withheld" -> facts.file = FILE.withoutVersion();
       case "removed" -> facts.file = facts.file.markRemoved(1);
