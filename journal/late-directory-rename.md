@@ -17,6 +17,9 @@ orders, `SuccessorRows` keeps every row and spooled save that postdates the new 
 
 **Wrong guess.** The report blamed the comparison of change times. A trace on real processes showed that the rows had stayed.
 
+**Regression.** The first version recorded the new directory's inode even where that is always 0, as on Windows, and then missed every later
+rename of a directory. The simulator's races found it.
+
 **Cost.** After a start, changes in a replaced directory wait for the end of the first scan.
 
 **Test.** `LateDirectoryRenameScenarioTest`, `stopped_archive_deletes_copies.py` and `stopped_archive_takes_moved_file.py`.

@@ -12,6 +12,10 @@ repeated that for files only, and without a look at the new rules. The directory
 **Fix.** The new name is still indexed, so that its saves are spooled, but the inode stays recorded at the old name, also across a restart.
 After the correction the rename is examined as usual, and the moved rows replace those of the unpublished directories. No rename has an ignored target.
 
+**Regression.** The first version renamed some directories back and forth every second (seeds 355 and 34467 of c70ab3b). A row move took both
+inodes of a reused name along, so the new directory at the old name looked renamed. With such a directory, no inode moves now, and the scan
+records them again: `LateDirectoryRenameScenarioTest.renameIsNotReversedByTheNewDirectory`.
+
 **Rejected.** Publishing the move at once would also publish later edits under a name that the invalid line was meant to cover. Leaving the
 new name unindexed would spool none of its saves.
 

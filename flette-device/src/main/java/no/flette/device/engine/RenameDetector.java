@@ -558,7 +558,7 @@ final class RenameDetector {
             task.getChange().setHint(new DiskState.Suspected(), context.getMonotonicNanos());
             table.wakeTask(task);
           }
-          if (successor != null) {
+          if (successor != null && successor.stat().inode() != 0) {
             // With an origin, the next scan finds the old name without a row, and examines that
             // second rename.
             FileStat stat = successor.stat();

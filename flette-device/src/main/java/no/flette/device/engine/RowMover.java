@@ -122,7 +122,7 @@ final class RowMover {
         root,
         new FileMove(sourcePath, targetPath, 0, shownDots),
         request.isDirectory() ? shownDots : getShownDots(sourcePath, targetPath),
-        request.generation());
+        request);
     LocalFile moved =
         Objects.requireNonNull(index.getEntry(targetPath).local())
             .withDiskName(request.diskName())
@@ -198,7 +198,7 @@ final class RowMover {
             index.getEntry(entry.path()),
             new FileMove(entry.path(), targetPath, depth, shownDots),
             shownDots,
-            request.generation());
+            request);
       }
       if (successor != null) {
         keepAncestors(entry.path(), successor, request.generation());
@@ -217,7 +217,8 @@ final class RowMover {
   }
 
   /** Moves the row of {@code entry}, and the files of the versions {@code movedDots}. */
-  private void moveEntry(Entry entry, FileMove move, DotSet movedDots, long generation) {
+  private void moveEntry(Entry entry, FileMove move, DotSet movedDots, Request request) {
+    long generation = request.generation();
     String targetPath = move.targetPath();
     LocalFile file = entry.local();
 
@@ -242,7 +243,10 @@ final class RowMover {
       }
     }
     if (entry.isLocalDirectory()) {
-      index.getMoves().inodes().movePath(entry.path(), targetPath);
+      // A recorded inode may be the successor's, which would then look like a rename back.
+      if (request.successor() == null) {
+        index.getMoves().inodes().movePath(entry.path(), targetPath);
+      }
       state.scans().scanMissingTree(entry.path(), generation);
     }
     if (file != null) {

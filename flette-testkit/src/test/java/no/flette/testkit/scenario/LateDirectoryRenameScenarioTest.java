@@ -9,6 +9,7 @@ import java.util.Objects;
 import java.util.TreeMap;
 import no.flette.platform.fs.FileHandle;
 import no.flette.platform.fs.FileSystem.OpenMode;
+import no.flette.simulation.FileSystemProfile;
 import no.flette.testkit.ExpectedFailure;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -108,6 +109,35 @@ class LateDirectoryRenameScenarioTest extends BaseSpoolScenarioTest {
         .containsValues("section", "detail")
         .hasSize(expected.size() + 2);
     assertThat(readHistoryTexts("")).containsOnlyOnce("notes", "section", "detail");
+  }
+
+  @Test
+  void renameIsNotReversedByTheNewDirectory() throws IOException {
+    writeAndSync(beta, "Empty/Scans/scan", "scan");
+    restartWithSelection(alpha, List.of(), List.of("Empty/Scans"));
+    syncAfterDelay();
+    // Invalid rules postpone the rename until the new directory is indexed.
+    saveTexts(alpha, ".fletteignore", List.of("Payroll\\*\n"));
+    alpha.getDisk().renamePath("Empty", "Unused");
+    saveTexts(alpha, "Empty/notes", List.of("notes"));
+    alpha.getDisk().deleteFile(".fletteignore");
+    syncAfterDelay();
+
+    assertThat(gamma.readAllTexts()).containsKeys("Unused/Scans/scan", "Empty/notes");
+  }
+
+  @Test
+  void reusedNameHidesNoLaterRenameWithoutInodeNumbers() throws IOException {
+    startCluster(1, SERVER_COUNT, FileSystemProfile.WINDOWS);
+    writeFiles(alpha, Map.of("Current/plan", "plan", "Draft/survey", "survey"));
+    runFor(SETTLE_SECONDS);
+    beta.getDisk().renamePath("Current", "Archive");
+    saveTexts(beta, "Current/notes", List.of("notes"));
+    beta.getDisk().renamePath("Draft", "Final");
+    alpha.writeText("Draft/site", "site");
+    syncAfterDelay();
+
+    assertThat(gamma.readAllTexts()).containsKeys("Final/survey", "Final/site");
   }
 
   @Test
