@@ -123,6 +123,16 @@ public final class GridEditor {
    * Removes server {@code number} and enrolls another, which rebuilds the shares of that number.
    */
   public void replaceServer(int number, EnrollmentRequest.ForServer request) throws IOException {
+    int enrolledNumber =
+        membership
+            .findServer(request.identity().fingerprint())
+            .map(ServerInfo::number)
+            .orElse(number);
+    if (enrolledNumber != number) {
+      throw new IOException(
+          "the new server is already enrolled as number %d; run 'flette admin remove-server %d --force' instead"
+              .formatted(enrolledNumber, number));
+    }
     if (!reportEnrolledServer(request)) {
       MembershipEdit edit = administrator.startEdit(membership);
       edit.removeServer(number);
@@ -314,9 +324,7 @@ public final class GridEditor {
   public void revokeDevices(List<String> deviceNames) throws IOException {
     MembershipEdit edit = administrator.startEdit(membership);
     for (String name : resolveDeviceNames(deviceNames)) {
-      if (!membership.findDevice(name).orElseThrow().isRevoked()) {
-        edit.revokeDevice(name);
-      }
+      edit.revokeDevice(name);
       messages.add("device '%s' is revoked, and its folders have new keys".formatted(name));
     }
     applyUrgentEdit(edit);

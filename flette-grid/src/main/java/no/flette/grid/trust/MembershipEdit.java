@@ -144,14 +144,19 @@ public final class MembershipEdit {
                 DeviceFact.newBuilder().setName(normalized).setIdentity(identity.toProto())));
   }
 
-  /** Revokes a device permanently and rotates the key of every folder that it could read. */
+  /**
+   * Revokes a device permanently and rotates the key of every folder that it could read. A
+   * repetition rotates the keys that concurrent statements have given it.
+   */
   public void revokeDevice(String name) throws IOException {
-    String device = getDevice(name).name();
+    String device = index.revokedDevices.contains(name) ? name : getDevice(name).name();
     List<Long> folderIds =
         index.folders.keySet().stream()
-            .filter(id -> index.getAccess(device, id) != Access.NONE)
+            .filter(id -> index.getAccess(device, id) != Access.NONE || hasCurrentKey(device, id))
             .toList();
-    addFact(Fact.newBuilder().setRevokedDevice(device));
+    if (!index.revokedDevices.contains(device)) {
+      addFact(Fact.newBuilder().setRevokedDevice(device));
+    }
     folderIds.forEach(this::addEpoch);
   }
 
@@ -353,6 +358,12 @@ public final class MembershipEdit {
                     .setDeviceFingerprint(PublicIdentity.encodeFingerprint(device.fingerprint()))
                     .setAccess(access)
                     .setGeneration(generation)));
+  }
+
+  private boolean hasCurrentKey(String device, long folderId) {
+    FolderFacts folder = index.ensureFolder(folderId);
+    KeyFact key = folder.newestKeys.get(device);
+    return key != null && key.getEpoch() >= folder.getEpoch();
   }
 
   private void addEpoch(long folderId) {
