@@ -29,6 +29,19 @@ compute_source_checksum() (
   { find "${inputs[@]}" -type f -exec cksum {} + 2>/dev/null || true; } | sort | cksum | tr ' ' -
 )
 
+# Extracts the native libraries from the jars in directory $1, so that a daemon can start while the
+# temporary directory is full.
+extract_linux_libraries() {
+  local jar
+  for jar in "$1"/{netty-tcnative-*-linux-x86_64,sqlite-jdbc-*,zstd-jni-*}.jar; do
+    "$JAVA_HOME/bin/jar" --extract --file "$jar" --dir libraries \
+      META-INF/native/ org/sqlite/native/Linux/x86_64/ linux/amd64/
+  done
+  mkdir "$1/linux-x86_64"
+  find libraries -name '*.so' -exec mv {} "$1/linux-x86_64" ';'
+  mv "$1"/linux-x86_64/libzstd-jni-*.so "$1/linux-x86_64/libzstd-jni.so"
+}
+
 # Builds module $1 into directory $2. The build runs in a private copy of the sources and is
 # published by one rename, so it affects neither running processes nor the modules' target/.
 build_distribution() (
@@ -48,6 +61,7 @@ build_distribution() (
   mkdir "${distribution##*/}"
   mv "$module/target/dependency" "${distribution##*/}/lib"
   mv "$module/target/$module"-*.jar "${distribution##*/}/lib"
+  extract_linux_libraries "${distribution##*/}/lib"
   [[ -d $distribution ]] || mv "${distribution##*/}" "$DISTRIBUTIONS_DIRECTORY"
 )
 

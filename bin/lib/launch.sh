@@ -94,6 +94,12 @@ exec_flette() {
     JAVA_OPTIONS+=("-Xbootclasspath/a:$jar")
   done
 
+  if [[ $OSTYPE == linux-gnu* && $HOSTTYPE == x86_64 ]]; then
+    local libraries=$DISTRIBUTION/lib/linux-x86_64
+    JAVA_OPTIONS+=("-Djava.library.path=$libraries" "-Dorg.sqlite.lib.path=$libraries"
+      "-DZstdNativePath=$libraries/libzstd-jni.so")
+  fi
+
   reset_jar_times
   local aot_cache
   aot_cache=$DISTRIBUTION/$(cksum <"$JAVA_HOME/release" | tr ' ' -).aot
