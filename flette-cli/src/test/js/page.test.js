@@ -702,3 +702,14 @@ test("a folder that is not shared at the start does not hide the others", async 
   await page.getByText("folder 'Maler' is not shared").waitFor();
   assert.equal(await page.locator("main .notice.error").count(), 0);
 });
+
+test("a folder that is left disappears from the open overview", async () => {
+  const heading = page.getByRole("heading", { name: FOLDER });
+  await heading.waitFor();
+  await page.route("**/status?", async (route) => {
+    const json = await (await route.fetch()).json();
+    await route.fulfill({ json: { ...json, folders: {} } });
+  });
+  await heading.waitFor({ state: "detached" });
+  await page.unrouteAll({ behavior: "wait" });
+});

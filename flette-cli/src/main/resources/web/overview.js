@@ -50,6 +50,12 @@ export function createOverview() {
         createElement("h1", {}, title),
         createHint(detail),
       ]);
+      for (const [name, card] of cardsByFolder) {
+        if (!Object.hasOwn(status.folders, name)) {
+          card.element.remove();
+          cardsByFolder.delete(name);
+        }
+      }
       for (const name of Object.keys(status.folders)) {
         if (!cardsByFolder.has(name)) {
           const card = createFolderCard(name);
