@@ -58,6 +58,8 @@ final class LocalChange {
   /** Set once the servers could not keep the predecessor's content, which is then sent again. */
   boolean isReuseDisabled;
 
+  boolean hasReusedContent;
+
   /** Since when every read and upload has found the file being written. */
   @Nullable Long unsettledSinceNanos;
 
@@ -173,6 +175,7 @@ final class LocalChange {
             ? 1
             : 0;
     if (newState instanceof DiskState.Rejected) {
+      isReuseDisabled |= hasReusedContent;
       retryNanos = nowNanos + Backoff.getDelay(failureCount - 1).toNanos();
     }
     hasUnreadSave &=

@@ -279,7 +279,8 @@ final class PublishSteps {
   private void recordUpload(UploadBatch.Result result) {
     PathTask task = getTask(result.path());
     LocalChange change = task.getChange();
-    change.isReuseDisabled |= result.reusesContent();
+    change.hasReusedContent |= result.reusesContent();
+    change.isReuseDisabled |= change.hasReusedContent && result.error() != null;
     DiskState next =
         switch (result.error()) {
           case null -> new DiskState.Stored();
