@@ -2,10 +2,13 @@ package no.flette.device.engine;
 
 import java.io.IOException;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import no.flette.core.DotSet;
 import no.flette.core.PathKeys;
 import no.flette.core.Version;
+import no.flette.device.filter.OsMetadata;
 import no.flette.device.filter.PathFilter;
 import no.flette.device.index.Entry;
 import no.flette.device.index.FolderIndex;
@@ -16,6 +19,7 @@ import no.flette.device.reconcile.Outcome;
 import no.flette.device.work.FolderContext;
 import no.flette.grid.content.ContentUnavailableException;
 import no.flette.platform.Lane;
+import no.flette.platform.Workers;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -38,6 +42,7 @@ public final class Restorations {
   private final PathTable table;
   private final Commands commands;
   private final boolean isDryRun;
+  private final Set<String> plannedRemovals = ConcurrentHashMap.newKeySet();
 
   Restorations(EngineState state, Commands commands, boolean isDryRun) {
     this.state = state;
@@ -99,12 +104,29 @@ public final class Restorations {
     } catch (IOException e) {
       return CompletableFuture.failedFuture(e);
     }
-    if (local == null || isDryRun) {
-      return CompletableFuture.completedFuture(local != null);
+    if (local == null) {
+      return CompletableFuture.completedFuture(false);
+    }
+    if (isDryRun) {
+      return planRemoval(index.getDiskPath(path), local.isDirectory(), lane);
     }
     return local.isDirectory()
         ? commands.removeDirectory(path, lane).thenApply(_ -> true)
         : runOperation(new Operation(path, local, null), lane);
+  }
+
+  private CompletableFuture<Boolean> planRemoval(String diskPath, boolean isDirectory, Lane lane) {
+    PathFilter filter = context.filter();
+    CompletableFuture<Void> check =
+        isDirectory
+            ? Workers.runAction(
+                context.getScheduler(),
+                lane,
+                () ->
+                    OsMetadata.requireOnlyMetadata(
+                        context.getFileSystem(), filter, diskPath, plannedRemovals))
+            : CompletableFuture.completedFuture(null);
+    return check.thenApply(_ -> plannedRemovals.add(diskPath));
   }
 
   private CompletableFuture<Boolean> runOperation(Operation operation, Lane lane) {

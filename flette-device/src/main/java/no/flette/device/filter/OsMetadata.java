@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.nio.file.DirectoryNotEmptyException;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Set;
 import no.flette.core.IgnoreRules;
 import no.flette.core.PathKeys;
 import no.flette.platform.fs.DirectoryEntry;
@@ -21,6 +22,19 @@ public final class OsMetadata {
   public static boolean hasOnlyMetadata(FileSystem fileSystem, PathFilter filter, String directory)
       throws IOException {
     return areAllMetadata(fileSystem, filter, directory, fileSystem.listDirectory(directory));
+  }
+
+  /** Fails as {@link #deleteDirectory} would after the removal of {@code removedPaths}. */
+  public static void requireOnlyMetadata(
+      FileSystem fileSystem, PathFilter filter, String directory, Set<String> removedPaths)
+      throws IOException {
+    List<DirectoryEntry> entries =
+        fileSystem.listDirectory(directory).stream()
+            .filter(entry -> !removedPaths.contains(PathKeys.joinPath(directory, entry.name())))
+            .toList();
+    if (!areAllMetadata(fileSystem, filter, directory, entries)) {
+      throw new DirectoryNotEmptyException(directory);
+    }
   }
 
   /**

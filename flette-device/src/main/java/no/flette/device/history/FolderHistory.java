@@ -106,7 +106,7 @@ public final class FolderHistory implements HistoryApi {
                         .thenCompose(deletedPaths ->
                             RecentChanges.readChanges(search, scope, limit, result::isCancelled)
                                 .thenApply(
-                                    changes -> describeHistory(path, changes, deletedPaths))))
+                                    changes -> describeHistory(scope, changes, deletedPaths))))
                 .whenComplete((_, _) -> runningQueryCount--),
             result::complete,
             result::completeExceptionally);
@@ -306,12 +306,17 @@ public final class FolderHistory implements HistoryApi {
   /** Returns whether the folder came into sync. One that cannot publish is hardly awaited. */
   private CompletableFuture<Boolean> awaitSyncedWithin(Duration timeout) {
     CompletableFuture<Boolean> isSynced = new CompletableFuture<>();
+    CompletableFuture<?> wait = awaitSynced.get();
     Scheduler scheduler = context.getScheduler();
     scheduler.scheduleTask(
         context.log().findWriteProblem().isEmpty() ? timeout : FILE_SYNC_TIMEOUT,
-        () -> isSynced.complete(false));
+        () -> wait.cancel(false));
     scheduler.observeFuture(
-        awaitSynced.get(), _ -> isSynced.complete(true), _ -> isSynced.complete(false));
+        wait.thenApply(_ -> true)
+            .exceptionallyCompose(
+                error -> wait.isCancelled() ? completedFuture(false) : failedFuture(error)),
+        isSynced::complete,
+        _ -> isSynced.complete(false));
     return isSynced;
   }
 
@@ -428,10 +433,14 @@ public final class FolderHistory implements HistoryApi {
   }
 
   private History describeHistory(
-      String path, RecentChanges.Result changes, Map<FileId, String> deletedPaths) {
+      FileScope scope, RecentChanges.Result changes, Map<FileId, String> deletedPaths) {
     record FileContent(String homePath, Hash hash) {}
     Map<FileContent, String> firstAuthors = new HashMap<>();
     Map<FileId, String> lastPathsByFile = new HashMap<>(deletedPaths);
+    scope
+        .getLegacySuccessors()
+        .forEach((id, successor) ->
+            lastPathsByFile.put(id, movedFiles.findCurrentPath(successor, id.homePath())));
     changes
         .changes()
         .forEach(change -> lastPathsByFile.putIfAbsent(change.getFileId(), change.getPath()));
@@ -453,7 +462,7 @@ public final class FolderHistory implements HistoryApi {
     }
     return new History(
         folderName,
-        path,
+        scope.getRoot(),
         List.copyOf(entries.reversed()),
         changes.omittedCount(),
         !changes.problems().isEmpty(),

@@ -109,7 +109,21 @@ public final class FileLifetimes {
   public String findCurrentPath(Version version, String formerPath) {
     return hasReturned(version, formerPath)
         ? formerPath
-        : findPath(version.getFileId(formerPath), formerPath, version.rank(), new HashSet<>());
+        : findPath(
+            resolveLegacyEdits(version, formerPath), formerPath, version.rank(), new HashSet<>());
+  }
+
+  /** Returns the file of {@code version}, or the moved one that edits of 0.1.0 have made of it. */
+  private FileId resolveLegacyEdits(Version version, String formerPath) {
+    FileId former = version.getFileId(formerPath);
+    return !(version.item() instanceof Item.File) || deletesByFile.containsKey(former)
+        ? former
+        : folder.listHomeFiles(former.homePath()).stream()
+            .filter(file -> !file.isOrphan() && !file.isDirectory() && file.findLocation() != null)
+            .map(FileState::id)
+            .filter(present -> isSuccessor(present, former, version))
+            .findFirst()
+            .orElse(former);
   }
 
   /**

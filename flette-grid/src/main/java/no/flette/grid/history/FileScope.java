@@ -3,10 +3,13 @@ package no.flette.grid.history;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import no.flette.core.CheckpointEntry;
 import no.flette.core.Dot;
 import no.flette.core.DotSet;
 import no.flette.core.FileId;
@@ -32,6 +35,8 @@ public final class FileScope {
   private final List<String> searchRoots = new ArrayList<>();
   private DotSet movedCreationDots = DotSet.EMPTY;
   private final Set<Dot> unmergedCreationDots = new HashSet<>();
+  private final LegacyPredecessors legacyPredecessors = new LegacyPredecessors();
+  private final Map<FileId, FileId> legacySuccessors = new HashMap<>();
   private long revision;
 
   public FileScope(String root) {
@@ -67,6 +72,7 @@ public final class FileScope {
       return;
     }
     revision++;
+    legacyPredecessors.addMovedFile(id);
     unmergedCreationDots.add(id.creationDot());
     // A union copies the set, so its cost is amortized over as many additions.
     if (unmergedCreationDots.size() > movedCreationDots.countIntervals()) {
@@ -95,6 +101,8 @@ public final class FileScope {
             record.lineage().getFileId(record.path(), segment.getDot(index)),
             record.getWrittenPath());
       }
+      Dot dot = segment.getDot(index);
+      legacyPredecessors.addRecord(dot, record, segment.context(), isCreationOfMovedFile(dot));
       // The move into the root may be in a base, where only the home path leads to it.
       if (record.item() instanceof Item.Location move && !containsPath(record.path())) {
         addMovedFile(
@@ -103,9 +111,38 @@ public final class FileScope {
     }
   }
 
+  void addBaseEntry(CheckpointEntry entry) {
+    entry
+        .state()
+        .live()
+        .forEach(version -> legacyPredecessors.addBaseVersion(entry.path(), version));
+  }
+
+  /** Adds the {@link LegacyPredecessors} that a pass over the history has found. */
+  void finishPass() {
+    legacyPredecessors
+        .takeSuccessors()
+        .forEach((id, successor) -> {
+          if (legacySuccessors.putIfAbsent(id, successor) == null) {
+            revision++;
+            if (rootFiles.contains(successor)) {
+              rootFiles.add(id);
+            }
+          }
+        });
+  }
+
+  /** Returns the moved file that succeeds each of its {@link LegacyPredecessors}. */
+  public Map<FileId, FileId> getLegacySuccessors() {
+    return Collections.unmodifiableMap(legacySuccessors);
+  }
+
   boolean containsMovedFile(FileId id) {
-    return movedCreationDots.containsDot(id.creationDot())
-        || unmergedCreationDots.contains(id.creationDot());
+    return isCreationOfMovedFile(id.creationDot()) || legacySuccessors.containsKey(id);
+  }
+
+  private boolean isCreationOfMovedFile(Dot dot) {
+    return movedCreationDots.containsDot(dot) || unmergedCreationDots.contains(dot);
   }
 
   boolean containsPath(String path) {

@@ -53,6 +53,7 @@ final class RetainedHistory {
       int passCount) {
     long revision = scope.getRevision();
     return runWithRetries(search, scope, query)
+        .whenComplete((_, _) -> scope.finishPass())
         .thenCompose(result ->
             scope.getRevision() == revision || passCount == 1
                 ? completedFuture(result)
@@ -92,7 +93,12 @@ final class RetainedHistory {
     for (ParsedCheckpoint base : bases) {
       done =
           done.thenCompose(_ ->
-                  new SubtreeReader(search, base, scope.listSearchRoots(), consumer).readEntries())
+                  new SubtreeReader(
+                          search,
+                          base,
+                          scope.listSearchRoots(),
+                          consumer.andThen(scope::addBaseEntry))
+                      .readEntries())
               .exceptionally(error -> {
                 IOException failure = Futures.requireIoException(error);
                 problems.add("a base checkpoint is unreadable: " + failure.getMessage());

@@ -1,6 +1,7 @@
 package no.flette.testkit.scenario;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
 import java.time.Duration;
@@ -15,6 +16,19 @@ import org.junit.jupiter.api.Test;
 
 /** One node's wrong clock or wrong report leaves the history correct (I11). */
 class HistoryFaultScenarioTest extends BaseHistoryScenarioTest {
+  @Test
+  void offlineQueriesLeaveNoBarriersThatFailASyncWait() throws IOException {
+    writeAndSync(alpha, "plan", "text");
+    gamma.setIsolated(true);
+    runFor(60);
+    for (int count = 0; count < 300; count++) {
+      assertThatThrownBy(() -> readHistory(gamma, "plan")).isInstanceOf(IOException.class);
+    }
+    cluster.getWorld().scheduleTask(Duration.ofSeconds(5), () -> gamma.setIsolated(false));
+
+    gamma.awaitSynced();
+  }
+
   @Test
   void restoreUndoesTheEditOfADeviceWithASlowClock() throws IOException {
     writeAndSync(alpha, "site/plan.dwg", "correct");

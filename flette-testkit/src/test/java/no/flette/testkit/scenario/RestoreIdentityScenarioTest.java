@@ -46,6 +46,47 @@ class RestoreIdentityScenarioTest extends BaseHistoryScenarioTest {
     assertEverywhere(Map.of("site/plan", isMissingOnly ? "damaged" : "draft"));
   }
 
+  @Test
+  void secondRestoreReplacesTheFileThatGotItsFormerDirectoryBack() throws IOException {
+    alpha.writeText("site/draft/plan.dwg", "v1");
+    long firstMillis = markTime().timeMillis();
+    alpha.writeText("site/draft/plan.dwg", "v2");
+    HistoryApi.Time secondTime = markTime();
+    alpha.getDisk().renamePath("site/draft", "site/final");
+    cluster.awaitSynced();
+    restorePath(alpha, "site", new HistoryApi.Time(firstMillis, false, false, true, false));
+    cluster.awaitSynced();
+
+    restorePath(alpha, "site", secondTime);
+
+    assertEverywhere(Map.of("site/draft/plan.dwg", "v2"));
+  }
+
+  @Test
+  void dryRunSkipsANewDirectoryThatAnIgnoredFileKeeps() throws IOException {
+    alpha.writeText("site/plan", "plan");
+    long timeMillis = markTime().timeMillis();
+    writeFiles(
+        alpha,
+        Map.of(
+            "site/new/sub/notes",
+            "notes",
+            "site/new/sub/render.tmp",
+            "",
+            "site/other/notes",
+            "notes",
+            "site/other/.DS_Store",
+            ""));
+
+    RestoreStatus planned =
+        restorePath(alpha, "site", new HistoryApi.Time(timeMillis, false, false, true, true));
+    RestoreStatus actual =
+        restorePath(alpha, "site", new HistoryApi.Time(timeMillis, false, false, true, false));
+
+    assertThat(planned.removedCount()).isEqualTo(actual.removedCount()).isEqualTo(3);
+    assertThat(planned.skippedCount()).isEqualTo(actual.skippedCount()).isEqualTo(2);
+  }
+
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void keepsSavesThatArriveAfterTheRequest(boolean removesNewPaths) throws IOException {
