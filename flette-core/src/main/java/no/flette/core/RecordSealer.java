@@ -148,6 +148,9 @@ public final class RecordSealer {
         Optional.ofNullable(folder.findFile(id)).map(FileState::findPublishedState).orElse(null);
     if (file != null
         && file.listUnappliedLocations(move.sourcePath()).stream()
+            .filter(other ->
+                !FileState.getMove(other).shownDots().isEmpty()
+                    || !file.getWrittenPath(other).equals(move.targetPath()))
             .anyMatch(other -> FileState.getMove(other).depth() < depth)) {
       return Optional.empty();
     }
@@ -189,7 +192,10 @@ public final class RecordSealer {
             && published.getPath().equals(file.getPath())
             && (move.sourcePath().equals(file.getPath())
                 ? shownDots.isEmpty()
-                : merged != null && !merged.author().equals(location.author()));
+                : merged != null
+                    && !merged.author().equals(location.author())
+                    // A follow-up protects nothing.
+                    && (shownDots.isEmpty() || !FileState.getMove(merged).shownDots().isEmpty()));
     return isInPlace
         ? Optional.empty()
         : sealMove(

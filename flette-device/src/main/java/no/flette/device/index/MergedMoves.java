@@ -84,6 +84,25 @@ public record MergedMoves(FolderIndex index) {
   }
 
   /**
+   * Returns whether a user has renamed {@code directoryPath}, whose version is still live, but has
+   * published no move of the version {@code shown} at {@code path} below it. That move may follow,
+   * and protects the file only if the directory is deleted too.
+   */
+  public boolean isMoveIncomplete(String directoryPath, String path, @Nullable Version shown) {
+    FileState directory = findShownFile(directoryPath);
+    FileState file =
+        directory == null || shown == null ? null : index.findFile(shown.getFileId(path));
+    return directory != null
+        && file != null
+        && !directory.getDots().intersect(getShownDots(directoryPath)).isEmpty()
+        && directory.listUnappliedLocations(directoryPath).stream()
+            .filter(rename -> FileState.getMove(rename).depth() == 0)
+            .anyMatch(rename ->
+                file.listUnappliedLocations(path).stream()
+                    .noneMatch(move -> move.author().equals(rename.author())));
+  }
+
+  /**
    * Returns the dots of the file that {@code shown} is a version of. A removal records them,
    * because a later location at {@code path} would otherwise look applied.
    */

@@ -95,7 +95,7 @@ public final class Sealer {
     });
     edits.forEach((path, edit) -> {
       if (edit.item() == null) {
-        deleteAncestors(path, edit.saveMillis());
+        deleteAncestors(path, edit);
       }
     });
   }
@@ -356,25 +356,25 @@ public final class Sealer {
    * A directory's delete arrives no later than those of its children, so that a device that has
    * renamed it concurrently can tell it from the delete of one file.
    */
-  private void deleteAncestors(String path, long saveMillis) {
+  private void deleteAncestors(String path, Edit delete) {
+    MergedMoves moves = new MergedMoves(index);
     for (String ancestor = PathKeys.getParent(path);
         !ancestor.isEmpty();
         ancestor = PathKeys.getParent(ancestor)) {
       LocalFile directory = index.getEntry(ancestor).getMain();
-      if (directory == null
-          || !directory.isRemoved()
-          || deletedAncestors.contains(ancestor)
-          || edits.containsKey(ancestor)) {
+      if (directory == null || !directory.isRemoved() || edits.containsKey(ancestor)) {
         return;
+      } else if (deletedAncestors.contains(ancestor)) {
+        continue;
       }
       List<LogRecord> deletes =
-          needsDelete(ancestor, directory)
+          needsDelete(ancestor, directory) || moves.isMoveIncomplete(ancestor, path, delete.shown())
               ? sealer.sealEdit(
                   ancestor,
                   null,
                   directory.base().computeDifference(getFileDots(ancestor)),
                   directory.version(),
-                  chooseTime(saveMillis, directory.version()))
+                  chooseTime(delete.saveMillis(), directory.version()))
               : List.of();
       if (!deletes.isEmpty() && records.size() + deletes.size() <= Segment.MAX_RECORD_COUNT) {
         records.addAll(deletes);
