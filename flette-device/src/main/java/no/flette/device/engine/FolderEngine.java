@@ -428,7 +428,13 @@ public final class FolderEngine {
    * @param newPath a new file with the same content, which must be published first
    */
   public void addRemoval(Entry entry, LocalFile removed, @Nullable String newPath) {
-    if (getLocalState(entry) instanceof LocalState.Absent && state.blockedTargets().isEmpty()) {
+    if (!state.blockedTargets().isEmpty()) {
+      return;
+    }
+    if (getLocalState(entry) instanceof LocalState.Unmatched) {
+      // The read finds the file that replaces the removed directory.
+      table.setRow(table.requestRead(entry.path(), Lane.BULK, Generations.OLDEST), removed);
+    } else if (getLocalState(entry) instanceof LocalState.Absent) {
       index.setLocal(entry.path(), removed);
       if (newPath != null) {
         state.renameCandidates().addRecoveredTarget(entry.path(), newPath);

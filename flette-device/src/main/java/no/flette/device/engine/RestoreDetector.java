@@ -114,7 +114,12 @@ public final class RestoreDetector {
 
   boolean isPublished(SpooledFile spooled) {
     return forgottenSaves.findDot(
-            spooled.path(), spooled.snapshot().stat(), spooled.snapshot().hash())
+            spooled.path(),
+            spooled.removal() != null
+                ? spooled.getRemovedFile()
+                : context.index().getEntry(spooled.path()).local(),
+            spooled.snapshot().stat(),
+            spooled.snapshot().hash())
         != null;
   }
 
@@ -250,13 +255,9 @@ public final class RestoreDetector {
 
   @Nullable LocalFile findRestoredFile(PathTask task, Entry entry, DiskState.Present present) {
     LocalFile indexed = entry.local();
-    if (indexed != null && indexed.isUnpublished() && !indexed.hasUnknownBase()) {
-      return null; // The row already replaces its base.
-    }
-    Dot dot = findBackupDot(task, present);
-    if (dot == null && task.getChange().renamedFrom == null) {
-      dot = forgottenSaves.findDot(task.path, present.stat(), present.hash());
-    }
+    boolean replacesBase = indexed != null && indexed.isUnpublished() && !indexed.hasUnknownBase();
+    Dot dot = replacesBase ? null : findBackupDot(task, present);
+    dot = dot != null ? dot : findForgottenDot(task, entry, present);
     Step.Match match =
         dot == null
             ? null
@@ -269,9 +270,29 @@ public final class RestoreDetector {
     if (match != null) {
       return match.file();
     }
-    return present.hash() != null && mayBeObsolete(task, entry, present.stat(), present.hash())
+    return !replacesBase
+            && present.hash() != null
+            && mayBeObsolete(task, entry, present.stat(), present.hash())
         ? LocalFile.ofUnpublished(present.toSnapshot(), task.getChange().diskName).withoutVersion()
         : null;
+  }
+
+  /** Returns the version as which a rolled-back run published the change of {@code entry}. */
+  private @Nullable Dot findForgottenDot(PathTask task, Entry entry, DiskState.Present present) {
+    LocalFile row = entry.local();
+    Dot dot = forgottenSaves.findDot(task.path, row, present.stat(), present.hash());
+    // Only a change time shows that a rename predates this run.
+    if (dot == null
+        || (task.getChange().renamedFrom != null && present.stat().changeNanos() == 0)) {
+      return null;
+    }
+    boolean isPending =
+        row != null
+            && row.isUnpublished()
+            && (row.base().containsDot(dot)
+                || entry.getLive().stream()
+                    .anyMatch(version -> row.base().containsDot(version.dot())));
+    return isPending ? null : dot;
   }
 
   void addUsedDirectories(String path) {

@@ -81,7 +81,6 @@ public final class EditMatcher {
   public Step.@Nullable Match matchEdit(Entry entry, LocalFile file, Origin origin) {
     // At an unselected path the recorded file may have been evicted.
     if (index.getMetadata().isJoin()
-        || file.isDirectory()
         || context.filter().classifyEntry(entry) != PathFilter.Verdict.SYNCED) {
       return null;
     }
@@ -89,7 +88,9 @@ public final class EditMatcher {
     base = base != null ? base : findMovedBase(entry.path());
     if (base == null
         || base.item() instanceof Item.Directory
-        || mayBeStale(entry.path(), file, base, origin)) {
+        || (file.isDirectory()
+            ? !isReplacedByDirectory(entry.path(), base)
+            : mayBeStale(entry.path(), file, base, origin))) {
       return null;
     }
     Snapshot snapshot = file.snapshot();
@@ -109,6 +110,11 @@ public final class EditMatcher {
             file.diskName(),
             true),
         true);
+  }
+
+  private boolean isReplacedByDirectory(String path, Version base) {
+    return index.getMetadata().isRootIntact()
+        && records.hasRecord(path, ShownVersion.Kind.REMOVED, base);
   }
 
   private @Nullable Version findLiveBase(Entry entry) {

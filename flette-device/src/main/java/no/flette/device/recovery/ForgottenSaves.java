@@ -7,10 +7,13 @@ import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import no.flette.core.CommittedSegment;
 import no.flette.core.Dot;
+import no.flette.core.FileId;
 import no.flette.core.Hash;
 import no.flette.core.Item;
 import no.flette.core.LogRecord;
+import no.flette.core.Version;
 import no.flette.device.index.IndexMetadata;
+import no.flette.device.index.LocalFile;
 import no.flette.device.index.Snapshot;
 import no.flette.device.work.FolderContext;
 import no.flette.device.work.Generations;
@@ -33,6 +36,9 @@ public final class ForgottenSaves {
   private final long startNanos;
   private Map<String, Map<Hash, Dot>> dotsByPath = new HashMap<>();
 
+  /** An edit that followed a colleague's rename was published at another path than it was saved. */
+  private Map<FileId, Map<Hash, Dot>> dotsById = new HashMap<>();
+
   /** A dot of this device that only a checkpoint has shown, without the content of its segment. */
   private @Nullable LatestDot checkpointDot;
 
@@ -50,7 +56,14 @@ public final class ForgottenSaves {
       return;
     }
     if (dotsByPath.isEmpty()) {
-      context.getScheduler().scheduleTask(LIFETIME, () -> dotsByPath = new HashMap<>());
+      context
+          .getScheduler()
+          .scheduleTask(
+              LIFETIME,
+              () -> {
+                dotsByPath = new HashMap<>();
+                dotsById = new HashMap<>();
+              });
     }
     List<LogRecord> records = committed.segment().records();
     for (int index = 0; index < records.size() && dotsByPath.size() < MAX_PATH_COUNT; index++) {
@@ -59,6 +72,13 @@ public final class ForgottenSaves {
         dotsByPath
             .computeIfAbsent(records.get(index).getWrittenPath(), _ -> HashMap.newHashMap(1))
             .put(Snapshot.getHash(item), committed.segment().getDot(index));
+        LogRecord record = records.get(index);
+        Dot creationDot = record.lineage().creationDot();
+        if (creationDot != null) {
+          dotsById
+              .computeIfAbsent(new FileId(record.path(), creationDot), _ -> HashMap.newHashMap(1))
+              .put(Snapshot.getHash(item), committed.segment().getDot(index));
+        }
       }
     }
   }
@@ -119,13 +139,27 @@ public final class ForgottenSaves {
   }
 
   public boolean needsHash(String path) {
-    return dotsByPath.containsKey(path) || checkpointDot != null;
+    return dotsByPath.containsKey(path)
+        || checkpointDot != null
+        || (!dotsById.isEmpty()
+            && !getEditDots(path, context.index().getEntry(path).local()).isEmpty());
   }
 
-  /** Returns the version as which an earlier run published this file, if it did. */
-  public @Nullable Dot findDot(String path, FileStat stat, @Nullable Hash hash) {
-    return hash != null && predatesRun(stat)
-        ? dotsByPath.getOrDefault(path, Map.of()).get(hash)
-        : null;
+  /**
+   * Returns the version as which an earlier run published this successor of {@code base}, if it
+   * did.
+   */
+  public @Nullable Dot findDot(
+      String path, @Nullable LocalFile base, FileStat stat, @Nullable Hash hash) {
+    if (hash == null || !predatesRun(stat)) {
+      return null;
+    }
+    Dot dot = dotsByPath.getOrDefault(path, Map.of()).get(hash);
+    return dot != null ? dot : getEditDots(path, base).get(hash);
+  }
+
+  private Map<Hash, Dot> getEditDots(String path, @Nullable LocalFile base) {
+    Version version = base == null || base.copy() != null ? null : base.version();
+    return version == null ? Map.of() : dotsById.getOrDefault(version.getFileId(path), Map.of());
   }
 }

@@ -210,12 +210,17 @@ public final class LostChanges {
 
   /** The third pass, parents first: returns the row of a file that the user has removed. */
   public @Nullable LocalFile findRemovedFile(Entry entry) {
-    if (entry.local() != null || !index.isLocalDirectory(PathKeys.getParent(entry.path()))) {
+    LocalFile file = entry.local();
+    boolean replacesDirectory =
+        file != null && file.hasUnknownBase() && !file.isDirectory() && !entry.hasLiveFile();
+    if ((file != null && !replacesDirectory)
+        || !index.isLocalDirectory(PathKeys.getParent(entry.path()))) {
       return null;
     }
     for (Version main : entry.getLive()) {
       if (isRemoved(recordedPathsByTarget.getOrDefault(entry.path(), entry.path()), main)
-          || isRemovedAtFormerPath(entry.path(), main)) {
+          || isRemovedAtFormerPath(entry.path(), main)
+          || (replacesDirectory && records.wasShowing(entry.path(), main.dot()))) {
         List<Dot> dots =
             entry.getLive().stream()
                 .filter(version ->

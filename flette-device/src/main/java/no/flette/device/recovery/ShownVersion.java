@@ -7,6 +7,7 @@ import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import no.flette.core.Dot;
 import no.flette.core.Hash;
+import no.flette.core.Item;
 import no.flette.core.Permissions;
 import no.flette.device.index.Entry;
 import no.flette.device.index.LocalFile;
@@ -70,6 +71,16 @@ public record ShownVersion(
     LocalFile local = entry.local();
     if (local != null && local.isWithheld()) {
       return new ShownVersion(entry.path(), Kind.WITHHELD, WITHHELD_DOT, local.snapshot());
+    } else if (local != null
+        && local.isDirectory()
+        && local.version() != null
+        && !(local.version().item() instanceof Item.Directory)) {
+      // The directory's first version is also the delete of the file that had its path.
+      return new ShownVersion(
+          entry.path(),
+          Kind.REMOVED,
+          local.version().dot(),
+          Snapshot.ofItem(local.version().item()));
     } else if (local == null || !local.isPublished()) {
       return new ShownVersion(entry.path(), Kind.SHOWN, null, null);
     }

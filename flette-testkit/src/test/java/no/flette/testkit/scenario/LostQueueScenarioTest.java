@@ -11,10 +11,13 @@ import no.flette.core.CopyNames;
 import no.flette.core.PathKeys;
 import no.flette.core.Permissions;
 import no.flette.simulation.FileSystemProfile;
+import no.flette.simulation.SimulatedNode;
 import no.flette.testkit.simulator.SimulatedDevice;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The queued changes of {@code gamma} have the same outcome with and without its index. */
 class LostQueueScenarioTest extends BaseSpoolScenarioTest {
@@ -72,6 +75,72 @@ class LostQueueScenarioTest extends BaseSpoolScenarioTest {
     assertThat(runCase(localScript, remoteScript, fault))
         .as("'%s' against '%s' with %s", localScript, remoteScript, fault)
         .containsExactlyInAnyOrderElementsOf(expected);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "save D/a.txt; save D/a.txt, mv D/a.txt D/z.txt, rm D/z.txt",
+    "save D/a.txt; save D/a.txt, mv D F, save F/a.txt",
+    "save D/a.txt, mv D F, save other.txt",
+    "mv D/b.txt D/a.txt, save other.txt, save D/a.txt",
+    "mv D/a.txt D/a.bak, save other.txt, rm D/a.bak"
+  })
+  void restoredImageRepeatsNoPublishedChange(
+      String localScript, String concurrentScript, String laterScript) throws IOException {
+    writeFiles(alpha, Map.of("D/a.txt", "a", "D/b.txt", "b"));
+    runFor(SETTLE_SECONDS);
+    setPaused(gamma, true);
+    runScript(gamma, localScript);
+    runScript(alpha, concurrentScript);
+
+    assertImageChangesNothing(laterScript);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"save plan.dwg", "rm plan.dwg"})
+  void restoredImageRepeatsNoPublishedResolution(String laterScript) throws IOException {
+    createConflict("plan.dwg");
+    setPaused(gamma, true);
+    resolveConflict(gamma, "plan.dwg", "plan.dwg");
+    runFor(SETTLE_SECONDS);
+
+    assertImageChangesNothing(laterScript);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"plan, plan/file", "plan/file, plan"})
+  void changeOfAnEntryTypeSurvivesALostIndex(String oldPath, String newPath) throws IOException {
+    writeAndSync(alpha, oldPath, "old");
+    runFor(SETTLE_SECONDS);
+    setPaused(gamma, true);
+    gamma.getDisk().deleteRecursively("plan");
+    saveTexts(gamma, newPath, List.of("new"));
+    gamma.getNode().wipeStores();
+
+    gamma.startProcess();
+    syncAfterDelay();
+
+    assertEverywhere(Map.of(newPath, "new"));
+  }
+
+  /**
+   * Takes an image of {@code gamma}, publishes its queue, runs {@code laterScript}, and restores
+   * the image.
+   */
+  private void assertImageChangesNothing(String laterScript) throws IOException {
+    SimulatedNode.Snapshot image = gamma.getNode().takeSnapshot();
+    setPaused(gamma, false);
+    syncAfterDelay();
+    runScript(alpha, laterScript);
+    syncAfterDelay();
+    Map<String, String> expected = alpha.readAllTexts();
+
+    gamma.getNode().restoreSnapshot(image);
+    gamma.startProcess();
+    setPaused(gamma, false);
+    syncAfterDelay();
+
+    assertEverywhere(expected);
   }
 
   /** Returns the entries of each device, the problems of {@code gamma} and the history. */
