@@ -309,7 +309,9 @@ class RetentionTest {
     grid.writeCheckpoint(live, dead);
     // Until it is missing, server 10 is a holder and needs the others' logs to serve a version.
     grid.world.runFor(CONFIG.repairAfter());
-    assertThat(grid.hasShare(0, large)).isTrue();
+    for (int number : FIRST_TEN) {
+      assertThat(grid.hasShare(number, large)).isTrue();
+    }
     grid.runForSeconds(COLLECTION_SECONDS);
     for (int number : FIRST_TEN) {
       assertThat(grid.hasShare(number, large)).isFalse();
