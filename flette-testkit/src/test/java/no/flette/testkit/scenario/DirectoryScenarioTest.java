@@ -59,7 +59,7 @@ class DirectoryScenarioTest extends BaseScenarioTest {
     alpha.awaitAcknowledged();
     setPaused(beta, false);
     assertEverywhere(Map.of("d/e/new", "new"));
-    gamma.getDisk().deleteFile("d/e/new");
+    gamma.getDisk().deleteRecursively("d");
     assertEverywhere(Map.of());
     assertThat(beta.listEntries()).isEmpty();
   }
