@@ -5,6 +5,6 @@
 **Cause.** The successor of a directory got all of the owner's permissions, so that the daemon could fill it. The report suspected `applyPermissions`, which was not involved.
 
 **Fix.** On Linux the daemon adds the write permission for one operation anyway, so the successor keeps the mode. That now also covers the moved directory itself,
-whose `..` a rename rewrites. macOS has no such step, and still adds the owner's permissions.
+whose `..` a rename rewrites. macOS got the same step later; it has run only on Linux.
 
-**Test.** `LinuxAccessTest.successorOfADirectoryKeepsTheGroupModeAndAcls`, and the script `renamed_directory_becomes_writable`.
+**Test.** `LinuxAccessTest.successorOfADirectoryKeepsTheGroupModeAndAcls`, `MacFileSystemOnLinuxTest.successorOfAReadOnlyDirectory*`, and the script `renamed_directory_becomes_writable`.

@@ -121,9 +121,7 @@ final class LinuxAccess {
     if (old.userId() != staged.userId()) {
       Syscall.FCHOWN.invoke(entry.number(), old.userId(), UNCHANGED_ID);
     }
-    // LinuxWriteAccess fills a read-only directory.
-    return inheritGroup(
-        entry, staged, old.groupId(), PosixModes.getInheritedMode(old.mode(), 0500));
+    return inheritGroup(entry, staged, old.groupId(), PosixModes.getInheritedMode(old.mode()));
   }
 
   /** Applies the default list and the setgid group of {@code parent}. Returns the mode. */

@@ -1,7 +1,9 @@
 package no.flette.platform.fs;
 
 import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
+import static no.flette.platform.fs.TemporaryWriteAccess.OWNER_WRITE;
 
+import java.io.Closeable;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.AccessDeniedException;
@@ -16,6 +18,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import no.flette.core.Permissions;
 import no.flette.platform.os.NativeLibrary;
@@ -72,7 +75,7 @@ class MacHost implements NioHost {
     if (Files.exists(target, NOFOLLOW_LINKS)
         && PosixModes.inheritsFromFile(mode, readMode(target), permissions)) {
       model = target;
-      mode = PosixModes.getInheritedMode(readMode(target), 0700);
+      mode = PosixModes.getInheritedMode(readMode(target));
       Result result = callCopyAcl(target, source);
       if (!isUnsupported(result)) {
         checkResult(result, target, source);
@@ -93,7 +96,21 @@ class MacHost implements NioHost {
   }
 
   @Override
+  public void createDirectory(Path directory) throws IOException {
+    runChange(List.of(directory), () -> NioHost.super.createDirectory(directory));
+  }
+
+  @Override
+  public void deleteEntry(Path entry) throws IOException {
+    runChange(List.of(entry), () -> NioHost.super.deleteEntry(entry));
+  }
+
+  @Override
   public void renameEntry(Path source, Path target) throws IOException {
+    runChange(List.of(source, target), () -> renameExclusively(source, target));
+  }
+
+  private void renameExclusively(Path source, Path target) throws IOException {
     Result result = callRename(source, target, RENAME_EXCL);
     if (isUnsupported(result)) {
       // SMB and exFAT volumes. The JDK checks that the target is absent and then renames.
@@ -105,22 +122,60 @@ class MacHost implements NioHost {
 
   @Override
   public void replaceEntry(Path source, Path target, Path displaced) throws IOException {
-    Result result = callRename(source, target, RENAME_SWAP);
-    if (isUnsupported(result)) {
+    AtomicBoolean isSwapped = new AtomicBoolean();
+    runChange(
+        List.of(target),
+        () -> {
+          Result result = callRename(source, target, RENAME_SWAP);
+          if (!isUnsupported(result)) {
+            checkResult(result, source, target);
+            isSwapped.set(true);
+          }
+        });
+    if (isSwapped.get()) {
+      renameEntry(source, displaced);
+    } else {
       renameEntry(target, displaced);
       renameEntry(source, target);
-    } else {
-      checkResult(result, source, target);
-      renameEntry(source, displaced);
     }
+  }
+
+  private static void runChange(List<Path> entries, TemporaryWriteAccess.Change change)
+      throws IOException {
+    TemporaryWriteAccess.runChange(entries, MacHost::allowWrites, change);
+  }
+
+  /** Only the owner of a directory can change its mode, so another user's stays as it is. */
+  private static void allowWrites(Path entry, List<Closeable> restorations) throws IOException {
+    for (Path path : List.of(entry.resolveSibling(""), entry)) {
+      if (Files.isDirectory(path, NOFOLLOW_LINKS) && (readMode(path) & OWNER_WRITE) == 0) {
+        int mode = readMode(path) & 07777;
+        // The descriptor follows the directory through a rename.
+        int descriptor = openEntry(path);
+        if (LIBC.callFunction("fchmod", descriptor, mode | OWNER_WRITE).getIntValue() < 0) {
+          LIBC.callFunction("close", descriptor);
+          continue;
+        }
+        restorations.add(() -> {
+          Result result = LIBC.callFunction("fchmod", descriptor, mode);
+          LIBC.callFunction("close", descriptor);
+          checkResult(result, path, null);
+        });
+      }
+    }
+  }
+
+  private static int openEntry(Path entry) throws IOException {
+    Result opened = LIBC.callFunction("open", entry, SYNC_OPEN_FLAGS);
+    checkResult(opened, entry, null);
+    return opened.getIntValue();
   }
 
   @Override
   public void syncEntry(Path entry, FileStat stat) throws IOException {
-    Result descriptor = LIBC.callFunction("open", entry, SYNC_OPEN_FLAGS);
-    checkResult(descriptor, entry, null);
-    Result result = LIBC.callFunction("fsync", descriptor.getIntValue());
-    LIBC.callFunction("close", descriptor.getIntValue());
+    int descriptor = openEntry(entry);
+    Result result = LIBC.callFunction("fsync", descriptor);
+    LIBC.callFunction("close", descriptor);
     checkResult(result, entry, null);
   }
 

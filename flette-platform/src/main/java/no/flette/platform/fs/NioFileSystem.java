@@ -109,7 +109,7 @@ final class NioFileSystem implements FileSystem {
 
   @Override
   public void createDirectory(String path) throws IOException {
-    Files.createDirectory(resolveEntry(path));
+    host.createDirectory(resolveEntry(path));
   }
 
   @Override

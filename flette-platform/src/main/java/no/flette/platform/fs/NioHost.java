@@ -37,6 +37,10 @@ interface NioHost {
     Files.createSymbolicLink(link, target);
   }
 
+  default void createDirectory(Path directory) throws IOException {
+    Files.createDirectory(directory);
+  }
+
   /** Deletes a file, a link or an empty directory, even a read-only one. */
   default void deleteEntry(Path entry) throws IOException {
     Files.delete(entry);

@@ -61,12 +61,10 @@ final class PosixModes {
 
   /**
    * Returns the mode that an entry passes to its successor. Setuid and setgid must not pass to file
-   * content from another machine.
-   *
-   * @param directoryBits the permissions that the owner of a new directory needs to fill it
+   * content from another machine. {@link TemporaryWriteAccess} fills a read-only directory.
    */
-  static int getInheritedMode(int mode, int directoryBits) {
-    return getType(mode) == FileStat.Type.DIRECTORY ? mode | directoryBits : mode & ~07000;
+  static int getInheritedMode(int mode) {
+    return getType(mode) == FileStat.Type.DIRECTORY ? mode | 0500 : mode & ~07000;
   }
 
   /** Leaves the group the rights of other users, for an entry that did not get its proper group. */

@@ -18,6 +18,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
+import no.flette.core.Permissions;
 import no.flette.platform.fs.FileSystem.OpenMode;
 import no.flette.platform.os.NativeLibrary.Result;
 import org.junit.jupiter.api.Test;
@@ -37,6 +38,10 @@ class MacFileSystemOnLinuxTest extends HostFileSystemContract {
         new MacHost() {
           @Override
           Result callRename(Path source, Path target, int flags) {
+            // The kernel would let the superuser rename in a read-only directory.
+            if (isReadOnly(source.getParent()) || isReadOnly(target.getParent())) {
+              return new Result(-1, Errno.EACCES);
+            }
             int linuxFlags = flags == RENAME_EXCL ? 1 : 2;
             int base = Descriptor.AT_FDCWD;
             return hasRenameFlags
@@ -109,6 +114,33 @@ class MacFileSystemOnLinuxTest extends HostFileSystemContract {
             new Watcher.Event(Watcher.Kind.CHANGED, "plan"),
             new Watcher.Event(Watcher.Kind.REMOVED, "a/gone"),
             EventBatcher.OVERFLOW);
+  }
+
+  @Test
+  void successorOfAReadOnlyDirectoryKeepsItsModeAndGetsItsFiles() throws IOException {
+    fileSystem.createDirectory("issued");
+    writeFile("issued/plan", "first");
+    Files.setAttribute(root.resolve("issued"), "unix:mode", 0550);
+    fileSystem.createDirectory("archive");
+    writeFile("staged", "second");
+
+    fileSystem.inheritAccess("archive", "issued", Permissions.DEFAULT);
+    fileSystem.renamePath("issued/plan", "archive/plan");
+    fileSystem.replaceFile("staged", "archive/plan", "displaced");
+    assertThat(readFile("archive/plan")).isEqualTo("second");
+    fileSystem.deleteFile("archive/plan");
+
+    for (String directory : List.of("issued", "archive")) {
+      assertThat(Files.getAttribute(root.resolve(directory), "unix:mode")).isEqualTo(040550);
+    }
+  }
+
+  private static boolean isReadOnly(Path directory) {
+    try {
+      return ((int) Files.getAttribute(directory, "unix:mode") & 0200) == 0;
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 
   private void watchAllDirectories() {
