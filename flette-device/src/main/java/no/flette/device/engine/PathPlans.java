@@ -149,7 +149,22 @@ final class PathPlans {
     String sourcePath = new MergedMoves(index).findSource(entry);
     return sourcePath != null
         && !index.isLocalDirectory(sourcePath)
+        && !hasIgnoredObstacle(entry.path())
         && context.filter().classifyEntry(index.getEntry(sourcePath)) == PathFilter.Verdict.SYNCED;
+  }
+
+  /** Returns whether an ancestor of {@code path} is no directory, and no install may replace it. */
+  private boolean hasIgnoredObstacle(String path) {
+    return PathKeys.findAncestor(
+            PathKeys.getParent(path),
+            ancestor -> {
+              Entry entry = index.getEntry(ancestor);
+              LocalFile row = entry.local();
+              return row != null
+                  && (!row.isDirectory() || row.isRemoved())
+                  && context.filter().classifyEntry(entry) == PathFilter.Verdict.IGNORED;
+            })
+        != null;
   }
 
   /** A deleted directory does not stay for descendants that this device does not sync. */

@@ -64,4 +64,22 @@ class IgnoredChildScenarioTest extends BaseScenarioTest {
     writeAndSync(beta, "P/CAD/new.dwg", "new");
     assertThat(alpha.readAllTexts()).containsOnlyKeys(".fletteignore", "P/CAD/new.dwg");
   }
+
+  @Test
+  void moveBelowAnIgnoredFileEnds() throws IOException {
+    writeFiles(alpha, Map.of("plan", "plan", "local/notes", "notes"));
+    runFor(5);
+    setPaused(beta, true);
+    alpha.getDisk().deleteFile("local/notes");
+    alpha.getDisk().createDirectory("local/notes");
+    runFor(5);
+    alpha.getDisk().renamePath("plan", "local/notes/plan");
+    beta.writeText(".fletteignore", "/local/\n");
+    runFor(5);
+    setPaused(beta, false);
+    syncAfterDelay();
+
+    assertThat(beta.readAllTexts()).containsKey("local/notes").doesNotContainKey("plan");
+    assertThat(alpha.readAllTexts()).containsEntry("local/notes/plan", "plan");
+  }
 }
