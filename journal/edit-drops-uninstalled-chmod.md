@@ -8,6 +8,6 @@ chmod kept it; the editor and every later device had 0644.
 **Fix.** The seal makes the edit owner-only if it replaces such a version that its row does not show. The row keeps the permissions that the file has,
 so the path is unsettled until the own version is installed, and further saves before that are restricted too.
 
-**Cost.** The editor installs its own version once. An edit that is sealed before the chmod is merged still lacks the restriction.
+**Cost.** The editor installs its own version once. An edit that is sealed before the chmod is merged has [its own fix](edit-sealed-before-chmod.md).
 
 **Test.** `MissedRestrictionScenarioTest.savesKeepARestrictionThatTheirDeviceDidNotInstall`.

@@ -1,12 +1,15 @@
-# Open: a directory that survived a delete vanishes with its last file
+# A directory that survived a delete vanished with its last file
 
 **Found by.** An independent tester (a model), on real processes.
 
-**Symptom.** A new file keeps its directory against a concurrent delete. When a user later deletes that file, the empty directory goes too.
+**Symptom.** A new file keeps its directory against a concurrent delete. When a user later deleted or moved that file, the empty directory went too.
 
 **Cause.** The directory's version is deleted. Only its children imply it.
 
-**Fix.** None was attempted. The device could publish the directory again when its user deletes a child. But a device that has merged
-`rm -r` before its scan finds an offline delete of one file has the same rows, and would revive the directory everywhere.
+**Fix.** A device publishes such a directory again when its user removes a child. A device that merges `rm -r` before it finds an offline delete
+of one file has the same rows, but that file's version is no longer live, so it publishes nothing. Neither does a path that a rename has vacated.
 
-**Test.** `regressions/files/surviving_directory_vanishes.py`, an expected failure.
+**Cost.** That delete waits for the directory's commit. If it meets an `rm -r` whose first segments are merged, an empty directory stays.
+If the file has spooled saves, or its path was once vacated by a rename, the directory still goes.
+
+**Test.** `SurvivingDirectoryScenarioTest`, `surviving_directory_vanishes.py`.

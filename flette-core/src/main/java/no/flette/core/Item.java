@@ -1,5 +1,7 @@
 package no.flette.core;
 
+import org.jspecify.annotations.Nullable;
+
 /** What a version puts at its path. */
 public sealed interface Item {
   /** A regular file. */
@@ -45,6 +47,14 @@ public sealed interface Item {
 
   default Permissions permissions() {
     return Permissions.DEFAULT;
+  }
+
+  /** Returns whether both items are files, and equal in what a rename preserves. */
+  default boolean hasContentAndTimeOf(@Nullable Item other) {
+    return this instanceof File file
+        && other instanceof File otherFile
+        && file.modifiedNanos() == otherFile.modifiedNanos()
+        && file.content().hash().equals(otherFile.content().hash());
   }
 
   /** Returns whether the permissions and, of two files, the modification times are equal. */

@@ -5,6 +5,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import no.flette.core.Dot;
 import no.flette.core.KeptSave;
 import no.flette.core.PathKeys;
 import no.flette.core.Permissions;
@@ -25,6 +26,7 @@ public final class InstallAccess {
   private final Map<String, Predecessor> predecessorsByPath;
   private final Map<String, String> modelPathsByPath;
   private final Set<String> restrictedPaths;
+  private final Set<Dot> inheritedChmodDots;
   private final Map<String, Boolean> inheritanceByDirectory = new HashMap<>();
 
   /** The entry that a new one replaces under another name. */
@@ -38,12 +40,15 @@ public final class InstallAccess {
    *     access rights
    * @param restrictedPaths the directories without a version that are owner-only because their
    *     deleted predecessor was
+   * @param inheritedChmodDots the chmods that the author of the next version had merged
    */
   public InstallAccess(
       FileSystem fileSystem,
       Map<String, Predecessor> predecessorsByPath,
       Map<String, String> modelPathsByPath,
-      Set<String> restrictedPaths) {
+      Set<String> restrictedPaths,
+      Set<Dot> inheritedChmodDots) {
+    this.inheritedChmodDots = inheritedChmodDots;
     this.modelPathsByPath = modelPathsByPath;
     this.restrictedPaths = restrictedPaths;
     this.fileSystem = fileSystem;
@@ -148,19 +153,19 @@ public final class InstallAccess {
   }
 
   /** Returns whether {@code file} is owner-only by a chmod that {@code next} may not have seen. */
-  private static boolean isRestrictedByChmod(LocalFile file, LocalFile next) {
+  private boolean isRestrictedByChmod(LocalFile file, LocalFile next) {
     Version chmod = file.version();
     KeptSave kept = chmod == null ? null : chmod.lineage().keptSave();
     return chmod != null
         && kept != null
         && kept.replacedDot() != null
+        && !inheritedChmodDots.contains(chmod.dot())
         && file.snapshot().stat().permissions().isOwnerOnly()
         && (next.version() == null || !next.version().author().equals(chmod.author()));
   }
 
   /** An edit or a rename replaces a concurrent chmod, but only another chmod lifts it. */
-  private static Permissions keepRestrictions(
-      LocalFile next, LocalFile replaced, boolean mayBeChmod) {
+  private Permissions keepRestrictions(LocalFile next, LocalFile replaced, boolean mayBeChmod) {
     Permissions permissions =
         getShownPermissions(next)
             .keepLocalRestrictions(

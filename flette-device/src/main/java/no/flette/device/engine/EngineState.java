@@ -42,6 +42,7 @@ record EngineState(
     AutomaticBackups automaticBackups,
     QueuedConflicts queuedConflicts,
     LoadedDocuments loadedDocuments,
+    InheritedChmods inheritedChmods,
     Rebuild rebuild) {
   RenamePairs getRenamePairs() {
     return new RenamePairs(table, context.index(), renameCandidates);
@@ -70,6 +71,7 @@ record EngineState(
     if (draft == null || draft.spooled() == null) {
       spool.discardDelayedSave(task.path);
       task.saveReadNanos = null;
+      task.absentSinceNanos = null;
     }
     task.change = null;
     spool.setProblem(task.path, null);

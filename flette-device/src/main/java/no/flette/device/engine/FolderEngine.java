@@ -195,6 +195,8 @@ public final class FolderEngine {
     change.statBeforeRebuild = oldStat;
     change.directoryStat = stat != null && stat.type() == FileStat.Type.DIRECTORY ? stat : null;
     long nowNanos = context.getMonotonicNanos();
+    task.absentSinceNanos =
+        stat != null ? null : Objects.requireNonNullElse(task.absentSinceNanos, nowNanos);
     if (stat == null) {
       change.isRemovedWhileGridFull = change.isGridFull;
       change.setHint(new DiskState.Absent(), nowNanos);
@@ -391,6 +393,7 @@ public final class FolderEngine {
   public void observeSuccessors(CommittedSegment committed) {
     if (!index.getKnowledge().containsAll(committed.segment().getDots())) {
       new ConcurrentChoices(table, index).observeSegment(committed);
+      state.inheritedChmods().observeSegment(committed);
       runner.getMovePublisher().followLegacyEdits(committed.segment());
     }
   }

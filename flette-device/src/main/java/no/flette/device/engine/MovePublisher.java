@@ -73,6 +73,9 @@ final class MovePublisher {
 
   /** Shows the file {@code id} at its target from now on, and publishes that. */
   void addMove(FileId id, FileMove move, long moveGeneration) {
+    if (move.depth() == 0) {
+      new SurvivingDirectories(state, index).publishParent(move.sourcePath(), moveGeneration);
+    }
     FileId resolvedId = legacyEdits.resolveFile(id);
     addLocation(
         resolvedId, resolvedId.equals(id) ? move : showCreation(move, resolvedId), moveGeneration);

@@ -7,7 +7,9 @@ import java.util.concurrent.CompletableFuture;
 import no.flette.core.DotSet;
 import no.flette.core.FileId;
 import no.flette.core.FileState;
+import no.flette.core.Item;
 import no.flette.core.LogRecord;
+import no.flette.core.Permissions;
 import no.flette.core.RecordSealer;
 import no.flette.core.Version;
 import no.flette.device.index.Counter;
@@ -17,6 +19,7 @@ import no.flette.device.work.FolderContext;
 import no.flette.grid.history.EditedOriginals;
 import no.flette.grid.history.LogSearch;
 import no.flette.platform.RetryTimer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Deletes the substitutes and republications that conflict with a concurrent edit of their original
@@ -137,15 +140,58 @@ final class ObsoleteSubstitutes {
         .scheduleTask(isAuthor ? Duration.ZERO : EDITOR_DELAY, () -> due.complete(null));
     // The unmerged log may have a user's delete of the edit, after which the substitute must stay.
     return due.thenCompose(_ -> context.log().awaitPartialBarrier())
-        .thenCompose(_ ->
-            publisher.publishRecords(
-                null,
-                () ->
-                    files.stream().flatMap(file -> sealDelete(file.id(), dots).stream()).toList()));
+        .thenCompose(_ -> publishDeletes(files, dots));
   }
 
-  /** The delete is a choice of the edit, so that no rename brings the versions back. */
-  private List<LogRecord> sealDelete(FileId id, DotSet dots) {
+  /** The record of a restricted edit refers to content, so it has a segment of its own. */
+  private CompletableFuture<Void> publishDeletes(List<FileState> files, DotSet dots) {
+    CompletableFuture<Void> done =
+        publisher.publishRecords(
+            null,
+            () ->
+                files.stream()
+                    .flatMap(file -> sealDelete(file.id(), dots, null).stream())
+                    .toList());
+    for (FileState file : files) {
+      Version edit = findUnrestrictedEdit(file, dots);
+      if (edit != null) {
+        done =
+            done.thenCompose(
+                _ -> publisher.publishRecords(edit, () -> sealDelete(file.id(), dots, edit)));
+      }
+    }
+    return done;
+  }
+
+  /**
+   * Returns an edit of {@code file} that lacks the owner-only restriction of a chmod in {@code
+   * dots}.
+   */
+  private static @Nullable Version findUnrestrictedEdit(FileState file, DotSet dots) {
+    List<Version> live = file.listContentVersions();
+    boolean isRestricted =
+        live.stream()
+            .anyMatch(version ->
+                dots.containsDot(version.dot())
+                    && !version.isChoice()
+                    && version.lineage().originalDot() == null
+                    && version.item().permissions().isOwnerOnly());
+    return live.stream()
+        .filter(version ->
+            isRestricted
+                && version.isEdit()
+                && version.item() instanceof Item.File item
+                && !item.permissions().isOwnerOnly())
+        .findFirst()
+        .orElse(null);
+  }
+
+  /**
+   * The delete is a choice of the edit, so that no rename brings the versions back.
+   *
+   * @param storedEdit the edit whose content the segment retains
+   */
+  private List<LogRecord> sealDelete(FileId id, DotSet dots, @Nullable Version storedEdit) {
     FileState file = index.findFile(id);
     if (file == null || file.findUnpublishedLocation() != null) {
       return List.of();
@@ -158,6 +204,21 @@ final class ObsoleteSubstitutes {
       return List.of();
     }
     long wallMillis = context.environment().clock().getWallMillis();
+    Version unrestricted = findUnrestrictedEdit(file, dots);
+    if (unrestricted != null) {
+      Permissions permissions =
+          Permissions.of(unrestricted.item().permissions().bits() | Permissions.OWNER_ONLY);
+      return unrestricted.equals(storedEdit)
+          ? new RecordSealer(index)
+              .sealEdit(
+                  file.getPath(),
+                  unrestricted.withPermissions(permissions).item(),
+                  dots.intersect(file.getDots()).computeUnion(DotSet.of(unrestricted.dot())),
+                  unrestricted,
+                  RecordSealer.Substitution.PERMISSIONS,
+                  wallMillis)
+          : List.of();
+    }
     return new RecordSealer(index)
             .sealEdit(file.getPath(), null, dots.intersect(file.getDots()), obsolete, wallMillis)
             .stream()

@@ -42,6 +42,11 @@ final class PathTask {
   /** What was last seen at the path, if the last scan, even a deferred one, has found it absent. */
   @Nullable FileStat vanishedStat;
 
+  /**
+   * Since when the scans have found the path absent, also while its spooled saves are published.
+   */
+  @Nullable Long absentSinceNanos;
+
   /** Since when the reads have found a save that is neither published nor queued in the spool. */
   @Nullable Long saveReadNanos;
 

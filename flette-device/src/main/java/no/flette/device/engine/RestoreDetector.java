@@ -160,6 +160,9 @@ public final class RestoreDetector {
   void observeState(PathTask task, @Nullable LocalFile indexed, DiskState state) {
     LocalChange change = task.getChange();
     RestoreBurst active = findActiveBurst();
+    if (state instanceof DiskState.Present) {
+      task.absentSinceNanos = null;
+    }
     if (state instanceof DiskState.Present && task.saveReadNanos == null) {
       task.saveReadNanos = context.getMonotonicNanos();
     }
@@ -202,7 +205,8 @@ public final class RestoreDetector {
       long removalNanos = change.getStateStartNanos();
       long endNanos = active == null ? nowNanos : active.getDeleteEndNanos(removalNanos);
       if (backup.isIncomplete() && backup.lacksPath(task.path)) {
-        endNanos = Math.max(endNanos, removalNanos + RestoreBurst.STALL_NANOS);
+        long absenceNanos = Objects.requireNonNullElse(task.absentSinceNanos, removalNanos);
+        endNanos = Math.max(endNanos, absenceNanos + RestoreBurst.STALL_NANOS);
       }
       return createDelay(
           endNanos, removalNanos, change.barrierRound == 0 ? findHoldReason(active, task) : null);

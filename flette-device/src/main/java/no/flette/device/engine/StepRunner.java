@@ -85,6 +85,7 @@ final class StepRunner {
             automaticBackups,
             new QueuedConflicts(context, table),
             new LoadedDocuments(context, table),
+            new InheritedChmods(context.index()),
             rebuild);
     this.sweep = new IndexSweep(state);
     this.reads = new ReadSteps(state);
@@ -296,6 +297,10 @@ final class StepRunner {
       case Step.Upload _ -> startUpload(task);
       case Step.Seal _ -> {
         Step.Wait wait = new ReusedDirectories(state, context.index()).prepareSeal(task);
+        wait =
+            wait != null
+                ? wait
+                : new SurvivingDirectories(state, context.index()).prepareSeal(task);
         if (wait == null) {
           seals.addChange(task);
         } else {

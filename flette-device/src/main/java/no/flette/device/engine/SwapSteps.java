@@ -10,7 +10,10 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import no.flette.core.Dot;
 import no.flette.core.Permissions;
+import no.flette.core.Version;
 import no.flette.device.disk.InstallAccess;
 import no.flette.device.disk.PrivateArea;
 import no.flette.device.filter.PathFilter;
@@ -57,6 +60,7 @@ final class SwapSteps {
   private final RemovedFiles removedFiles;
   private final ReplacedDirectories replacedDirectories;
   private final LoadedDocuments documents;
+  private final InheritedChmods inheritedChmods;
   private final LaneBatches<Swap> batches;
 
   SwapSteps(EngineState state) {
@@ -67,6 +71,7 @@ final class SwapSteps {
     this.removedFiles = new RemovedFiles(context, table);
     this.replacedDirectories = new ReplacedDirectories(context);
     this.documents = state.loadedDocuments();
+    this.inheritedChmods = state.inheritedChmods();
     this.batches =
         new LaneBatches<>(
             context.getScheduler(), CONCURRENT_BATCH_COUNT, MAX_BATCH_SIZE, this::runBatch);
@@ -149,6 +154,14 @@ final class SwapSteps {
             .filter(intent -> index.getRestrictedDirectories().containsPath(intent.path()))
             .map(Intent::diskPath)
             .collect(Collectors.toSet());
+    Set<Dot> inheritedChmodDots =
+        Stream.concat(
+                intents.stream().flatMap(intent -> Stream.ofNullable(intent.previous())),
+                predecessors.values().stream().map(InstallAccess.Predecessor::file))
+            .flatMap(file -> Stream.ofNullable(file.version()))
+            .map(Version::dot)
+            .filter(inheritedChmods::containsDot)
+            .collect(Collectors.toSet());
     PathFilter filter = context.filter();
     return context
         .retryOnWorker(
@@ -161,7 +174,11 @@ final class SwapSteps {
                           filter,
                           context.lockNames(),
                           new InstallAccess(
-                              context.getFileSystem(), predecessors, modelPaths, restrictedPaths))
+                              context.getFileSystem(),
+                              predecessors,
+                              modelPaths,
+                              restrictedPaths,
+                              inheritedChmodDots))
                       .executeIntents(intents, conflictCopies, attempt + retryCount > 0);
                 })
         .thenCompose(results -> recordResults(lane, swaps, results, attempt));

@@ -12,6 +12,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
+import java.util.function.UnaryOperator;
 import no.flette.core.Dot;
 import no.flette.core.DotSet;
 import no.flette.core.FileState;
@@ -79,6 +80,7 @@ public final class Sealer {
         uploads.add(draft.upload());
       }
     }
+    restrictNewNames(drafts);
     edits.forEach((path, edit) -> {
       positionsByPath.put(path, records.size());
       Version kept = keptVersionsByPath.get(path);
@@ -294,6 +296,31 @@ public final class Sealer {
     Item item =
         substitutes.keepRestriction(draft.path(), file, base, Objects.requireNonNull(draft.item()));
     addEdit(draft.path(), new Edit(item, base, file.version(), draft.saveMillis()));
+  }
+
+  /**
+   * A rename that is no move keeps a merged restriction that its delete replaces, as an edit does.
+   */
+  private void restrictNewNames(List<Draft> drafts) {
+    for (Draft draft : drafts) {
+      Edit delete = draft.item() == null ? edits.get(draft.path()) : null;
+      LocalFile file = delete == null ? null : findBase(draft);
+      if (delete != null
+          && file != null
+          && file.version() != null
+          && file.version().item() instanceof Item.File shown) {
+        UnaryOperator<Item> restrict =
+            item ->
+                new SubstituteRules(index).keepRestriction(draft.path(), file, delete.base(), item);
+        if (!restrict.apply(shown).equals(shown)) {
+          edits.replaceAll((_, edit) ->
+              edit.item() != null && shown.hasContentAndTimeOf(edit.item())
+                  ? new Edit(
+                      restrict.apply(edit.item()), edit.base(), edit.shown(), edit.saveMillis())
+                  : edit);
+        }
+      }
+    }
   }
 
   private void addCopyReplacement(Draft draft, LocalFile file) {

@@ -13,7 +13,6 @@ import no.flette.core.Version;
 import no.flette.device.index.Entry;
 import no.flette.device.index.FolderIndex;
 import no.flette.device.index.LocalFile;
-import no.flette.device.index.Snapshot;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -99,7 +98,7 @@ public record SubstituteRules(FolderIndex index) {
 
   /**
    * Returns {@code item}, an edit of {@code file}, as owner-only if its {@code base} includes such
-   * a chmod that the working copy has not installed.
+   * a chmod that the working copy has not installed, or has kept through a restore.
    */
   Item keepRestriction(String path, LocalFile file, DotSet base, Item item) {
     Version shown = file.version();
@@ -113,7 +112,8 @@ public record SubstituteRules(FolderIndex index) {
             .anyMatch(version ->
                 version.item().permissions().isOwnerOnly()
                     && base.containsDot(version.dot())
-                    && Snapshot.getHash(version.item()).equals(Snapshot.getHash(shown.item())));
+                    && (version.hasContentOf(shown)
+                        || (version.findRepeatedDot() != null && !base.containsDot(shown.dot()))));
     return isRestricted
         ? new Item.File(
             edited.content(),

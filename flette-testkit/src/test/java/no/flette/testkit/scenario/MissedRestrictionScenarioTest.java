@@ -3,10 +3,16 @@ package no.flette.testkit.scenario;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import no.flette.core.Permissions;
+import no.flette.simulation.DelayRange;
+import no.flette.testkit.ExpectedFailure;
 import no.flette.testkit.simulator.SimulatedDevice;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A device that did not install a colleague's chmod neither keeps nor spreads the wider mode. */
@@ -61,6 +67,102 @@ class MissedRestrictionScenarioTest extends BaseSpoolScenarioTest {
     syncAfterDelay();
     assertThat(alpha.listEntries().get("salaries.dwg").permissions())
         .isEqualTo(Permissions.DEFAULT);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"offer.txt,false", "offer.txt,true", "offer.md,false", "offer.md,true"})
+  void colleagueLiftsARestrictionTogetherWithAnotherChange(String path, boolean isPaused)
+      throws IOException {
+    writeAndSync(alpha, "offer.txt", "draft");
+    alpha.getDisk().setPermissions("offer.txt", OWNER_ONLY);
+    syncAfterDelay();
+    setPaused(alpha, isPaused);
+    if (path.equals("offer.txt")) {
+      beta.writeText(path, "second");
+    } else {
+      beta.getDisk().renamePath("offer.txt", path);
+    }
+    beta.getDisk().setPermissions(path, Permissions.DEFAULT);
+    runFor(SETTLE_SECONDS);
+    saveTexts(beta, path, List.of("final"));
+    setPaused(alpha, false);
+
+    assertEverywhere(Map.of(path, "final"));
+    assertThat(alpha.listEntries().get(path).permissions()).isEqualTo(Permissions.DEFAULT);
+    assertThat(gamma.listEntries().get(path).permissions()).isEqualTo(Permissions.DEFAULT);
+  }
+
+  @Test
+  @ExpectedFailure(messagePart = "permissions after the restart")
+  void liftThatIsMergedBeforeARestartIsInstalledAfterIt() throws IOException {
+    writeAndSync(alpha, "offer.dwg", "draft");
+    alpha.getDisk().setPermissions("offer.dwg", OWNER_ONLY);
+    alpha.writeText("offer.dwl", "lock");
+    syncAfterDelay();
+    beta.writeText("offer.dwg", "final");
+    beta.getDisk().setPermissions("offer.dwg", Permissions.DEFAULT);
+    runFor(60);
+    alpha.restartProcess();
+    alpha.getDisk().deleteFile("offer.dwl");
+    syncAfterDelay();
+
+    assertEverywhere(Map.of("offer.dwg", "final"));
+    assertThat(alpha.listEntries().get("offer.dwg").permissions())
+        .as("permissions after the restart")
+        .isEqualTo(Permissions.DEFAULT);
+  }
+
+  @Test
+  void newExtensionKeepsARestrictionThatItsDeviceDidNotInstall() throws IOException {
+    writeAndSync(alpha, "salaries.txt", "salaries");
+    runFor(SETTLE_SECONDS);
+    setPaused(beta, true);
+    alpha.getDisk().setPermissions("salaries.txt", OWNER_ONLY);
+    beta.getDisk().renamePath("salaries.txt", "salaries.csv");
+    runFor(SETTLE_SECONDS);
+    setPaused(beta, false);
+    syncAfterDelay();
+
+    assertEverywhere(Map.of("salaries.csv", "salaries"));
+    assertOwnerOnlyEverywhere("salaries.csv");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void editThatIsSealedBeforeTheMergeOfAChmodBecomesOwnerOnly(boolean isAuthorStopped)
+      throws IOException {
+    writeAndSync(alpha, "salaries", "first");
+    runFor(SETTLE_SECONDS);
+    cluster
+        .getWorld()
+        .getNetwork()
+        .setLatency(DelayRange.of(Duration.ofMillis(50), Duration.ofMillis(60)));
+    alpha.getDisk().setPermissions("salaries", OWNER_ONLY);
+    beta.writeText("salaries", "second");
+    if (isAuthorStopped) {
+      alpha.awaitAcknowledged();
+      alpha.getNode().crashNode();
+      runFor(60);
+      alpha.startProcess();
+    }
+    syncAfterDelay();
+
+    assertEverywhere(Map.of("salaries", "second"));
+    assertOwnerOnlyEverywhere("salaries");
+    beta.writeText("salaries", "third");
+    assertEverywhere(Map.of("salaries", "third"));
+  }
+
+  @Test
+  void restoreOfAnOlderVersionKeepsAColleaguesRestriction() throws IOException {
+    writeAndSync(alpha, "salaries", "first");
+    writeAndSync(alpha, "salaries", "second");
+    alpha.getDisk().setPermissions("salaries", OWNER_ONLY);
+    syncAfterDelay();
+    restorePath(beta, "salaries", toSource(listVersions(beta, "salaries").getLast()));
+
+    assertEverywhere(Map.of("salaries", "first"));
+    assertOwnerOnlyEverywhere("salaries");
   }
 
   private void assertOwnerOnlyEverywhere(String path) {

@@ -196,6 +196,23 @@ class StalledRestoreScenarioTest extends BaseScenarioTest {
     assertCaughtUp();
   }
 
+  @Test
+  void spooledSaveDoesNotRestartTheDelayOfItsFilesDelete() throws IOException {
+    restorePaths(".flette/", "same");
+    runFor(120);
+    beta.writeText(".fletteignore", "Payroll\\*\n");
+    runFor(60);
+    beta.writeText("notes", "spooled");
+    runFor(5);
+    beta.getDisk().deleteFile("notes");
+    runFor(60);
+    beta.writeText(".fletteignore", "*.log\n");
+    runFor(10);
+
+    assertThat(beta.getFolderStatus().queuedCount()).isZero();
+    assertThat(alpha.readAllTexts()).doesNotContainKey("notes");
+  }
+
   private void restorePaths(String... prefixes) throws IOException {
     for (String prefix : prefixes) {
       for (Map.Entry<String, byte[]> file : backup.entrySet()) {
