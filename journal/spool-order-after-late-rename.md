@@ -9,4 +9,5 @@ replaced that of the new path, which dropped a save, and joined the queue last. 
 
 **Fix.** The old path's saves, including the delayed copy, precede the new path's. Those get new sequence numbers, so that the order survives a restart.
 
-**Test.** `SlowLinkSaveScenarioTest.savesAroundALateDetectedRenameKeepTheirOrder`.
+**Test.** `SlowLinkSaveScenarioTest.savesAroundALateDetectedRenameKeepTheirOrder`. An independent tester (a model) saw the same history after an upgrade
+from 0.1.0: `upgrade_publishes_queued_saves_twice.py`.
