@@ -5,9 +5,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.SplittableRandom;
 import no.flette.server.config.ServerConfig;
+import no.flette.simulation.SimulatedDisk;
 import no.flette.testkit.simulator.SimulatedCluster;
 import no.flette.testkit.simulator.SimulatedDevice;
 import no.flette.testkit.simulator.SimulatedServer;
@@ -75,6 +78,13 @@ class FullGridScenarioTest {
   @ParameterizedTest
   @ValueSource(ints = {RESERVED_BYTES, RESERVED_BYTES * 3 / 4})
   void fullGridRecoversAfterALossAndRestarts(int usableBytes) throws IOException {
+    // Each pack has 10 of the 12 servers, so two can be nearly empty.
+    Map<SimulatedServer, Long> unusedBytesByServer = new LinkedHashMap<>();
+    for (SimulatedServer server : cluster.getServers()) {
+      if (server.getVolumeBytes() < FREE_BYTES / 2) {
+        unusedBytesByServer.put(server, server.getDisk().getUsableBytes() - RESERVED_BYTES);
+      }
+    }
     cluster.getServers().forEach(server -> server.getDisk().setUsableBytes(usableBytes));
     cluster.getServer(0).getNode().crashNode();
     for (SimulatedServer server : cluster.getServers().subList(1, SERVER_COUNT)) {
@@ -90,6 +100,11 @@ class FullGridScenarioTest {
     assertThat(bulkWriter.listEntries()).isEmpty();
     assertThat(cluster.getServers().subList(1, SERVER_COUNT))
         .allMatch(server -> server.getVolumeBytes() < FREE_BYTES / 16);
+    // No delete frees the space that this test took from those, and a save needs one of them.
+    for (Map.Entry<SimulatedServer, Long> unused : unusedBytesByServer.entrySet()) {
+      SimulatedDisk disk = unused.getKey().getDisk();
+      disk.setUsableBytes(disk.getUsableBytes() + unused.getValue());
+    }
     assertThat(trySave(bulkWriter, "large.bin", 4_000_000)).isTrue();
   }
 
