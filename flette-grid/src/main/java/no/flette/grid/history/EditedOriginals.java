@@ -121,13 +121,22 @@ public final class EditedOriginals {
           .filter(edit ->
               edit.isEdit()
                   && edit.getFileId("").creationDot().equals(substitute.lineage().creationDot())
-                  && !change.context().containsDot(edit.dot()))
+                  && !change.context().containsDot(edit.dot())
+                  && !mayBeDeleted(edit))
           .anyMatch(edit -> {
             Change editChange = changesByDot.get(edit.dot());
             return editChange == null
                 ? isReplacedInBase(substitute, originalDot, change)
                 : editsOriginal(editChange, substitute, originalDot, change.context());
           });
+    }
+
+    /** A user who deletes {@code edit} may have chosen the substitute beside it. */
+    private boolean mayBeDeleted(Version edit) {
+      return changesByDot.entrySet().stream()
+          .anyMatch(change ->
+              !versionsByDot.containsKey(change.getKey())
+                  && change.getValue().replacedDots().containsDot(edit.dot()));
     }
 
     /** An edit that has also replaced other content may belong to the opposite choice. */
@@ -149,7 +158,10 @@ public final class EditedOriginals {
       return replaced.isEmpty()
           ? substitute.lineage().originalDot() != null
               && edit.replacedDots().containsDot(originalDot)
-          : replaced.stream().allMatch(substitute::hasContentOf);
+          : replaced.stream().allMatch(substitute::hasContentOf)
+              && replaced.stream()
+                  .anyMatch(version ->
+                      version.dot().equals(originalDot) || substitute.keepsSaveOf(version));
     }
 
     /** The opposite choice would have replaced the version that {@code substitute} rejects. */

@@ -14,6 +14,7 @@ import no.flette.grid.proto.Frame;
 import no.flette.grid.proto.PutCommit;
 import no.flette.grid.proto.Request;
 import no.flette.simulation.FileSystemProfile;
+import no.flette.testkit.ExpectedFailure;
 import no.flette.testkit.simulator.SimulatedCluster;
 import no.flette.testkit.simulator.SimulatedDevice;
 import org.junit.jupiter.api.Test;
@@ -218,6 +219,35 @@ class ConcurrentRepublicationScenarioTest extends BaseScenarioTest {
     syncAfterDelay();
 
     assertConflictEverywhere(PATH, keptText, "edit", thirdText);
+  }
+
+  @Test
+  void revertedSaveWithAChmodConflictsWithAnEditOfTheEqualOriginal() throws IOException {
+    writeAndSync(alpha, PATH, "original");
+    runFor(5);
+    gamma.writeText(PATH, "edit");
+    crashAtCommit(gamma, 1);
+    for (String text : new String[] {"intermediate", "original"}) {
+      alpha.writeText(PATH, text);
+      alpha.awaitAcknowledged();
+      runFor(5);
+    }
+    alpha.getDisk().setPermissions(PATH, Permissions.of(Permissions.EXECUTABLE));
+    alpha.awaitAcknowledged();
+    cluster.startAll();
+    syncAfterDelay();
+
+    assertConflictEverywhere(PATH, "original", "edit");
+  }
+
+  @Test
+  @ExpectedFailure(messagePart = FALSE_CONFLICT)
+  void offlineCopyDeleteYieldsToAMainFileDeleteAndALaterEdit() throws IOException {
+    deleteCopyOffline(false);
+    beta.getDisk().deleteFile(PATH);
+    editAndReconnect();
+
+    assertThat(gamma.readAllTexts().values()).as(FALSE_CONFLICT).containsExactly("edit");
   }
 
   private void isolateAtCommit(SimulatedDevice device) {
