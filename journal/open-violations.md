@@ -6,23 +6,21 @@ In the order of the README's known issues. Scripts are in `regressions/`.
 
 | Bug | Test |
 |---|---|
-| A save through a hidden handle | `RetainedFileLimitScenarioTest` |
-| Overwritten offline saves after a lost index | `UnrecordedChangeScenarioTest#overwrittenOfflineSave*` |
+| A save through a hidden handle | `RetainedFileLimitScenarioTest#*LowDiskSpace` |
 | An editor that shows no sign of its document | Three in `LocklessEditorScenarioTest` |
-| Opposite choices and an edit | `CopyChangeScenarioTest#choiceWithAChmod*` |
+| Opposite choices and a new extension | `CopyChangeScenarioTest#offlineChoiceSurvivesTheOppositeChoiceAndANewExtension` |
 | A partial or slow restore | Three in `StalledRestoreScenarioTest` |
 | A slow removal of the root | Two in `UnintendedDeleteScenarioTest`; `slow_root_removal.py` |
-| Changes around a lost index | Two in `UnrecordedChangeScenarioTest`; [four scripts](lost-index-open-cases.md), one for the `chmod` |
-| A directory that survived a delete | `surviving_directory_vanishes.py` |
+| Changes around a lost index | Two in `UnrecordedChangeScenarioTest` |
+| A deleted file returns | Two in `UndoneDeleteScenarioTest`. The conflict copy has none. |
 | Local modes after a swap | `RenamedAccessScenarioTest#directoryThatReplaces*`. The late re-creation has none. |
-| A lifted `chmod 600` | `chmod_after_new_extension_is_ignored.py` |
+| A lifted `chmod 600` | `MissedRestrictionScenarioTest#liftThat*` |
 | A sync wait beside written-off or cut-off servers | `RemovedServerScenarioTest#syncWaitIncludes*`; `sync_wait_after_added_server.py force` |
-| A substitute against an edit | Two in `ConcurrentRepublicationScenarioTest`. The return through a checkpoint and the lost index have none. |
-| A rename under invalid rules | `InvalidRuleRenameScenarioTest`. The order of the history has none. |
-| Excluded files and edits of 0.1.0 at an old name | None |
-| Reads from only 3 servers | `ThreeServersScenarioTest#holdersOfTheContent*`; `ServerFaultScenarioTest#holderWithoutAnySpace*` |
+| A save against its predecessor | `excluded_save_conflicts_with_predecessor.py`; `read_through_outside_hard_link.py`; `UnrecordedChangeScenarioTest#fileThatIsEmptied*` |
+| Excluded files and edits of 0.1.0 at an old name | `LateDirectoryRenameScenarioTest#excludedFilesFollow*`; `rename_against_edit_before_upgrade.py checkpoint` |
+| Reads from only 3 servers | `ThreeServersScenarioTest#holdersOfTheContent*` |
 | A non-blocking open | `nonblocking_open_fails.py`, a race |
-| An import in the backlog of a new device | None |
+| A full temporary directory; delays behind a backlog | None |
 
 ## Simulator
 
@@ -52,8 +50,14 @@ Other sweeps left these seeds, none of which has an expected failure. Replay eac
 
 | Run | Check | Finding |
 |---|---|---|
-| Lost indexes, on b63c741 | P5 | A rebuilding device took 62.5 s to show a save. The newest saves now precede the backlog, and the next run took at most 38 s. |
-| Lost indexes, on 5a05b86 | P4 | During a rebuild, a new file at a vacated name was published as an edit of the old one, which a colleague had renamed. Fixed in 151a2db; the plan has not run since. |
+| Long, on 4f978e3 | P4 | [A kept version was lost](stale-edit-withdraws-second-choice.md) from every device, and [another vanished for a moment](republished-version-out-of-sight.md). Both are fixed. |
+| | P4 | A renamed file was missing behind a backlog. Two deleted files and a deleted conflict copy returned; 55 timings did not reproduce the last. |
+| | P4, integrity | Two [deleted versions appeared at other paths](deleted-version-at-home-path.md). Fixed. |
+| | User's action | Three errors of the checker: a copy was deleted at the old path of a moved file. |
+| | P5, P6 | 800 of 296,892 deliveries and 9 acknowledgements were late, by up to 149 and 169 s, apart from the lost version. The load average was about 300, and 44 daemons shared one disk. The report names 20 deliveries, and none is on the 6 devices that used memory instead. Not traced further. |
+| Long, on 4f978e3, first attempt | | Stopped after 17 minutes for lack of disk space. Its records show the vanishing and the misplaced version, and similar delays. |
+| Lost indexes, on 2e99b41 | P5 | A rebuilding device took 66.6 s to remove five files, at a load average of about 70. Not traced. |
+| | P2 | A rebuilding device showed a replaced version for 0.4 s, at a path that its user had just deleted. Not traced. |
 
 ## Earlier sweep, commit 237013b
 
