@@ -44,7 +44,13 @@ final class PublicationMonitor implements SimulatedNetwork.FrameObserver {
   private record PublishedMove(Workstation author, FileId fileId, String path) {}
 
   /** A version that repeats another, which {@code holder} has not withdrawn. */
-  private record Substitute(Workstation holder, FileId fileId, Dot dot) {}
+  private record Substitute(Workstation holder, FileId fileId, PublishedVersion version) {}
+
+  private record PublishedVersion(String deviceName, Dot dot, DotSet contextDots) {
+    boolean isConcurrentWith(PublishedVersion other) {
+      return !contextDots.containsDot(other.dot) && !other.contextDots.containsDot(dot);
+    }
+  }
 
   private record StoredShare(SimulatedNode server, RangeProto range) {}
 
@@ -54,7 +60,7 @@ final class PublicationMonitor implements SimulatedNetwork.FrameObserver {
   private final Set<FileId> directoryIds = new HashSet<>();
   private final Map<PublishedMove, Long> sealSequencesByMove = new HashMap<>();
   private final Set<Substitute> substitutes = new HashSet<>();
-  private final Set<Map.Entry<String, FileId>> fileAuthors = new HashSet<>();
+  private final Map<FileId, List<PublishedVersion>> editsByFile = new HashMap<>();
   private final Set<StoredShare> storedShares = new HashSet<>();
   private final Map<String, Long> publishedBytesByPath = new HashMap<>();
   private final Map<Integer, FolderKeys> keysByEpoch = new HashMap<>();
@@ -129,32 +135,47 @@ final class PublicationMonitor implements SimulatedNetwork.FrameObserver {
         } else if (record.isDelete() == isDelete) {
           FileId fileId = record.lineage().getFileId(record.path(), segment.getDot(index));
           checkRecord(prepared, record, fileId);
-          recordSubstitute(record, fileId, segment.getDot(index));
+          recordVersion(
+              record,
+              fileId,
+              new PublishedVersion(
+                  prepared.author().device.getDeviceName(),
+                  segment.getDot(index),
+                  segment.context()));
         }
       }
     }
   }
 
-  private void recordSubstitute(LogRecord record, FileId fileId, Dot dot) {
+  private void recordVersion(LogRecord record, FileId fileId, PublishedVersion version) {
     KeptSave kept = record.lineage().keptSave();
     if (!record.isDelete()
         && (record.lineage().originalDot() != null
             || (kept != null && kept.replacedDot() != null))) {
-      context.workstations.forEach(holder -> substitutes.add(new Substitute(holder, fileId, dot)));
+      context.workstations.forEach(
+          holder -> substitutes.add(new Substitute(holder, fileId, version)));
+    } else if (kept == null
+        && (record.item() instanceof Item.File || record.item() instanceof Item.Symlink)) {
+      editsByFile.computeIfAbsent(fileId, _ -> new ArrayList<>()).add(version);
     }
   }
 
   /**
-   * Returns whether {@code delete} keeps another version in place of a substitute. An author of the
-   * file does that by itself, once, after a concurrent edit of the original.
+   * Returns whether {@code delete} keeps another version in place of a substitute. After a
+   * concurrent edit, the authors of both versions do that by themselves, once each.
    */
   private boolean tryWithdrawSubstitute(Workstation author, LogRecord delete, FileId fileId) {
+    String deviceName = author.device.getDeviceName();
     return delete.lineage().keptSave() != null
-        && fileAuthors.contains(Map.entry(author.device.getDeviceName(), fileId))
         && substitutes.removeIf(substitute ->
             substitute.holder().equals(author)
                 && substitute.fileId().equals(fileId)
-                && !delete.survivors().containsDot(substitute.dot()));
+                && !delete.survivors().containsDot(substitute.version().dot())
+                && editsByFile.getOrDefault(fileId, List.of()).stream()
+                    .filter(substitute.version()::isConcurrentWith)
+                    .anyMatch(edit ->
+                        deviceName.equals(edit.deviceName())
+                            || deviceName.equals(substitute.version().deviceName())));
   }
 
   private void checkRecord(PreparedSegment segment, LogRecord record, FileId fileId) {
@@ -203,7 +224,6 @@ final class PublicationMonitor implements SimulatedNetwork.FrameObserver {
           sealSequencesByMove.put(new PublishedMove(author, fileId, path), segment.sequence());
       oracle.checkMove(path, move.depth(), Objects.requireNonNullElse(previousSequence, 0L));
     } else if (item instanceof Item.File || item instanceof Item.Symlink) {
-      fileAuthors.add(Map.entry(author.device.getDeviceName(), fileId));
       if (record.lineage().originalDot() == null) {
         oracle.checkEdit(path, contentIds);
       } else {
