@@ -315,6 +315,11 @@ public final class SwapExecutor {
       return null;
     } catch (FileAlreadyExistsException | NoSuchFileException _) {
       return examineDisplaced(intent, DisplacedName.formatPath(intent));
+    } catch (IOException e) {
+      if (isDirectory(fileSystem.statPath(PathKeys.getParent(intent.diskPath())))) {
+        throw e;
+      }
+      return examineDisplaced(intent, DisplacedName.formatPath(intent));
     }
   }
 
