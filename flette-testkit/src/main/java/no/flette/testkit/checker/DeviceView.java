@@ -137,14 +137,25 @@ final class DeviceView {
           || operation.getKind() == OperationKind.RESOLVE) {
         continue;
       }
-      for (Version main : ancestry.listVersions(FileNames.getOriginalPath(displaced.file()))) {
+      for (Version main : listMainCandidates(displaced, lastIndex)) {
         if (isShownAsMainFile(main, firstIndex, lastIndex)
-            && (!main.key.equals(displaced.toVersionKey())
+            && (!main.key.contentId().equals(displaced.contentId())
                 || isDuplicateRemoval(main, operation))) {
           main.possibleWriters.add(operation);
         }
       }
     }
+  }
+
+  /**
+   * Returns the versions at the path of {@code copy}, and at the names to which they have moved. A
+   * device applies a rename to the main file and to its copies in separate steps.
+   */
+  private List<Version> listMainCandidates(FileContent copy, int lastIndex) {
+    return ancestry.listVersions(FileNames.getOriginalPath(copy.file())).stream()
+        .filter(version -> isShownAsMainFile(version, 0, lastIndex))
+        .flatMap(version -> ancestry.listAliases(version).stream())
+        .toList();
   }
 
   private boolean isShownAsMainFile(Version version, int firstIndex, int lastIndex) {

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -457,6 +458,26 @@ class CheckerTest {
     Event.Publication publication = new Event.Publication(SECOND, PATH, false, sizesById.get("v1"));
     addEvent(READER, new Event.PublicationsListed(advanceTime(), List.of(publication)));
     assertThat(finishWith(files)).isEqualTo(isDuplicate ? List.of() : List.of(Promise.USER_ACTION));
+  }
+
+  /** {@code publicationCount} includes the save itself. */
+  @ParameterizedTest
+  @ValueSource(ints = {2, 3})
+  void acceptsOneSubstituteOfAMainFileThatMovedBeforeItsCopy(int publicationCount) {
+    runOperation(SECOND, OperationKind.SAVE_BY_RENAMES, "v2");
+    scanFiles(SECOND, Map.of(PATH, "v2", COPY, "v1"));
+    renamePath(FIRST, OperationKind.RENAME_DIRECTORY, "shared", "final");
+    scanFiles(SECOND, Map.of("final/plan.dwg", "v2", COPY, "v1"));
+    deleteCopyOfFirstVersion();
+    scanFiles(SECOND, Map.of("final/plan.dwg", "v2"));
+    Event.Publication publication =
+        new Event.Publication(SECOND, "final/plan.dwg", false, sizesById.get("v2"));
+    addEvent(
+        READER,
+        new Event.PublicationsListed(
+            advanceTime(), Collections.nCopies(publicationCount, publication)));
+    assertThat(finishWith(Map.of("final/plan.dwg", "v2")))
+        .isEqualTo(publicationCount == 2 ? List.of() : List.of(Promise.USER_ACTION));
   }
 
   @Test
