@@ -1,0 +1,59 @@
+package no.flette.testkit.scenario;
+
+import java.io.IOException;
+import java.time.Duration;
+import java.util.Map;
+import no.flette.testkit.ExpectedFailure;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Deletes that a concurrent or earlier rename must not undo. */
+class UndoneDeleteScenarioTest extends BaseScenarioTest {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  @ExpectedFailure(messagePart = "F/p.dwg")
+  void republishedFileWithEqualVersionsStaysDeleted(boolean isOneFile) throws IOException {
+    writeAndSync(alpha, isOneFile ? "D/p.dwg" : "D/other", "original");
+    alpha.writeText("D/p.dwg", "equal");
+    beta.writeText("D/p.dwg", "equal");
+    syncAfterDelay();
+    setPaused(alpha, true);
+    alpha.getDisk().renamePath("D", "F");
+    beta.getDisk().deleteRecursively("D");
+    runFor(6);
+    setPaused(alpha, false);
+    waitUntil(() -> gamma.listEntries().containsKey("F/p.dwg"));
+    cluster.getWorld().runFor(Duration.ofMillis(100));
+
+    gamma.setIsolated(true);
+    gamma.getDisk().deleteFile("F/p.dwg");
+    runFor(40);
+    gamma.setIsolated(false);
+
+    assertEverywhere(isOneFile ? Map.of() : Map.of("F/other", "original"));
+  }
+
+  @Test
+  @ExpectedFailure(messagePart = "F/deleted")
+  void deleteFollowsTheRenameOfADirectoryThatSurvivedADelete() throws IOException {
+    writeAndSync(alpha, "D/old", "old");
+    runFor(3);
+    setPaused(beta, true);
+    beta.writeText("D/kept", "kept");
+    gamma.getDisk().deleteRecursively("D");
+    runFor(6);
+    setPaused(beta, false);
+    syncAfterDelay();
+    writeAndSync(gamma, "D/deleted", "deleted");
+    runFor(60);
+
+    setPaused(alpha, true);
+    alpha.getDisk().renamePath("D", "F");
+    beta.getDisk().deleteFile("D/deleted");
+    runFor(6);
+    setPaused(alpha, false);
+
+    assertEverywhere(Map.of("F/kept", "kept"));
+  }
+}
