@@ -10,8 +10,9 @@ that for a move, and renamed its file.
 
 **Wrong guess.** The first scenario paused the offline device, and passed. It fails if that device is cut off instead.
 
-**Fix.** `MoveView` moves no file to its home path if neither a location nor the file's version is live.
+**Fix.** `MoveView` moves no file to its home path if neither a location nor the file's version is live. The next run
+showed the symptom again, and a scenario found it at an intermediate name, so the rule holds for any path that lacks no segment.
 
 **Cost.** The edit arrives as a new file, as it does in the other order.
 
-**Test.** `InstallOrderScenarioTest#versionThatWasDeletedAtItsNewName*`.
+**Test.** `InstallOrderScenarioTest#versionThatWasDeletedAtItsNewName*` and `#deletedVersionNeverAppears*`.

@@ -5,6 +5,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import no.flette.core.DotSet;
+import no.flette.core.FileState;
 import no.flette.core.Hash;
 import no.flette.core.Item;
 import no.flette.core.LogRecord;
@@ -12,6 +13,7 @@ import no.flette.core.PathKeys;
 import no.flette.core.Segment;
 import no.flette.device.index.FolderIndex;
 import no.flette.device.index.LocalFile;
+import no.flette.device.index.MergedMoves;
 import no.flette.device.reconcile.HeuristicDelay;
 import no.flette.device.reconcile.InstallFacts;
 import no.flette.device.reconcile.Operation;
@@ -104,6 +106,13 @@ final class ContentLinks {
     PathTask target = targetsByHash.get(file.snapshot().hash());
     if (target != null && !target.path.equals(ownerPath) && canAwait(task, target, file)) {
       return new InstallFacts.Move.AwaitingNewName(List.of(target.path));
+    }
+    // A departed file's move or delete is known to be in a missing segment, as in a backlog.
+    FileState shown = new MergedMoves(index).findShownFile(task.path);
+    if (shown != null
+        && shown.getPath().equals(task.path)
+        && shown.hasDeparted(index.getEntry(task.path).placement().departed())) {
+      return new InstallFacts.Move.AwaitingNewName(List.of());
     }
     PathTask owner = table.findTask(ownerPath);
     return owner == null

@@ -141,14 +141,15 @@ record MoveView(EngineState state, FolderIndex index, PathTask task, Entry entry
 
   /**
    * Returns whether a delete has removed both the version at {@code sourcePath} and the move that
-   * led there. A concurrent edit then has the home path, to which nobody has moved that version.
+   * led there. A concurrent edit then has an earlier path, to which nobody has moved that version.
+   * Away from the home path, a missing segment can still have such a move.
    */
   private boolean isDeletedWithLocation(String sourcePath) {
     MergedMoves moves = new MergedMoves(index);
     FileState file = moves.findShownFile(sourcePath);
     return file != null
         && file.findLocation() == null
-        && file.id().homePath().equals(task.path)
+        && (file.id().homePath().equals(task.path) || entry.placement().departed().isEmpty())
         && moves.getShownDots(sourcePath).intersect(file.getDots()).isEmpty();
   }
 

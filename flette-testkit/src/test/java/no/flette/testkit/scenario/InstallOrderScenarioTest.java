@@ -4,10 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
 import java.time.Duration;
+import java.util.HexFormat;
 import java.util.Map;
 import no.flette.platform.fs.FileStat;
 import no.flette.simulation.FileSystemProfile;
 import no.flette.testkit.simulator.SimulatedDevice;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -42,8 +44,52 @@ class InstallOrderScenarioTest extends BaseScenarioTest {
   @ValueSource(longs = {1, 2, 3, 4, 5, 6})
   void versionThatWasDeletedAtItsNewNameNeverAppearsAtTheOldName(long seed) throws IOException {
     startCluster(seed, SERVER_COUNT, FileSystemProfile.LINUX);
-    String deletedText = "saved only at the new name";
     writeAndSync(alpha, PATH, "original");
+    assertDeletedVersionAvoidsOldName();
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3, 4, 5, 6})
+  void deletedVersionNeverAppearsAtAnIntermediateName(long seed) throws IOException {
+    startCluster(seed, SERVER_COUNT, FileSystemProfile.LINUX);
+    writeAndSync(alpha, "draft.dwg", "original");
+    alpha.getDisk().renamePath("draft.dwg", PATH);
+    syncAfterDelay();
+    assertDeletedVersionAvoidsOldName();
+  }
+
+  @Test
+  void renamedFileStaysVisibleWhileItsMoveIsInTheBacklog() throws IOException {
+    writeAndSync(alpha, PATH, "original");
+    runFor(5);
+    gamma.getNode().crashNode();
+    // Random names do not compress, so their segments need over 5 s on the slow link.
+    for (int index = 0; index < 1000; index++) {
+      alpha.writeText("backlog/" + HexFormat.of().formatHex(createRandomBytes(120, index)), "");
+    }
+    alpha.awaitAcknowledged();
+    runFor(5);
+    setPaused(alpha, true);
+    alpha.getDisk().renamePath("backlog", "moved");
+    alpha.getDisk().renamePath(PATH, "final.dwg");
+    runFor(5);
+    setPaused(alpha, false);
+    runFor(10);
+    alpha.writeText(PATH, "new file");
+    alpha.awaitAcknowledged();
+    cluster.getWorld().getNetwork().limitConnections(gamma.getNode(), 4 << 10);
+
+    gamma.startProcess();
+
+    assertThat(
+            cluster.getWorld().runUntil(() -> !containsText(gamma, "original"), OBSERVATION_PERIOD))
+        .as("the renamed version is missing")
+        .isFalse();
+    waitUntil(() -> containsText(gamma, "new file"));
+  }
+
+  private void assertDeletedVersionAvoidsOldName() throws IOException {
+    String deletedText = "saved only at the new name";
     beta.setIsolated(true);
     beta.writeText(PATH, "offline edit");
     alpha.getDisk().renamePath(PATH, "final.dwg");
