@@ -9,14 +9,16 @@ In the order of the README's known issues. Scripts are in `regressions/`.
 | A save through a hidden handle | `RetainedFileLimitScenarioTest#*LowDiskSpace` |
 | An editor that shows no sign of its document | Three in `LocklessEditorScenarioTest` |
 | Opposite choices and a new extension | `CopyChangeScenarioTest#offlineChoiceSurvivesTheOppositeChoiceAndANewExtension` |
+| An interrupted rename, or a replaced directory | None. Both were read from the code. |
 | A partial or slow restore | Three in `StalledRestoreScenarioTest` |
 | A slow removal of the root | Two in `UnintendedDeleteScenarioTest`; `slow_root_removal.py` |
 | Changes around a lost index | Two in `UnrecordedChangeScenarioTest` |
 | A deleted file returns | Two in `UndoneDeleteScenarioTest`. The conflict copy has none. |
+| An ignored file after a restore | None. `restore_and_edit_publish_ignored_files.py` failed once on 0f68e36, at a load average of 150. |
 | Local modes after a swap | `RenamedAccessScenarioTest#directoryThatReplaces*`. The late re-creation has none. |
 | A lifted `chmod 600` | `MissedRestrictionScenarioTest#liftThat*` |
 | A sync wait beside written-off or cut-off servers | `RemovedServerScenarioTest#syncWaitIncludes*`; `sync_wait_after_added_server.py force` |
-| A save against its predecessor | `excluded_save_conflicts_with_predecessor.py`; `read_through_outside_hard_link.py`; `UnrecordedChangeScenarioTest#fileThatIsEmptied*` |
+| A save against its predecessor | `excluded_save_conflicts_with_predecessor.py`; `read_through_outside_hard_link.py`; `UnrecordedChangeScenarioTest#fileThatIsEmptied*`; `ConcurrentRepublicationScenarioTest#offlineCopyDeleteYieldsToAMain*`. The `chmod` was seen once, and has none. |
 | Excluded files and edits of 0.1.0 at an old name | `LateDirectoryRenameScenarioTest#excludedFilesFollow*`; `rename_against_edit_before_upgrade.py checkpoint` |
 | Reads from only 3 servers | `ThreeServersScenarioTest#holdersOfTheContent*` |
 | A non-blocking open | `nonblocking_open_fails.py`, a race |
@@ -24,22 +26,29 @@ In the order of the README's known issues. Scripts are in `regressions/`.
 
 ## Simulator
 
-On e11b602, 6 of seeds 1 to 10,000 fail. None is traced, and none has an expected failure.
+On c1cc826, 9 of seeds 1 to 10,000 fail. None is traced, and none has an expected failure.
 
 | Seeds | Check | Finding |
 |---|---|---|
-| 943, 2057 | I10 | Content is published at a renamed path without a user's action. |
-| 2760, 5364 | Rename | A delete precedes its new name. |
-| 2799 | P3 | A device lacks a clone's concurrent version. |
-| 8886 | P5 | Two changes stay queued. |
+| 1686, 2137, 3924, 9510 | I10 | Content, or a delete, is published without a user's action. |
+| 1457, 2005, 7695 | P2 | A deleted version is shown. |
+| 2899, 5872 | P5 | Changes stay queued. |
 
 Other sweeps left these seeds, none of which has an expected failure. Replay each on its commit.
 
 | Commit | Seeds | Finding |
 |---|---|---|
-| 7cc8426 | 805526 | Three changes stay queued. Not traced. |
-| 7cc8426 | 810986, 840553 | A move without a user's action; older saves are published at a moved path. Not traced. |
-| ccf098b | 300038, 300248 | An older save follows a newer one; sorting the spool did not help. Content is published after the restore of a disk image. |
+| d51fd65 | 71062 | A rebuild never ends after a file replaces a directory with spooled saves, and a power loss. Perhaps caused by the `MarkRemoved` step of f169665. |
+| aa83a09 | 87091 | The same hang. An unverified spooled delete waits as `SETTLING` for the rebuild, which waits for settling paths. Proposed: `PublishRules` waits with `HISTORY_SEARCH` unless `isSpooledBaseKnown`. |
+| 85e3c59 | 45385 | A regression: a save in a new directory is published in the renamed one. Proposed: `SuccessorRows` keeps a child with a spooled save, also if only conflict copies show its versions. |
+| 269efe9 | 76859, 78091 | A livelock; a device lacks a concurrent version. Not traced. |
+| 0b523a5 | 90298 | Servers still refuse writes after the grid was full. The product's or the simulator's fault. |
+| c6c8367 | 60499 | A 24 MiB upload takes 97 s and stays queued. No cause found. |
+| c6c8367 | 60374, 64906 | A substitute, and a delayed copy, are published twice. |
+| c6c8367 | 61854, 60728 | A copy stays at the old name after a rename under invalid rules; a false conflict after a clone and a rollback. |
+| 7664586 | 59342 | A device moves a colleague's renamed empty directory back. |
+| 85e3c59 | 50770 | A renamer publishes an unselected file again after a concurrent delete. Probably the oracle's error. |
+| ccf098b | 300248 | Content is published after the restore of a disk image. |
 | 142070a | 700159, 700175, 700999, 702126 | A race, a replaced version and two edits without a user's action. Not traced. |
 | 774ab7a | 46612, 47969 | A copy's version survives the delete of its whole conflict against a rename. |
 | 54f3cec | 604310 | A copy that is deleted at the old name, after its user's rename and delete, returns. |
