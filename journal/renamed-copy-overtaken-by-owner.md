@@ -8,4 +8,7 @@
 
 **Fix.** The substitute waits until the new name is acknowledged. That costs one round trip.
 
+**Open.** If the servers reject the new name, as on a full grid, the main file stops waiting for it (seed 33608 of c70ab3b). After a colleague's edit its
+record is a plain delete, which a full grid accepts. No fix has been tried. `RenamedSpooledFileScenarioTest.renamedConflictCopyStaysUntilTheGridAcceptsItsNewName` shows it.
+
 **Test.** A row of `ReconcilerTest`. The seed passes with only this change.

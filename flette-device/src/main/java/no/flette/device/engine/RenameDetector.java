@@ -545,7 +545,7 @@ final class RenameDetector {
             rename.diskName,
             rename.isDirectory,
             successor != null && successorOrigin == null
-                ? new SuccessorRows(context, move.sourcePath(), successor)
+                ? new SuccessorRows(state, move.sourcePath(), successor)
                 : null,
             rename.earlierDots,
             rename.spoolSequence,
@@ -588,7 +588,7 @@ final class RenameDetector {
       return null;
     }
     long inode = successor.stat().inode();
-    SuccessorRows rows = new SuccessorRows(context, directory, successor);
+    SuccessorRows rows = new SuccessorRows(state, directory, successor);
     DirectoryInodes.Directory origin = index.getMoves().inodes().findDirectory(inode);
     if (origin != null && origin.path().equals(directory)) {
       origin = formerDirectoriesByInode.remove(inode);

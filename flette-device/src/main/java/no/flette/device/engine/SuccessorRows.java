@@ -21,15 +21,19 @@ final class SuccessorRows {
   private final RenameProbe.Successor successor;
   private final Set<String> rootPaths = new HashSet<>();
 
-  SuccessorRows(FolderContext context, String directory, RenameProbe.Successor successor) {
-    this.context = context;
+  SuccessorRows(EngineState state, String directory, RenameProbe.Successor successor) {
+    this.context = state.context();
     this.directory = directory;
     this.successor = successor;
     for (String name : successor.childNames()) {
       Entry child = context.index().getEntry(PathKeys.joinPath(directory, name));
+      boolean hasOnlyCopies =
+          child.local() == null
+              && !child.copyPaths().isEmpty()
+              && state.spool().findOldest(child.path()) == null;
       // A late successor can have the names of indexed children, whose rows must move. So must
       // the versions that only a conflict copy shows.
-      if ((!successor.isLate() && (child.local() != null || child.copyPaths().isEmpty()))
+      if ((!successor.isLate() && !hasOnlyCopies)
           || (child.local() != null && child.local().hasUnknownBase())
           || postdatesSuccessor(child)) {
         rootPaths.add(child.path());

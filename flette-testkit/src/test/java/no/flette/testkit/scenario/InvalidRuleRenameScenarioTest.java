@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.util.List;
 import java.util.Map;
 import no.flette.simulation.FileSystemProfile;
+import no.flette.testkit.ExpectedFailure;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -78,6 +79,20 @@ class InvalidRuleRenameScenarioTest extends BaseSpoolScenarioTest {
 
     assertThat(alpha.listEntries()).doesNotContainKey("Final");
     assertThat(readHistoryTexts("")).doesNotContainAnyElementsOf(SAVES);
+  }
+
+  @Test
+  @ExpectedFailure(messagePart = "path of the excluded file")
+  void directoryWithOnlyExcludedFilesMoves() throws IOException {
+    writeAndSync(alpha, "Draft/Scans/site", "site");
+    restartWithSelection(beta, List.of(), List.of("Draft/Scans"));
+    syncAfterDelay();
+    renameUnderInvalidRules();
+    correctRules(Restart.NEVER);
+
+    assertThat(findPath(alpha, "site"))
+        .as("path of the excluded file")
+        .isEqualTo("Final/Scans/site");
   }
 
   private void renameUnderInvalidRules() throws IOException {

@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.Map;
 import no.flette.server.config.ServerConfig;
+import no.flette.testkit.ExpectedFailure;
 import org.junit.jupiter.api.Test;
 
 /** A file whose spooled save has a new inode is renamed while the daemon is stopped. */
@@ -52,6 +53,23 @@ class RenamedSpooledFileScenarioTest extends BaseHistoryScenarioTest {
     assertEverywhere(Map.of("final.dwg", "v2", "notes.txt", "another file"));
     assertThat(listVersions(beta, "final.dwg"))
         .noneMatch(version -> version.size() == "another file".length());
+  }
+
+  @Test
+  @ExpectedFailure(messagePart = "versions during the full grid")
+  void renamedConflictCopyStaysUntilTheGridAcceptsItsNewName() throws IOException {
+    createConflict("plan.dwg");
+    runFor(3);
+    Map.Entry<String, String> copy = alpha.readAllTexts().firstEntry();
+    alpha.getDisk().renamePath(copy.getKey(), "variant.txt");
+    beta.writeText("plan.dwg", "edit");
+    beta.awaitAcknowledged();
+    setUsableBytes(ServerConfig.DEFAULT.reservedBytes() - 1);
+    runFor(60);
+
+    assertThat(gamma.readAllTexts())
+        .as("versions during the full grid")
+        .containsValue(copy.getValue());
   }
 
   private void setUsableBytes(long usableBytes) {
