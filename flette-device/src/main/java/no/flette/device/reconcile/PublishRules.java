@@ -166,7 +166,12 @@ final class PublishRules {
       // The children may wait for the path's spooled delete, which the next read selects.
       return spoolBefore(
           facts.hasSpooledDelete() && facts.canWrite()
-              ? new Step.Wait(WaitCondition.SETTLING, DeleteRules.RENAME_POLL_INTERVAL)
+              ? new Step.Wait(
+                  // An unverified delete waits for the rebuild, which waits for settling paths.
+                  facts.isSpooledBaseKnown()
+                      ? WaitCondition.SETTLING
+                      : WaitCondition.HISTORY_SEARCH,
+                  DeleteRules.RENAME_POLL_INTERVAL)
               : children,
           facts,
           present);

@@ -13,6 +13,7 @@ import no.flette.core.Permissions;
 import no.flette.simulation.FileSystemProfile;
 import no.flette.simulation.SimulatedNode;
 import no.flette.testkit.simulator.SimulatedDevice;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -121,6 +122,26 @@ class LostQueueScenarioTest extends BaseSpoolScenarioTest {
     syncAfterDelay();
 
     assertEverywhere(Map.of(newPath, "new"));
+  }
+
+  @Test
+  void changeThatWaitsForAnUnverifiedDeleteDoesNotBlockTheRebuild() throws IOException {
+    writeAndSync(alpha, "q", "q");
+    gamma.setIsolated(true);
+    runScript(gamma, "save p; save p; rm p");
+    gamma.getNode().wipeStores();
+    gamma.startProcess();
+    runFor(SETTLE_SECONDS);
+    gamma.writeText("p/x", "child");
+    runFor(SETTLE_SECONDS);
+    gamma.getDisk().deleteRecursively("p");
+    saveTexts(gamma, "p", List.of("last"));
+    gamma.restartProcess();
+
+    gamma.setIsolated(false);
+    syncAfterDelay();
+
+    assertThat(alpha.readAllTexts()).containsEntry("p", "last");
   }
 
   /**
