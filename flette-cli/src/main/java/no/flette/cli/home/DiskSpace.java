@@ -18,9 +18,15 @@ public final class DiskSpace {
         < MIN_USABLE_MEBIBYTES << 20;
   }
 
-  /** The JDK and SQLite report some writes to a full disk only as general I/O errors. */
+  /**
+   * The JDK and SQLite report some writes to a full disk only as general I/O errors. The JDK's
+   * message identifies the cause also if space was freed since the failure.
+   */
   public static boolean isCausedByFullDisk(Home home, Throwable failure) throws IOException {
     return Errors.findCause(failure, NoSpaceException.class).isPresent()
+        || Errors.findCause(failure, IOException.class)
+            .filter(error -> NoSpaceException.REASON.equals(error.getMessage()))
+            .isPresent()
         || ((failure instanceof IOException || failure instanceof UncheckedIOException)
             && isDiskFull(home));
   }
