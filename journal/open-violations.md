@@ -21,6 +21,9 @@ In the order of the README's known issues. Scripts are in `regressions/`.
 | A save against its predecessor | `excluded_save_conflicts_with_predecessor.py`; `read_through_outside_hard_link.py`; `UnrecordedChangeScenarioTest#fileThatIsEmptied*`; `ConcurrentRepublicationScenarioTest#offlineCopyDeleteYieldsToAMain*`. The `chmod` was seen once, and has none. |
 | Excluded files and edits of 0.1.0 at an old name | `LateDirectoryRenameScenarioTest#excludedFilesFollow*`; `rename_against_edit_before_upgrade.py checkpoint` |
 | Reads from only 3 servers | `ThreeServersScenarioTest#holdersOfTheContent*` |
+| A renamed copy on a full grid | `RenamedSpooledFileScenarioTest#renamedConflictCopyStays*` |
+| Only excluded files under invalid rules | `InvalidRuleRenameScenarioTest#directoryWithOnlyExcludedFilesMoves` |
+| A kept version of a renamed conflict; a rename after a restore; a recovered directory rename; a `chmod` against an edit or of a copy; a vanishing directory; a skipped restore | None |
 | A non-blocking open | `nonblocking_open_fails.py`, a race |
 | A full temporary directory; delays behind a backlog | None |
 
@@ -34,13 +37,14 @@ On c1cc826, 9 of seeds 1 to 10,000 fail. None is traced, and none has an expecte
 | 1457, 2005, 7695 | P2 | A deleted version is shown. |
 | 2899, 5872 | P5 | Changes stay queued. |
 
+On 13477fa, 90 of seeds 10,001 to 90,000 fail: 33 P2, 32 I10, 9 of the rename check, 6 P5, 5 P3 (29621, 40343, 59110, 60291, 78091),
+2 P4 (24669, 87091), 1 P6, 1 published ignored file (12809) and 1 other. None is traced.
+
 Other sweeps left these seeds, none of which has an expected failure. Replay each on its commit.
 
 | Commit | Seeds | Finding |
 |---|---|---|
-| d51fd65 | 71062 | A rebuild never ends after a file replaces a directory with spooled saves, and a power loss. Perhaps caused by the `MarkRemoved` step of f169665. |
-| aa83a09 | 87091 | The same hang. An unverified spooled delete waits as `SETTLING` for the rebuild, which waits for settling paths. Proposed: `PublishRules` waits with `HISTORY_SEARCH` unless `isSpooledBaseKnown`. |
-| 85e3c59 | 45385 | A regression: a save in a new directory is published in the renamed one. Proposed: `SuccessorRows` keeps a child with a spooled save, also if only conflict copies show its versions. |
+| d51fd65 | 71062 | A rebuild never ends after a file replaces a directory with spooled saves, and a power loss. Not replayed with the fix of [a similar hang](unverified-delete-blocks-rebuild.md). |
 | 269efe9 | 76859, 78091 | A livelock; a device lacks a concurrent version. Not traced. |
 | 0b523a5 | 90298 | Servers still refuse writes after the grid was full. The product's or the simulator's fault. |
 | c6c8367 | 60499 | A 24 MiB upload takes 97 s and stays queued. No cause found. |
@@ -67,6 +71,19 @@ Other sweeps left these seeds, none of which has an expected failure. Replay eac
 | Long, on 4f978e3, first attempt | | Stopped after 17 minutes for lack of disk space. Its records show the vanishing and the misplaced version, and similar delays. |
 | Lost indexes, on 2e99b41 | P5 | A rebuilding device took 66.6 s to remove five files, at a load average of about 70. Not traced. |
 | | P2 | A rebuilding device showed a replaced version for 0.4 s, at a path that its user had just deleted. Not traced. |
+
+## Other runs
+
+An independent tester (a model) recorded 1,868 operations under 67 faults on 13477fa. No acknowledged version was missing, but the checker gave
+77 reports, most of them untraced. These leads have no script and no confirmed cause:
+
+- A directory is renamed between a backup's restore and the daemon's start. Replaced and deleted versions return on all devices (twice).
+- A conflict copy is edited and deleted, and the index is lost before the acknowledgement. The file returns.
+- Two devices save over a kept version, and one loses its index. The version stays as a conflict copy.
+- After a colleague's rename and a sync wait, a device briefly shows a version that it had replaced.
+
+Two tests failed once each at a load average of 150, for unknown reasons. In `undo_revives_rejected_conflict_versions.py`, one server was
+unreachable for 60 s. The page's test of an undo that leaves out an earlier delete did not see "restored 150 items"; three repetitions with the command gave that count.
 
 ## Earlier sweep, commit 237013b
 
