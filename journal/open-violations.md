@@ -7,9 +7,10 @@ In the order of the README's known issues. Scripts are in `regressions/`.
 | Bug | Test |
 |---|---|
 | A save through a hidden handle | `RetainedFileLimitScenarioTest#*LowDiskSpace` |
+| A rename over a file that a colleague renames | `OverwritingRenameScenarioTest` |
 | An editor that shows no sign of its document | Three in `LocklessEditorScenarioTest` |
 | Opposite choices and a new extension | `CopyChangeScenarioTest#offlineChoiceSurvivesTheOppositeChoiceAndANewExtension` |
-| An interrupted rename, or a replaced directory | None. Both were read from the code. |
+| An interrupted rename, or a replaced directory | `RenameLossScenarioTest#interruptedRename*`, `#renameSurvivesAReplacement*` |
 | A partial or slow restore | Three in `StalledRestoreScenarioTest` |
 | A slow removal of the root | Two in `UnintendedDeleteScenarioTest`; `slow_root_removal.py` |
 | Changes around a lost index | Two in `UnrecordedChangeScenarioTest` |
@@ -23,9 +24,10 @@ In the order of the README's known issues. Scripts are in `regressions/`.
 | Reads from only 3 servers | `ThreeServersScenarioTest#holdersOfTheContent*` |
 | A renamed copy on a full grid | `RenamedSpooledFileScenarioTest#renamedConflictCopyStays*` |
 | Only excluded files under invalid rules | `InvalidRuleRenameScenarioTest#directoryWithOnlyExcludedFilesMoves` |
-| A kept version of a renamed conflict; a rename after a restore; a recovered directory rename; a `chmod` against an edit or of a copy; a vanishing directory; a skipped restore | None |
+| A kept version of a renamed conflict; a rename after a restore; a recovered directory rename; a `chmod` against an edit or of a copy; a skipped restore | None |
+| A vanishing directory | `RenameLossScenarioTest#survivingDirectoryStays*` |
 | A non-blocking open | `nonblocking_open_fails.py`, a race |
-| A full temporary directory; delays behind a backlog | None |
+| A full temporary directory; delays behind a backlog | Only `RenameLossScenarioTest#renamedFileStaysVisible*` |
 
 ## Simulator
 
@@ -81,6 +83,9 @@ An independent tester (a model) recorded 1,868 operations under 67 faults on 134
 - A conflict copy is edited and deleted, and the index is lost before the acknowledgement. The file returns.
 - Two devices save over a kept version, and one loses its index. The version stays as a conflict copy.
 - After a colleague's rename and a sync wait, a device briefly shows a version that it had replaced.
+
+Read from the code by such testers, and not reproduced: `RetainedFiles.movePaths` updates only the active rows, so a late save through a hidden handle
+may go to the old path. `refusedPageKeys` is volatile, so a full server that restarts often may block collection. One reused file name makes a replaced directory count as a saved bundle.
 
 Two tests failed once each at a load average of 150, for unknown reasons. In `undo_revives_rejected_conflict_versions.py`, one server was
 unreachable for 60 s. The page's test of an undo that leaves out an earlier delete did not see "restored 150 items"; three repetitions with the command gave that count.
