@@ -13,4 +13,4 @@ translated messages still depend on the free space.
 
 **Cost.** None.
 
-**Test.** `FullDiskCauseTest`, with a real error from `/dev/full`.
+**Test.** `FullDiskCauseTest`, with a real error from `/dev/full`. The plan passed on 3e75902, as it had on an earlier commit without the fix.

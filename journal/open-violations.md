@@ -21,6 +21,8 @@ In the order of the README's known issues. Scripts are in `regressions/`.
 | A sync wait beside written-off or cut-off servers | `RemovedServerScenarioTest#syncWaitIncludes*`; `sync_wait_after_added_server.py force` |
 | A save against its predecessor | `excluded_save_conflicts_with_predecessor.py`; `read_through_outside_hard_link.py`; `UnrecordedChangeScenarioTest#fileThatIsEmptied*`; `ConcurrentRepublicationScenarioTest#offlineCopyDeleteYieldsToAMain*`. The `chmod` was seen once, and has none. |
 | Excluded files and edits of 0.1.0 at an old name | `LateDirectoryRenameScenarioTest#excludedFilesFollow*`; `rename_against_edit_before_upgrade.py checkpoint` |
+| A backup file in a renamed directory | `backup_file_in_renamed_directory.py`. A regression: it passed on 0f68e36, and fails on 13477fa and 3e75902. Not bisected. |
+| A move after a return through a checkpoint | None. `returning_device_moves_file.py` failed in one of three runs. |
 | Reads from only 3 servers | `ThreeServersScenarioTest#holdersOfTheContent*` |
 | A renamed copy on a full grid | `RenamedSpooledFileScenarioTest#renamedConflictCopyStays*` |
 | Only excluded files under invalid rules | `InvalidRuleRenameScenarioTest#directoryWithOnlyExcludedFilesMoves` |
@@ -31,12 +33,12 @@ In the order of the README's known issues. Scripts are in `regressions/`.
 
 ## Simulator
 
-On c1cc826, 9 of seeds 1 to 10,000 fail. None is traced, and none has an expected failure.
+On 3e75902, 9 of seeds 1 to 10,000 fail. No cause is confirmed, and none has an expected failure.
 
 | Seeds | Check | Finding |
 |---|---|---|
 | 1686, 2137, 3924, 9510 | I10 | Content, or a delete, is published without a user's action. |
-| 1457, 2005, 7695 | P2 | A deleted version is shown. |
+| 1457, 2005, 7695 | P2 | A deleted version is shown. In the last two, `MoveRules.continuesUserMove` probably takes the location that a colleague's delete leaves for an unseen rename. |
 | 2899, 5872 | P5 | Changes stay queued. |
 
 On 13477fa, 90 of seeds 10,001 to 90,000 fail: 33 P2, 32 I10, 9 of the rename check, 6 P5, 5 P3 (29621, 40343, 59110, 60291, 78091),
