@@ -294,6 +294,117 @@ class CopyChangeScenarioTest extends BaseHistoryScenarioTest {
   }
 
   @Test
+  @ExpectedFailure(messagePart = "the kept version")
+  void copyKeptAfterAnOfflineRenameSurvivesTheDeleteOfTheConflict() throws IOException {
+    setPaused(alpha, true);
+    for (String path : gamma.readAllTexts().keySet()) {
+      gamma.getDisk().deleteFile(path);
+    }
+    alpha.getDisk().renamePath(PATH, "final.dwg");
+    runFor(10);
+    alpha.getDisk().deleteFile("final.dwg");
+    runFor(10);
+    setPaused(alpha, false);
+    syncAfterDelay();
+
+    assertThat(gamma.readAllTexts().values()).as("the kept version").containsExactly("from beta");
+  }
+
+  @Test
+  @ExpectedFailure(messagePart = "the kept version")
+  void copyKeptAfterARenameSurvivesADeleteThatWasSealedEarlier() throws IOException {
+    AtomicBoolean hasLostLink = new AtomicBoolean();
+    cluster
+        .getWorld()
+        .getNetwork()
+        .addFrameObserver((sender, _, _, message) -> {
+          if (sender.equals(gamma.getNode())
+              && ((Frame) message).getRequest().hasPutCommit()
+              && !hasLostLink.getAndSet(true)) {
+            gamma.setIsolated(true);
+          }
+        });
+    for (String path : gamma.readAllTexts().keySet()) {
+      gamma.getDisk().deleteFile(path);
+    }
+    waitUntil(hasLostLink::get);
+    alpha.getDisk().renamePath(PATH, "final.dwg");
+    runFor(10);
+    alpha.getDisk().deleteFile("final.dwg");
+    runFor(10);
+    assertThat(alpha.readAllTexts()).isEqualTo(Map.of("final.dwg", "from beta"));
+    gamma.setIsolated(false);
+    syncAfterDelay();
+
+    assertThat(gamma.readAllTexts().values()).as("the kept version").containsExactly("from beta");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1, false", "2, false", "1, true", "2, true"})
+  void deletedCopyStaysDeletedAfterPermissionChanges(int changeCount, boolean isChmodOffline)
+      throws IOException {
+    SimulatedDevice offlineDevice = isChmodOffline ? beta : alpha;
+    setPaused(offlineDevice, true);
+    alpha.getDisk().deleteFile(findPath(alpha, "from beta"));
+    for (int bits :
+        List.of(Permissions.EXECUTABLE, Permissions.OWNER_ONLY).subList(0, changeCount)) {
+      beta.getDisk().setPermissions(PATH, Permissions.of(bits));
+      runFor(5);
+    }
+    setPaused(offlineDevice, false);
+    syncAfterDelay();
+
+    assertThat(gamma.readAllTexts().values())
+        .as("the contents after the copy's delete")
+        .containsExactly("from alpha");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1, false", "2, false", "1, true", "2, true"})
+  void deletedCopyStaysDeletedAfterRenames(int renameCount, boolean isRenamerOffline)
+      throws IOException {
+    SimulatedDevice offlineDevice = isRenamerOffline ? beta : alpha;
+    setPaused(offlineDevice, true);
+    alpha.getDisk().deleteFile(findPath(alpha, "from beta"));
+    List<String> paths = List.of(PATH, "draft.dwg", "final.dwg");
+    for (int index = 0; index < renameCount; index++) {
+      beta.getDisk().renamePath(paths.get(index), paths.get(index + 1));
+      runFor(5);
+    }
+    setPaused(offlineDevice, false);
+    syncAfterDelay();
+
+    assertThat(gamma.readAllTexts().values())
+        .as("the contents after the copy's delete")
+        .containsExactly("from alpha");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"false, false", "true, false", "false, true", "true, true"})
+  void deletedCopyStaysDeletedAfterConcurrentRenames(
+      boolean isDeleteFirst, boolean isDeleterOffline) throws IOException {
+    SimulatedDevice offlineDevice = isDeleterOffline ? alpha : beta;
+    setPaused(offlineDevice, true);
+    beta.getDisk().renamePath(PATH, "draft.dwg");
+    if (isDeleteFirst) {
+      alpha.getDisk().deleteFile(findPath(alpha, "from beta"));
+      runFor(5);
+    }
+    alpha.getDisk().renamePath(PATH, "final.dwg");
+    runFor(5);
+    if (!isDeleteFirst) {
+      alpha.getDisk().deleteFile(findPath(alpha, "from beta"));
+      runFor(5);
+    }
+    setPaused(offlineDevice, false);
+    syncAfterDelay();
+
+    assertThat(gamma.readAllTexts().values())
+        .as("the contents after the copy's delete")
+        .containsExactly("from alpha");
+  }
+
+  @Test
   void oppositeChoicesWithAChmodConflictAgain() throws IOException {
     alpha.getDisk().deleteFile(findPath(alpha, "from beta"));
     alpha.getDisk().setPermissions(PATH, Permissions.of(Permissions.OWNER_ONLY));
