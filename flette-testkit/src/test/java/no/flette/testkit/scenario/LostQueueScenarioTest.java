@@ -6,12 +6,16 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.stream.Stream;
 import no.flette.core.CopyNames;
 import no.flette.core.PathKeys;
 import no.flette.core.Permissions;
+import no.flette.platform.fs.FileHandle;
+import no.flette.platform.fs.FileSystem.OpenMode;
 import no.flette.simulation.FileSystemProfile;
 import no.flette.simulation.SimulatedNode;
+import no.flette.testkit.ExpectedFailure;
 import no.flette.testkit.simulator.SimulatedDevice;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -76,6 +80,57 @@ class LostQueueScenarioTest extends BaseSpoolScenarioTest {
     assertThat(runCase(localScript, remoteScript, fault))
         .as("'%s' against '%s' with %s", localScript, remoteScript, fault)
         .containsExactlyInAnyOrderElementsOf(expected);
+  }
+
+  @Test
+  @ExpectedFailure(messagePart = "E/a.txt=save 2")
+  void recoveredDirectoryRenameKeepsAConcurrentRenameOfItsChild() throws IOException {
+    rebuildDoesNotChangeTheOutcome(
+        "save D/a.txt; mv D E; save E/a.txt", "mv D/a.txt D/z.txt", Fault.LOST_INDEX);
+  }
+
+  @Test
+  @ExpectedFailure(messagePart = "D/a.txt=a mode")
+  void recoveredEditReplacesItsBaseAfterAConcurrentChmod() throws IOException {
+    rebuildDoesNotChangeTheOutcome("save D/a.txt", "chmod D/a.txt", Fault.LOST_INDEX);
+  }
+
+  @Test
+  @ExpectedFailure(messagePart = "history of copy")
+  void immediateCopyOfAPublishedSaveSurvivesALostIndex() throws IOException {
+    assertQueuedCopyIsPublished(0);
+  }
+
+  @Test
+  void laterCopyOfAPublishedSaveSurvivesALostIndex() throws IOException {
+    assertQueuedCopyIsPublished(SETTLE_SECONDS);
+  }
+
+  /** The first image publishes only the source. The second has its {@code cp -p} in the spool. */
+  private void assertQueuedCopyIsPublished(int copyDelaySeconds) throws IOException {
+    writeAndSync(alpha, "other", "other");
+    setPaused(gamma, true);
+    gamma.writeText("source", "first");
+    runFor(copyDelaySeconds);
+    SimulatedNode.Snapshot sourceImage = gamma.getNode().takeSnapshot();
+    long modifiedNanos = Objects.requireNonNull(gamma.listEntries().get("source")).modifiedNanos();
+    gamma.writeText("copy", "first");
+    try (FileHandle file = gamma.getDisk().openFile("copy", OpenMode.READ_WRITE)) {
+      file.setAttributes(modifiedNanos, file.getStat().permissions());
+    }
+    runFor(SETTLE_SECONDS);
+    saveTexts(gamma, "copy", List.of("second"));
+    SimulatedNode.Snapshot copyImage = gamma.getNode().takeSnapshot();
+
+    for (SimulatedNode.Snapshot image : List.of(sourceImage, copyImage)) {
+      gamma.getNode().restoreSnapshot(image);
+      gamma.getNode().wipeStores();
+      gamma.startProcess();
+      setPaused(gamma, false);
+      syncAfterDelay();
+    }
+
+    assertThat(readHistoryTexts("copy")).as("history of copy").containsExactly("first", "second");
   }
 
   @ParameterizedTest
