@@ -4,9 +4,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
+import java.time.Duration;
 import java.util.List;
 import no.flette.device.DeviceApi;
 import no.flette.device.history.HistoryApi;
+import no.flette.simulation.DelayRange;
+import no.flette.simulation.FileSystemProfile;
+import no.flette.testkit.ExpectedFailure;
 import no.flette.testkit.simulator.SimulatedCluster;
 import no.flette.testkit.simulator.SimulatedDevice;
 import org.junit.jupiter.api.BeforeEach;
@@ -179,6 +183,27 @@ class UncoveredFileScenarioTest extends BaseHistoryScenarioTest {
     beta.startProcess();
 
     assertWithheld(DIRECTORY);
+  }
+
+  @Test
+  @ExpectedFailure(messagePart = "published texts with seed")
+  void editAfterARestoreReleasesNothingInEveryOrder() throws IOException {
+    for (int seed = 1; seed <= 12; seed++) {
+      startCluster(seed, SERVER_COUNT, FileSystemProfile.LINUX);
+      createIgnoredFile();
+      beta.getNode().crashNode();
+      restorePath(alpha, "", timeBeforeRule);
+      runFor(5);
+      writeAndSync(alpha, IGNORE_FILE, "*.bak\n*.cache\n");
+      beta.getNode().setWorkDelay(DelayRange.of(Duration.ofNanos(1000), Duration.ofMillis(50)));
+
+      beta.startProcess();
+
+      syncAfterDelay();
+      assertThat(alpha.readAllTexts())
+          .as("published texts with seed %d", seed)
+          .doesNotContainValue(SECRET);
+    }
   }
 
   @Test
