@@ -7,6 +7,7 @@ In the order of the README's known issues. Scripts are in `regressions/`.
 | Bug | Test |
 |---|---|
 | A save through a hidden handle | `RetainedFileLimitScenarioTest#*LowDiskSpace` |
+| After a lost index: a `cp -p`, a recovered directory rename, an edit against a `chmod` | `LostQueueScenarioTest#immediateCopyOf*`, `#recoveredDirectoryRename*`, `#recoveredEdit*` |
 | A rename over a file that a colleague renames | `OverwritingRenameScenarioTest` |
 | An editor that shows no sign of its document | Three in `LocklessEditorScenarioTest` |
 | Opposite choices and a new extension | `CopyChangeScenarioTest#offlineChoiceSurvivesTheOppositeChoiceAndANewExtension` |
@@ -15,18 +16,18 @@ In the order of the README's known issues. Scripts are in `regressions/`.
 | A slow removal of the root | Two in `UnintendedDeleteScenarioTest`; `slow_root_removal.py` |
 | Changes around a lost index | Two in `UnrecordedChangeScenarioTest` |
 | A deleted file returns | Two in `UndoneDeleteScenarioTest`. The conflict copy has none. |
-| An ignored file after a restore | None. `restore_and_edit_publish_ignored_files.py` failed once on 0f68e36, at a load average of 150. |
+| An ignored file after a restore | `UncoveredFileScenarioTest#editAfterARestoreReleasesNothingInEveryOrder`. `restore_and_edit_publish_ignored_files.py` failed once on 0f68e36, at a load average of 150. |
 | Local modes after a swap | `RenamedAccessScenarioTest#directoryThatReplaces*`. The late re-creation has none. |
 | A lifted `chmod 600` | `MissedRestrictionScenarioTest#liftThat*` |
 | A sync wait beside written-off or cut-off servers | `RemovedServerScenarioTest#syncWaitIncludes*`; `sync_wait_after_added_server.py force` |
-| A save against its predecessor | `excluded_save_conflicts_with_predecessor.py`; `read_through_outside_hard_link.py`; `UnrecordedChangeScenarioTest#fileThatIsEmptied*`; `ConcurrentRepublicationScenarioTest#offlineCopyDeleteYieldsToAMain*`. The `chmod` was seen once, and has none. |
+| A save against its predecessor | `excluded_save_conflicts_with_predecessor.py`; `read_through_outside_hard_link.py`; `UnrecordedChangeScenarioTest#fileThatIsEmptied*`; `ConcurrentRepublicationScenarioTest#offlineCopyDeleteYieldsToAMain*`. |
 | Excluded files and edits of 0.1.0 at an old name | `LateDirectoryRenameScenarioTest#excludedFilesFollow*`; `rename_against_edit_before_upgrade.py checkpoint` |
 | A backup file in a renamed directory | `backup_file_in_renamed_directory.py`. A regression: it passed on 0f68e36, and fails on 13477fa and 3e75902. Not bisected. |
 | A move after a return through a checkpoint | None. `returning_device_moves_file.py` failed in one of three runs. |
 | Reads from only 3 servers | `ThreeServersScenarioTest#holdersOfTheContent*` |
 | A renamed copy on a full grid | `RenamedSpooledFileScenarioTest#renamedConflictCopyStays*` |
 | Only excluded files under invalid rules | `InvalidRuleRenameScenarioTest#directoryWithOnlyExcludedFilesMoves` |
-| A kept version of a renamed conflict; a rename after a restore; a recovered directory rename; a `chmod` against an edit or of a copy; a skipped restore | None |
+| A kept version of a renamed conflict; a rename after a restore; a `chmod` against an edit or of a copy; a skipped restore | None |
 | A vanishing directory | `RenameLossScenarioTest#survivingDirectoryStays*` |
 | A non-blocking open | `nonblocking_open_fails.py`, a race |
 | A full temporary directory; delays behind a backlog | Only `RenameLossScenarioTest#renamedFileStaysVisible*` |
