@@ -446,7 +446,7 @@ public final class FolderHistory implements HistoryApi {
         .forEach(change -> lastPathsByFile.putIfAbsent(change.getFileId(), change.getPath()));
     List<HistoryEntry> entries = new ArrayList<>();
     Map<FileId, ServerSet> contentHoldersByFile = new HashMap<>();
-    for (PathChange change : changes.changes().reversed()) {
+    for (PathChange change : RepeatedDeletes.removeRepetitions(changes.changes().reversed())) {
       if (change.item() instanceof Item.File) {
         contentHoldersByFile.put(change.getFileId(), change.holders());
       }
