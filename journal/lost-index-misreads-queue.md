@@ -12,8 +12,7 @@
 
 **Cost.** A record's content tag has 58 bits instead of 64.
 
-**Still open.** A recovered rename of a directory also undoes a colleague's concurrent rename of a file in it. No record has the
-source of a move, so the user may have renamed that file back.
+**Later.** A recovered rename of a directory also [undid a colleague's rename in it](recovered-rename-undoes-child-rename.md).
 
 **Test.** `LostQueueScenarioTest`, and in `regressions/files/`: `lost_index_drops_queued_chmod.py`,
 `lost_index_revives_overwritten_file.py`, `lost_index_changes_miss_remote_rename.py`, `lost_index_rename_revives_deleted_base.py`.

@@ -2,10 +2,13 @@
 
 **Found by.** A model, and reproduced in a simulator scenario.
 
-**Symptom.** A file is saved and copied with `cp -p` at once, and the queued copy is overwritten. If only the source is published before the index is lost, the copy's history lacks its first version. The source's history has those bytes. A copy that is made 5 s later survives.
+**Symptom.** A file is saved and copied with `cp -p` at once, and the queued copy is overwritten. If only the source was published before the index was lost, the copy's history lacked its first version.
 
-**Cause.** Read from the code, not confirmed by a fix. `SpoolVerifier` identifies a save by its hash and modification time, without its path or file.
+**Cause.** `SpoolVerifier` identified a save by its hash and modification time, without its path or file.
 
-**Fix.** Open. None was attempted.
+**Fix.** The version must also belong to a file that has had the save's path. The path alone would miss a save that followed a rename. The time
+that is compared is now that of the save, which a colleague's `chmod` does not advance; no test failed for that before.
 
-**Test.** `LostQueueScenarioTest.immediateCopyOfAPublishedSaveSurvivesALostIndex`, an expected failure.
+**Cost.** A restored image whose new file was renamed before its publication publishes its overwritten saves at the old name too, as it did the file.
+
+**Test.** `LostQueueScenarioTest.immediateCopyOfAPublishedSaveSurvivesALostIndex`.

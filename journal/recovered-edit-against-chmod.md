@@ -1,11 +1,15 @@
-# A recovered edit conflicts with its base after a colleague's chmod
+# A recovered edit conflicted with its base after a colleague's chmod
 
 **Found by.** A model, and reproduced in a simulator scenario.
 
-**Symptom.** After a queued edit, a concurrent `chmod 600` and a lost index, the old content remains as a conflict, and the edit is not owner-only.
+**Symptom.** After a queued edit, a concurrent `chmod 600` and a lost index, the old content remained as a conflict, and the edit was not owner-only.
 
-**Cause.** Read from the code, not confirmed by a fix. `EditMatcher.findLiveBase` needs the recorded version to be live, and the `chmod` has replaced it.
+**Cause.** `EditMatcher.findLiveBase` needed the recorded version to be live, and the `chmod` had replaced it.
 
-**Fix.** Open. None was attempted.
+**Fix.** The recorded version is also the base while a live version only repeats it. The seal then replaces that one, as with an intact index.
 
-**Test.** `LostQueueScenarioTest.recoveredEditReplacesItsBaseAfterAConcurrentChmod`, an expected failure.
+**Limit.** The history must still have the recorded version.
+
+**Cost.** None that is known.
+
+**Test.** `LostQueueScenarioTest.recoveredEditReplacesItsBaseAfterAConcurrentChmod`.

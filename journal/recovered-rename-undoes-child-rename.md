@@ -1,11 +1,16 @@
-# A recovered directory rename undoes a colleague's rename inside it
+# A recovered directory rename undid a colleague's rename inside it
 
 **Found by.** A model, and reproduced in a simulator scenario.
 
-**Symptom.** After a queued `mv D E` with saves of `a.txt`, a concurrent `mv D/a.txt D/z.txt` and a lost index, the file is `E/a.txt` instead of `E/z.txt`.
+**Symptom.** After a queued `mv D E`, a concurrent `mv D/a.txt D/z.txt` and a lost index, the file was `E/a.txt` instead of `E/z.txt`.
 
-**Cause.** Read from the code, not confirmed by a fix. No record has the source of a move, so the user may have renamed `z.txt` back.
+**Cause.** No record has the source of a move, so `LostChanges` took the file's present path, as if its user had renamed `z.txt` back.
 
-**Fix.** Open. None was attempted.
+**Fix.** The log of shown versions also keeps the withdrawn records. If it has none for the present path, and the file once had its local name in
+the renamed directory, it has only moved with that directory. The first attempt published an edit of such a file as a new file, because the
+colleague's move had won before `EditMatcher` looked for the base; it now accepts the target of any recovered move.
 
-**Test.** `LostQueueScenarioTest.recoveredDirectoryRenameKeepsAConcurrentRenameOfItsChild`, an expected failure.
+**Cost.** A rewrite of the log drops withdrawn records. If one falls between the user's renames and the loss of the index, a rename back to a
+former name in the renamed directory is not recovered.
+
+**Test.** `LostQueueScenarioTest.recoveredDirectoryRenameKeepsAConcurrentRenameOfItsChild` and `recoveredRenameOfAChildToItsFormerNameIsPublished`.

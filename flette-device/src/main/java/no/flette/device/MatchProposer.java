@@ -69,7 +69,8 @@ final class MatchProposer {
             index,
             context.deviceName(),
             hasLostChanges() ? rebuild.matcher().getShownVersions() : ShownVersionTable.EMPTY);
-    EditMatcher edits = new EditMatcher(context, rebuild.matcher(), shownLog::isRecordReplaced);
+    EditMatcher edits =
+        new EditMatcher(context, rebuild.matcher(), lostChanges, shownLog::isRecordReplaced);
     SpoolVerifier spooled = engine.createSpoolVerifier();
     // A file that was moved back to a former path would match as one that has yet to leave it.
     List<Runnable> deferredMatches = new ArrayList<>();
@@ -81,7 +82,6 @@ final class MatchProposer {
             this::needsSearch,
             (path, version) -> {
               edits.addVersion(path, version);
-              spooled.addVersion(version.changePath(path, ""));
               if (hasLostChanges()
                   && rebuild.matcher().getShownVersions().hasMoveRecord(index.getEntry(path))) {
                 deferredMatches.add(() -> proposeMatches(path, version));
@@ -103,7 +103,10 @@ final class MatchProposer {
                         });
               }
             },
-            lostChanges);
+            (homePath, version) -> {
+              lostChanges.addVersion(homePath, version);
+              spooled.addVersion(homePath, version);
+            });
     return context
         .log()
         .awaitBarrier()
@@ -180,7 +183,7 @@ final class MatchProposer {
             (path, version) ->
                 proposeMatches(
                     changes.mapPath(path), version.changePath(path, changes.mapPath(path))),
-            changes)
+            changes::addVersion)
         .visitVersions();
   }
 

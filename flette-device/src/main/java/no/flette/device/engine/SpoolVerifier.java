@@ -1,14 +1,21 @@
 package no.flette.device.engine;
 
+import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import no.flette.core.Dot;
 import no.flette.core.DotSet;
+import no.flette.core.FileId;
+import no.flette.core.FileState;
 import no.flette.core.Hash;
+import no.flette.core.Item;
 import no.flette.core.Version;
 import no.flette.device.filter.PathFilter;
 import no.flette.device.index.Entry;
@@ -38,20 +45,45 @@ public final class SpoolVerifier {
   private final FolderIndex index;
   private final Spool spool;
   private final UnverifiedSaves unverified;
-  private final Map<SaveKey, @Nullable Version> versionsByKey = new HashMap<>();
+  private final Map<SaveKey, Set<Version>> versionsByKey = new HashMap<>();
+
+  /** By the path of an unverified save, the files that the history has had there. */
+  private final Map<String, Set<FileId>> idsByPath = new HashMap<>();
 
   SpoolVerifier(EngineState state) {
     this.state = state;
     this.index = state.context().index();
     this.spool = state.spool();
     this.unverified = index.getJournal().getUnverifiedSaves();
-    listFiles().forEach(file -> versionsByKey.put(SaveKey.fromSnapshot(file.snapshot()), null));
+    for (SpooledFile file : listFiles()) {
+      versionsByKey.put(SaveKey.fromSnapshot(file.snapshot()), new LinkedHashSet<>());
+      idsByPath.put(file.path(), new HashSet<>());
+    }
   }
 
-  /** Reports a version of the history, in the form that the empty path shows. */
-  public void addVersion(Version version) {
-    if (!versionsByKey.isEmpty() && version.getSaveAuthor().equals(state.context().deviceName())) {
-      versionsByKey.replace(SaveKey.fromSnapshot(Snapshot.ofItem(version.item())), version);
+  /** Reports a version of the history, with its home path. */
+  public void addVersion(String homePath, Version version) {
+    if (versionsByKey.isEmpty()) {
+      return;
+    }
+    FileId id = version.getFileId(homePath);
+    addFilePath(id, version.lineage().getWrittenPath(homePath));
+    if (version.item() instanceof Item.Location location) {
+      addFilePath(id, location.sourcePath());
+    } else if (!version.isAttribute()
+        && version.getSaveAuthor().equals(state.context().deviceName())) {
+      Set<Version> versions =
+          versionsByKey.get(SaveKey.fromSnapshot(Snapshot.ofItem(version.item())));
+      if (versions != null) {
+        versions.add(version.changePath(homePath, ""));
+      }
+    }
+  }
+
+  private void addFilePath(FileId id, String path) {
+    Set<FileId> ids = idsByPath.get(path);
+    if (ids != null) {
+      ids.add(id);
     }
   }
 
@@ -111,11 +143,25 @@ public final class SpoolVerifier {
     }
   }
 
-  /** A version from before the save is one that the user has copied back with its timestamp. */
+  /**
+   * Returns the version that published {@code file}. A version with the same key is only the source
+   * of a copy if it was saved earlier, or belongs to a file that never had this path.
+   */
   private @Nullable Version findVersion(SpooledFile file) {
-    Version version =
-        file.isDelete() ? null : versionsByKey.get(SaveKey.fromSnapshot(file.snapshot()));
-    return version != null && version.timeMillis() >= getSaveMillis(file) ? version : null;
+    return versionsByKey.getOrDefault(SaveKey.fromSnapshot(file.snapshot()), Set.of()).stream()
+        .filter(version ->
+            !file.isDelete()
+                && version.getSaveMillis() >= getSaveMillis(file)
+                && hasHadPath(version.getFileId(""), file.path()))
+        .max(Comparator.comparingLong(Version::rank))
+        .orElse(null);
+  }
+
+  /** Only the index has the target of a recovered move. */
+  private boolean hasHadPath(FileId id, String path) {
+    FileState file = index.findFile(id);
+    return idsByPath.getOrDefault(path, Set.of()).contains(id)
+        || (file != null && file.getPath().equals(path));
   }
 
   /** A base that the log lacks is a commit that was lost with the index. */

@@ -4,6 +4,7 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import no.flette.core.Dot;
 import no.flette.core.DotSet;
 import no.flette.core.FileState;
@@ -17,6 +18,7 @@ import no.flette.device.index.IndexMetadata;
 import no.flette.device.index.LocalFile;
 import no.flette.device.index.Snapshot;
 import no.flette.device.reconcile.Step;
+import no.flette.device.recovery.LostChanges;
 import no.flette.device.recovery.ShownVersion;
 import no.flette.device.recovery.ShownVersionTable;
 import no.flette.device.work.FolderContext;
@@ -43,6 +45,7 @@ public final class EditMatcher {
   private final FolderIndex index;
   private final FileMatcher matcher;
   private final ShownVersionTable records;
+  private final LostChanges lostChanges;
   private final Predicate<String> isRecordReplaced;
 
   /**
@@ -51,11 +54,15 @@ public final class EditMatcher {
   private final Map<Dot, @Nullable Version> versionsByDot = new HashMap<>();
 
   public EditMatcher(
-      FolderContext context, FileMatcher matcher, Predicate<String> isRecordReplaced) {
+      FolderContext context,
+      FileMatcher matcher,
+      LostChanges lostChanges,
+      Predicate<String> isRecordReplaced) {
     this.context = context;
     this.index = context.index();
     this.matcher = matcher;
     this.records = matcher.getShownVersions();
+    this.lostChanges = lostChanges;
     this.isRecordReplaced = isRecordReplaced;
   }
 
@@ -117,13 +124,27 @@ public final class EditMatcher {
         && records.hasRecord(path, ShownVersion.Kind.REMOVED, base);
   }
 
+  /**
+   * Returns the recorded version of {@code entry} if it is live, or if a live version only repeats
+   * it, as after a chmod. An edit replaces that one too.
+   */
   private @Nullable Version findLiveBase(Entry entry) {
-    return entry.getLive().stream()
+    Version found = versionsByDot.get(records.findUncheckedDot(entry.path()));
+    Stream<Version> repeated =
+        (found == null ? Stream.<Version>empty() : Stream.of(found.changePath("", entry.path())))
+            .filter(recorded ->
+                entry.getLive().stream()
+                    .anyMatch(live ->
+                        live.findRepeatedDot() != null
+                            && live.keepsSaveOf(recorded)
+                            && live.getFileId(entry.path())
+                                .equals(recorded.getFileId(entry.path()))));
+    return Stream.concat(entry.getLive().stream(), repeated)
         .filter(version ->
             records.wasShowing(entry.path(), version.dot())
                 || records.hasRecord(entry.path(), ShownVersion.Kind.MOVED, version)
                 || records.hasRecord(entry.path(), ShownVersion.Kind.REMOVED, version))
-        .findAny()
+        .findFirst()
         .orElse(null);
   }
 
@@ -142,7 +163,7 @@ public final class EditMatcher {
       return null;
     }
     boolean isBase =
-        file.getPath().equals(path)
+        (file.getPath().equals(path) || lostChanges.isMovedTo(file.id(), path))
             ? records.hasRecord(path, ShownVersion.Kind.MOVED, version)
             : records.wasShowing(path, version.dot()) && !mayHaveAppliedMove(file);
     return isBase ? version.changePath("", path) : null;

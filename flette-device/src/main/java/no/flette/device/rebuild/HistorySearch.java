@@ -20,7 +20,6 @@ import no.flette.core.SegmentMerge;
 import no.flette.core.Version;
 import no.flette.device.index.FolderIndex;
 import no.flette.device.index.LocalFile;
-import no.flette.device.recovery.LostChanges;
 import no.flette.device.work.Backoff;
 import no.flette.device.work.FolderContext;
 import no.flette.grid.checkpoint.CheckpointReader;
@@ -38,7 +37,7 @@ public final class HistorySearch {
   private final LogSearch search;
   private final BooleanSupplier isNeeded;
   private final BiConsumer<String, Version> onVersion;
-  private final LostChanges lostChanges;
+  private final BiConsumer<String, Version> onHomeVersion;
 
   /** The unmatched paths that files have moved to. A second pass visits their versions there. */
   private final Map<FileId, Set<String>> movedPathsById = new HashMap<>();
@@ -46,14 +45,19 @@ public final class HistorySearch {
   private final CompletableFuture<Long> result = new CompletableFuture<>();
   private long startMillis = Long.MIN_VALUE;
 
-  /** Creates a search that ends early once {@code isNeeded} is false. */
+  /**
+   * Creates a search that ends early once {@code isNeeded} is false.
+   *
+   * @param onVersion receives each content version with each path that may show it
+   * @param onHomeVersion receives each version, attributes included, with its home path
+   */
   public HistorySearch(
       FolderContext context,
       LogSearch search,
       BooleanSupplier isNeeded,
       BiConsumer<String, Version> onVersion,
-      LostChanges lostChanges) {
-    this.lostChanges = lostChanges;
+      BiConsumer<String, Version> onHomeVersion) {
+    this.onHomeVersion = onHomeVersion;
     this.context = context;
     this.index = context.index();
     this.search = search;
@@ -164,7 +168,7 @@ public final class HistorySearch {
     if (version == null) {
       return;
     }
-    lostChanges.addVersion(path, version);
+    onHomeVersion.accept(path, version);
     FileId id = version.getFileId(path);
     String writtenPath = version.lineage().getWrittenPath(path);
     if (version.item() instanceof Item.Location location) {

@@ -138,11 +138,14 @@ public final class LostChanges {
       return; // The record can outlast the commit of its move.
     }
     FileMove parent = directoryMovesByTarget.get(PathKeys.getParent(target));
-    int depth =
-        parent != null
-                && PathKeys.joinPath(parent.sourcePath(), PathKeys.getName(target)).equals(source)
-            ? parent.depth() + 1
-            : 0;
+    int depth = 0;
+    if (parent != null) {
+      String childPath = PathKeys.joinPath(parent.sourcePath(), PathKeys.getName(target));
+      if (childPath.equals(source) || (file != null && hasUnseenMove(file, childPath))) {
+        source = childPath;
+        depth = parent.depth() + 1;
+      }
+    }
     FileMove sibling = movesById.get(id);
     DotSet dots =
         DotSet.of(version.dot()).computeUnion(sibling == null ? DotSet.EMPTY : sibling.shownDots());
@@ -152,6 +155,21 @@ public final class LostChanges {
       directoryMovesByTarget.put(target, move);
       directoryTargetsBySource.put(source, target);
     }
+  }
+
+  /**
+   * Returns whether {@code file} has moved from {@code formerPath} to a path at which the working
+   * copy never showed it. Otherwise its user may have renamed it back.
+   */
+  private boolean hasUnseenMove(FileState file, String formerPath) {
+    return !records.containsPath(file.getPath())
+        && streamFormerPaths(file).anyMatch(formerPath::equals);
+  }
+
+  private Stream<String> streamFormerPaths(FileState file) {
+    return Stream.concat(
+        formerPathsById.getOrDefault(file.id(), Set.of()).stream(),
+        file.listLocations().stream().map(location -> FileState.getMove(location).sourcePath()));
   }
 
   /**
@@ -193,6 +211,12 @@ public final class LostChanges {
       movesById.put(id, new FileMove(source, mapPath(source), depth, DotSet.of(dot)));
       recordedPathsByTarget.put(mapPath(source), source);
     }
+  }
+
+  /** Returns whether a recovered move leads to {@code path}. A concurrent one may have won. */
+  public boolean isMovedTo(FileId id, String path) {
+    FileMove move = movesById.get(id);
+    return move != null && move.targetPath().equals(path);
   }
 
   public boolean hasDirectoryMoves() {
@@ -245,10 +269,7 @@ public final class LostChanges {
     FileState file = id == null ? null : index.findFile(id);
     return file != null
         && file.findUnpublishedLocation() == null
-        && Stream.concat(
-                formerPathsById.getOrDefault(id, Set.of()).stream(),
-                file.listLocations().stream()
-                    .map(location -> FileState.getMove(location).sourcePath()))
+        && streamFormerPaths(file)
             .anyMatch(formerPath ->
                 !formerPath.equals(path)
                     && isRemoved(formerPath, version)

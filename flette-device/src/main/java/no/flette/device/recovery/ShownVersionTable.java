@@ -236,6 +236,11 @@ public final class ShownVersionTable {
     return shownDot != null ? shownDot : findChangedDot(path);
   }
 
+  /** Returns whether {@code path} has had a published file since the log was last rewritten. */
+  boolean containsPath(String path) {
+    return findOffset(path) != 0;
+  }
+
   boolean hasShownRecord(String path) {
     return isShown(findSlot(path));
   }

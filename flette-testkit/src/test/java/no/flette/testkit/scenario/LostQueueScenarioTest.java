@@ -15,7 +15,6 @@ import no.flette.platform.fs.FileHandle;
 import no.flette.platform.fs.FileSystem.OpenMode;
 import no.flette.simulation.FileSystemProfile;
 import no.flette.simulation.SimulatedNode;
-import no.flette.testkit.ExpectedFailure;
 import no.flette.testkit.simulator.SimulatedDevice;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -65,8 +64,6 @@ class LostQueueScenarioTest extends BaseSpoolScenarioTest {
             Stream.concat(
                 Stream.of(Arguments.of(local, REMOTE_SCRIPTS.getFirst(), Fault.DAMAGED_INDEX)),
                 REMOTE_SCRIPTS.stream()
-                    // No record has the source of a move, so the user may have renamed z.txt back.
-                    .filter(remote -> !(local.contains("mv D E") && remote.contains("z.txt")))
                     .map(remote -> Arguments.of(local, remote, Fault.LOST_INDEX))));
   }
 
@@ -82,21 +79,68 @@ class LostQueueScenarioTest extends BaseSpoolScenarioTest {
         .containsExactlyInAnyOrderElementsOf(expected);
   }
 
-  @Test
-  @ExpectedFailure(messagePart = "E/a.txt=save 2")
-  void recoveredDirectoryRenameKeepsAConcurrentRenameOfItsChild() throws IOException {
-    rebuildDoesNotChangeTheOutcome(
-        "save D/a.txt; mv D E; save E/a.txt", "mv D/a.txt D/z.txt", Fault.LOST_INDEX);
+  @ParameterizedTest
+  @CsvSource({
+    "save D/a.txt; mv D E; save E/a.txt, mv D/a.txt D/z.txt",
+    "mv D E, mv D/a.txt D/z.txt",
+    "mv D E, mv D/a.txt G/z.txt",
+    "mv D E, mv D/a.txt D/y.txt; mv D/y.txt D/z.txt",
+    "mv D E, mv D/a.txt D/z.txt; save D/z.txt",
+    "mv D E, mv D/a.txt D/z.txt; save D/a.txt",
+    "mv D E; save E/a.txt, mv D/a.txt G/z.txt",
+    "mv D E, mv D/S D/T",
+    "mv D E; save E/S/s.txt, mv D/S G/S"
+  })
+  void recoveredDirectoryRenameKeepsAConcurrentRenameOfItsChild(
+      String localScript, String remoteScript) throws IOException {
+    rebuildDoesNotChangeTheOutcome(localScript, remoteScript, Fault.LOST_INDEX);
   }
 
   @Test
-  @ExpectedFailure(messagePart = "D/a.txt=a mode")
-  void recoveredEditReplacesItsBaseAfterAConcurrentChmod() throws IOException {
-    rebuildDoesNotChangeTheOutcome("save D/a.txt", "chmod D/a.txt", Fault.LOST_INDEX);
+  void recoveredRenameOfAChildToItsFormerNameIsPublished() throws IOException {
+    writeAndSync(alpha, "D/a.txt", "a");
+    runScript(alpha, "mv D/a.txt D/z.txt");
+    setPaused(gamma, true);
+    runScript(gamma, "mv D/z.txt D/a.txt; mv D E");
+    gamma.getNode().wipeStores();
+
+    gamma.startProcess();
+    syncAfterDelay();
+
+    assertEverywhere(Map.of("E/a.txt", "a"));
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "save D/a.txt, chmod D/a.txt",
+    "save D/a.txt; save D/a.txt, chmod D/a.txt",
+    "save D/a.txt, chmod D/a.txt; mv D/a.txt D/z.txt",
+    "save D/a.txt, chmod D/a.txt; save D/a.txt",
+    "mv D/a.txt D/c.txt; save D/c.txt, chmod D/a.txt"
+  })
+  void recoveredEditReplacesItsBaseAfterAConcurrentChmod(String localScript, String remoteScript)
+      throws IOException {
+    rebuildDoesNotChangeTheOutcome(localScript, remoteScript, Fault.LOST_INDEX);
   }
 
   @Test
-  @ExpectedFailure(messagePart = "history of copy")
+  void queuedSavesSurviveAChmodOfTheVersionThatWasCopiedBack() throws IOException {
+    writeAndSync(gamma, "plan", "first");
+    runFor(SETTLE_SECONDS);
+    long modifiedNanos = Objects.requireNonNull(gamma.listEntries().get("plan")).modifiedNanos();
+    setPaused(gamma, true);
+    saveTexts(gamma, "plan", List.of("second"));
+    writeBackdatedText("plan", "first", modifiedNanos);
+    runScript(alpha, "chmod plan");
+    gamma.getNode().wipeStores();
+
+    gamma.startProcess();
+    syncAfterDelay();
+
+    assertThat(readHistoryTexts("plan")).contains("second");
+  }
+
+  @Test
   void immediateCopyOfAPublishedSaveSurvivesALostIndex() throws IOException {
     assertQueuedCopyIsPublished(0);
   }
@@ -104,6 +148,14 @@ class LostQueueScenarioTest extends BaseSpoolScenarioTest {
   @Test
   void laterCopyOfAPublishedSaveSurvivesALostIndex() throws IOException {
     assertQueuedCopyIsPublished(SETTLE_SECONDS);
+  }
+
+  private void writeBackdatedText(String path, String text, long modifiedNanos) throws IOException {
+    gamma.writeText(path, text);
+    try (FileHandle file = gamma.getDisk().openFile(path, OpenMode.READ_WRITE)) {
+      file.setAttributes(modifiedNanos, file.getStat().permissions());
+    }
+    runFor(SETTLE_SECONDS);
   }
 
   /** The first image publishes only the source. The second has its {@code cp -p} in the spool. */
@@ -114,11 +166,7 @@ class LostQueueScenarioTest extends BaseSpoolScenarioTest {
     runFor(copyDelaySeconds);
     SimulatedNode.Snapshot sourceImage = gamma.getNode().takeSnapshot();
     long modifiedNanos = Objects.requireNonNull(gamma.listEntries().get("source")).modifiedNanos();
-    gamma.writeText("copy", "first");
-    try (FileHandle file = gamma.getDisk().openFile("copy", OpenMode.READ_WRITE)) {
-      file.setAttributes(modifiedNanos, file.getStat().permissions());
-    }
-    runFor(SETTLE_SECONDS);
+    writeBackdatedText("copy", "first", modifiedNanos);
     saveTexts(gamma, "copy", List.of("second"));
     SimulatedNode.Snapshot copyImage = gamma.getNode().takeSnapshot();
 
@@ -223,7 +271,8 @@ class LostQueueScenarioTest extends BaseSpoolScenarioTest {
   private List<String> runCase(String localScript, String remoteScript, Fault fault)
       throws IOException {
     saveCount = 0;
-    writeFiles(alpha, Map.of("D/b.txt", "b", "D/kept.txt", "kept", "G/a.txt", "g"));
+    writeFiles(
+        alpha, Map.of("D/b.txt", "b", "D/kept.txt", "kept", "D/S/s.txt", "s", "G/a.txt", "g"));
     runFor(SETTLE_SECONDS);
     writeAndSync(alpha, "D/a.txt", "a");
     runFor(SETTLE_SECONDS);
