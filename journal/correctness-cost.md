@@ -19,3 +19,20 @@ Commit `284ac5aa` has most fixes that followed `9c818263`. The two alternated, t
 The host was heavily contended in the first pair, and withheld more from the older commit in the other two. So the lower S1 is no
 evidence of a gain. S3 was slower in each pair, by 8 and 12% in the last two, with 8 to 12% more of the writer's CPU time; its median
 is within the older commit's range. The cause was not examined. S2 was not run at its full size.
+
+## Commit `4e1d09bd`
+
+The same method, on a quieter host. This commit also spools the files of an import that wait for their upload.
+
+| Figure | `9c818263` | `4e1d09bd` | Medians |
+|---|---|---|---|
+| S1, save p99 | 380, 220, 288 ms | 232, 296, 217 ms | 288; 232 |
+| S1, save p50 | 137, 81.5, 101 ms | 88.6, 112, 83.2 ms | 101; 88.6 |
+| S1, duration of the import | 14.0, 11.7, 14.9 s | 13.1, 16.5, 13.0 s | 14.0; 13.1 |
+| S2 at a quarter of its size, save p50 | 23.4, 23.7, 25.9 ms | 45.3, 24.2, 25.9 ms | 23.7; 25.9 |
+| The same, p99 of 125 samples | 90.6, 92.9, 110 ms | 168, 80.4, 107 ms | 92.9; 107 |
+| S3, import | 8.92, 7.63, 8.13 s | 10.7, 9.36, 10.1 s | 8.13; 10.1 |
+| S3, CPU seconds of the writer | 24.7, 21.6, 23.6 | 35.7, 31.0, 29.6 | 23.6; 31.0 |
+| CPU seconds that the host withheld | 35, 6, 25 | 69, 22, 7 | |
+
+The medians of S1 and S2 are within the older commit's ranges. S3 is 24% slower, outside that range, and its writer uses 31% more CPU time.
