@@ -33,7 +33,7 @@ and rewritten if its size differs from the one that the index recorded after the
 ## What remains
 
 - A file that arrived just before the loss has no record, and depends on the retention as before.
-- A wrong removal needs all of these: a power loss within 2 s of a published delete, the loss of the index before the next
+- A wrong removal needs all of these: a power loss within 150 ms of a published delete, the loss of the index before the next
   start, the same file put back with its old modification time, and a delete older than the retention. Syncing the log before
   each commit would close that, for one more fsync per save. With a retained version the adoption makes the same decision.
 

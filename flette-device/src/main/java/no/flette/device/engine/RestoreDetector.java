@@ -15,6 +15,7 @@ import no.flette.device.index.Entry;
 import no.flette.device.index.LocalFile;
 import no.flette.device.index.Snapshot;
 import no.flette.device.index.SpooledFile;
+import no.flette.device.publish.Spool;
 import no.flette.device.rebuild.Rebuild;
 import no.flette.device.reconcile.DiskState;
 import no.flette.device.reconcile.HeuristicDelay;
@@ -51,6 +52,7 @@ public final class RestoreDetector {
 
   private final FolderContext context;
   private final Rebuild rebuild;
+  private final Spool spool;
   private final FormerContents formerContents;
   private final RestoredBackup backup;
   private final ForgottenSaves forgottenSaves;
@@ -64,9 +66,10 @@ public final class RestoreDetector {
   private @Nullable RestoreBurst burst;
   private long lastBackupFileNanos = Long.MIN_VALUE;
 
-  RestoreDetector(FolderContext context, Rebuild rebuild) {
+  RestoreDetector(FolderContext context, Rebuild rebuild, Spool spool) {
     this.context = context;
     this.rebuild = rebuild;
+    this.spool = spool;
     this.formerContents = new FormerContents(context);
     this.backup = new RestoredBackup(context);
     this.forgottenSaves = new ForgottenSaves(context);
@@ -261,7 +264,12 @@ public final class RestoreDetector {
     LocalFile indexed = entry.local();
     boolean replacesBase = indexed != null && indexed.isUnpublished() && !indexed.hasUnknownBase();
     Dot dot = replacesBase ? null : findBackupDot(task, present);
-    dot = dot != null ? dot : findForgottenDot(task, entry, present);
+    if (dot == null) {
+      dot = findForgottenDot(task, entry, present);
+      if (dot != null && !spool.listPredecessors(task.path).isEmpty()) {
+        return null; // The row is the base of the older saves, which would replace this version.
+      }
+    }
     Step.Match match =
         dot == null
             ? null

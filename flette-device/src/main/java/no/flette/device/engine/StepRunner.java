@@ -78,7 +78,7 @@ final class StepRunner {
             new DetectionBarrier(context, table, scans),
             new ContentLinks(context, table),
             new DeleteBurst(),
-            new RestoreDetector(context, rebuild),
+            new RestoreDetector(context, rebuild, spool),
             new BlockedTargets(context),
             new RetainedFiles(context, table, spool, automaticBackups),
             new RetentionTracker(context),

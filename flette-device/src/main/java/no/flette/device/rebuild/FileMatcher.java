@@ -1,9 +1,11 @@
 package no.flette.device.rebuild;
 
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
 import no.flette.core.CopyNames;
@@ -24,13 +26,16 @@ import no.flette.device.recovery.ShownVersion;
 import no.flette.device.recovery.ShownVersionTable;
 import org.jspecify.annotations.Nullable;
 
-/** Finds the version that an unmatched file shows. Reads the index and changes nothing. */
+/** Finds the version that an unmatched file shows. Only reads the index. */
 public final class FileMatcher {
   private final FolderIndex index;
   private final LogReplay replay;
 
   /** The directories that were renamed after their files' records were written. */
   private final Map<String, String> sourcesByTarget = new HashMap<>();
+
+  /** The versions that a conflict copy showed before the rebuild had installed any. */
+  private final Set<Dot> conflictCopyDots = new HashSet<>();
 
   private ShownVersionTable shownVersions = ShownVersionTable.EMPTY;
 
@@ -168,9 +173,20 @@ public final class FileMatcher {
       return null;
     }
     Dot movedDot = shownVersions.findDot(entry.path(), file.snapshot(), ShownVersion.Kind.MOVED);
-    return CopyNames.hasMarker(PathKeys.getName(entry.path())) || (movedDot != null && isRestore())
-        ? matchReplacedVersion(entry, file, movedDot)
-        : matchEdit.apply(file);
+    if (CopyNames.hasMarker(PathKeys.getName(entry.path())) || (movedDot != null && isRestore())) {
+      return matchReplacedVersion(entry, file, movedDot);
+    }
+    Step.Match edit = matchEdit.apply(file);
+    Version base = edit == null ? null : edit.file().version();
+    return base != null && hadConflictCopy(base.dot()) ? null : edit;
+  }
+
+  /**
+   * Returns whether a matched file was a conflict copy of {@code dot}. A record that has that
+   * version at the owner's path then predates the install of another entry there.
+   */
+  public boolean hadConflictCopy(Dot dot) {
+    return conflictCopyDots.contains(dot);
   }
 
   private boolean isRestore() {
@@ -208,6 +224,9 @@ public final class FileMatcher {
       BiConsumer<String, Step.Match> onMatch) {
     LocalFile file = index.getEntry(path).local();
     if (file != null && file.hasUnknownBase() && file.snapshot().hasContentOf(version.item())) {
+      if (copy != null && !copy.isIncoming()) {
+        conflictCopyDots.add(version.dot());
+      }
       onMatch.accept(
           path,
           new Step.Match(

@@ -36,7 +36,10 @@ import org.slf4j.LoggerFactory;
  */
 public final class ShownVersionLog {
   private static final Duration APPEND_DELAY = Duration.ofMillis(50);
-  private static final Duration SYNC_DELAY = Duration.ofSeconds(2);
+
+  /** A power loss that damages the index also drops the records that are not synced. */
+  private static final Duration SYNC_DELAY = Duration.ofMillis(100);
+
   private static final int SLICE_ENTRY_COUNT = 256;
   private static final int MAX_READ_RETRY_COUNT = 8;
   private static final long MAX_SMALL_LOG_BYTES = 256 << 10;
