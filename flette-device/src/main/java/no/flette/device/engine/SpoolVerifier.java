@@ -129,6 +129,9 @@ public final class SpoolVerifier {
     if (!published.isEmpty() && published.getFirst().removal() != null) {
       SpooledFile last = published.getFirst();
       Version version = Objects.requireNonNull(findVersion(last)).changePath("", path);
+      if (state.rebuild().matcher().hadConflictCopy(version.dot())) {
+        return; // An install, not the user, has replaced the file with a directory.
+      }
       state
           .getQueuedDeletes()
           .recordSave(

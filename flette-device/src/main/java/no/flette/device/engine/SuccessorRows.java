@@ -35,6 +35,10 @@ final class SuccessorRows {
       // the versions that only a conflict copy shows.
       if ((!successor.isLate() && !hasOnlyCopies)
           || (child.local() != null && child.local().hasUnknownBase())
+          // The row of an empty directory has no change time, and its version precedes its install.
+          || (child.isLocalDirectory()
+              && child.childCount() == 0
+              && !successor.renamedChildNames().contains(name))
           || postdatesSuccessor(child)) {
         rootPaths.add(child.path());
       }

@@ -14,6 +14,7 @@ import no.flette.device.index.LocalFile;
 import no.flette.device.install.SwapExecutor;
 import no.flette.device.reconcile.InstallFacts;
 import no.flette.device.reconcile.Outcome;
+import no.flette.device.reconcile.RebuildPhase;
 import no.flette.device.work.FolderContext;
 import no.flette.device.work.SaveTrace;
 import no.flette.platform.Lane;
@@ -110,6 +111,7 @@ final class SwapRecorder {
           next == null
               ? getRowAfterRemoval(task, intent)
               : next.withSnapshot(Objects.requireNonNull(result.installed())));
+      separateNewEntries(task, intent.previous());
     } else if (result.displaced() != null) {
       // A non-atomic replace left the name vacant, so whoever took it has not seen the old file.
       table.setRow(task, null);
@@ -122,6 +124,32 @@ final class SwapRecorder {
             table.requestRead(entry.path(), task.lane, context.getGeneration());
           });
     }
+  }
+
+  /**
+   * Makes the task's directory a new one, if a later directory has taken over the row of the
+   * renamed {@code previous} while that has unpublished entries. They were never in the later one,
+   * so they must not follow its rename: see {@link ReusedDirectories}.
+   */
+  private void separateNewEntries(PathTask task, @Nullable LocalFile previous) {
+    LocalFile row = index.getEntry(task.path).local();
+    Version former = previous == null || !previous.isDirectory() ? null : previous.version();
+    if (former == null || row == null || row.version() == null || !row.isDirectory()) {
+      return;
+    }
+    FileState renamed = index.findFile(former.getFileId(task.path));
+    if (renamed != null
+        && !renamed.getPath().equals(task.path)
+        && !renamed.id().equals(row.version().getFileId(task.path))
+        && state.rebuild().scope().getPhase(task.path) == RebuildPhase.DONE
+        && table.listTreeTasks(task.path).stream().anyMatch(this::isNewEntry)) {
+      table.setRow(task, LocalFile.ofUnpublished(row.snapshot(), row.diskName()));
+    }
+  }
+
+  private boolean isNewEntry(PathTask task) {
+    LocalFile row = index.getEntry(task.path).local();
+    return task.change != null && (row == null || row.hasUnknownBase());
   }
 
   /**

@@ -38,9 +38,15 @@ public final class RenameProbe {
   /**
    * A new directory under the old name of a renamed one, with the NFC names of its children.
    *
+   * @param renamedChildNames the NFC names of the renamed directory's children
    * @param isLate whether it was created too long after the rename to be part of a bundle's save
    */
-  public record Successor(FileStat stat, Set<String> childNames, boolean isLate, long birthMillis) {
+  public record Successor(
+      FileStat stat,
+      Set<String> childNames,
+      Set<String> renamedChildNames,
+      boolean isLate,
+      long birthMillis) {
     public Permissions permissions() {
       return stat.permissions();
     }
@@ -77,15 +83,28 @@ public final class RenameProbe {
   public @Nullable Successor findSuccessor(Source source, String targetDiskPath)
       throws IOException {
     FileStat stat = fileSystem.statPath(source.diskPath());
-    return stat == null || stat.type() != FileStat.Type.DIRECTORY
-        ? null
-        : new Successor(
-            stat,
-            fileSystem.listNames(source.diskPath()).stream()
-                .map(PathKeys::normalizePath)
-                .collect(Collectors.toSet()),
-            hasLateSuccessor(source, fileSystem.statPath(targetDiskPath)),
-            TimeUnit.NANOSECONDS.toMillis(fileSystem.readBirthNanos(source.diskPath())));
+    if (stat == null || stat.type() != FileStat.Type.DIRECTORY) {
+      return null;
+    }
+    Set<String> childNames = listNormalizedNames(source.diskPath());
+    Set<String> renamedChildNames;
+    try {
+      renamedChildNames = listNormalizedNames(targetDiskPath);
+    } catch (IOException _) {
+      renamedChildNames = childNames; // An unreadable directory may have any of them.
+    }
+    return new Successor(
+        stat,
+        childNames,
+        renamedChildNames,
+        hasLateSuccessor(source, fileSystem.statPath(targetDiskPath)),
+        TimeUnit.NANOSECONDS.toMillis(fileSystem.readBirthNanos(source.diskPath())));
+  }
+
+  private Set<String> listNormalizedNames(String diskPath) throws IOException {
+    return fileSystem.listNames(diskPath).stream()
+        .map(PathKeys::normalizePath)
+        .collect(Collectors.toSet());
   }
 
   /** Returns the paths of the {@code descendants} that are absent although their root exists. */

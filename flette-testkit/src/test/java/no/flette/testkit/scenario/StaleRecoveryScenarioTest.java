@@ -12,7 +12,6 @@ import no.flette.simulation.DelayRange;
 import no.flette.simulation.FileSystemProfile;
 import no.flette.simulation.OperationHook.Operation;
 import no.flette.simulation.SimulatedNode;
-import no.flette.testkit.ExpectedFailure;
 import no.flette.testkit.simulator.SimulatedCluster;
 import no.flette.testkit.simulator.SimulatedServer;
 import org.junit.jupiter.api.Test;
@@ -62,7 +61,6 @@ class StaleRecoveryScenarioTest extends BaseSpoolScenarioTest {
   }
 
   @Test
-  @ExpectedFailure(messagePart = "files on d000")
   void unacknowledgedSaveSurvivesTheDirectoryThatDisplacedIt() throws IOException {
     writeAndSync(alpha, "other", "other");
     setPaused(gamma, true);
