@@ -1,13 +1,19 @@
-# A slow device publishes ignored files after a restore and an edit of the rules
+# A slow device published ignored files after a restore and an edit of the rules
 
-Open. The script `restore_and_edit_publish_ignored_files` found it once, at a load average of 150. A colleague restored an older
-`.fletteignore` and then edited it, and a returning device published a file that the newer rules had ignored.
-The simulator reproduces it with seed 4 if the returning device's work is delayed by up to 50 ms.
+**Found by.** The script `restore_and_edit_publish_ignored_files`, once, at a load average of 150. The simulator reproduces it if the
+returning device's work is delayed.
 
-The probable cause was read from the code, and no trace has confirmed it. `EndedRules.observeLiveVersions` detects a restore only if its
-version becomes live. If the edit is merged first, the restored version is already replaced on arrival, so the rule seems to end by an edit.
+**Symptom.** A colleague restored an older `.fletteignore` and then edited it. A returning device published a file that the newer rules had ignored.
 
-No fix was tried. Observing replaced versions too would not suffice, because the file can be published before the restore's segment
-arrives. Proposed: also keep the previous rules in force until the segments that precede the edit are merged.
+**Cause.** `EndedRules` detected a restore only if its version became live. If the edit was merged first, the restored version was replaced
+on arrival, so the rule seemed to end by an edit. A second cause was found by reading the code: a detected restore was only noted in memory, so a
+restart before the install of the edit forgot it.
 
-Test: `UncoveredFileScenarioTest#editAfterARestoreReleasesNothingInEveryOrder`, an expected failure.
+**Fix.** Older rules stay in force while a record that precedes the live ignore file is missing, and a record that is replaced on arrival is examined too.
+After a restore or a delete, the rules in force are also stored as lost, in rows that earlier releases read.
+
+**Cost.** Behind a backlog, a rule that was edited away ends only when the earlier segments are merged.
+
+**Open.** A checkpoint has no replaced versions, so a device that learns of both changes from one still takes them for an edit.
+
+**Test.** `UncoveredFileScenarioTest#editAfterARestore*` and `#successiveEditsPublishInEveryOrder`.

@@ -57,6 +57,7 @@ final class LogReceiver implements FolderLog.Listener {
     engine.getRestoreDetector().observeSegment(committed);
     engine.getForgottenMoves().addSegment(committed);
     engine.observeSuccessors(committed);
+    context.filterLoader().observeSegment(segment);
     replay.addSegment(segment, isLive);
     // A sweep follows the checkpoint, which the installs of an import would delay.
     if (!isSave && (index.isMergingCheckpoint() || (!isLive && postponed.tryPostpone(segment)))) {

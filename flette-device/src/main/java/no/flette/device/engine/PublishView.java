@@ -192,6 +192,14 @@ record PublishView(EngineState state, PathTask task, Entry entry) implements Pub
   }
 
   @Override
+  public boolean isSpooledPredecessorIgnored() {
+    return hasSpooledPredecessor()
+        && !hasSpooledDelete()
+        && isSpooledBaseKnown()
+        && state.context().filter().classifyPath(task.path, false) == PathFilter.Verdict.IGNORED;
+  }
+
+  @Override
   public boolean hasSpooledDelete() {
     return state.spool().findOldestRemoval(task.path) != null;
   }

@@ -9,10 +9,13 @@ import java.util.NavigableMap;
 import java.util.NavigableSet;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.concurrent.TimeUnit;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import no.flette.core.FileId;
 import no.flette.core.FileState;
+import no.flette.core.Item;
+import no.flette.core.LogRecord;
 import no.flette.core.MoveRules;
 import no.flette.core.PathKeys;
 import no.flette.device.index.FolderIndex;
@@ -68,7 +71,10 @@ final class EndedRules {
   /** The modification times of the live versions of the ignore file at the last observation. */
   private Set<Long> liveTimesNanos = Set.of();
 
-  /** Whether a delete or an older version was merged since the disk last showed the live state. */
+  /**
+   * Whether a delete or an older version was merged since the disk last showed the live state.
+   * Meanwhile each source is also stored as {@link State#LOST}.
+   */
   private boolean hasLostVersion;
 
   /** The withheld paths by the identity that the last scan found there. */
@@ -91,6 +97,10 @@ final class EndedRules {
         ended.add(new Ended(file, stored.state() == State.EDITED.code ? State.EDITED : State.LOST));
       }
     }
+    hasLostVersion =
+        ended.removeIf(rules ->
+            rules.state() == State.LOST
+                && sources.stream().anyMatch(source -> source.file().equals(rules.file())));
   }
 
   /** Returns the rules that stay in force whatever the ignore file has now. */
@@ -107,22 +117,64 @@ final class EndedRules {
     if (isConflict) {
       conflictTimesNanos = modifiedTimesNanos;
     }
-    hasLostVersion |=
-        liveTimesNanos.stream()
-            .anyMatch(previous ->
-                modifiedTimesNanos.stream().noneMatch(time -> isEditOf(time, previous)));
+    if (liveTimesNanos.stream()
+        .anyMatch(
+            previous -> modifiedTimesNanos.stream().noneMatch(time -> isEditOf(time, previous)))) {
+      setLostVersion(true);
+    }
     liveTimesNanos = modifiedTimesNanos;
+  }
+
+  /** Sees a record of the ignore file that arrives after its successor, and so is never live. */
+  void observeReplacedRecord(LogRecord record) {
+    long saveNanos = TimeUnit.MILLISECONDS.toNanos(record.timeMillis());
+    if (sources.stream()
+        .map(Source::modifiedNanos)
+        .anyMatch(sourceNanos -> sourceNanos <= saveNanos && losesVersion(record, sourceNanos))) {
+      setLostVersion(true);
+    }
+  }
+
+  /** Returns whether {@code record} is no edit of a version with {@code previousNanos}. */
+  private boolean losesVersion(LogRecord record, long previousNanos) {
+    if (record.lineage().keptSave() != null || record.lineage().originalDot() != null) {
+      return false; // A resolution or a republication.
+    }
+    return switch (record.item()) {
+      case null -> record.isDelete() && record.survivors().isEmpty();
+      case Item.File file -> !isEditOf(file.modifiedNanos(), previousNanos);
+      case Item.Location _ -> true;
+      default -> false;
+    };
   }
 
   /** Reports that the sources are only what the disk shows, and that no live version differs. */
   void markCurrent() {
-    hasLostVersion = false;
+    setLostVersion(false);
   }
 
-  /** Takes all versions of the ignore file that apply now. Returns whether a scan is needed. */
-  boolean updateSources(List<Source> versions) {
+  private void setLostVersion(boolean isLost) {
+    if (hasLostVersion != isLost) {
+      hasLostVersion = isLost;
+      storeRules();
+    }
+  }
+
+  /**
+   * Takes all versions of the ignore file that apply now. Returns whether a scan is needed.
+   *
+   * @param hasGap whether a record that precedes the live versions is missing. It may be a restore
+   *     or a delete, so the older sources stay in force until it arrives.
+   */
+  boolean updateSources(List<Source> versions, boolean hasGap) {
+    Stream<Source> undecided =
+        sources.stream()
+            .filter(source ->
+                hasGap
+                    && !hasLostVersion
+                    && liveTimesNanos.stream().anyMatch(time -> time > source.modifiedNanos()));
     List<Source> current =
-        versions.stream()
+        Stream.concat(versions.stream(), undecided)
             .map(source ->
                 new Source(new IgnoreFile(source.file().rules(), null), source.modifiedNanos()))
             .distinct()
@@ -271,12 +323,17 @@ final class EndedRules {
 
   private void storeRules() {
     onChange.run();
+    Stream<Ended> lostSources =
+        sources.stream()
+            .filter(_ -> hasLostVersion)
+            .map(source -> new Ended(source.file(), State.LOST));
     table.putRules(
         Stream.concat(
                 sources.stream()
                     .map(source ->
                         formatRules(source.file(), State.CURRENT, source.modifiedNanos())),
-                ended.stream().map(rules -> formatRules(rules.file(), rules.state(), 0)))
+                Stream.concat(ended.stream(), lostSources)
+                    .map(rules -> formatRules(rules.file(), rules.state(), 0)))
             .toList());
   }
 

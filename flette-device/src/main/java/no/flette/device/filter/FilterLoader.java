@@ -16,8 +16,10 @@ import java.util.stream.Stream;
 import no.flette.core.DotSet;
 import no.flette.core.FileState;
 import no.flette.core.Item;
+import no.flette.core.LogRecord;
 import no.flette.core.MoveRules;
 import no.flette.core.PathKeys;
+import no.flette.core.Segment;
 import no.flette.core.Version;
 import no.flette.device.index.Entry;
 import no.flette.device.index.FolderIndex;
@@ -157,6 +159,28 @@ public final class FilterLoader {
     }
   }
 
+  /** Call before the merge of {@code segment}, which may precede the live ignore file. */
+  public void observeSegment(Segment segment) {
+    if (!loadedEntry.hasGap()) {
+      return;
+    }
+    DotSet missingDots =
+        loadedEntry
+            .state()
+            .pending()
+            .computeUnion(loadedEntry.placement().departed())
+            .computeDifference(index.getKnowledge());
+    for (int position = 0; position < segment.records().size(); position++) {
+      LogRecord record = segment.records().get(position);
+      String replacedPath =
+          record.item() instanceof Item.Location move ? move.sourcePath() : record.getWrittenPath();
+      if (replacedPath.equals(IGNORE_FILE_PATH)
+          && missingDots.containsDot(segment.getDot(position))) {
+        endedRules.observeReplacedRecord(record);
+      }
+    }
+  }
+
   /** Reloads the rules if the index row of the ignore file has changed. */
   public void refreshRules() {
     if (!index.getEntry(IGNORE_FILE_PATH).equals(loadedEntry)) {
@@ -289,14 +313,14 @@ public final class FilterLoader {
         loadedEntry.isConflict());
     // No rule has ended while a version is unknown or unreadable.
     if (!isAwaitingRules
-        && files.stream().noneMatch(file -> file.problem() != null && file.rules().isEmpty())
-        && endedRules.updateSources(sources)) {
-      onRulesEnded.run();
-    }
-    if (!isAwaitingRules
-        && sources.size() == diskFiles.size()
-        && loadedEntry.getLive().isEmpty() == diskFiles.isEmpty()) {
-      endedRules.markCurrent();
+        && files.stream().noneMatch(file -> file.problem() != null && file.rules().isEmpty())) {
+      if (endedRules.updateSources(sources, loadedEntry.hasGap())) {
+        onRulesEnded.run();
+      }
+      if (sources.size() == diskFiles.size()
+          && loadedEntry.getLive().isEmpty() == diskFiles.isEmpty()) {
+        endedRules.markCurrent();
+      }
     }
     endedRules.streamRetainedFiles().forEach(files::add);
     return new PathFilter(

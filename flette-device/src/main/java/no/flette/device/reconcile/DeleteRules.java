@@ -36,6 +36,9 @@ public final class DeleteRules {
     LocalFile file = facts.getLocalState().file();
     if (file != null && needsRemovalMark(file, facts.getVerdict())) {
       return new Step.MarkRemoved();
+    } else if ((file == null || file.hasUnknownBase()) && facts.isSpooledPredecessorIgnored()) {
+      // If the rule ended before the folder is writable, no scan would find a path to withhold.
+      return new Step.WithdrawSpooled();
     } else if ((facts.isLockedMovedDocument() || facts.isUnreadDocument())
         && facts.getDiskStateAge().compareTo(HeuristicDelay.MAX_DELAY) < 0) {
       // The name may be vacant for a save, which follows the move, or conflicts with the

@@ -101,6 +101,9 @@ public interface PublishFacts {
   /** Returns whether a spooled save is the base of the working copy's file. */
   boolean hasSpooledPredecessor();
 
+  /** Returns whether the next spooled entry is a save with a known base at an ignored path. */
+  boolean isSpooledPredecessorIgnored();
+
   /** Returns whether the folder is writable, and no spooled save of the path can still be lost. */
   boolean canWrite();
 

@@ -123,6 +123,11 @@ final class FakeFacts implements PublishFacts, InstallFacts {
   }
 
   @Override
+  public boolean isSpooledPredecessorIgnored() {
+    return false;
+  }
+
+  @Override
   public boolean precedesCatchUp() {
     return isCatchingUp();
   }

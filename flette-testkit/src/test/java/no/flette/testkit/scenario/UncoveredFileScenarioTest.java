@@ -10,7 +10,8 @@ import no.flette.device.DeviceApi;
 import no.flette.device.history.HistoryApi;
 import no.flette.simulation.DelayRange;
 import no.flette.simulation.FileSystemProfile;
-import no.flette.testkit.ExpectedFailure;
+import no.flette.simulation.OperationHook;
+import no.flette.simulation.OperationHook.Operation;
 import no.flette.testkit.simulator.SimulatedCluster;
 import no.flette.testkit.simulator.SimulatedDevice;
 import org.junit.jupiter.api.BeforeEach;
@@ -185,14 +186,18 @@ class UncoveredFileScenarioTest extends BaseHistoryScenarioTest {
     assertWithheld(DIRECTORY);
   }
 
-  @Test
-  @ExpectedFailure(messagePart = "published texts with seed")
-  void editAfterARestoreReleasesNothingInEveryOrder() throws IOException {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void editAfterARestoreReleasesNothingInEveryOrder(boolean isDelete) throws IOException {
     for (int seed = 1; seed <= 12; seed++) {
       startCluster(seed, SERVER_COUNT, FileSystemProfile.LINUX);
       createIgnoredFile();
       beta.getNode().crashNode();
-      restorePath(alpha, "", timeBeforeRule);
+      if (isDelete) {
+        alpha.getDisk().deleteFile(IGNORE_FILE);
+      } else {
+        restorePath(alpha, "", timeBeforeRule);
+      }
       runFor(5);
       writeAndSync(alpha, IGNORE_FILE, "*.bak\n*.cache\n");
       beta.getNode().setWorkDelay(DelayRange.of(Duration.ofNanos(1000), Duration.ofMillis(50)));
@@ -203,7 +208,65 @@ class UncoveredFileScenarioTest extends BaseHistoryScenarioTest {
       assertThat(alpha.readAllTexts())
           .as("published texts with seed %d", seed)
           .doesNotContainValue(SECRET);
+      assertWithheld(DIRECTORY);
     }
+  }
+
+  @Test
+  void successiveEditsPublishInEveryOrder() throws IOException {
+    for (int seed = 1; seed <= 12; seed++) {
+      startCluster(seed, SERVER_COUNT, FileSystemProfile.LINUX);
+      createIgnoredFile();
+      beta.getNode().crashNode();
+      writeAndSync(alpha, IGNORE_FILE, "*.bak\n");
+      runFor(5);
+      writeAndSync(alpha, IGNORE_FILE, "*.bak\n*.cache\n");
+      beta.getNode().setWorkDelay(DelayRange.of(Duration.ofNanos(1000), Duration.ofMillis(50)));
+
+      beta.startProcess();
+
+      assertPublished(PATH);
+    }
+  }
+
+  @Test
+  void editAfterARestoreReleasesNothingAfterARestartBeforeItsInstall() throws IOException {
+    beta.getNode().crashNode();
+    restorePath(alpha, "", timeBeforeRule);
+    runFor(5);
+    writeAndSync(alpha, IGNORE_FILE, "*.bak\n*.cache\n");
+    beta.getNode()
+        .setOperationHook((operation, _, path) -> {
+          if (operation == Operation.REPLACE && path.equals(IGNORE_FILE)) {
+            throw new IOException("injected failure of " + operation);
+          }
+        });
+    beta.startProcess();
+    runFor(10);
+    assertThat(beta.readText(IGNORE_FILE)).isEqualTo(RULES);
+
+    beta.getNode().setOperationHook(OperationHook.NONE);
+    beta.restartProcess();
+
+    assertWithheld(DIRECTORY);
+  }
+
+  @Test
+  void spooledSaveOfADeletedIgnoredFileIsNeverPublished() throws IOException {
+    setPaused(beta, true);
+    beta.writeText("bonus.xlsx", "bonus");
+    runFor(5);
+    beta.writeText(IGNORE_FILE, RULES + "bonus.xlsx\n");
+    runFor(5);
+    beta.getDisk().deleteFile("bonus.xlsx");
+    runFor(5);
+    beta.getDisk().deleteFile(IGNORE_FILE);
+    runFor(5);
+
+    setPaused(beta, false);
+
+    syncAfterDelay();
+    assertThat(listVersions(alpha, "bonus.xlsx")).isEmpty();
   }
 
   @Test
