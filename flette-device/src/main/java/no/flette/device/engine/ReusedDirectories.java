@@ -15,6 +15,7 @@ import no.flette.core.PathKeys;
 import no.flette.device.index.Entry;
 import no.flette.device.index.FolderIndex;
 import no.flette.device.index.LocalFile;
+import no.flette.device.index.MergedMoves;
 import no.flette.device.index.VacatedPaths;
 import no.flette.device.publish.Draft;
 import no.flette.device.reconcile.HeuristicDelay;
@@ -66,7 +67,7 @@ record ReusedDirectories(EngineState state, FolderIndex index) {
    */
   boolean tryClaimAncestors(String path, FileStat stat, long generation) {
     List<String> ancestors = listVersionlessAncestors(path);
-    if (ancestors.stream().noneMatch(ancestor -> isReused(ancestor, stat))) {
+    if (ancestors.stream().noneMatch(ancestor -> isReused(ancestor, path, stat))) {
       return true;
     }
     boolean isIdle = true;
@@ -148,8 +149,11 @@ record ReusedDirectories(EngineState state, FolderIndex index) {
     return isPending;
   }
 
-  /** Returns whether the author of {@code stat} saw the rename, or used another directory. */
-  private boolean isReused(String path, FileStat stat) {
+  /**
+   * Returns whether the author of {@code stat}, at {@code entryPath}, saw the rename of its
+   * ancestor {@code path}, or used another directory.
+   */
+  private boolean isReused(String path, String entryPath, FileStat stat) {
     VacatedPaths.Vacancy vacancy = index.getMoves().vacatedPaths().findVacancy(path);
     FileState moved = vacancy == null ? null : index.findFile(vacancy.directoryId());
     LocalFile row = index.getEntry(path).getMain();
@@ -167,10 +171,30 @@ record ReusedDirectories(EngineState state, FolderIndex index) {
         return true;
       }
     }
+    if (followsInstalledMove(
+        entryPath, stat, PathKeys.replacePrefix(entryPath, path, moved.getPath()))) {
+      return true;
+    }
     return TimeUnit.NANOSECONDS.toMillis(stat.getLastChangeNanos())
             > vacancy.mergeMillis() + MAX_CONCURRENT_MILLIS
         && (index.isLocalDirectory(moved.getPath())
             || !state.plans().needsTask(index.getEntry(moved.getPath())));
+  }
+
+  /**
+   * Returns whether the entry with {@code stat} took {@code path} after an install had moved the
+   * previous file to {@code targetPath}. A follow-up would put it in conflict with that file (P2).
+   */
+  private boolean followsInstalledMove(String path, FileStat stat, String targetPath) {
+    LocalFile row = index.getEntry(targetPath).getMain();
+    FileState previous = new MergedMoves(index).findShownFile(targetPath);
+    return row != null
+        && !row.isDirectory()
+        && previous != null
+        && previous.listLocations().stream()
+            .anyMatch(location -> FileState.getMove(location).sourcePath().equals(path))
+        && stat.changeNanos() != 0
+        && stat.changeNanos() >= row.snapshot().stat().changeNanos();
   }
 
   /**
