@@ -12,8 +12,10 @@ restart before the install of the edit forgot it.
 **Fix.** Older rules stay in force while a record that precedes the live ignore file is missing, and a record that is replaced on arrival is examined too.
 After a restore or a delete, the rules in force are also stored as lost, in rows that earlier releases read.
 
-**Cost.** Behind a backlog, a rule that was edited away ends only when the earlier segments are merged.
+A checkpoint has no replaced versions, so the older rules then stay until a search of the file's history has examined those.
 
-**Open.** A checkpoint has no replaced versions, so a device that learns of both changes from one still takes them for an edit.
+**Cost.** A rule that was edited away ends only when the earlier segments are merged or, after a checkpoint, when all but 9 servers have answered that search.
+
+**Open.** A device that was absent for longer than the retention finds no such history, and takes both changes for an edit.
 
 **Test.** `UncoveredFileScenarioTest#editAfterARestore*` and `#successiveEditsPublishInEveryOrder`.

@@ -54,7 +54,7 @@ final class FolderSync implements Closeable {
     Rebuild rebuildState = Rebuild.loadState(context.index(), context.environment().clock());
     this.context = context;
     this.scans = new ScanQueue(context);
-    this.uncoveredPaths = new UncoveredPaths(context, scans);
+    this.uncoveredPaths = new UncoveredPaths(context, scans, search);
     this.engine =
         new FolderEngine(context, scans, rebuildState, search, uploadSlots, downloadSlots);
     this.monitor = new ChangeMonitor(context, engine, scans);

@@ -116,7 +116,7 @@ final class LogReceiver implements FolderLog.Listener {
   }
 
   private void installCheckpoint(List<String> savedPaths) {
-    context.filterLoader().refreshRules();
+    context.filterLoader().observeCheckpoint();
     for (String path : savedPaths) {
       Lane lane = engine.hasSpareInteractiveCapacity() ? Lane.INTERACTIVE : Lane.BULK;
       engine.requestInstall(path, lane);

@@ -12,13 +12,19 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import no.flette.core.CommittedSegment;
+import no.flette.core.DotSet;
 import no.flette.core.PathKeys;
 import no.flette.device.filter.FilterLoader;
+import no.flette.device.filter.PathFilter;
+import no.flette.device.work.Backoff;
 import no.flette.device.work.BlockedPath;
 import no.flette.device.work.FolderContext;
 import no.flette.device.work.Generations;
 import no.flette.device.work.ScanQueue;
+import no.flette.grid.history.LogSearch;
 import no.flette.platform.Lane;
+import no.flette.platform.Scheduler;
 
 /** Finds the paths that ended ignore rules have uncovered, and forgets those that are deleted. */
 final class UncoveredPaths {
@@ -28,6 +34,11 @@ final class UncoveredPaths {
   /** A path is forgotten if two polls find it absent, which outlasts a save and a rename. */
   private static final Duration POLL_INTERVAL = Duration.ofSeconds(10);
 
+  private static final Duration SEARCH_RETRY_DELAY = Duration.ofSeconds(2);
+
+  /** After this many partial searches, sync waits no longer wait for the end of the old rules. */
+  private static final int MAX_AWAITED_RETRY_COUNT = 9;
+
   private static final int MAX_POLLED_PATH_COUNT = 1024;
   private static final List<Generations.Kind> DELAYED_KINDS =
       List.of(Generations.Kind.PUBLICATION, Generations.Kind.INSTALLATION);
@@ -35,10 +46,13 @@ final class UncoveredPaths {
   private final FolderContext context;
   private final FilterLoader loader;
   private final ScanQueue scans;
+  private final LogSearch search;
+  private boolean isSearching;
   private boolean isScanning;
   private boolean isPolling;
 
-  UncoveredPaths(FolderContext context, ScanQueue scans) {
+  UncoveredPaths(FolderContext context, ScanQueue scans, LogSearch search) {
+    this.search = search;
     this.context = context;
     this.loader = context.filterLoader();
     this.scans = scans;
@@ -51,6 +65,8 @@ final class UncoveredPaths {
 
   /** Only after {@code firstScan} does an absent path show that it was not renamed. */
   void startTracking(CompletableFuture<Void> firstScan) {
+    loader.setUnreadHistoryListener(this::startSearch);
+    startSearch();
     loader.setEndedRulesListener(this::startScan);
     startScan();
     isPolling = true;
@@ -67,6 +83,49 @@ final class UncoveredPaths {
           "nothing was discarded, because %d withheld path(s), such as '%s', were ignored before; ignore them again, move them or delete them first"
               .formatted(paths.size(), paths.getFirst()));
     }
+  }
+
+  /** Reads the versions of the ignore file that a checkpoint has skipped, which may be restores. */
+  private void startSearch() {
+    if (!isSearching && loader.beginSearch()) {
+      isSearching = true;
+      context.generations().addWork(Generations.Kind.INSTALLATION, Generations.OLDEST);
+      searchHistory(0);
+    }
+  }
+
+  /** {@code partialCount} earlier attempts have reached some servers, but not enough. */
+  private void searchHistory(int partialCount) {
+    LogSearch.Visitor visitor =
+        new LogSearch.Visitor() {
+          @Override
+          public boolean needsSegment(DotSet dots) {
+            return true;
+          }
+
+          @Override
+          public void onSegment(CommittedSegment committed) {
+            loader.observeHistory(committed.segment());
+          }
+        };
+    Scheduler scheduler = context.getScheduler();
+    scheduler.observeFuture(
+        search.searchSegments(PathFilter.IGNORE_FILE_PATH, visitor),
+        problems -> {
+          if (problems.isEmpty()) {
+            isSearching = false;
+            loader.endSearch();
+          } else {
+            scheduler.scheduleTask(
+                Backoff.getDelay(partialCount), () -> searchHistory(partialCount + 1));
+          }
+          if (problems.isEmpty()
+              ? partialCount <= MAX_AWAITED_RETRY_COUNT
+              : partialCount == MAX_AWAITED_RETRY_COUNT) {
+            context.generations().removeWork(Generations.Kind.INSTALLATION, Generations.OLDEST);
+          }
+        },
+        _ -> scheduler.scheduleTask(SEARCH_RETRY_DELAY, () -> searchHistory(partialCount)));
   }
 
   private void startScan() {

@@ -125,7 +125,7 @@ final class EndedRules {
     liveTimesNanos = modifiedTimesNanos;
   }
 
-  /** Sees a record of the ignore file that arrives after its successor, and so is never live. */
+  /** Sees a record of the ignore file that was replaced before this device merged it. */
   void observeReplacedRecord(LogRecord record) {
     long saveNanos = TimeUnit.MILLISECONDS.toNanos(record.timeMillis());
     if (sources.stream()
@@ -168,11 +168,7 @@ final class EndedRules {
    */
   boolean updateSources(List<Source> versions, boolean hasGap) {
     Stream<Source> undecided =
-        sources.stream()
-            .filter(source ->
-                hasGap
-                    && !hasLostVersion
-                    && liveTimesNanos.stream().anyMatch(time -> time > source.modifiedNanos()));
+        hasGap ? sources.stream().filter(this::isUndecided) : Stream.empty();
     List<Source> current =
         Stream.concat(versions.stream(), undecided)
             .map(source ->
@@ -204,6 +200,18 @@ final class EndedRules {
             .map(Map.Entry::getKey)
             .toList());
     return ended.size() > previousCount;
+  }
+
+  /** Returns whether a record between a source and the live versions could make it lost. */
+  boolean hasUndecidedSource() {
+    return sources.stream().anyMatch(this::isUndecided);
+  }
+
+  private boolean isUndecided(Source source) {
+    return !hasLostVersion
+        && !source.file().rules().isEmpty()
+        && !liveTimesNanos.contains(source.modifiedNanos())
+        && liveTimesNanos.stream().anyMatch(time -> time > source.modifiedNanos());
   }
 
   /** Returns false if no rule awaits a scan. */

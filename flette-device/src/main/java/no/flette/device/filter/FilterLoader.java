@@ -10,9 +10,11 @@ import java.util.NavigableSet;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import no.flette.core.Dot;
 import no.flette.core.DotSet;
 import no.flette.core.FileState;
 import no.flette.core.Item;
@@ -41,6 +43,13 @@ import org.jspecify.annotations.Nullable;
 public final class FilterLoader {
   private static final Duration POLL_INTERVAL = Duration.ofSeconds(5);
 
+  /** Whether this device has seen each record between the rules in force and the live versions. */
+  private enum HistoryState {
+    UNREAD,
+    SEARCHING,
+    READ
+  }
+
   private final Scheduler scheduler;
   private final FileSystem fileSystem;
   private final FolderIndex index;
@@ -58,6 +67,11 @@ public final class FilterLoader {
 
   private Consumer<Boolean> onChange = _ -> {};
   private Runnable onRulesEnded = () -> {};
+  private Runnable onUnreadHistory = () -> {};
+
+  /** The previous run may have ended before its search. */
+  private HistoryState historyState = HistoryState.UNREAD;
+
   private Entry loadedEntry = Entry.ofEmpty(IGNORE_FILE_PATH);
 
   /** The file on disk and, while that is invalid, its last valid content. */
@@ -161,21 +175,60 @@ public final class FilterLoader {
 
   /** Call before the merge of {@code segment}, which may precede the live ignore file. */
   public void observeSegment(Segment segment) {
-    if (!loadedEntry.hasGap()) {
-      return;
+    if (loadedEntry.hasGap()) {
+      DotSet missingDots =
+          loadedEntry
+              .state()
+              .pending()
+              .computeUnion(loadedEntry.placement().departed())
+              .computeDifference(index.getKnowledge());
+      observeReplacedRecords(segment, missingDots::containsDot);
     }
-    DotSet missingDots =
-        loadedEntry
-            .state()
-            .pending()
-            .computeUnion(loadedEntry.placement().departed())
-            .computeDifference(index.getKnowledge());
+  }
+
+  /** Call after the merge of a checkpoint, which omits the replaced versions of the ignore file. */
+  public void observeCheckpoint() {
+    historyState = HistoryState.UNREAD;
+    reloadRules();
+  }
+
+  /** {@code listener} runs while older rules wait for the search of {@link #beginSearch}. */
+  public void setUnreadHistoryListener(Runnable listener) {
+    onUnreadHistory = listener;
+  }
+
+  /** Returns whether the ignore file's history must be read, and if so takes that as begun. */
+  public boolean beginSearch() {
+    if (historyState != HistoryState.UNREAD) {
+      return false;
+    }
+    historyState = HistoryState.SEARCHING;
+    return true;
+  }
+
+  /** Reports a segment that the search has found. */
+  public void observeHistory(Segment segment) {
+    observeReplacedRecords(
+        segment,
+        dot ->
+            index.getKnowledge().containsDot(dot)
+                && loadedEntry.getLive().stream().noneMatch(version -> version.dot().equals(dot)));
+  }
+
+  /** Ends a complete search. If another checkpoint has overtaken it, it is needed again. */
+  public void endSearch() {
+    if (historyState == HistoryState.SEARCHING) {
+      historyState = HistoryState.READ;
+    }
+    reloadRules();
+  }
+
+  private void observeReplacedRecords(Segment segment, Predicate<Dot> isReplaced) {
     for (int position = 0; position < segment.records().size(); position++) {
       LogRecord record = segment.records().get(position);
       String replacedPath =
           record.item() instanceof Item.Location move ? move.sourcePath() : record.getWrittenPath();
-      if (replacedPath.equals(IGNORE_FILE_PATH)
-          && missingDots.containsDot(segment.getDot(position))) {
+      if (replacedPath.equals(IGNORE_FILE_PATH) && isReplaced.test(segment.getDot(position))) {
         endedRules.observeReplacedRecord(record);
       }
     }
@@ -311,10 +364,17 @@ public final class FilterLoader {
             .map(FilterLoader::getModifiedNanos)
             .collect(Collectors.toSet()),
         loadedEntry.isConflict());
+    if (!endedRules.hasUndecidedSource()) {
+      historyState = HistoryState.READ;
+    } else if (historyState == HistoryState.UNREAD) {
+      onUnreadHistory.run();
+    }
+    boolean hasGap =
+        loadedEntry.hasGap() || index.isMergingCheckpoint() || historyState != HistoryState.READ;
     // No rule has ended while a version is unknown or unreadable.
     if (!isAwaitingRules
         && files.stream().noneMatch(file -> file.problem() != null && file.rules().isEmpty())) {
-      if (endedRules.updateSources(sources, loadedEntry.hasGap())) {
+      if (endedRules.updateSources(sources, hasGap)) {
         onRulesEnded.run();
       }
       if (sources.size() == diskFiles.size()

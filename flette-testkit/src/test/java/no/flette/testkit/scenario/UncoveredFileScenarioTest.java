@@ -12,11 +12,13 @@ import no.flette.simulation.DelayRange;
 import no.flette.simulation.FileSystemProfile;
 import no.flette.simulation.OperationHook;
 import no.flette.simulation.OperationHook.Operation;
+import no.flette.testkit.ExpectedFailure;
 import no.flette.testkit.simulator.SimulatedCluster;
 import no.flette.testkit.simulator.SimulatedDevice;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Ignored files whose rule ends without an edit that removes it. */
@@ -249,6 +251,57 @@ class UncoveredFileScenarioTest extends BaseHistoryScenarioTest {
     beta.restartProcess();
 
     assertWithheld(DIRECTORY);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"restore, false", "restore, true", "delete, false", "edit, false", "edit, true"})
+  void editAfterARestoreReleasesNothingThroughACheckpoint(String change, boolean isRestarted)
+      throws IOException {
+    beta.getNode().crashNode();
+    switch (change) {
+      case "restore" -> restorePath(alpha, "", timeBeforeRule);
+      case "delete" -> alpha.getDisk().deleteFile(IGNORE_FILE);
+      default -> alpha.writeText(IGNORE_FILE, "*.bak\n");
+    }
+    runFor(5);
+    alpha.writeText(IGNORE_FILE, "*.bak\n*.cache\n");
+    for (int index = 0; index < 400; index++) {
+      alpha.writeText("Import/" + index, "text");
+    }
+    runFor(200);
+    if (isRestarted) {
+      crashBefore(beta, Operation.REPLACE, IGNORE_FILE::equals);
+      beta.startProcess();
+      runFor(10);
+    }
+
+    beta.startProcess();
+
+    if (change.equals("edit")) {
+      beta.awaitSynced();
+      beta.awaitAcknowledged();
+      alpha.awaitSynced();
+      assertThat(alpha.readAllTexts()).containsEntry(PATH, SECRET);
+    } else {
+      assertWithheld(DIRECTORY);
+    }
+  }
+
+  @Test
+  @ExpectedFailure(messagePart = "published texts")
+  void editAfterARestoreReleasesNothingAfterTheRetention() throws IOException {
+    startCluster(
+        new SimulatedCluster(1, SERVER_COUNT, 3, Duration.ofSeconds(8)), FileSystemProfile.LINUX);
+    createIgnoredFile();
+    beta.getNode().crashNode();
+    deleteIgnoreFile(alpha);
+    writeAndSync(alpha, IGNORE_FILE, "*.cache\n");
+    runFor(120);
+
+    beta.startProcess();
+
+    syncAfterDelay();
+    assertThat(alpha.readAllTexts()).as("published texts").doesNotContainValue(SECRET);
   }
 
   @Test
