@@ -19,7 +19,7 @@ records them again: `LateDirectoryRenameScenarioTest.renameIsNotReversedByTheNew
 **Rejected.** Publishing the move at once would also publish later edits under a name that the invalid line was meant to cover. Leaving the
 new name unindexed would spool none of its saves.
 
-**Cost.** None. Without inode numbers, a restart before the correction still gives the old result. A directory with no local
-file is deleted before the correction, so its excluded files stay at the old name.
+**Cost.** None. Without inode numbers, a restart before the correction still gives the old result.
+A directory with no local file needed [another fix](empty-directory-renamed-under-invalid-rules.md).
 
 **Test.** `InvalidRuleRenameScenarioTest`. The oracle's exemption is gone.

@@ -14,6 +14,7 @@ import no.flette.core.Item;
 import no.flette.core.PathKeys;
 import no.flette.device.filter.PathFilter;
 import no.flette.device.index.Counter;
+import no.flette.device.index.DirectoryInodes;
 import no.flette.device.index.Entry;
 import no.flette.device.index.FolderIndex;
 import no.flette.device.index.LocalFile;
@@ -440,11 +441,35 @@ record PublishView(EngineState state, PathTask task, Entry entry) implements Pub
         return new Partner(target.path, false, target.isExempt);
       }
     }
+    PathTask postponed = findPostponedTarget();
+    if (postponed != null) {
+      return new Partner(postponed.path, false, postponed.isExempt);
+    }
     String recoveredPath = state.renameCandidates().findRecoveredTarget(task.path);
     PathTask recovered = recoveredPath == null ? null : state.table().findTask(recoveredPath);
     return recoveredPath == null || (recovered != null && awaitsDelete(recovered, task.path))
         ? null
         : new Partner(recoveredPath, false, recovered != null && recovered.isExempt);
+  }
+
+  /** Returns the new name of this directory, if invalid ignore rules postpone its rename. */
+  private @Nullable PathTask findPostponedTarget() {
+    if (!entry.isLocalDirectory() || findIgnoreFileProblem().isEmpty()) {
+      return null;
+    }
+    DirectoryInodes inodes = state.context().index().getMoves().inodes();
+    return state
+        .table()
+        .streamTasks()
+        .filter(target -> {
+          FileStat stat = target.change == null ? null : target.change.directoryStat;
+          DirectoryInodes.Directory known =
+              stat == null || target.equals(task) ? null : inodes.findDirectory(stat.inode());
+          return stat != null && known != null && known.isAt(task.path, stat);
+        })
+        .filter(target -> !awaitsDelete(target, task.path))
+        .findFirst()
+        .orElse(null);
   }
 
   @Override

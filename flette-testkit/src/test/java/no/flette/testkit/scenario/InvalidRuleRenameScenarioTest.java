@@ -6,10 +6,10 @@ import java.io.IOException;
 import java.util.List;
 import java.util.Map;
 import no.flette.simulation.FileSystemProfile;
-import no.flette.testkit.ExpectedFailure;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Renames on a device whose ignore file is invalid. */
 class InvalidRuleRenameScenarioTest extends BaseSpoolScenarioTest {
@@ -81,18 +81,36 @@ class InvalidRuleRenameScenarioTest extends BaseSpoolScenarioTest {
     assertThat(readHistoryTexts("")).doesNotContainAnyElementsOf(SAVES);
   }
 
-  @Test
-  @ExpectedFailure(messagePart = "path of the excluded file")
-  void directoryWithOnlyExcludedFilesMoves() throws IOException {
+  @ParameterizedTest
+  @EnumSource
+  void directoryWithOnlyExcludedFilesMoves(Restart restart) throws IOException {
     writeAndSync(alpha, "Draft/Scans/site", "site");
     restartWithSelection(beta, List.of(), List.of("Draft/Scans"));
     syncAfterDelay();
     renameUnderInvalidRules();
-    correctRules(Restart.NEVER);
+    correctRules(restart);
 
     assertThat(findPath(alpha, "site"))
         .as("path of the excluded file")
         .isEqualTo("Final/Scans/site");
+    assertThat(beta.readAllTexts()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void emptyDirectoryIsDeletedIfItsNewNameIsIgnoredOrGone(boolean isIgnored) throws IOException {
+    alpha.getDisk().createDirectory("Draft");
+    cluster.awaitSynced();
+    renameUnderInvalidRules();
+
+    if (isIgnored) {
+      beta.writeText(".fletteignore", "Final/\n");
+    } else {
+      beta.getDisk().deleteRecursively("Final");
+    }
+
+    runFor(30);
+    assertThat(alpha.listEntries()).containsOnlyKeys(".fletteignore");
   }
 
   private void renameUnderInvalidRules() throws IOException {
