@@ -1,13 +1,20 @@
-# Open: successive saves outside the selection conflict with each other
+# Successive saves outside the selection conflicted with each other
 
 **Found by.** An independent tester (a model), on real processes.
 
-**Symptom.** One user saves a Photoshop document, or AutoCAD its backup, several times in an excluded directory. Every save becomes a version of one conflict. Nothing is lost.
+**Symptom.** One user saved a Photoshop document, or AutoCAD its backup, several times in an excluded directory. Every save became a version of one conflict. Nothing was lost.
 
-**Cause.** The file and its row are removed 3 s after each acknowledgement, so the next save has no base.
+**Cause.** The file and its row were removed 3 s after each acknowledgement, so the next save had no base.
+
+**Fix.** A save of one of the `lockless_types` stays for 8 hours, unless it is part of an import. A file whose name differs only in the extension from such a
+document, or from one with a lock file, stays as long as that document.
 
 **Rejected.** Taking the device's own live version as the base. A scanner that finds its file name free again would then replace its earlier scan with no conflict.
 
-**Not attempted.** Postponing the removal while the directory has a lock file, or for some hours after the save of a lockless type. That keeps the base and loses nothing, but frees the space later.
+**Wrong guess.** The task's lane did not identify an import, because it is raised later. The lane of the seal does.
 
-**Test.** `excluded_save_conflicts_with_predecessor.py`, an expected failure.
+**Cost.** The space of those files is freed later, and `flette status` lists them meanwhile.
+
+**Open.** A file of another type that is closed between its saves still conflicts, and so does a lockless document after a restart or a pause of over 8 hours.
+
+**Test.** `ExcludedSaveScenarioTest`, whose case of another type is an expected failure, and `excluded_save_conflicts_with_predecessor.py`.

@@ -7,6 +7,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
+import no.flette.core.IgnoreRules;
 import no.flette.core.PathKeys;
 import no.flette.device.filter.PathFilter;
 import no.flette.device.index.Entry;
@@ -97,6 +98,52 @@ final class InstallView implements InstallFacts {
   @Override
   public boolean isEviction() {
     return state.context().filter().canEvict(owner);
+  }
+
+  @Override
+  public boolean isBackupOfOpenDocument() {
+    String directory = PathKeys.getParent(task.path);
+    String name = PathKeys.getName(task.path);
+    int stemLength = name.lastIndexOf('.');
+    if (stemLength <= 0
+        || entry.getMain() == null
+        || entry.isLocalDirectory()
+        || state.context().locklessTypes().matchesPath(name)) {
+      return false;
+    }
+    String stemPath = PathKeys.joinPath(directory, name.substring(0, stemLength));
+    return state.context().locklessTypes().extensions().stream()
+            .anyMatch(extension -> isOwnLocklessSave(table.findTask(stemPath + extension)))
+        || state.context().lockNames().listKnownNames(directory).stream()
+            .filter(lockName -> lockName.regionMatches(true, 0, name, 0, stemLength + 1))
+            .filter(lockName -> !IgnoreRules.isLockFor(lockName, name))
+            .anyMatch(lockName -> hasDocument(directory, lockName));
+  }
+
+  /** The document of a stale lock file is evicted, and then holds no backup. */
+  private boolean hasDocument(String directory, String lockName) {
+    return index.listChildren(directory).stream()
+        .anyMatch(child ->
+            child.getMain() != null
+                && IgnoreRules.isLockFor(lockName, PathKeys.getName(child.path())));
+  }
+
+  @Override
+  public boolean isOwnLocklessSave() {
+    return isOwnLocklessSave(task);
+  }
+
+  private boolean isOwnLocklessSave(@Nullable PathTask document) {
+    if (document == null
+        || document.sealedLane != Lane.INTERACTIVE
+        || !state.context().locklessTypes().matchesPath(document.path)) {
+      return false;
+    }
+    LocalFile main = index.getEntry(document.path).getMain();
+    return main != null
+        && main.version() != null
+        && main.version().isEdit()
+        && main.version().author().equals(state.context().deviceName());
   }
 
   @Override

@@ -59,6 +59,9 @@ final class PathTask {
   /** When the last local change ended. */
   @Nullable Long changeEndNanos;
 
+  /** The lane of the last change that this task has sealed. An install can raise {@link #lane}. */
+  @Nullable Lane sealedLane;
+
   /** The generation of a scan result that arrived during a step, and must be repeated. */
   long rescanGeneration = Generations.NONE;
 

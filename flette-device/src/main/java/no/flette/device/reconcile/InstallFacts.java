@@ -90,6 +90,12 @@ public interface InstallFacts {
   /** Returns whether the operation removes a file only because it is outside the selection. */
   boolean isEviction();
 
+  /** Returns whether the file is named like the backup of a document that may be open. */
+  boolean isBackupOfOpenDocument();
+
+  /** Returns whether the file is this device's save, and no import, of a lockless type. */
+  boolean isOwnLocklessSave();
+
   /** Returns the time since the path last had a local change, if it had one recently. */
   Optional<Duration> findTimeSinceChange();
 

@@ -33,6 +33,18 @@ final class InstallRules {
   private static final String WITHHELD_REASON =
       "the file is older than the folder's history, and may have been deleted or replaced; publish or discard it with 'flette folder withheld'";
 
+  private static final Duration BACKUP_POLL_INTERVAL = Duration.ofSeconds(5);
+
+  private static final String BACKUP_REASON =
+      "the file is outside the selection, and stays as long as the document with its name";
+
+  /** Nothing shows when the editor of a lockless type closes its document. */
+  private static final Duration LOCKLESS_EVICTION_DELAY = Duration.ofHours(8);
+
+  private static final String LOCKLESS_REASON =
+      "the file is outside the selection, and stays for %d hours after its last save, because it may still be open"
+          .formatted(LOCKLESS_EVICTION_DELAY.toHours());
+
   private InstallRules() {}
 
   static Step decideStep(InstallFacts facts) {
@@ -139,11 +151,21 @@ final class InstallRules {
     if (facts.getLocalState() instanceof LocalState.Committed) {
       return new Step.Wait(WaitCondition.ACKNOWLEDGEMENT);
     }
+    // Without the row, the application's next save would conflict with its previous one (P2).
+    if (facts.isBackupOfOpenDocument()) {
+      return new Step.Wait(WaitCondition.CLOSED_FILE, BACKUP_POLL_INTERVAL)
+          .withBlockage(facts.getPath(), BACKUP_REASON, BlockedPath.Kind.NOTICE);
+    }
+    boolean isLockless = facts.isOwnLocklessSave();
     return facts
         .findTimeSinceChange()
-        .map(EVICTION_DELAY::minus)
+        .map((isLockless ? LOCKLESS_EVICTION_DELAY : EVICTION_DELAY)::minus)
         .filter(Duration::isPositive)
-        .map(delay -> new Step.Wait(WaitCondition.SETTLING, delay))
+        .map(delay ->
+            isLockless
+                ? new Step.Wait(WaitCondition.CLOSED_FILE, delay)
+                    .withBlockage(facts.getPath(), LOCKLESS_REASON, BlockedPath.Kind.NOTICE)
+                : new Step.Wait(WaitCondition.SETTLING, delay))
         .orElse(null);
   }
 

@@ -358,6 +358,16 @@ final class FakeFacts implements PublishFacts, InstallFacts {
   }
 
   @Override
+  public boolean isBackupOfOpenDocument() {
+    return false;
+  }
+
+  @Override
+  public boolean isOwnLocklessSave() {
+    return false;
+  }
+
+  @Override
   public boolean isEviction() {
     return verdict == PathFilter.Verdict.UNSELECTED;
   }
