@@ -48,6 +48,11 @@ public record LogRecord(
         isCollection);
   }
 
+  public LogRecord withRank(long newRank) {
+    return new LogRecord(
+        path, item, timeMillis, newRank, survivors, extraContext, lineage, colocated, isCollection);
+  }
+
   /** Returns this delete of a conflict copy, marked as a choice of the version {@code kept}. */
   public LogRecord markChoiceOf(Version kept) {
     KeptSave save = new KeptSave(kept.getSaveAuthor(), kept.getSaveMillis(), null, false);

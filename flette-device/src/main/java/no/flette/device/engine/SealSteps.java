@@ -38,6 +38,7 @@ final class SealSteps {
   private final FolderContext context;
   private final FolderIndex index;
   private final PathTable table;
+  private final PermissionSubstitutes permissions;
   private final LaneQueue interactive = new LaneQueue(Lane.INTERACTIVE, Duration.ZERO);
   private final LaneQueue bulk = new LaneQueue(Lane.BULK, BULK_LINGER);
 
@@ -46,9 +47,17 @@ final class SealSteps {
     this.context = state.context();
     this.index = context.index();
     this.table = state.table();
+    this.permissions = new PermissionSubstitutes(state, new VersionPublisher(state, this));
+  }
+
+  PermissionSubstitutes getPermissionSubstitutes() {
+    return permissions;
   }
 
   void addChange(PathTask task) {
+    if (permissions.tryDeferSeal(task)) {
+      return;
+    }
     List<Draft> unit = new ArrayList<>(2);
     for (PathTask member : state.getRenamePairs().takePair(task)) {
       new CopyOwners(state).replaceChangedCopy(member);
@@ -82,7 +91,15 @@ final class SealSteps {
     }
   }
 
-  private CompletableFuture<Void> sealSegment(Lane lane, List<Draft> drafts) {
+  private CompletableFuture<Void> sealSegment(Lane lane, List<Draft> queued) {
+    List<Draft> drafts = new ArrayList<>(queued.size());
+    for (Draft draft : queued) {
+      if (permissions.hasUnrestrictedSuccessor(getTask(draft))) {
+        table.finishStep(getTask(draft)); // The successor was merged after addChange.
+      } else {
+        drafts.add(draft);
+      }
+    }
     Sealer sealer = new Sealer(index, drafts, context.environment().clock().getWallMillis());
     if (sealer.getRecords().size() > Segment.MAX_RECORD_COUNT && drafts.size() > 1) {
       return sealHalves(lane, drafts);
@@ -202,6 +219,7 @@ final class SealSteps {
         spooled != null && spooled.displacedBase() == null && file != null
             ? inheritPresence(file, index.getEntry(task.path).local())
             : file);
+    task.sealedLane = task.lane;
     state.restoreDetector().observeEdit(task.path);
     state.endChange(task);
 

@@ -279,7 +279,11 @@ final class StepRunner {
             new Step.Wait(
                 WaitCondition.CHILD_CHANGES, Backoff.getDelay(task.getChange().failureCount++)));
       }
-      case Step.UpdateRow(LocalFile file) -> publications.updateRow(task, file);
+      case Step.UpdateRow(LocalFile file) -> {
+        if (!seals.getPermissionSubstitutes().tryDeferRowUpdate(task)) {
+          publications.updateRow(task, file);
+        }
+      }
       case Step.MarkRemoved _ -> {
         publications.markRemoved(task);
         // The deletes below a directory rely on its mark, which a stale scan may have caused.

@@ -167,8 +167,7 @@ final class EndedRules {
    *     or a delete, so the older sources stay in force until it arrives.
    */
   boolean updateSources(List<Source> versions, boolean hasGap) {
-    Stream<Source> undecided =
-        hasGap ? sources.stream().filter(this::isUndecided) : Stream.empty();
+    Stream<Source> undecided = hasGap ? sources.stream().filter(this::isUndecided) : Stream.empty();
     List<Source> current =
         Stream.concat(versions.stream(), undecided)
             .map(source ->

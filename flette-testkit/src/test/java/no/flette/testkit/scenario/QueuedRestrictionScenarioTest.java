@@ -1,0 +1,180 @@
+package no.flette.testkit.scenario;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import no.flette.core.Permissions;
+import no.flette.testkit.simulator.SimulatedDevice;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A {@code chmod 600} of a replaced version or of a conflict copy reaches every device. */
+class QueuedRestrictionScenarioTest extends BaseSpoolScenarioTest {
+  private static final String PATH = "Payroll/salaries.txt";
+  private static final Permissions OWNER_ONLY = Permissions.of(Permissions.OWNER_ONLY);
+
+  @ParameterizedTest
+  @EnumSource
+  void chmodRestrictsAConcurrentEdit(Schedule schedule) throws IOException {
+    writeAndSync(alpha, PATH, "first");
+    disconnectDevices(schedule);
+    alpha.getDisk().setPermissions(PATH, OWNER_ONLY);
+    saveTexts(beta, PATH, SAVES);
+    reconnectDevices(schedule);
+
+    assertEverywhere(Map.of(PATH, SAVES.getLast()));
+    assertOwnerOnlyTexts(SAVES.getLast());
+
+    beta.getDisk().setPermissions(PATH, Permissions.DEFAULT);
+    assertOwnerOnlyTexts();
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "Payroll, Staff, Staff/salaries.txt, true",
+    "Payroll/salaries.txt, Payroll/2027.txt, Payroll/2027.txt, true",
+    "Payroll/salaries.txt, Payroll/salaries.csv, Payroll/salaries.csv, false"
+  })
+  void queuedChmodFollowsARename(String source, String target, String path, boolean isEdited)
+      throws IOException {
+    writeAndSync(alpha, PATH, "first");
+    disconnectDevices(Schedule.ALPHA_OFFLINE);
+    alpha.getDisk().setPermissions(PATH, OWNER_ONLY);
+    beta.getDisk().renamePath(source, target);
+    runFor(SETTLE_SECONDS);
+    saveTexts(beta, path, isEdited ? List.of("second") : List.of());
+    reconnectDevices(Schedule.ALPHA_OFFLINE);
+
+    assertEverywhere(Map.of(path, isEdited ? "second" : "first"));
+    assertOwnerOnlyTexts(isEdited ? "second" : "first");
+  }
+
+  @Test
+  void queuedChmodRestrictsConflictingEditsAndKeepsTheirNames() throws IOException {
+    writeAndSync(alpha, PATH, "first");
+    disconnectDevices(Schedule.BETA_RETURNS_FIRST);
+    alpha.getDisk().setPermissions(PATH, OWNER_ONLY);
+    saveTexts(beta, PATH, List.of("from beta"));
+    saveTexts(gamma, PATH, List.of("from gamma"));
+    reconnectDevices(Schedule.BETA_RETURNS_FIRST);
+
+    assertConflictEverywhere(PATH, "from beta", "from gamma");
+    assertOwnerOnlyTexts("from beta", "from gamma");
+    assertThat(beta.readText(PATH)).isEqualTo("from beta");
+    assertThat(gamma.readText(PATH)).isEqualTo("from gamma");
+  }
+
+  @Test
+  void acknowledgementIncludesTheRestrictionOfAnEdit() throws IOException {
+    writeAndSync(alpha, PATH, "first");
+    runFor(SETTLE_SECONDS);
+    alpha.getNode().crashNode();
+    alpha.getDisk().setPermissions(PATH, OWNER_ONLY);
+    saveTexts(beta, PATH, List.of("second"));
+
+    alpha.startProcess();
+    alpha.awaitAcknowledged();
+    alpha.getNode().crashNode();
+
+    gamma.awaitSynced();
+    assertThat(gamma.listEntries().get(PATH).permissions()).isEqualTo(OWNER_ONLY);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0, false", "0, true", "1, false", "2, false", "2, true"})
+  void chmodOfAConflictCopyAppliesToItsVersion(int deviceIndex, boolean isOffline)
+      throws IOException {
+    createConflict(PATH);
+    runFor(SETTLE_SECONDS);
+    Map<SimulatedDevice, String> mainTexts = readMainTexts();
+    SimulatedDevice device = cluster.getDevice(deviceIndex);
+    String copyText = device.readText(PATH).equals("from alpha") ? "from beta" : "from alpha";
+
+    setPaused(device, isOffline);
+    device.getDisk().setPermissions(findPath(device, copyText), OWNER_ONLY);
+    if (isOffline) {
+      runFor(SETTLE_SECONDS);
+      device.restartProcess();
+      setPaused(device, false);
+    }
+
+    assertOwnerOnlyTexts(copyText);
+    assertConflictEverywhere(PATH, "from alpha", "from beta");
+    assertThat(readMainTexts()).isEqualTo(mainTexts);
+
+    device.getDisk().setPermissions(findPath(device, copyText), Permissions.DEFAULT);
+
+    assertOwnerOnlyTexts();
+    assertConflictEverywhere(PATH, "from alpha", "from beta");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"from alpha", "from beta"})
+  void offlineResolutionFollowsTheChmodOfACopy(String keptText) throws IOException {
+    createConflict(PATH);
+    disconnectDevices(Schedule.ALPHA_OFFLINE);
+    alpha.getDisk().setPermissions(findPath(alpha, "from beta"), OWNER_ONLY);
+    runFor(SETTLE_SECONDS);
+
+    resolveConflict(alpha, PATH, findPath(alpha, keptText));
+    reconnectDevices(Schedule.ALPHA_OFFLINE);
+
+    assertEverywhere(Map.of(PATH, keptText));
+    assertOwnerOnlyTexts(keptText.equals("from beta") ? new String[] {keptText} : new String[0]);
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void chmodOfACopyRestrictsAConcurrentEditOfItsVersion(Schedule schedule) throws IOException {
+    createConflict(PATH);
+    disconnectDevices(schedule);
+    alpha.getDisk().setPermissions(findPath(alpha, "from beta"), OWNER_ONLY);
+    saveTexts(beta, PATH, List.of("edited"));
+    reconnectDevices(schedule);
+
+    assertConflictEverywhere(PATH, "from alpha", "edited");
+    assertOwnerOnlyTexts("edited");
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void chmodOfACopyYieldsToItsConcurrentDelete(Schedule schedule) throws IOException {
+    createConflict(PATH);
+    disconnectDevices(schedule);
+    alpha.getDisk().setPermissions(findPath(alpha, "from beta"), OWNER_ONLY);
+    beta.getDisk().deleteFile(PATH);
+    runFor(SETTLE_SECONDS);
+    reconnectDevices(schedule);
+
+    assertEverywhere(Map.of(PATH, "from alpha"));
+    assertOwnerOnlyTexts();
+  }
+
+  private Map<SimulatedDevice, String> readMainTexts() throws IOException {
+    Map<SimulatedDevice, String> texts = new HashMap<>();
+    for (SimulatedDevice device : cluster.getDevices()) {
+      texts.put(device, device.readText(PATH));
+    }
+    return texts;
+  }
+
+  /** Asserts that, once synced, only the files with these contents are owner-only. */
+  private void assertOwnerOnlyTexts(String... texts) throws IOException {
+    syncAfterDelay();
+    for (SimulatedDevice device : cluster.getDevices()) {
+      assertThat(
+              device.readAllTexts().entrySet().stream()
+                  .filter(
+                      file -> device.listEntries().get(file.getKey()).permissions().isOwnerOnly())
+                  .map(Map.Entry::getValue))
+          .as("owner-only files on %s", device)
+          .containsExactlyInAnyOrder(texts);
+    }
+  }
+}
