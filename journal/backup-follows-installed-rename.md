@@ -13,6 +13,8 @@ if its name was free only because the install had moved the previous file.
 
 **Fix.** An entry that is newer than the installed move of the previous file at its path stays, as it does after 1 s.
 
+**Attempts.** Comparing only the two files' change times also kept an offline re-creation at the old path, which `LostQueueScenarioTest` showed. The entry must be newer than the merge too.
+
 **Cost.** `Draft` returns with that file.
 
 **Test.** `RetainedDirectoryScenarioTest`, and the script.

@@ -171,12 +171,13 @@ record ReusedDirectories(EngineState state, FolderIndex index) {
         return true;
       }
     }
-    if (followsInstalledMove(
-        entryPath, stat, PathKeys.replacePrefix(entryPath, path, moved.getPath()))) {
+    long changeMillis = TimeUnit.NANOSECONDS.toMillis(stat.getLastChangeNanos());
+    if (changeMillis >= vacancy.mergeMillis()
+        && followsInstalledMove(
+            entryPath, stat, PathKeys.replacePrefix(entryPath, path, moved.getPath()))) {
       return true;
     }
-    return TimeUnit.NANOSECONDS.toMillis(stat.getLastChangeNanos())
-            > vacancy.mergeMillis() + MAX_CONCURRENT_MILLIS
+    return changeMillis > vacancy.mergeMillis() + MAX_CONCURRENT_MILLIS
         && (index.isLocalDirectory(moved.getPath())
             || !state.plans().needsTask(index.getEntry(moved.getPath())));
   }
