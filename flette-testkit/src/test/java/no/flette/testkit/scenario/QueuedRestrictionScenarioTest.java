@@ -3,10 +3,13 @@ package no.flette.testkit.scenario;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import no.flette.core.Permissions;
+import no.flette.simulation.FileSystemProfile;
+import no.flette.simulation.OperationHook;
 import no.flette.testkit.simulator.SimulatedDevice;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -154,6 +157,96 @@ class QueuedRestrictionScenarioTest extends BaseSpoolScenarioTest {
 
     assertEverywhere(Map.of(PATH, "from alpha"));
     assertOwnerOnlyTexts();
+  }
+
+  @Test
+  void umaskOfACopySpreadsNowhere() throws IOException {
+    gamma.getDisk().restrictUmask();
+    createConflict(PATH);
+    gamma.restartProcess();
+    syncAfterDelay();
+    gamma.getNode().wipeStores();
+    gamma.startProcess();
+    syncAfterDelay();
+
+    assertThat(alpha.listEntries().values()).noneMatch(stat -> stat.permissions().isOwnerOnly());
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void chmodOfAWholeConflictFollowsTheRenameOfItsDirectory(boolean isOffline) throws IOException {
+    createConflict(PATH);
+    runFor(SETTLE_SECONDS);
+    setPaused(alpha, isOffline);
+    alpha.getDisk().setPermissions(findPath(alpha, "from beta"), OWNER_ONLY);
+    alpha.getDisk().setPermissions(PATH, OWNER_ONLY);
+    runFor(isOffline ? SETTLE_SECONDS : 0);
+    alpha.getDisk().renamePath("Payroll", "Staff");
+    runFor(SETTLE_SECONDS);
+    setPaused(alpha, false);
+
+    assertOwnerOnlyTexts("from alpha", "from beta");
+    assertConflictEverywhere("Staff/salaries.txt", "from alpha", "from beta");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"delete, false", "delete, true", "rename, false", "rename, true"})
+  void copyIsRemovedAfterItsChmod(String action, boolean isOffline) throws IOException {
+    for (int delayMillis : isOffline ? List.of(5000) : List.of(0, 1, 2, 4, 8, 16, 32, 64)) {
+      startCluster(1, SERVER_COUNT, FileSystemProfile.LINUX);
+      createConflict(PATH);
+      runFor(SETTLE_SECONDS);
+      setPaused(alpha, isOffline);
+      alpha.getDisk().setPermissions(findPath(alpha, "from beta"), OWNER_ONLY);
+      cluster.getWorld().runFor(Duration.ofMillis(delayMillis));
+      if (action.equals("delete")) {
+        alpha.getDisk().deleteFile(findPath(alpha, "from beta"));
+      } else {
+        alpha.getDisk().renamePath(findPath(alpha, "from beta"), "other.txt");
+      }
+      runFor(SETTLE_SECONDS);
+      setPaused(alpha, false);
+      syncAfterDelay();
+
+      assertEverywhere(
+          action.equals("delete")
+              ? Map.of(PATH, "from alpha")
+              : Map.of(PATH, "from alpha", "other.txt", "from beta"));
+    }
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void chmodOfACopyYieldsToAConcurrentResolution(Schedule schedule) throws IOException {
+    createConflict(PATH);
+    disconnectDevices(schedule);
+    beta.getDisk().setPermissions(findPath(beta, "from alpha"), OWNER_ONLY);
+    resolveConflict(alpha, PATH, findPath(alpha, "from beta"));
+    runFor(SETTLE_SECONDS);
+    reconnectDevices(schedule);
+
+    assertEverywhere(Map.of(PATH, "from beta"));
+  }
+
+  @Test
+  void queuedChmodSurvivesAPowerLossAtEachStep() throws IOException {
+    for (int step = 1; step <= 25; step++) {
+      startCluster(step, SERVER_COUNT, FileSystemProfile.LINUX);
+      writeAndSync(alpha, PATH, "first");
+      disconnectDevices(Schedule.ALPHA_OFFLINE);
+      alpha.getDisk().setPermissions(PATH, OWNER_ONLY);
+      alpha.getDisk().syncPaths(List.of(PATH));
+      saveTexts(beta, PATH, List.of("second"));
+      setPaused(alpha, false);
+      losePowerAtStep(alpha, step);
+      runFor(SETTLE_SECONDS);
+      alpha.getNode().setOperationHook(OperationHook.NONE);
+      cluster.startAll();
+      setPaused(alpha, false);
+
+      assertOwnerOnlyTexts("second");
+      assertEverywhere(Map.of(PATH, "second"));
+    }
   }
 
   private Map<SimulatedDevice, String> readMainTexts() throws IOException {

@@ -140,6 +140,18 @@ class RenamedAccessScenarioTest extends BaseScenarioTest {
     assertThat(isOwnerOnly("salaries")).isTrue();
   }
 
+  @Test
+  @ExpectedFailure(messagePart = "salaries is owner-only")
+  void fileThatIsCreatedAgainLaterKeepsItsRights() throws IOException {
+    writeRestricted("salaries", "first");
+    alpha.getDisk().deleteFile("salaries");
+    syncAfterDelay();
+
+    writeAndSync(alpha, "salaries", "second");
+
+    assertThat(isOwnerOnly("salaries")).as("salaries is owner-only").isTrue();
+  }
+
   private void writeRestricted(String path, String text) throws IOException {
     gamma.getDisk().restrictUmask();
     writeAndSync(alpha, path, text);
