@@ -8,6 +8,6 @@
 
 **Fix:** A deleter that has not applied that location takes it for the user's move.
 
-**Cost:** None. A delete that is sealed before the location arrives still wins.
+**Cost:** None. A delete that is sealed before the location arrives [needed another fix](kept-copy-lost-after-rename.md).
 
 **Test:** `CopyChangeScenarioTest.renamedCopyWhoseMainFileIsDeletedSurvivesAnOfflineDelete`.

@@ -12,8 +12,4 @@
 
 **Test:** `CopyChangeScenarioTest.choiceAmongCreatedFilesSurvivesTheOppositeChoiceAndARename`; `rename_drops_opposite_choice.py`.
 
-**Open:** The choice still vanishes if the rename changes the extension (`offlineChoiceSurvivesTheOppositeChoiceAndANewExtension`, an expected failure).
-That rename is a delete and a create. The file's records are those of a user who deletes the copy and then the main file, which a choice must not revive.
-
-**Failed attempt:** `SubstituteRules.needsSubstitute` also published the choice if a backup name in the same directory had the rejected version's content and time.
-The test still failed. The reason was not traced.
+A rename that changes the extension had [another cause](new-extension-drops-opposite-choice.md).

@@ -80,7 +80,7 @@ public final class MoveRules {
       List<Version> unseenLocations, String path, DotSet base, Predicate<String> isDeleted) {
     return unseenLocations.stream()
         .filter(location ->
-            continuesUserMove(location)
+            continuesUserMove(location, path)
                 || !FileState.getMove(location).shownDots().intersect(base).isEmpty())
         .map(location -> PathKeys.getAncestor(path, FileState.getMove(location).depth()))
         .anyMatch(root -> !root.isEmpty() && isDeleted.test(root));
@@ -121,11 +121,14 @@ public final class MoveRules {
   }
 
   /**
-   * Returns whether the delete of one version has left {@code location} in place of a user's move.
+   * Returns whether the delete of one version has left {@code location} in place of a user's move,
+   * which a delete at {@code deletedPath} has not applied.
    */
-  private static boolean continuesUserMove(Version location) {
+  public static boolean continuesUserMove(Version location, String deletedPath) {
     Item.Location move = FileState.getMove(location);
-    return move.shownDots().isEmpty() && move.sourcePath().equals(location.lineage().writtenPath());
+    return move.shownDots().isEmpty()
+        && move.sourcePath().equals(location.lineage().writtenPath())
+        && !move.sourcePath().equals(deletedPath);
   }
 
   /** Stays true after the republishing, whose version has a higher rank than the location. */

@@ -11,6 +11,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Predicate;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -82,7 +83,7 @@ public final class RecordSealer {
             new Lineage(
                 id == null ? null : id.creationDot(),
                 writtenPath,
-                findOriginalDot(file, item, shown),
+                findOriginalDot(file, item, base, shown),
                 findKeptSave(item, base, shown, substitution)),
             item,
             Objects.requireNonNullElse(replacedByHome.remove(homePath), base),
@@ -99,6 +100,38 @@ public final class RecordSealer {
                 wallMillis);
         // After a merged move, the edit has another written path than this delete.
         records.add(item != null && shown != null ? delete.markChoiceOf(shown) : delete);
+      }
+    }
+    if (file != null && records.getFirst().lineage().originalDot() != null) {
+      records.addAll(republishEqualVersions(records.getFirst(), file, base));
+    }
+    return records;
+  }
+
+  /**
+   * Returns the records that repeat {@code republication} of {@code file} for the other moved and
+   * deleted versions in {@code base}. If they followed later, they would undo a delete of the file.
+   */
+  private List<LogRecord> republishEqualVersions(
+      LogRecord republication, FileState file, DotSet base) {
+    List<LogRecord> records = new ArrayList<>();
+    Lineage lineage = republication.lineage();
+    DotSet dots = base.computeDifference(DotSet.of(Objects.requireNonNull(lineage.originalDot())));
+    for (Dot dot : listDots(dots)) {
+      // A move can also name the deleted versions of the other files at its path.
+      FileState owner =
+          folder.listFiles(file.getPath()).stream()
+              .filter(other -> other.id().creationDot().equals(dot))
+              .findAny()
+              .orElse(file);
+      if (MoveRules.getDotsToRepublish(folder, owner).containsDot(dot)) {
+        records.add(
+            createRecord(
+                owner.id().homePath(),
+                new Lineage(owner.id().creationDot(), file.getPath(), dot, lineage.keptSave()),
+                republication.item(),
+                DotSet.of(dot),
+                republication.timeMillis()));
       }
     }
     return records;
@@ -252,12 +285,16 @@ public final class RecordSealer {
 
   /** Returns the dot of {@code shown} if {@code item} only publishes that deleted version again. */
   private static @Nullable Dot findOriginalDot(
-      @Nullable FileState file, @Nullable Item item, @Nullable Version shown) {
+      @Nullable FileState file, @Nullable Item item, DotSet base, @Nullable Version shown) {
     return file != null
             && shown != null
             && isUnchanged(item, shown)
             && file.listLocations().stream()
-                .anyMatch(location -> file.getDeletedDots(location).containsDot(shown.dot()))
+                .anyMatch(location ->
+                    file.getDeletedDots(location).containsDot(shown.dot())
+                        || (file.isOrphan()
+                            && base.equals(DotSet.of(shown.dot()))
+                            && MoveRules.continuesUserMove(location, "")))
         ? shown.dot()
         : null;
   }
@@ -313,7 +350,10 @@ public final class RecordSealer {
     DotSet applied =
         selectDots(
             file,
-            version -> version.item() instanceof Item.Location && !unapplied.contains(version));
+            version ->
+                version.item() instanceof Item.Location move
+                    && !unapplied.contains(version)
+                    && !protectsOtherVersions(file, move, replaced));
     if (applied.containsDot(winner.dot())
         && !replaced.containsAll(selectDots(file, version -> !version.isAttribute()))) {
       if (file.listLocations().stream()
@@ -330,6 +370,14 @@ public final class RecordSealer {
               wallMillis));
     }
     return applied;
+  }
+
+  /** Returns whether {@code move} names only deleted versions, and none of {@code replaced}. */
+  private static boolean protectsOtherVersions(
+      FileState file, Item.Location move, DotSet replaced) {
+    return file.isOrphan()
+        && !move.shownDots().isEmpty()
+        && move.shownDots().intersect(replaced).isEmpty();
   }
 
   /** A user's move names the versions of all files that its path showed. */
@@ -392,6 +440,14 @@ public final class RecordSealer {
             lineage.keptSave()),
         colocated,
         false);
+  }
+
+  private static List<Dot> listDots(DotSet dots) {
+    return dots.listIntervals().stream()
+        .flatMap(interval ->
+            LongStream.rangeClosed(interval.first(), interval.last())
+                .mapToObj(counter -> new Dot(interval.replicaId(), counter)))
+        .toList();
   }
 
   private static DotSet selectDots(@Nullable FileState file, Predicate<Version> isSelected) {

@@ -2,22 +2,28 @@ package no.flette.device.engine;
 
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Predicate;
 import no.flette.core.CommittedSegment;
 import no.flette.core.Dot;
 import no.flette.core.DotSet;
+import no.flette.core.FileState;
+import no.flette.core.Item;
 import no.flette.core.KeptSave;
 import no.flette.core.LogRecord;
+import no.flette.core.MoveRules;
 import no.flette.core.SegmentMerge;
 import no.flette.core.Version;
 import no.flette.device.index.Entry;
 import no.flette.device.index.FolderIndex;
 import no.flette.device.index.LocalFile;
+import no.flette.platform.Lane;
 
 /**
- * Drops the pending substitute or republication of a main file when a colleague's record keeps the
- * same version. Once that record is replaced, the merged state no longer shows it.
+ * Decides from a colleague's records whether a main file must be published again, where the merged
+ * state does not show it. A record that keeps the same version ends a pending substitute or
+ * republication.
  */
-record ConcurrentChoices(PathTable table, FolderIndex index) {
+record ConcurrentChoices(EngineState state, PathTable table, FolderIndex index) {
   /** Call before {@code committed} is merged. */
   void observeSegment(CommittedSegment committed) {
     for (LogRecord record : committed.segment().records()) {
@@ -27,6 +33,11 @@ record ConcurrentChoices(PathTable table, FolderIndex index) {
         observeRepublication(record.getWrittenPath(), originalDot);
       } else if (save != null) {
         observeChoice(record, save, new SegmentMerge(committed, index.getKnowledge()));
+      } else if (record.item() instanceof Item.File && record.lineage().creationDot() != null) {
+        observeEdit(record, committed);
+      } else if (record.isDelete()) {
+        observeDelete(record, committed);
+        observeDeleteBeforeMove(record, committed);
       }
     }
   }
@@ -67,17 +78,104 @@ record ConcurrentChoices(PathTable table, FolderIndex index) {
                     .filter(version -> merge.isReplacedBy(version.dot(), record))
                     .toList())
             .computeDifference(keptDots);
-    for (String path : entry.copyPaths()) {
-      LocalFile copy = Objects.requireNonNull(index.getEntry(path).local());
-      if (copy.isConflictCopy()
-          && rejectedDots.containsAll(copy.base())
-          && !table.isSwapping(path)) {
-        table.setRow(path, copy.withChosenBase(copy.base()));
-      }
-    }
+    clearCopyChoices(entry, copy -> rejectedDots.containsAll(copy.base()));
     DotSet pendingDots = liveDots.intersect(main.base()).computeDifference(ownDots);
     if (main.replacesCopies() && !pendingDots.isEmpty() && rejectedDots.containsAll(pendingDots)) {
       table.setRow(entry.path(), main.markPublished());
+    }
+  }
+
+  /**
+   * If deletes have left only the main file's version, its choice needs no substitute. After the
+   * merge, an edit of that version would look like the opposite choice.
+   */
+  private void observeEdit(LogRecord edit, CommittedSegment committed) {
+    Entry entry = index.getEntry(edit.getWrittenPath());
+    LocalFile main = entry.getMain();
+    if (main == null
+        || (!main.replacesCopies() && entry.copyPaths().isEmpty())
+        || entry.getLive().isEmpty()
+        || entry.hasGap()
+        || table.isSwapping(entry.path())) {
+      return;
+    }
+    SegmentMerge merge = new SegmentMerge(committed, index.getKnowledge());
+    boolean replacesOnlyMain =
+        entry.getLive().stream()
+            .allMatch(version ->
+                main.getOwnBase().containsDot(version.dot())
+                    && version.getFileId(entry.path()).homePath().equals(edit.path())
+                    && merge.isReplacedBy(version.dot(), edit));
+    if (replacesOnlyMain) {
+      clearCopyChoices(entry, _ -> true);
+      if (main.replacesCopies()) {
+        table.setRow(entry.path(), main.markPublished());
+      }
+    }
+  }
+
+  /**
+   * A rename that is no move leaves the same state at its source as the delete of the whole
+   * conflict. A pending choice that rejects the renamed version becomes a plain resolution, which
+   * is published even then.
+   */
+  private void observeDelete(LogRecord delete, CommittedSegment committed) {
+    Entry entry = index.getEntry(delete.getWrittenPath());
+    LocalFile main = entry.getMain();
+    if (main == null || !main.replacesCopies() || table.isSwapping(entry.path())) {
+      return;
+    }
+    SegmentMerge merge = new SegmentMerge(committed, index.getKnowledge());
+    boolean isRenamed =
+        entry.getLive().stream()
+            .filter(version -> !main.snapshot().hasContentOf(version.item()))
+            .anyMatch(version ->
+                committed.segment().records().stream()
+                    .anyMatch(record -> version.item().hasContentAndTimeOf(record.item())));
+    if (isRenamed
+        && entry.getLive().stream()
+            .allMatch(version -> merge.isReplacedBy(version.dot(), delete))) {
+      table.setRow(entry.path(), main.markUnpublished(main.base()));
+    }
+  }
+
+  /**
+   * Publishes the main file again if {@code delete} has not seen its rename, whose location this
+   * device has replaced when it deleted another version. The merged state cannot show that.
+   */
+  private void observeDeleteBeforeMove(LogRecord delete, CommittedSegment committed) {
+    for (FileState file : index.listHomeFiles(delete.path())) {
+      Version location = file.findLocation();
+      LocalFile main = location == null ? null : index.getEntry(file.getPath()).getMain();
+      if (location == null
+          || main == null
+          || !main.isPublished()
+          || main.isRemoved()
+          || main.isDirectory()
+          || table.isSwapping(file.getPath())
+          || !location.author().equals(state.context().deviceName())
+          || FileState.getMove(location).depth() != 0
+          || !MoveRules.continuesUserMove(location, delete.getWrittenPath())
+          || committed.segment().context().containsDot(location.dot())
+          || !index.getKnowledge().containsAll(committed.segment().context())) {
+        continue;
+      }
+      SegmentMerge merge = new SegmentMerge(committed, index.getKnowledge());
+      List<Version> live = file.listContentVersions();
+      if (!getDots(live).intersect(main.base()).isEmpty()
+          && live.stream().allMatch(version -> merge.isReplacedBy(version.dot(), delete))) {
+        state.republishFile(file.getPath(), Lane.INTERACTIVE, state.context().getGeneration());
+      }
+    }
+  }
+
+  /** Makes a change of the rejected conflict copies of {@code owner} choose no main file. */
+  private void clearCopyChoices(Entry owner, Predicate<LocalFile> isRejected) {
+    for (String path : owner.copyPaths()) {
+      LocalFile copy = Objects.requireNonNull(index.getEntry(path).local());
+      if (copy.isConflictCopy() && isRejected.test(copy) && !table.isSwapping(path)) {
+        table.setRow(path, copy.withChosenBase(copy.base()));
+      }
     }
   }
 

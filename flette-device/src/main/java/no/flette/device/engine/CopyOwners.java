@@ -9,6 +9,7 @@ import java.util.stream.Stream;
 import no.flette.core.DotSet;
 import no.flette.core.FileState;
 import no.flette.core.PathKeys;
+import no.flette.core.Version;
 import no.flette.device.filter.PathFilter;
 import no.flette.device.index.Entry;
 import no.flette.device.index.FolderIndex;
@@ -101,7 +102,13 @@ record CopyOwners(EngineState state) {
     LocalFile copy = getRow(task.path);
     String ownerPath = findOwnerPath(copy);
     PathTask owner = state.table().requestRead(ownerPath, task.lane, task.getChange().generation);
-    state.table().setRow(owner, getRow(ownerPath).addCopyBase(copy.base()));
+    LocalFile main = getRow(ownerPath).addCopyBase(copy.base());
+    // A plain resolution is published even if no version is live, unlike a substitute.
+    state
+        .table()
+        .setRow(
+            owner,
+            isRenamedWithoutMove(ownerPath, copy) ? main.markUnpublished(main.base()) : main);
     // The main file now has the choice, which the copy must not repeat after that is published.
     state.table().setRow(task, copy.withChosenBase(copy.base()));
   }
@@ -216,6 +223,26 @@ record CopyOwners(EngineState state) {
     } else {
       markEarlierChanges(context.index().getEntry(findOwnerPath(copy)).getMain(), List.of(path));
     }
+  }
+
+  /**
+   * Returns whether the file of {@code copy} is deleted, and a colleague has published its version
+   * under another name in the same directory. {@link ConcurrentChoices} handles such a rename if it
+   * is merged later.
+   */
+  private boolean isRenamedWithoutMove(String ownerPath, LocalFile copy) {
+    FolderIndex index = state.context().index();
+    Version rejected = copy.version();
+    FileState file = rejected == null ? null : index.findFile(rejected.getFileId(ownerPath));
+    return rejected != null
+        && (file == null || file.isOrphan())
+        && !index.getEntry(ownerPath).isLive()
+        && new MergedMoves(index).findTarget(ownerPath) == null
+        && index.listChildren(PathKeys.getParent(ownerPath)).stream()
+            .flatMap(child -> child.getLive().stream())
+            .anyMatch(version ->
+                version.item().hasContentAndTimeOf(rejected.item())
+                    && !version.author().equals(state.context().deviceName()));
   }
 
   private boolean canReplaceCopy(String ownerPath, LocalFile copy) {

@@ -392,7 +392,7 @@ public final class FolderEngine {
    */
   public void observeSuccessors(CommittedSegment committed) {
     if (!index.getKnowledge().containsAll(committed.segment().getDots())) {
-      new ConcurrentChoices(table, index).observeSegment(committed);
+      new ConcurrentChoices(state, table, index).observeSegment(committed);
       state.inheritedChmods().observeSegment(committed);
       runner.getMovePublisher().followLegacyEdits(committed.segment());
     }

@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import no.flette.core.DotSet;
 import no.flette.core.FileId;
 import no.flette.core.FileMove;
@@ -313,11 +314,11 @@ final class MovePublisher {
     LocalFile main = entry.getMain();
     LocalFile removed = state.getQueuedDeletes().findRemovedFile(entry.path(), file);
     if (removed != null) {
-      return getMovedDots(file);
+      return getMovedDots(file).computeDifference(getKeptDots(entry, removed));
     } else if (main == null || main.version() == null) {
       return DotSet.EMPTY;
     } else if (main.isDeleteSettled()) {
-      return getMovedDots(file);
+      return getMovedDots(file).computeDifference(getKeptDots(entry, main));
     } else if (deletedPaths.contains(entry.path())
         && (main.isRemoved()
             || context.filter().classifyEntry(entry) == PathFilter.Verdict.IGNORED)) {
@@ -329,6 +330,23 @@ final class MovePublisher {
     return main.isDirectory() && main.version().author().equals(context.deviceName())
         ? moved.computeDifference(new MergedMoves(index).getShownDots(entry.path()))
         : DotSet.EMPTY;
+  }
+
+  /**
+   * Returns the versions of the unchanged conflict copies that the delete of {@code removed} has
+   * left. A copy that was installed later may repeat one that the user had changed.
+   */
+  private DotSet getKeptDots(Entry owner, LocalFile removed) {
+    return owner.copyPaths().stream()
+        .filter(path -> state.spool().listPredecessors(path).isEmpty())
+        .map(path -> Objects.requireNonNull(index.getEntry(path).local()))
+        .filter(copy -> copy.isConflictCopy() && !copy.hasChosenBase())
+        .filter(copy ->
+            TimeUnit.NANOSECONDS.toMillis(copy.snapshot().stat().getLastChangeNanos())
+                <= removed.removedMillis())
+        .map(LocalFile::base)
+        .reduce(DotSet.EMPTY, DotSet::computeUnion)
+        .computeDifference(removed.base());
   }
 
   /** A file that was moved again during the commit keeps its newer unpublished location. */

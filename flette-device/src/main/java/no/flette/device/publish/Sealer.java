@@ -13,6 +13,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.UnaryOperator;
+import java.util.stream.IntStream;
 import no.flette.core.Dot;
 import no.flette.core.DotSet;
 import no.flette.core.FileState;
@@ -52,6 +53,7 @@ public final class Sealer {
   private final long wallMillis;
   private final Map<String, Edit> edits = new LinkedHashMap<>();
   private final Map<String, Integer> positionsByPath = new HashMap<>();
+  private final Map<String, Integer> endIndexesByPath = new HashMap<>();
   private final List<LogRecord> records = new ArrayList<>();
   private final Set<String> deletedAncestors = new LinkedHashSet<>();
   private final Set<String> redundantPaths = new HashSet<>();
@@ -94,6 +96,7 @@ public final class Sealer {
               chooseTime(edit.saveMillis(), edit.shown()))
           .forEach(record ->
               records.add(kept != null && record.isDelete() ? record.markChoiceOf(kept) : record));
+      endIndexesByPath.put(path, records.size());
     });
     edits.forEach((path, edit) -> {
       if (edit.item() == null) {
@@ -176,11 +179,22 @@ public final class Sealer {
                 .computeDifference(Objects.requireNonNull(edits.get(draft.path())).base());
     return new LocalFile(
         null,
-        unsealedBase.computeUnion(DotSet.of(version.dot())),
+        unsealedBase.computeUnion(getSealedDots(draft.path(), merge)),
         version,
         draft.snapshot(),
         draft.diskName(),
         !unsealedBase.isEmpty());
+  }
+
+  /** Returns the dot of the new version at {@code path}, and those of its equal republications. */
+  private DotSet getSealedDots(String path, SegmentMerge merge) {
+    int position = Objects.requireNonNull(positionsByPath.get(path));
+    return DotSet.ofDots(
+        IntStream.range(position, Objects.requireNonNull(endIndexesByPath.get(path)))
+            .filter(
+                other -> other == position || records.get(other).lineage().originalDot() != null)
+            .mapToObj(other -> Objects.requireNonNull(merge.getVersion(other)).dot())
+            .toList());
   }
 
   /** The base is what the working copy showed at the path, never what the index merely knows. */

@@ -14,7 +14,6 @@ import no.flette.grid.proto.Frame;
 import no.flette.grid.proto.PutCommit;
 import no.flette.grid.proto.Request;
 import no.flette.simulation.FileSystemProfile;
-import no.flette.testkit.ExpectedFailure;
 import no.flette.testkit.simulator.SimulatedCluster;
 import no.flette.testkit.simulator.SimulatedDevice;
 import org.junit.jupiter.api.Test;
@@ -240,14 +239,27 @@ class ConcurrentRepublicationScenarioTest extends BaseScenarioTest {
     assertConflictEverywhere(PATH, "original", "edit");
   }
 
-  @Test
-  @ExpectedFailure(messagePart = FALSE_CONFLICT)
-  void offlineCopyDeleteYieldsToAMainFileDeleteAndALaterEdit() throws IOException {
-    deleteCopyOffline(false);
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void offlineCopyDeleteYieldsToAMainFileDeleteAndALaterEdit(boolean isStopped) throws IOException {
+    deleteCopyOffline(isStopped);
     beta.getDisk().deleteFile(PATH);
     editAndReconnect();
 
     assertThat(gamma.readAllTexts().values()).as(FALSE_CONFLICT).containsExactly("edit");
+  }
+
+  @Test
+  void offlineCopyDeleteSurvivesAMainFileDeleteAndTheOppositeChoice() throws IOException {
+    deleteCopyOffline(false);
+    setPaused(gamma, true);
+    resolveConflict(gamma, PATH, findPath(gamma, "from beta"));
+    beta.getDisk().deleteFile(PATH);
+    runFor(5);
+    setPaused(gamma, false);
+    editAndReconnect();
+
+    assertConflictEverywhere(PATH, "from alpha", "edit");
   }
 
   private void isolateAtCommit(SimulatedDevice device) {

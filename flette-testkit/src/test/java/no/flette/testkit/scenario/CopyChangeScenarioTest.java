@@ -6,11 +6,11 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.atomic.AtomicBoolean;
 import no.flette.core.Permissions;
 import no.flette.grid.proto.Frame;
 import no.flette.simulation.SimulatedDisk;
-import no.flette.testkit.ExpectedFailure;
 import no.flette.testkit.simulator.SimulatedDevice;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -276,15 +276,21 @@ class CopyChangeScenarioTest extends BaseHistoryScenarioTest {
     assertEverywhere(Map.of("final.dwg", "from beta"));
   }
 
-  @Test
-  @ExpectedFailure(messagePart = "the contents after both choices")
-  void offlineChoiceSurvivesTheOppositeChoiceAndANewExtension() throws IOException {
-    setPaused(beta, true);
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void offlineChoiceSurvivesTheOppositeChoiceAndANewExtension(boolean isStopped)
+      throws IOException {
+    if (isStopped) {
+      beta.getNode().crashNode();
+    } else {
+      setPaused(beta, true);
+    }
     beta.getDisk().deleteFile(findPath(beta, "from alpha"));
     alpha.getDisk().deleteFile(findPath(alpha, "from beta"));
     runFor(5);
     alpha.getDisk().renamePath(PATH, "plan.bak");
     runFor(5);
+    cluster.startAll();
     setPaused(beta, false);
     syncAfterDelay();
 
@@ -294,7 +300,20 @@ class CopyChangeScenarioTest extends BaseHistoryScenarioTest {
   }
 
   @Test
-  @ExpectedFailure(messagePart = "the kept version")
+  void renamedCopyDoesNotReviveAFileThatAColleagueDeleted() throws IOException {
+    setPaused(beta, true);
+    beta.getDisk().renamePath(findPath(beta, "from alpha"), "variant.dwg");
+    for (String path : gamma.readAllTexts().keySet()) {
+      gamma.getDisk().deleteFile(path);
+    }
+    runFor(5);
+    setPaused(beta, false);
+    syncAfterDelay();
+
+    assertEverywhere(Map.of("variant.dwg", "from alpha"));
+  }
+
+  @Test
   void copyKeptAfterAnOfflineRenameSurvivesTheDeleteOfTheConflict() throws IOException {
     setPaused(alpha, true);
     for (String path : gamma.readAllTexts().keySet()) {
@@ -310,8 +329,28 @@ class CopyChangeScenarioTest extends BaseHistoryScenarioTest {
     assertThat(gamma.readAllTexts().values()).as("the kept version").containsExactly("from beta");
   }
 
+  @ParameterizedTest
+  @CsvSource({"false, false", "false, true", "true, false", "true, true"})
+  void conflictThatIsRenamedAndDeletedOfflineStaysDeleted(
+      boolean isCopyDeleteFirst, boolean isDeletedByColleague) throws IOException {
+    setPaused(alpha, true);
+    for (String path : isDeletedByColleague ? gamma.readAllTexts().keySet() : Set.<String>of()) {
+      gamma.getDisk().deleteFile(path);
+    }
+    alpha.getDisk().renamePath(PATH, "final.dwg");
+    List<String> texts = List.of("from alpha", "from beta");
+    for (String text : isCopyDeleteFirst ? texts.reversed() : texts) {
+      runFor(10);
+      alpha.getDisk().deleteFile(findPath(alpha, text));
+    }
+    runFor(10);
+    setPaused(alpha, false);
+    syncAfterDelay();
+
+    assertEverywhere(Map.of());
+  }
+
   @Test
-  @ExpectedFailure(messagePart = "the kept version")
   void copyKeptAfterARenameSurvivesADeleteThatWasSealedEarlier() throws IOException {
     AtomicBoolean hasLostLink = new AtomicBoolean();
     cluster

@@ -6,14 +6,15 @@ import java.util.Map;
 import no.flette.testkit.ExpectedFailure;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Deletes that a concurrent or earlier rename must not undo. */
 class UndoneDeleteScenarioTest extends BaseScenarioTest {
   @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  @ExpectedFailure(messagePart = "F/p.dwg")
-  void republishedFileWithEqualVersionsStaysDeleted(boolean isOneFile) throws IOException {
+  @CsvSource({"false, false", "false, true", "true, false", "true, true"})
+  void republishedFileWithEqualVersionsStaysDeleted(boolean isOneFile, boolean isIsolated)
+      throws IOException {
     writeAndSync(alpha, isOneFile ? "D/p.dwg" : "D/other", "original");
     alpha.writeText("D/p.dwg", "equal");
     beta.writeText("D/p.dwg", "equal");
@@ -26,12 +27,31 @@ class UndoneDeleteScenarioTest extends BaseScenarioTest {
     waitUntil(() -> gamma.listEntries().containsKey("F/p.dwg"));
     cluster.getWorld().runFor(Duration.ofMillis(100));
 
-    gamma.setIsolated(true);
+    gamma.setIsolated(isIsolated);
     gamma.getDisk().deleteFile("F/p.dwg");
     runFor(40);
     gamma.setIsolated(false);
 
     assertEverywhere(isOneFile ? Map.of() : Map.of("F/other", "original"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void deletesOfBothVersionsAfterARenameRemoveTheFile(boolean isOffline) throws IOException {
+    createConflict("plan.dwg");
+    runFor(5);
+    gamma.getDisk().renamePath("plan.dwg", "final.dwg");
+    syncAfterDelay();
+
+    setPaused(beta, isOffline);
+    alpha.getDisk().deleteFile("final.dwg");
+    cluster.getWorld().runFor(Duration.ofMillis(500));
+    beta.getDisk().deleteFile("final.dwg");
+    runFor(5);
+    setPaused(beta, false);
+    syncAfterDelay();
+
+    assertEverywhere(Map.of());
   }
 
   @Test
