@@ -8,7 +8,11 @@
 
 **Fix.** The substitute waits until the new name is acknowledged. That costs one round trip.
 
-**Open.** If the servers reject the new name, as on a full grid, the main file stops waiting for it (seed 33608 of c70ab3b). After a colleague's edit its
-record is a plain delete, which a full grid accepts. No fix has been tried. `RenamedSpooledFileScenarioTest.renamedConflictCopyStaysUntilTheGridAcceptsItsNewName` shows it.
+**On a full grid** (seed 33608 of c70ab3b), the main file stopped waiting once the servers had rejected the new name. After a colleague's edit its
+record is a plain delete, which a full grid accepts. An unchanged main file now waits for such a name without a timeout, so the colleague's edit of it
+is installed only once the grid has space. A save of the main file does not wait.
 
-**Test.** A row of `ReconcilerTest`. The seed passes with only this change.
+**Wrong test.** The expected failure for the full grid let the colleague edit the renamed copy's own version, so no fix could have passed it. The colleague now edits
+the other version, and the test also checks the result after the grid has space.
+
+**Test.** A row of `ReconcilerTest`; `RenamedSpooledFileScenarioTest.renamedConflictCopyStaysUntilTheGridAcceptsItsNewName`.

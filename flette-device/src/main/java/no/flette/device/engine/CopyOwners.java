@@ -8,6 +8,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import no.flette.core.DotSet;
 import no.flette.core.FileState;
+import no.flette.core.Item;
 import no.flette.core.PathKeys;
 import no.flette.core.Version;
 import no.flette.device.filter.PathFilter;
@@ -81,6 +82,24 @@ record CopyOwners(EngineState state) {
                 path -> getRow(path).isRemoved() && main.base().containsAll(getRow(path).base()))
             .map(state.table()::findTask)
             .filter(Objects::nonNull);
+  }
+
+  /**
+   * Returns whether full servers have rejected the new name of a copy that {@code owner} replaces.
+   * If {@code draft} is no save, its record may be a delete of that version, which they accept.
+   */
+  boolean hasRejectedNewName(Entry owner, @Nullable Draft draft) {
+    LocalFile main = owner.getMain();
+    Item item = draft == null ? null : draft.item();
+    return main != null
+        && item != null
+        && main.snapshot().hasContentOf(item)
+        && streamRenamedCopies(owner)
+            .flatMap(copy -> Stream.ofNullable(copy.change == null ? null : copy.change.partner))
+            .anyMatch(target ->
+                target.getChange().isGridFull
+                    && !target.isExempt
+                    && !target.path.equals(owner.path()));
   }
 
   PublishFacts.Owner classifyOwner(LocalFile copy) {

@@ -533,7 +533,8 @@ record PublishView(EngineState state, PathTask task, Entry entry) implements Pub
     PathTask successor = task.install.lastAwaitedTask;
     String copyTargetPath = task.getChange().copyTargetPath;
     return (successor != null && state.outbox().containsPath(successor.path))
-        || (copyTargetPath != null && state.outbox().containsPath(copyTargetPath));
+        || (copyTargetPath != null && state.outbox().containsPath(copyTargetPath))
+        || new CopyOwners(state).hasRejectedNewName(entry, task.getChange().draft);
   }
 
   /**

@@ -6,8 +6,10 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.Map;
 import no.flette.server.config.ServerConfig;
-import no.flette.testkit.ExpectedFailure;
+import no.flette.testkit.simulator.SimulatedDevice;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A file whose spooled save has a new inode is renamed while the daemon is stopped. */
 class RenamedSpooledFileScenarioTest extends BaseHistoryScenarioTest {
@@ -55,21 +57,32 @@ class RenamedSpooledFileScenarioTest extends BaseHistoryScenarioTest {
         .noneMatch(version -> version.size() == "another file".length());
   }
 
-  @Test
-  @ExpectedFailure(messagePart = "versions during the full grid")
-  void renamedConflictCopyStaysUntilTheGridAcceptsItsNewName() throws IOException {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void renamedConflictCopyStaysUntilTheGridAcceptsItsNewName(boolean isRestarted)
+      throws IOException {
     createConflict("plan.dwg");
     runFor(3);
-    Map.Entry<String, String> copy = alpha.readAllTexts().firstEntry();
-    alpha.getDisk().renamePath(copy.getKey(), "variant.txt");
-    beta.writeText("plan.dwg", "edit");
-    beta.awaitAcknowledged();
+    // The edit must replace the renamer's main file, and not the version of the renamed copy.
+    SimulatedDevice renamer = gamma.readText("plan.dwg").equals("from alpha") ? alpha : beta;
+    Map.Entry<String, String> copy = renamer.readAllTexts().firstEntry();
+    renamer.getDisk().renamePath(copy.getKey(), "variant.txt");
+    gamma.writeText("plan.dwg", "edit");
+    gamma.awaitAcknowledged();
     setUsableBytes(ServerConfig.DEFAULT.reservedBytes() - 1);
     runFor(60);
+    if (isRestarted) {
+      renamer.restartProcess();
+      runFor(60);
+    }
 
     assertThat(gamma.readAllTexts())
         .as("versions during the full grid")
         .containsValue(copy.getValue());
+
+    setUsableBytes(Long.MAX_VALUE / 2);
+    syncAfterDelay();
+    assertEverywhere(Map.of("plan.dwg", "edit", "variant.txt", copy.getValue()));
   }
 
   private void setUsableBytes(long usableBytes) {
