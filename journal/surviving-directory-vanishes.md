@@ -10,6 +10,7 @@
 of one file has the same rows, but that file's version is no longer live, so it publishes nothing. Neither does a path that a rename has vacated.
 
 **Cost.** That delete waits for the directory's commit. If it meets an `rm -r` whose first segments are merged, an empty directory stays.
-If the file has spooled saves, or its path was once vacated by a rename, the directory still goes.
+If the file has spooled saves, the directory still goes. It also went below a reused name, until the search for a vacancy stopped at the
+nearest live directory (`RenameLossScenarioTest#survivingDirectory*`).
 
 **Test.** `SurvivingDirectoryScenarioTest`, `surviving_directory_vanishes.py`.

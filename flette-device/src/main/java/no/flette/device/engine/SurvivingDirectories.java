@@ -3,6 +3,7 @@ package no.flette.device.engine;
 import java.time.Duration;
 import java.util.Objects;
 import java.util.stream.Stream;
+import no.flette.core.MoveRules;
 import no.flette.core.PathKeys;
 import no.flette.device.filter.PathFilter;
 import no.flette.device.index.Entry;
@@ -65,11 +66,21 @@ record SurvivingDirectories(EngineState state, FolderIndex index) {
             && entry.getLive().isEmpty()
             && state.rebuild().scope().getPhase(entry.path()) == RebuildPhase.DONE
             && state.context().filter().classifyEntry(entry) == PathFilter.Verdict.SYNCED
-            && PathKeys.findAncestor(
-                    entry.path(), path -> index.getMoves().vacatedPaths().findVacancy(path) != null)
-                == null
+            && !isVacated(entry.path())
         ? row
         : null;
+  }
+
+  /** Like a follow-up, ignores the vacancies at and above the nearest live directory. */
+  private boolean isVacated(String directory) {
+    for (String path = directory;
+        !MoveRules.hasDirectory(index, path);
+        path = PathKeys.getParent(path)) {
+      if (index.getMoves().vacatedPaths().findVacancy(path) != null) {
+        return true;
+      }
+    }
+    return false;
   }
 
   /** The delete of a replaced version may be concurrent with that of the directory. */

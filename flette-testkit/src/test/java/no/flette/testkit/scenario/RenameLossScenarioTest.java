@@ -73,7 +73,6 @@ class RenameLossScenarioTest extends BaseSpoolScenarioTest {
   }
 
   @Test
-  @ExpectedFailure(messagePart = "paths after the delete")
   void survivingDirectoryStaysAtAVacatedPath() throws IOException {
     writeAndSync(alpha, "Draft/first", "first");
     runFor(SETTLE_SECONDS);
