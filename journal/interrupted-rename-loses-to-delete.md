@@ -14,8 +14,10 @@ file when its move arrives. A user's move is published even if a follow-up has p
 
 **Rejected.** Letting follow-ups protect: they also move files that the renamer never had, which the deleter may have created and deleted itself.
 
-**Limits.** The files of the unpublished moves are absent on other devices until the renamer returns. If the deleter has also reused the directory's name,
-the directory's delete is sealed before those of the files, and is still withdrawn; the history keeps the files.
+**Limits.** The files of the unpublished moves are absent on other devices until the renamer returns.
+
+**A reused name.** The directory's delete is then in the spool, and is sealed before those of the files, so it was still withdrawn and those files were lost for good.
+It now looks at the queued deletes below it, which lists the tree once. `RenameLossScenarioTest#interruptedRename*` shows it.
 
 **Cost.** Two more records for the directory, and one for each file that has a follow-up.
 

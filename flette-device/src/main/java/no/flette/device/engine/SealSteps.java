@@ -100,7 +100,8 @@ final class SealSteps {
         drafts.add(draft);
       }
     }
-    Sealer sealer = new Sealer(index, drafts, context.environment().clock().getWallMillis());
+    Sealer sealer =
+        new Sealer(index, state.spool(), drafts, context.environment().clock().getWallMillis());
     if (sealer.getRecords().size() > Segment.MAX_RECORD_COUNT && drafts.size() > 1) {
       return sealHalves(lane, drafts);
     }

@@ -84,17 +84,19 @@ public record MergedMoves(FolderIndex index) {
   }
 
   /**
-   * Returns whether a user has renamed {@code directoryPath}, whose version is still live, but has
-   * published no move of the version {@code shown} at {@code path} below it. That move may follow,
-   * and protects the file only if the directory is deleted too.
+   * Returns whether a user has renamed {@code directoryPath}, whose {@code row} is still live, but
+   * has published no move of the version {@code shown} at {@code path} below it. That move may
+   * follow, and protects the file only if the directory is deleted too.
    */
-  public boolean isMoveIncomplete(String directoryPath, String path, @Nullable Version shown) {
-    FileState directory = findShownFile(directoryPath);
+  public boolean isMoveIncomplete(
+      String directoryPath, LocalFile row, String path, @Nullable Version shown) {
+    FileId id = findShownId(directoryPath, row);
+    FileState directory = id == null ? null : index.findFile(id);
     FileState file =
         directory == null || shown == null ? null : index.findFile(shown.getFileId(path));
     return directory != null
         && file != null
-        && !directory.getDots().intersect(getShownDots(directoryPath)).isEmpty()
+        && !directory.getDots().intersect(row.base()).isEmpty()
         && directory.listUnappliedLocations(directoryPath).stream()
             .filter(rename -> FileState.getMove(rename).depth() == 0)
             .anyMatch(rename ->
@@ -234,7 +236,10 @@ public record MergedMoves(FolderIndex index) {
   }
 
   private @Nullable FileId findShownId(String path) {
-    LocalFile main = index.getEntry(path).getMain();
+    return findShownId(path, index.getEntry(path).getMain());
+  }
+
+  private static @Nullable FileId findShownId(String path, @Nullable LocalFile main) {
     Version version = main == null ? null : main.version();
     return main == null || version == null || !main.base().containsDot(version.dot())
         ? null

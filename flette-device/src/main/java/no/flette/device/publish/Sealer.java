@@ -14,6 +14,7 @@ import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import no.flette.core.Dot;
 import no.flette.core.DotSet;
 import no.flette.core.FileState;
@@ -32,6 +33,7 @@ import no.flette.device.index.FolderIndex;
 import no.flette.device.index.LocalFile;
 import no.flette.device.index.MergedMoves;
 import no.flette.device.index.Snapshot;
+import no.flette.device.index.SpooledFile;
 import no.flette.grid.content.Upload;
 import org.jspecify.annotations.Nullable;
 
@@ -49,6 +51,7 @@ public final class Sealer {
   }
 
   private final FolderIndex index;
+  private final Spool spool;
   private final RecordSealer sealer;
   private final long wallMillis;
   private final Map<String, Edit> edits = new LinkedHashMap<>();
@@ -70,7 +73,8 @@ public final class Sealer {
   private final List<Upload> uploads = new ArrayList<>();
 
   /** Seals {@code drafts} against the current knowledge of {@code index}. */
-  public Sealer(FolderIndex index, List<Draft> drafts, long wallMillis) {
+  public Sealer(FolderIndex index, Spool spool, List<Draft> drafts, long wallMillis) {
+    this.spool = spool;
     this.index = index;
     this.sealer = new RecordSealer(index);
     this.wallMillis = wallMillis;
@@ -230,7 +234,7 @@ public final class Sealer {
     } else if (file.copy() == null) {
       if (draft.item() != null) {
         addMainEdit(draft, file);
-      } else if (needsDelete(draft.path(), file)) {
+      } else if (needsDelete(draft.path(), file) || precedesUnmovedFile(draft, file)) {
         DotSet base = new SubstituteRules(index).getDeleteBase(draft.path(), file, file.base());
         addEdit(draft.path(), new Edit(null, base, file.version(), draft.saveMillis()));
       }
@@ -409,7 +413,8 @@ public final class Sealer {
         continue;
       }
       List<LogRecord> deletes =
-          needsDelete(ancestor, directory) || moves.isMoveIncomplete(ancestor, path, delete.shown())
+          needsDelete(ancestor, directory)
+                  || moves.isMoveIncomplete(ancestor, directory, path, delete.shown())
               ? sealer.sealEdit(
                   ancestor,
                   null,
@@ -422,6 +427,26 @@ public final class Sealer {
         deletedAncestors.add(ancestor);
       }
     }
+  }
+
+  /**
+   * Returns whether {@code draft} is the spooled delete of a renamed {@code directory}, and the
+   * delete of a file that has no move yet will follow. {@link #deleteAncestors} finds no row then.
+   */
+  private boolean precedesUnmovedFile(Draft draft, LocalFile directory) {
+    if (draft.findRemovedFile() == null || !directory.isDirectory()) {
+      return false;
+    }
+    MergedMoves moves = new MergedMoves(index);
+    String root = draft.path();
+    return index.listDescendants(root, "", Integer.MAX_VALUE).stream()
+        .anyMatch(entry ->
+            Stream.concat(
+                    Stream.ofNullable(entry.getMain()),
+                    spool.listRemovals(entry.path()).stream().map(SpooledFile::getRemovedFile))
+                .filter(LocalFile::isRemoved)
+                .anyMatch(
+                    file -> moves.isMoveIncomplete(root, directory, entry.path(), file.version())));
   }
 
   /** A resolved conflict's files are replaced by the path's own record, not deleted ahead of it. */

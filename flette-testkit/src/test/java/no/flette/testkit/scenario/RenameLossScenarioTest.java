@@ -16,7 +16,6 @@ class RenameLossScenarioTest extends BaseSpoolScenarioTest {
   private static final int FILE_COUNT = 1100;
 
   @Test
-  @ExpectedFailure(messagePart = "count of renamed files")
   void interruptedRenameSurvivesTheReplacementOfItsDirectory() throws IOException {
     for (int index = 0; index < FILE_COUNT; index++) {
       alpha.writeText("Draft/" + index % 20 + "/" + index, "");
