@@ -13,9 +13,12 @@ directory's row becomes a queued delete and the present directory is new. A dire
 **Rejected.** Deciding at the scan: `mv D E; mkdir D` looks the same until the detection barrier has passed. Deciding by the inode alone:
 applications save a bundle by replacing its directory, and that save must conflict with a colleague's.
 
-**Limits.** A replacement that has one of the sampled names is still a save. So is one on a file system without inode numbers, or one whose daemon
-stops between the scan and the first settled delete, because the sample is not stored.
+**Limits.** A replacement that has one of the sampled names is still a save. So is one on a file system without inode numbers, if the watcher misses it.
 
-**Cost.** One index read of at most 256 entries per replaced directory, and at most 2,048 samples in memory.
+**Later fixes.** The files were still lost if the daemon stopped between the scan and the first settled delete, so the sample is now stored. Without inode numbers, the
+watcher's removal event takes the sample. The previous inode is no evidence after a restart, because ext4 gives the new directory the same number.
+`RenameLossScenarioTest#renameSurvivesAReplacement*` shows both.
+
+**Cost.** One index read of at most 256 entries per replaced directory, and at most 2,048 samples, each kept for 15 minutes.
 
 **Test.** `DirectoryReplacementScenarioTest`, `regressions/load/replaced_directory_empties_renamed_one.py`.

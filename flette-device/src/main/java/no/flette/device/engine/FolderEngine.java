@@ -348,6 +348,7 @@ public final class FolderEngine {
     if (isFull() && file != null && !file.isRemoved() && !table.isSwapping(entry.path())) {
       recordRemoval(file);
     }
+    new RecreatedDirectories(context).observeRemoval(entry);
     addRenameSource(entry, context.getGeneration());
   }
 

@@ -7,13 +7,14 @@ import no.flette.core.PathKeys;
 import no.flette.device.index.Entry;
 import no.flette.device.index.FormerFiles;
 import no.flette.device.index.LocalFile;
+import no.flette.device.index.Snapshot;
 import no.flette.device.work.FolderContext;
-import no.flette.platform.fs.FileStat;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Recognizes a directory that was deleted and created again before its delete settled: it has
- * another inode, and none of its former files. With one of them it is a saved bundle.
+ * another inode or a removal event, and none of its former files. With one of them it is a saved
+ * bundle.
  */
 record RecreatedDirectories(FolderContext context) {
   private static final int MAX_LISTED_ENTRY_COUNT = 256;
@@ -29,20 +30,40 @@ record RecreatedDirectories(FolderContext context) {
     if (row == null || !row.isDirectory() || row.isDeleteSettled() || formerFiles.isFull()) {
       return;
     }
-    Map<String, FileStat> statsByPath = new LinkedHashMap<>();
+    Map<String, Snapshot> snapshotsByPath = new LinkedHashMap<>();
     for (Entry entry : context.index().listDescendants(directory, "", MAX_LISTED_ENTRY_COUNT)) {
       LocalFile file = entry.getMain();
       if (file != null
           && !file.isDirectory()
           && !file.base().isEmpty()
-          && statsByPath.size() < MAX_SAMPLED_FILE_COUNT) {
-        statsByPath.put(entry.path(), file.snapshot().stat());
+          && snapshotsByPath.size() < MAX_SAMPLED_FILE_COUNT) {
+        snapshotsByPath.put(entry.path(), file.snapshot());
       }
     }
-    formerFiles.putSample(directory, statsByPath);
+    formerFiles.putSample(directory, snapshotsByPath);
+    scheduleExpiry(directory);
+  }
+
+  /**
+   * Call when the watcher reports the removal of {@code entry}. Without inodes, only that shows it.
+   */
+  void observeRemoval(Entry entry) {
+    if (entry.isLocalDirectory()
+        && !context.index().getMoves().inodes().containsPath(entry.path())) {
+      sampleFiles(entry.path());
+    }
+  }
+
+  /** Call at the start, because the deletes of the previous run may not have settled. */
+  void loadSamples() {
+    getFormerFiles().loadSamples().forEach(this::scheduleExpiry);
+  }
+
+  private void scheduleExpiry(String directory) {
+    Map<String, Snapshot> sample = getFormerFiles().getSample(directory);
     context
         .getScheduler()
-        .scheduleTask(SAMPLE_RETENTION, () -> formerFiles.removeSample(directory, statsByPath));
+        .scheduleTask(SAMPLE_RETENTION, () -> getFormerFiles().removeSample(directory, sample));
   }
 
   /** Returns the outermost such directory above {@code path}. */
@@ -68,12 +89,12 @@ record RecreatedDirectories(FolderContext context) {
   }
 
   /** A file without a row is no evidence, because it may have moved with the former directory. */
-  private boolean hasOnlyRemovedFiles(Map<String, FileStat> statsByPath) {
+  private boolean hasOnlyRemovedFiles(Map<String, Snapshot> snapshotsByPath) {
     boolean hasRemovedFile = false;
-    for (Map.Entry<String, FileStat> sampled : statsByPath.entrySet()) {
+    for (Map.Entry<String, Snapshot> sampled : snapshotsByPath.entrySet()) {
       LocalFile file = context.index().getEntry(sampled.getKey()).getMain();
       if (file != null
-          && !(file.isRemoved() && file.snapshot().stat().equals(sampled.getValue()))) {
+          && !(file.isRemoved() && file.snapshot().stat().equals(sampled.getValue().stat()))) {
         return false;
       }
       hasRemovedFile |= file != null;

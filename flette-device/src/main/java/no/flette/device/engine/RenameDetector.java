@@ -142,8 +142,9 @@ final class RenameDetector {
     return preexistingFiles;
   }
 
-  /** Finishes the row moves of the previous run. */
+  /** Finishes the row moves and the replacements of directories of the previous run. */
   void resumeMoves() {
+    new RecreatedDirectories(context).loadSamples();
     for (MoveJournal.Move move : index.getMoves().rowMoves().listMoves()) {
       FileStat stat = Snapshot.ofDirectory(Permissions.DEFAULT).stat();
       RenameProbe.Source source =

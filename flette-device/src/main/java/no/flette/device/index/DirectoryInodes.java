@@ -25,11 +25,12 @@ public final class DirectoryInodes {
   private final KeyValueStore store;
   private final Transactions transactions;
   private final Map<String, Long> replacementNanosByPath = new HashMap<>();
-  private final FormerFiles formerFiles = new FormerFiles();
+  private final FormerFiles formerFiles;
 
   DirectoryInodes(KeyValueStore store, Transactions transactions) {
     this.store = store;
     this.transactions = transactions;
+    this.formerFiles = new FormerFiles(store, transactions);
   }
 
   public @Nullable Directory findDirectory(long inode) {

@@ -46,7 +46,6 @@ class RenameLossScenarioTest extends BaseSpoolScenarioTest {
   }
 
   @Test
-  @ExpectedFailure(messagePart = "renamed files")
   void renameSurvivesAReplacementWithoutInodeNumbers() throws IOException {
     startCluster(1, SERVER_COUNT, FileSystemProfile.WINDOWS);
     renameAndReplaceDirectory();
@@ -55,7 +54,6 @@ class RenameLossScenarioTest extends BaseSpoolScenarioTest {
   }
 
   @Test
-  @ExpectedFailure(messagePart = "renamed files")
   void renameSurvivesAReplacementJustBeforeARestart() throws IOException {
     renameAndReplaceDirectory();
     cluster.getWorld().runFor(Duration.ofMillis(700));
