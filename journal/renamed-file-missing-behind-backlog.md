@@ -7,8 +7,12 @@ under the new name only later.
 
 **Cause.** The newest saves precede the backlog, and an install waited only 5 s for its segment's context.
 
-**Fix.** `ContentLinks` keeps a departed file until its move or delete arrives, for at most 30 s.
+**Fix.** `ContentLinks` keeps a departed file until its move or delete arrives, for at most 30 s. Behind a longer backlog the file still vanished, so that time
+now starts when no segment that the writer had merged is in its first attempt to load.
 
-**Cost.** The new file can wait that long. Behind a longer backlog, the renamed file is still missing until its move arrives.
+**Failed attempt.** Ending the wait as soon as nothing loads: on a slow link the last reads time out and are repeated.
 
-**Test.** `InstallOrderScenarioTest#renamedFileStaysVisible*`.
+**Cost.** The new file waits as long as the backlog that has the move or delete. If that segment stays unreadable for 30 s, the new file
+takes the name, and the renamed one is missing until its move arrives.
+
+**Test.** `renamedFileStaysVisible*` in `InstallOrderScenarioTest` and `RenameLossScenarioTest`.

@@ -4,6 +4,7 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import no.flette.core.DotSet;
 import no.flette.core.FileState;
 import no.flette.core.Hash;
@@ -93,8 +94,18 @@ final class ContentLinks {
     if (file == null
         || !file.snapshot().isFile()
         || (operation.target() != null
-            && file.snapshot().hasContentOf(operation.getVersion().item()))
-        || context.hasElapsed(task.createdNanos, HeuristicDelay.MAX_DELAY)) {
+            && file.snapshot().hasContentOf(operation.getVersion().item()))) {
+      return new InstallFacts.Move.None();
+    }
+    boolean hasDeparted = hasDeparted(task.path);
+    if (hasDeparted
+        && context.log().isLoadingAny(index.getEntry(task.path).placement().departed())) {
+      // Only a segment that may never arrive needs the timeout.
+      task.install.backlogNanos = context.getMonotonicNanos();
+    }
+    if (context.hasElapsed(
+        Objects.requireNonNullElse(task.install.backlogNanos, task.createdNanos),
+        HeuristicDelay.MAX_DELAY)) {
       return new InstallFacts.Move.None();
     }
     String ownerPath = file.copy() == null ? task.path : file.copy().ownerPath();
@@ -107,11 +118,7 @@ final class ContentLinks {
     if (target != null && !target.path.equals(ownerPath) && canAwait(task, target, file)) {
       return new InstallFacts.Move.AwaitingNewName(List.of(target.path));
     }
-    // A departed file's move or delete is known to be in a missing segment, as in a backlog.
-    FileState shown = new MergedMoves(index).findShownFile(task.path);
-    if (shown != null
-        && shown.getPath().equals(task.path)
-        && shown.hasDeparted(index.getEntry(task.path).placement().departed())) {
+    if (hasDeparted) {
       return new InstallFacts.Move.AwaitingNewName(List.of());
     }
     PathTask owner = table.findTask(ownerPath);
@@ -119,6 +126,14 @@ final class ContentLinks {
             || removeArrivedDots(owner.install.missingDots).computeDifference(overdueDots).isEmpty()
         ? new InstallFacts.Move.None()
         : new InstallFacts.Move.AwaitingNewName(List.of());
+  }
+
+  /** Returns whether the move or delete of the file at {@code path} is in a missing segment. */
+  private boolean hasDeparted(String path) {
+    FileState shown = new MergedMoves(index).findShownFile(path);
+    return shown != null
+        && shown.getPath().equals(path)
+        && shown.hasDeparted(index.getEntry(path).placement().departed());
   }
 
   private boolean canAwait(PathTask task, PathTask target, LocalFile file) {

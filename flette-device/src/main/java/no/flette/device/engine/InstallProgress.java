@@ -58,6 +58,9 @@ final class InstallProgress {
   /** What the writers of this path's segments had merged, and this device had not. */
   DotSet missingDots = DotSet.EMPTY;
 
+  /** When the backlog that may have the move of the path's file was last found loading. */
+  @Nullable Long backlogNanos;
+
   /** Whether the file of a merged move could not be renamed to this path, and must be copied. */
   boolean hasMoveFailed;
 

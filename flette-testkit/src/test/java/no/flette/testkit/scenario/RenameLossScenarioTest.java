@@ -7,7 +7,6 @@ import java.time.Duration;
 import java.util.HexFormat;
 import java.util.Map;
 import no.flette.simulation.FileSystemProfile;
-import no.flette.testkit.ExpectedFailure;
 import org.junit.jupiter.api.Test;
 
 /** The old name of a renamed entry is used again, which must not remove any entry. */
@@ -90,7 +89,6 @@ class RenameLossScenarioTest extends BaseSpoolScenarioTest {
   }
 
   @Test
-  @ExpectedFailure(messagePart = "renamed version after")
   void renamedFileStaysVisibleBehindALongBacklog() throws IOException {
     writeAndSync(alpha, "plan.dwg", "original");
     runFor(SETTLE_SECONDS);
@@ -116,6 +114,9 @@ class RenameLossScenarioTest extends BaseSpoolScenarioTest {
       runFor(1);
       assertThat(containsText(gamma, "original")).as("renamed version after %d s", second).isTrue();
     }
+    cluster.getWorld().runUntil(() -> containsText(gamma, "new file"), Duration.ofMinutes(10));
+    assertThat(gamma.readText("plan.dwg")).isEqualTo("new file");
+    assertThat(findPath(gamma, "original")).isEqualTo("renamed.dwg");
   }
 
   private void renameAndReplaceDirectory() throws IOException {
