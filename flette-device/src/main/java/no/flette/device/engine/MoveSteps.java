@@ -137,7 +137,9 @@ final class MoveSteps {
           getRow(move).changePath(source.path, target.path).withSnapshot(moved).withDiskName(null);
       table.setRow(source, null);
       table.setRow(target, file);
-      state.retainedFiles().movePaths(path -> path.equals(source.path) ? target.path : path);
+      state
+          .retainedFiles()
+          .movePaths(source.path, path -> path.equals(source.path) ? target.path : path);
       if (moved.isRacy()) {
         state.scans().scanAfterTick(target.path, target.lane, moved);
       }

@@ -3,6 +3,7 @@ package no.flette.device.engine;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.UnaryOperator;
 import no.flette.device.index.Journal;
 import no.flette.device.index.RetainedFile;
 import no.flette.device.reconcile.RetentionBudget;
@@ -18,6 +19,7 @@ final class RetainedFileTable {
 
   RetainedFileTable(Journal journal, long wallMillis) {
     this.journal = journal;
+    journal.indexRetainedPaths();
     journal
         .streamRetainedPages()
         .forEach(page -> {
@@ -63,6 +65,17 @@ final class RetainedFileTable {
     updateTotals(findFile(file.privatePath()), -1);
     updateTotals(file, 1);
     journal.putRetained(file);
+  }
+
+  /** Applies {@code mapPath} to the files at and below {@code root}, whether active or not. */
+  void movePaths(String root, UnaryOperator<String> mapPath) {
+    for (RetainedFile file :
+        fileCount == 0 ? List.<RetainedFile>of() : journal.listRetainedWithin(root)) {
+      RetainedFile moved = file.withPath(mapPath.apply(file.path()));
+      journal.removeRetained(file);
+      journal.putRetained(moved);
+      activeFilesByPrivatePath.replace(file.privatePath(), moved);
+    }
   }
 
   /** {@code file} must be the current row. */

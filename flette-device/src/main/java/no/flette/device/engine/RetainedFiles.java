@@ -194,14 +194,12 @@ final class RetainedFiles {
     }
   }
 
-  /** Lets later saves follow a rename. {@code mapPath} returns unaffected paths unchanged. */
-  void movePaths(UnaryOperator<String> mapPath) {
-    for (RetainedFile file : rows.listActiveFiles()) {
-      String path = mapPath.apply(file.path());
-      if (!path.equals(file.path())) {
-        rows.putFile(file.withPath(path));
-      }
-    }
+  /**
+   * Lets later saves follow a rename of {@code root}. {@code mapPath} returns unaffected paths
+   * unchanged.
+   */
+  void movePaths(String root, UnaryOperator<String> mapPath) {
+    rows.movePaths(root, mapPath);
   }
 
   /** Completes when every save made before the call is queued. */

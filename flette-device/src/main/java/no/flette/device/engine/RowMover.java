@@ -107,7 +107,7 @@ final class RowMover {
     state.spool().listPaths().stream()
         .filter(path -> PathKeys.isWithin(path, targetPath))
         .forEach(path -> state.table().requestRead(path, Lane.INTERACTIVE, Generations.OLDEST));
-    state.retainedFiles().movePaths(request::mapPath);
+    state.retainedFiles().movePaths(sourcePath, request::mapPath);
     state.outbox().addMovedPaths(request::mapPath);
     state.context().filterLoader().followRename(sourcePath, request::mapPath);
     // The copies beside a file follow it. Those of a directory are unrelated files, which stay.

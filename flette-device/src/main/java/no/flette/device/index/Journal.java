@@ -1,6 +1,7 @@
 package no.flette.device.index;
 
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.stream.Collectors;
@@ -126,12 +127,44 @@ public final class Journal {
         .toList();
   }
 
+  /** If the row of {@code file} has another path, remove it first. */
   public void putRetained(RetainedFile file) {
+    putRow(getPathKey(file), new byte[0]);
     putRow(Table.RETAINED_FILES.getKey(file.privatePath()), RowCodec.encodeRetained(file));
   }
 
   public void removeRetained(RetainedFile file) {
     removeRow(Table.RETAINED_FILES.getKey(file.privatePath()));
+    removeRow(getPathKey(file));
+  }
+
+  /** Returns the retained files that were displaced from {@code root} or from a path below it. */
+  public List<RetainedFile> listRetainedWithin(String root) {
+    Table paths = Table.RETAINED_PATHS;
+    return Stream.of('\0', '/')
+        .flatMap(separator ->
+            store
+                .scanRows(
+                    paths.getKey(root + separator),
+                    paths.getKey(root + (char) (separator + 1)),
+                    Integer.MAX_VALUE)
+                .stream())
+        .map(row -> Table.readText(row.key(), 1))
+        .map(key -> findRetained(key.substring(key.indexOf('\0') + 1)))
+        .filter(Objects::nonNull)
+        .toList();
+  }
+
+  /** Indexes the retained files by path, if an earlier release has stored them without that. */
+  public void indexRetainedPaths() {
+    Table paths = Table.RETAINED_PATHS;
+    if (store.scanRows(paths.getStartKey(), paths.getEndKey(), 1).isEmpty()) {
+      streamRetainedPages().forEach(page -> page.forEach(this::putRetained));
+    }
+  }
+
+  private static byte[] getPathKey(RetainedFile file) {
+    return Table.RETAINED_PATHS.getKey(file.path() + '\0' + file.privatePath());
   }
 
   public @Nullable RetainedFile findRetained(String privatePath) {

@@ -25,18 +25,21 @@ class RetainedFileLimitScenarioTest extends BaseScenarioTest {
     POLL,
     POLL_AFTER_RESTART,
     POLL_AFTER_RENAME,
+    POLL_AFTER_OWN_RENAME,
+    POLL_AFTER_OWN_DIRECTORY_RENAME,
     WAIT
   }
 
   @ParameterizedTest
   @EnumSource
   void saveToAReplacedFileSurvivesManyLaterInstalls(Trigger trigger) throws IOException {
-    writeAndSync(alpha, "plan", "first");
+    String documentPath = "Draft/plan";
+    writeAndSync(alpha, documentPath, "first");
     writeFiles(alpha, createFrames("1"));
     runFor(5);
     beta.getDisk().setWritersUnknown(true);
-    try (FileHandle file = beta.getDisk().openFile("plan", FileSystem.OpenMode.READ_WRITE)) {
-      writeAndSync(alpha, "plan", "second");
+    try (FileHandle file = beta.getDisk().openFile(documentPath, FileSystem.OpenMode.READ_WRITE)) {
+      writeAndSync(alpha, documentPath, "second");
       runFor(60);
       // The files that a mass change replaces are dropped first, so these are single saves.
       for (String path : createFrames("2").keySet()) {
@@ -47,8 +50,17 @@ class RetainedFileLimitScenarioTest extends BaseScenarioTest {
       if (trigger == Trigger.POLL_AFTER_RESTART) {
         beta.restartProcess();
         runFor(60);
-      } else if (trigger == Trigger.POLL_AFTER_RENAME) {
-        alpha.getDisk().renamePath("plan", "final");
+      } else if (trigger == Trigger.POLL_AFTER_RENAME || trigger == Trigger.POLL_AFTER_OWN_RENAME) {
+        (trigger == Trigger.POLL_AFTER_RENAME ? alpha : beta)
+            .getDisk()
+            .renamePath(documentPath, "final");
+        documentPath = "final";
+        runFor(60);
+      } else if (trigger == Trigger.POLL_AFTER_OWN_DIRECTORY_RENAME) {
+        beta.getDisk().renamePath("Draft", "Final");
+        documentPath = "Final/plan";
+        runFor(5);
+        beta.writeText("Draft/notes", "new");
         runFor(60);
       }
       writeLateSave(file);
@@ -62,6 +74,9 @@ class RetainedFileLimitScenarioTest extends BaseScenarioTest {
     }
 
     assertLateSaveIsPublished();
+    assertThat(alpha.listConflicts())
+        .extracting(conflict -> conflict.path())
+        .containsExactly(documentPath);
   }
 
   @Test
