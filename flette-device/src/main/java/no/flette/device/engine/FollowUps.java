@@ -9,7 +9,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Function;
 import java.util.function.Predicate;
-import no.flette.core.Dot;
 import no.flette.core.FileMove;
 import no.flette.core.FileState;
 import no.flette.core.Item;
@@ -72,7 +71,6 @@ final class FollowUps {
 
   /** Postpones the follow-ups in the directories that {@code segment} moves files out of. */
   void observeSegment(Segment segment) {
-    segment.records().forEach(this::forgetReusedPath);
     laterDirectories.observeSegment(segment);
     for (LogRecord record : deadlinesNanos.isEmpty() ? List.<LogRecord>of() : segment.records()) {
       String directory =
@@ -82,16 +80,6 @@ final class FollowUps {
       if (directory != null) {
         deadlinesNanos.put(directory, chooseDeadline(context));
       }
-    }
-  }
-
-  /** A directory whose delete overtakes its creation is never live, but has used its path. */
-  private void forgetReusedPath(LogRecord record) {
-    Dot creationDot = record.lineage().creationDot();
-    if (record.item() == null
-        && creationDot != null
-        && !index.getKnowledge().containsDot(creationDot)) {
-      index.getMoves().vacatedPaths().removePath(record.getWrittenPath());
     }
   }
 

@@ -267,6 +267,7 @@ public final class FolderIndex implements FolderState, Closeable {
       setHomeState(record.path(), merge.applyRecord(index, getHomeState(record.path())), onChange);
       addDepartedDots(record.getWrittenPath(), merge.getDepartedDots(index), onChange);
     }
+    getMoves().vacatedPaths().observeGap(committed.segment(), merge.getKnowledge());
     advanceKnowledge(merge.getKnowledge(), committed.segment().getDots(), onChange);
   }
 

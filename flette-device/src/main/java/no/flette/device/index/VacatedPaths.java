@@ -5,6 +5,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.SequencedMap;
 import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.BiPredicate;
@@ -12,11 +13,14 @@ import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import no.flette.core.Dot;
+import no.flette.core.DotSet;
 import no.flette.core.FileId;
 import no.flette.core.FileState;
 import no.flette.core.Item;
+import no.flette.core.LogRecord;
 import no.flette.core.PathKeys;
 import no.flette.core.PathState;
+import no.flette.core.Segment;
 import no.flette.core.Version;
 import no.flette.platform.store.KeyValueStore;
 import org.jspecify.annotations.Nullable;
@@ -54,11 +58,16 @@ public final class VacatedPaths {
       Predicate<Version> predatesIndex,
       BiPredicate<String, Dot> wasShown) {}
 
+  private static final int MAX_OVERTAKEN_PATH_COUNT = 65_536;
+
   private final KeyValueStore store;
   private final Transactions transactions;
 
   /** The directories that the working copy showed when the previous index was lost. */
   private final Set<FileId> shownIds = new HashSet<>();
+
+  /** By path, the dots that were missing when a later delete or move from there was merged. */
+  private final SequencedMap<String, DotSet> overtakenDotsByPath = new LinkedHashMap<>();
 
   private BiConsumer<String, FileState> observer = (_, _) -> {};
   private MergeState mergeState = new MergeState(() -> 0, () -> false, _ -> false, (_, _) -> false);
@@ -119,6 +128,40 @@ public final class VacatedPaths {
         putVacancy(
             path, new Vacancy(vacancy.directoryId(), vacancy.mergeMillis(), Scope.OWN_ENTRIES));
       }
+    }
+  }
+
+  /**
+   * Notes the records of a merged {@code segment} that have overtaken dots which {@code knowledge}
+   * lacks. A rename among those dots must not vacate a path that a later directory has used.
+   */
+  void observeGap(Segment segment, DotSet knowledge) {
+    while (!overtakenDotsByPath.isEmpty()
+        && knowledge.containsAll(overtakenDotsByPath.firstEntry().getValue())) {
+      overtakenDotsByPath.pollFirstEntry();
+    }
+    DotSet missingDots = segment.context().computeDifference(knowledge);
+    if (missingDots.isEmpty()) {
+      return;
+    }
+    for (LogRecord record : segment.records()) {
+      if (record.item() instanceof Item.Location move) {
+        addOvertakenDots(move.sourcePath(), missingDots);
+      } else if (record.isDelete()) {
+        addOvertakenDots(record.getWrittenPath(), missingDots);
+        // A directory whose delete overtakes its creation is never live, but has used its path.
+        Dot creationDot = record.lineage().creationDot();
+        if (creationDot != null && !knowledge.containsDot(creationDot)) {
+          removePath(record.getWrittenPath());
+        }
+      }
+    }
+  }
+
+  private void addOvertakenDots(String path, DotSet dots) {
+    overtakenDotsByPath.merge(path, dots, DotSet::computeUnion);
+    if (overtakenDotsByPath.size() > MAX_OVERTAKEN_PATH_COUNT) {
+      overtakenDotsByPath.pollFirstEntry();
     }
   }
 
@@ -185,7 +228,11 @@ public final class VacatedPaths {
   }
 
   private void putPath(String path, FileState directory, boolean isComplete) {
-    if (!path.equals(directory.getPath())) {
+    Version location = directory.findLocation();
+    boolean isOvertaken =
+        location != null
+            && overtakenDotsByPath.getOrDefault(path, DotSet.EMPTY).containsDot(location.dot());
+    if (!path.equals(directory.getPath()) && !isOvertaken) {
       putVacancy(
           path,
           new Vacancy(

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -277,6 +278,40 @@ class FollowUpScenarioTest extends BaseScenarioTest {
     setPaused(gamma, false);
     syncAfterDelay();
     assertEverywhere(Map.of("Final/first", "first", "Draft/third", "third"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void renameThatArrivesAfterALaterDirectoryCausesNoFollowUp(boolean isLaterDirectoryRenamed)
+      throws IOException {
+    // Random names do not compress, so later segments overtake the rename on the slow link.
+    for (int index = 0; index < 300; index++) {
+      alpha.writeText("Draft/" + HexFormat.of().formatHex(createRandomBytes(120, index)), "");
+    }
+    syncAfterDelay();
+    gamma.getNode().crashNode();
+    renameAndSettle(alpha, "Draft", "Final");
+    alpha.writeText("Draft/second", "second");
+    runFor(4);
+    setPaused(beta, true);
+    beta.writeText("Draft/third", "third");
+    if (isLaterDirectoryRenamed) {
+      alpha.getDisk().renamePath("Draft", "Issued");
+    } else {
+      alpha.getDisk().deleteRecursively("Draft");
+    }
+    runFor(10);
+    alpha.getNode().crashNode();
+    setPaused(beta, false);
+    beta.awaitAcknowledged();
+    beta.getNode().crashNode();
+    cluster.getWorld().getNetwork().limitConnections(gamma.getNode(), 4 << 10);
+
+    gamma.startProcess();
+    runFor(120);
+
+    assertThat(findPath(gamma, "third"))
+        .isEqualTo(isLaterDirectoryRenamed ? "Issued/third" : "Draft/third");
   }
 
   @Test
