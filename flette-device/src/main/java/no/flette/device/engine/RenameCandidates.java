@@ -149,6 +149,7 @@ final class RenameCandidates {
     task.getChange().scannedStat = stat;
     if (file != null
         && file.isUnpublished()
+        && !file.isDirectory()
         && !index.getMetadata().isRebuilding()
         && recoveredTargetsByHash.size() < MAX_SOURCE_COUNT) {
       // A restart has lost the result of addRecoveredTarget.
@@ -188,10 +189,14 @@ final class RenameCandidates {
   /** Returns the uncommitted new file that a delete which outlived its index must follow. */
   @Nullable String findRecoveredTarget(String removedPath) {
     LocalFile removed = index.getEntry(removedPath).local();
+    // A directory has the hash of an empty file.
     String targetPath =
-        removed == null ? null : recoveredTargetsByHash.get(removed.snapshot().hash());
+        removed == null || removed.isDirectory()
+            ? null
+            : recoveredTargetsByHash.get(removed.snapshot().hash());
     // The row of such a delete describes its version, and no file that the disk had.
     return targetPath != null
+            && !targetPath.equals(removedPath)
             && isUncommitted(targetPath)
             && removed != null
             && removed.version() != null

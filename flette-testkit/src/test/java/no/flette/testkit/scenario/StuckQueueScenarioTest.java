@@ -95,6 +95,27 @@ class StuckQueueScenarioTest extends BaseSpoolScenarioTest {
     assertThat(readHistoryTexts("import/plan")).containsExactly("save", "child");
   }
 
+  @Test
+  void deleteOfADirectoryThatAFileReplacedBeforeItsCommitIsPublished() throws IOException {
+    writeAndSync(alpha, "site/kept", "kept");
+    runFor(SETTLE_SECONDS);
+    cluster.getServers().forEach(server -> server.getNode().setPaused(true));
+    // An empty file needs no upload, so it waits for its seal beside its directory.
+    alpha.writeText("site/plan/child", "");
+    cluster.getWorld().runFor(Duration.ofMillis(200));
+    alpha.getDisk().deleteRecursively("site/plan");
+    alpha.writeText("site/plan", "file");
+    cluster.getWorld().runFor(Duration.ofMillis(200));
+    alpha.getDisk().deleteFile("site/plan");
+    cluster.getWorld().runFor(Duration.ofMillis(200));
+
+    cluster.getServers().forEach(server -> server.getNode().setPaused(false));
+    runFor(60);
+
+    assertThat(alpha.getFolderStatus().queuedCount()).isZero();
+    assertEverywhere(Map.of("site/kept", "kept"));
+  }
+
   /** Makes "plan" a directory and a file again while {@code alpha} is paused. */
   private void queueTypeChanges() throws IOException {
     writeAndSync(alpha, "plan", "first");
