@@ -3,7 +3,6 @@ package no.flette.cli.setup;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Files;
-import java.nio.file.Path;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -11,7 +10,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.function.Function;
 import no.flette.cli.api.LoopBridge;
-import no.flette.cli.home.Directories;
 import no.flette.cli.home.Home;
 import no.flette.grid.client.GridClient;
 import no.flette.grid.inspect.GridInspector;
@@ -30,14 +28,13 @@ import org.jspecify.annotations.Nullable;
 /** An event loop and a network on which a command talks to the servers, with a home's identity. */
 public final class GridConnection implements Closeable {
   private final Identity identity;
-  private final Path storeDirectory;
   private final CompletableFuture<Void> defect = new CompletableFuture<>();
   private final EventLoop eventLoop;
   private final NettyNetwork network;
   private final MembershipStore store;
 
   /**
-   * Works on a temporary copy of the membership, because a daemon may own the home's file. The copy
+   * Works on a copy of the membership in memory, because a daemon may own the home's file. The copy
    * omits an administrator's offline changes.
    */
   public GridConnection(Home home) throws IOException {
@@ -51,10 +48,7 @@ public final class GridConnection implements Closeable {
             .omitStatements(OfflineChanges.loadChanges(home).listStatementIds());
     eventLoop = new EventLoop("flette", defect::completeExceptionally);
     network = new NettyNetwork(eventLoop, identity.toTlsCredentials());
-    storeDirectory = Files.createTempDirectory("flette-grid-");
-    FileSystem copy = FileSystems.openRoot(storeDirectory);
-    MembershipStore.createStore(copy, membership);
-    store = MembershipStore.openStore(eventLoop, copy);
+    store = MembershipStore.createMemoryStore(eventLoop, membership);
   }
 
   public Identity getIdentity() {
@@ -119,7 +113,6 @@ public final class GridConnection implements Closeable {
   public void close() throws IOException {
     network.close();
     eventLoop.close();
-    Directories.deleteRecursively(storeDirectory);
   }
 
   /** Returns an online client, whose connections end with this object. */

@@ -28,14 +28,17 @@ public final class MembershipStore {
   private record Merge(List<Signed> statements, long sizeBytes, CompletableFuture<Void> result) {}
 
   private final Scheduler scheduler;
-  private final FileSystem home;
+
+  /** Null if the store is only in memory. */
+  private final @Nullable FileSystem home;
+
   private final Set<Runnable> listeners = new LinkedHashSet<>();
   private final Queue<Merge> merges = new ArrayDeque<>();
   private volatile Membership current;
   private Hash savedDigest;
   private long queuedBytes;
 
-  private MembershipStore(Scheduler scheduler, FileSystem home, Membership membership) {
+  private MembershipStore(Scheduler scheduler, @Nullable FileSystem home, Membership membership) {
     this.scheduler = scheduler;
     this.home = home;
     this.current = membership;
@@ -61,6 +64,11 @@ public final class MembershipStore {
   public static MembershipStore openStore(
       Scheduler scheduler, FileSystem home, SignatureVerifier verifier) throws IOException {
     return new MembershipStore(scheduler, home, loadMembership(home, verifier));
+  }
+
+  /** Returns a store that starts with {@code membership}, and writes no file. */
+  public static MembershipStore createMemoryStore(Scheduler scheduler, Membership membership) {
+    return new MembershipStore(scheduler, null, membership);
   }
 
   /** Returns the current membership. Thread-safe. */
@@ -120,7 +128,7 @@ public final class MembershipStore {
       current = merged;
       List.copyOf(listeners).forEach(Runnable::run);
     }
-    if (merged.getDigest().equals(savedDigest)) {
+    if (home == null || merged.getDigest().equals(savedDigest)) {
       finishMerge(null);
       return;
     }

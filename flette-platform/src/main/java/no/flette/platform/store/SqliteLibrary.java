@@ -27,16 +27,28 @@ public final class SqliteLibrary {
     if (isLoaded) {
       return;
     }
+    String extractedDirectory = System.getProperty("org.sqlite.lib.path");
+    if (extractedDirectory != null) {
+      // The build has extracted it, and a full disk may have no room even for a directory.
+      initializeDriver(extractedDirectory);
+      return;
+    }
     Path directory = Files.createTempDirectory(DIRECTORY_PREFIX);
     System.setProperty("org.sqlite.tmpdir", directory.toString());
     try {
-      isLoaded = SQLiteJDBCLoader.initialize();
-    } catch (Exception e) {
-      throw new IOException("cannot load SQLite from " + directory + ": " + e.getMessage(), e);
+      initializeDriver(directory.toString());
     } finally {
       deleteDirectory(directory);
     }
     deleteStaleDirectories(directory.resolveSibling(""));
+  }
+
+  private static void initializeDriver(String directory) throws IOException {
+    try {
+      isLoaded = SQLiteJDBCLoader.initialize();
+    } catch (Exception e) {
+      throw new IOException("cannot load SQLite from " + directory + ": " + e.getMessage(), e);
+    }
   }
 
   /** Windows cannot delete a loaded library, and any process can be killed while it loads. */
