@@ -7,7 +7,7 @@
 **Cause.** A file counted as a restored copy if its first hash was one of the deleted file's.
 
 **Fix.** It must also have the same stored chunks, which only a restore reuses. Empty files never count. A restored file that was uploaded
-again does not count either, so a further restore over it is refused.
+again is [a special case](restore-skips-uploaded-restoration.md).
 
 **Cost.** None measured.
 

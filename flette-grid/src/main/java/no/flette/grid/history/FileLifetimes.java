@@ -34,7 +34,7 @@ public final class FileLifetimes {
 
   private final FolderState folder;
   private final long restoredMillis;
-  private final Map<FileId, Set<Content>> contentsByDeletedFile = new HashMap<>();
+  private final Map<FileId, Set<Item.File>> itemsByDeletedFile = new HashMap<>();
   private final Map<FileId, Creation> creationsByFile = new HashMap<>();
   private final Map<FileId, Delete> deletesByFile = new HashMap<>();
   private final Map<String, Set<Long>> deleteRanksByHome = new HashMap<>();
@@ -144,11 +144,21 @@ public final class FileLifetimes {
             .noneMatch(rank -> rank >= version.rank() && rank <= createdRank);
   }
 
-  /** A restore reuses the stored chunks, which a new copy of the same bytes does not. */
+  /**
+   * A restore reuses the stored chunks, which a new copy of the same bytes does not. After a failed
+   * commit it uploads them again, and is then recognized only until it is edited.
+   */
   private boolean isRestoredFrom(FileId present, FileId former) {
     Creation creation = creationsByFile.get(present);
+    Set<Item.File> items = itemsByDeletedFile.getOrDefault(former, Set.of());
+    FileState file = folder.findFile(present);
     return creation != null
-        && contentsByDeletedFile.getOrDefault(former, Set.of()).contains(creation.content());
+        && (items.stream().anyMatch(item -> item.content().equals(creation.content()))
+            || (file != null
+                && !file.isOrphan()
+                && file.listContentVersions().stream()
+                    .allMatch(live ->
+                        items.stream().anyMatch(item -> item.hasContentAndTimeOf(live.item())))));
   }
 
   /** Returns whether a deleted entry is at its former path again, as after an earlier restore. */
@@ -219,7 +229,7 @@ public final class FileLifetimes {
           creationsByFile.put(id, new Creation(change.rank(), file.content()));
         }
         if (file.getFileSize() > 0 && findLivePath(folder, id) == null) {
-          contentsByDeletedFile.computeIfAbsent(id, _ -> new HashSet<>()).add(file.content());
+          itemsByDeletedFile.computeIfAbsent(id, _ -> new HashSet<>()).add(file);
         }
       }
       case Item.Directory _ -> {

@@ -15,6 +15,7 @@ import no.flette.device.history.HistoryApi;
 import no.flette.device.history.HistoryApi.HistoryEntry;
 import no.flette.device.history.HistoryApi.RestoreStatus;
 import no.flette.simulation.FileSystemProfile;
+import no.flette.testkit.ExpectedFailure;
 import no.flette.testkit.simulator.SimulatedCluster;
 import no.flette.testkit.simulator.SimulatedDevice;
 import org.junit.jupiter.api.Test;
@@ -249,6 +250,48 @@ class RestoreIdentityScenarioTest extends BaseHistoryScenarioTest {
 
     assertThat(restorePath(gamma, "", time).skippedCount()).isOne();
     assertEverywhere(Map.of("letter", "second letter"));
+  }
+
+  @Test
+  void replacesARestoredFileThatWasUploadedAgain() throws IOException {
+    restoreLetterWithAFailedCommit();
+
+    assertThat(restoreLetter("second").skipped()).isEmpty();
+    assertEverywhere(Map.of("letter", "second"));
+    assertThat(restoreLetter("first").skipped()).isEmpty();
+    assertEverywhere(Map.of("letter", "first"));
+  }
+
+  /** It cannot be told from another file that began as a {@code cp -p} of the same template. */
+  @Test
+  @ExpectedFailure(messagePart = "another file has this name")
+  void replacesARestoredFileThatWasUploadedAgainAndEdited() throws IOException {
+    restoreLetterWithAFailedCommit();
+    writeAndSync(gamma, "letter", "edited");
+
+    assertThat(restoreLetter("second").skipped()).isEmpty();
+  }
+
+  private void restoreLetterWithAFailedCommit() throws IOException {
+    writeAndSync(alpha, "letter", "first");
+    runFor(1);
+    writeAndSync(alpha, "letter", "second");
+    deleteAndSync("letter");
+    restoreLetter("first");
+    gamma.setIsolated(true);
+    runFor(30);
+    gamma.setIsolated(false);
+    syncAfterDelay();
+  }
+
+  /** Restores the oldest version that has {@code text}. */
+  private RestoreStatus restoreLetter(String text) throws IOException {
+    HistoryEntry entry =
+        listVersions(gamma, "letter").reversed().stream()
+            .filter(version -> version.kind().equals("file"))
+            .toList()
+            .get(text.equals("first") ? 0 : 1);
+    return restorePath(gamma, "letter", toSource(entry));
   }
 
   @Test
