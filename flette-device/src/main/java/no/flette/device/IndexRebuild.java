@@ -178,12 +178,14 @@ final class IndexRebuild {
       scans.startRenameSearch();
       scans.scanTree("", Lane.BULK, Generations.OLDEST);
     }
-    if (proposer.hasLostChanges()) {
-      rebuild.replay().setChangeRecords(ShownVersionTable.EMPTY);
+    boolean hadLostChanges = proposer.hasLostChanges();
+    rebuild.replay().setChangeRecords(ShownVersionTable.EMPTY);
+    if (hadLostChanges) {
       engine.requestSweep(Generations.OLDEST);
     }
     rebuild.scope().finishSearch(roots);
     index.getMoves().rebuildLookups().clearTables();
+    rebuild.createdDirectories().clearPaths();
     // An ignored path is matched when its rule ends.
     if (rebuild.scope().isEmpty()) {
       rebuild.matcher().setShownVersions(ShownVersionTable.EMPTY);

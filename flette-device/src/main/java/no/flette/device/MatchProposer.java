@@ -7,6 +7,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import no.flette.core.DotSet;
 import no.flette.core.PathKeys;
 import no.flette.core.Version;
 import no.flette.device.engine.FolderEngine;
@@ -19,12 +20,12 @@ import no.flette.device.index.LocalFile;
 import no.flette.device.rebuild.EditMatcher;
 import no.flette.device.rebuild.HistorySearch;
 import no.flette.device.rebuild.Rebuild;
+import no.flette.device.rebuild.UnrecordedRenames;
 import no.flette.device.reconcile.LocalState;
 import no.flette.device.reconcile.RebuildPhase;
 import no.flette.device.reconcile.Step;
 import no.flette.device.recovery.LostChanges;
 import no.flette.device.recovery.ShownVersionLog;
-import no.flette.device.recovery.ShownVersionTable;
 import no.flette.device.work.FolderContext;
 import no.flette.grid.history.LogSearch;
 import no.flette.platform.Futures;
@@ -65,12 +66,11 @@ final class MatchProposer {
   /** Completes once every hashed file is matched, withheld or known to be new. */
   CompletableFuture<Void> matchFiles() {
     LostChanges lostChanges =
-        new LostChanges(
-            index,
-            context.deviceName(),
-            hasLostChanges() ? rebuild.matcher().getShownVersions() : ShownVersionTable.EMPTY);
+        new LostChanges(index, context.deviceName(), rebuild.replay().getChangeRecords());
+    UnrecordedRenames renames = new UnrecordedRenames(context, rebuild, shownLog::isRecordReplaced);
     EditMatcher edits =
-        new EditMatcher(context, rebuild.matcher(), lostChanges, shownLog::isRecordReplaced);
+        new EditMatcher(
+            context, rebuild.matcher(), lostChanges, renames, shownLog::isRecordReplaced);
     SpoolVerifier spooled = engine.createSpoolVerifier();
     // A file that was moved back to a former path would match as one that has yet to leave it.
     List<Runnable> deferredMatches = new ArrayList<>();
@@ -113,6 +113,7 @@ final class MatchProposer {
         .thenCompose(_ ->
             visitIndex(entry -> {
               edits.addEntry(entry);
+              renames.addEntry(entry);
               proposeMatch(entry.path(), rebuild.matcher().findMatch(entry));
             }))
         .thenCompose(_ -> history.visitVersions())
@@ -121,18 +122,27 @@ final class MatchProposer {
                 .thenCompose(_ -> recoverChanges(lostChanges, startMillis))
                 .thenRun(() -> deferredMatches.forEach(Runnable::run))
                 .thenCompose(_ -> awaitProposals())
+                .thenCompose(_ -> recoverRenames(renames))
                 .thenRun(() -> {
                   spooled.verifySaves(startMillis);
                   hasUnverifiedSaves = false;
                 })
                 .thenCompose(_ ->
-                    visitIndex(entry ->
-                        decideUnmatchedFile(
-                            entry,
-                            file ->
-                                edits.matchEdit(
-                                    entry, file, findOrigin(entry, file, lostChanges, spooled)),
-                            startMillis))));
+                    visitIndex(entry -> {
+                      boolean mayDelete = mayRecoverDeletes(lostChanges, startMillis);
+                      if (mayDelete) {
+                        engine.addResolution(entry, lostChanges.findResolvedDots(entry));
+                      }
+                      decideUnmatchedFile(
+                          entry,
+                          file ->
+                              edits.matchEdit(
+                                  entry,
+                                  file,
+                                  findOrigin(entry, file, lostChanges, spooled),
+                                  mayDelete ? lostChanges.findRejectedDots(entry) : DotSet.EMPTY),
+                          startMillis);
+                    })));
   }
 
   /** A file with the content of a removed one may be that file, back under a former name. */
@@ -159,18 +169,33 @@ final class MatchProposer {
             })
         .thenCompose(_ -> {
           changes.visitMoves(engine::addMove, this::proposeMatches);
-          // An unreadable file may be a removed one under a new name.
-          boolean mayDelete = !rebuild.scope().hasUnreadRoots();
+          boolean mayDelete = mayRecoverDeletes(changes, historyStartMillis);
           return visitIndex(entry -> {
             LocalFile removed = mayDelete ? changes.findRemovedFile(entry) : null;
             if (removed != null) {
               engine.addRemoval(entry, removed, changes.findNewPath(removed));
-            } else if (mayDelete) {
-              engine.addResolution(entry, changes.findResolvedDots(entry));
             }
           });
         })
         .thenCompose(_ -> matchInRenamedDirectories(changes))
+        .thenCompose(_ -> awaitProposals());
+  }
+
+  /** An unreadable file may be a removed one under a new name. */
+  private boolean mayRecoverDeletes(LostChanges changes, long historyStartMillis) {
+    return changes.areRecordsCurrent(historyStartMillis) && !rebuild.scope().hasUnreadRoots();
+  }
+
+  private CompletableFuture<Void> recoverRenames(UnrecordedRenames renames) {
+    if (!renames.hasSources()) {
+      return CompletableFuture.completedFuture(null);
+    }
+    return visitIndex(renames::compareEntry)
+        .thenCompose(_ ->
+            renames.visitMoves(engine::addMove)
+                ? visitIndex(
+                    entry -> proposeMatch(entry.path(), rebuild.matcher().findMatch(entry)))
+                : CompletableFuture.completedFuture(null))
         .thenCompose(_ -> awaitProposals());
   }
 

@@ -89,7 +89,8 @@ record ReusedDirectories(EngineState state, FolderIndex index) {
 
   /**
    * Makes the directory at the source of a user's {@code move} a new one, if its row still shows
-   * {@code id}. A rebuild has then matched it by its name before it recovered the move.
+   * {@code id}. A rebuild has then matched it by its name before it recovered the move, unless the
+   * rebuild has created it.
    */
   void separateSource(FileId id, FileMove move, long generation) {
     String path = move.sourcePath();
@@ -99,6 +100,7 @@ record ReusedDirectories(EngineState state, FolderIndex index) {
         && !row.isRemoved()
         && row.version() != null
         && row.version().getFileId(path).equals(id)
+        && !state.rebuild().createdDirectories().containsPath(path)
         && !state.table().isSwapping(path)) {
       markNew(path, row, generation);
     }

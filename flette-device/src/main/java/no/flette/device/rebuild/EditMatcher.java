@@ -46,6 +46,7 @@ public final class EditMatcher {
   private final FileMatcher matcher;
   private final ShownVersionTable records;
   private final LostChanges lostChanges;
+  private final UnrecordedRenames renames;
   private final Predicate<String> isRecordReplaced;
 
   /**
@@ -57,12 +58,14 @@ public final class EditMatcher {
       FolderContext context,
       FileMatcher matcher,
       LostChanges lostChanges,
+      UnrecordedRenames renames,
       Predicate<String> isRecordReplaced) {
     this.context = context;
     this.index = context.index();
     this.matcher = matcher;
     this.records = matcher.getShownVersions();
     this.lostChanges = lostChanges;
+    this.renames = renames;
     this.isRecordReplaced = isRecordReplaced;
   }
 
@@ -84,8 +87,13 @@ public final class EditMatcher {
     }
   }
 
-  /** Returns the match of {@code file}, the unmatched file of {@code entry}, if it is an edit. */
-  public Step.@Nullable Match matchEdit(Entry entry, LocalFile file, Origin origin) {
+  /**
+   * Returns the match of {@code file}, the unmatched file of {@code entry}, if it is an edit.
+   *
+   * @param rejectedDots the versions of a conflict that its user had resolved in favor of the file
+   */
+  public Step.@Nullable Match matchEdit(
+      Entry entry, LocalFile file, Origin origin, DotSet rejectedDots) {
     // At an unselected path the recorded file may have been evicted.
     if (index.getMetadata().isJoin()
         || context.filter().classifyEntry(entry) != PathFilter.Verdict.SYNCED) {
@@ -93,8 +101,10 @@ public final class EditMatcher {
     }
     Version base = findLiveBase(entry);
     base = base != null ? base : findMovedBase(entry.path());
-    if (base == null
-        || base.item() instanceof Item.Directory
+    if (base == null) {
+      return matchResolvedEdit(entry.path(), file, rejectedDots);
+    }
+    if (base.item() instanceof Item.Directory
         || (file.isDirectory()
             ? !isReplacedByDirectory(entry.path(), base)
             : mayBeStale(entry.path(), file, base, origin))) {
@@ -111,12 +121,22 @@ public final class EditMatcher {
     return new Step.Match(
         new LocalFile(
             null,
-            DotSet.of(base.dot()),
+            DotSet.of(base.dot()).computeUnion(rejectedDots),
             base,
             matcher.applyRecordedPermissions(entry.path(), snapshot, base),
             file.diskName(),
             true),
         true);
+  }
+
+  /**
+   * A queued resolution withdraws the record of its main file, and with it whether a lockless
+   * document had been read.
+   */
+  private Step.@Nullable Match matchResolvedEdit(String path, LocalFile file, DotSet rejectedDots) {
+    return rejectedDots.isEmpty() || file.isDirectory() || context.locklessTypes().matchesPath(path)
+        ? null
+        : new Step.Match(file.markUnpublished(rejectedDots), true);
   }
 
   private boolean isReplacedByDirectory(String path, Version base) {
@@ -141,7 +161,7 @@ public final class EditMatcher {
                                 .equals(recorded.getFileId(entry.path()))));
     return Stream.concat(entry.getLive().stream(), repeated)
         .filter(version ->
-            records.wasShowing(entry.path(), version.dot())
+            records.wasShowing(renames.getRecordedPath(entry.path()), version.dot())
                 || records.hasRecord(entry.path(), ShownVersion.Kind.MOVED, version)
                 || records.hasRecord(entry.path(), ShownVersion.Kind.REMOVED, version))
         .findFirst()
@@ -185,7 +205,7 @@ public final class EditMatcher {
 
   /** Returns whether {@code file} may derive from an older version than {@code base}. */
   private boolean mayBeStale(String path, LocalFile file, Version base, Origin origin) {
-    ShownVersion.Flags flags = records.findFlags(path, base);
+    ShownVersion.Flags flags = records.findFlags(renames.getRecordedPath(path), base);
     if (context.locklessTypes().matchesPath(path) && (flags == null || flags.isUnread())) {
       return true;
     }

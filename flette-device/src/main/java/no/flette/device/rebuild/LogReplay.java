@@ -104,6 +104,11 @@ public final class LogReplay {
     return !hiddenDots.isEmpty();
   }
 
+  /** Returns the records of the lost index; none if they may be those of a backup. */
+  public ShownVersionTable getChangeRecords() {
+    return changeRecords;
+  }
+
   /** Sets the records of the versions that the user may have removed, which are not downloaded. */
   public void setChangeRecords(ShownVersionTable records) {
     changeRecords = records;

@@ -6,7 +6,11 @@ import no.flette.platform.Clock;
 
 /** The state of the rebuild of one folder's index, which is also how existing files join. */
 public record Rebuild(
-    RebuildScope scope, LogReplay replay, FileMatcher matcher, HashingOrder hashing) {
+    RebuildScope scope,
+    LogReplay replay,
+    FileMatcher matcher,
+    HashingOrder hashing,
+    CreatedDirectories createdDirectories) {
   public static Rebuild loadState(FolderIndex index, Clock clock) {
     LogReplay replay = new LogReplay(index, clock);
     FileMatcher matcher = new FileMatcher(index, replay);
@@ -22,6 +26,10 @@ public record Rebuild(
                     (index.getMetadata().isRootIntact() || index.getMetadata().isRootCurrentCopy())
                         && matcher.getShownVersions().wasShowing(path, dot)));
     return new Rebuild(
-        new RebuildScope(index), replay, matcher, new HashingOrder(index, replay, clock));
+        new RebuildScope(index),
+        replay,
+        matcher,
+        new HashingOrder(index, replay, clock),
+        new CreatedDirectories(index));
   }
 }

@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
 import java.util.function.BinaryOperator;
 import java.util.stream.Stream;
@@ -308,7 +309,7 @@ public final class LostChanges {
         .orElse(null);
   }
 
-  /** The third pass: returns the versions that the user has resolved in favor of the main file. */
+  /** The last pass: returns the versions that the user has resolved in favor of the main file. */
   public DotSet findResolvedDots(Entry entry) {
     LocalFile main = entry.getMain();
     if (main == null || !main.isPublished() || main.isRemoved() || entry.getLive().size() < 2) {
@@ -329,9 +330,37 @@ public final class LostChanges {
             .filter(version ->
                 !main.base().containsDot(version.dot())
                     && (isCopyRemoved(entry, version)
+                        || isCopyEdited(entry, version)
                         || (isMovedCopy && records.wasShowing(entry.path(), version.dot()))))
             .map(Version::dot)
             .toList());
+  }
+
+  /** The last pass: returns the live versions that the main file of {@code entry} replaces. */
+  public DotSet findRejectedDots(Entry entry) {
+    return DotSet.ofDots(
+        entry.getLive().stream()
+            .filter(version -> isRejected(entry, version))
+            .map(Version::dot)
+            .toList());
+  }
+
+  private boolean isRejected(Entry owner, Version version) {
+    return !(version.item() instanceof Item.Directory)
+        && (isCopyRemoved(owner, version) || isCopyEdited(owner, version));
+  }
+
+  /** A file that is older than its version may come from a backup. */
+  private boolean isCopyEdited(Entry owner, Version version) {
+    String copyPath = CopyNames.getConflictPath(owner.path(), version);
+    LocalFile file = index.getEntry(copyPath).local();
+    return file != null
+        && file.hasUnknownBase()
+        && file.snapshot().isFile()
+        && !file.snapshot().hasContentOf(version.item())
+        && TimeUnit.NANOSECONDS.toMillis(file.snapshot().stat().modifiedNanos())
+            > version.timeMillis()
+        && records.hasRecord(copyPath, ShownVersion.Kind.SHOWN, version);
   }
 
   private boolean isCopyRemoved(Entry owner, Version version) {

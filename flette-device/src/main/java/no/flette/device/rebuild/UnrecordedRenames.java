@@ -1,0 +1,244 @@
+package no.flette.device.rebuild;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.BiConsumer;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+import no.flette.core.DotSet;
+import no.flette.core.FileId;
+import no.flette.core.FileMove;
+import no.flette.core.FileState;
+import no.flette.core.PathKeys;
+import no.flette.core.Version;
+import no.flette.device.filter.PathFilter;
+import no.flette.device.index.Entry;
+import no.flette.device.index.FolderIndex;
+import no.flette.device.index.LocalFile;
+import no.flette.device.index.SpooledFile;
+import no.flette.device.recovery.ShownVersionTable;
+import no.flette.device.work.FolderContext;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Finds the directories that were renamed while no index described them: a recorded directory is
+ * missing, and an unknown one has its recorded files. Serves one search.
+ */
+public final class UnrecordedRenames {
+  /** More missing directories are a partial restore. Each costs one hash per unmatched file. */
+  private static final int MAX_SOURCE_COUNT = 32;
+
+  /** A missing directory, which a colleague may have renamed from {@code recordedPath}. */
+  private record Source(String path, String recordedPath) {}
+
+  private record Rename(Source source, String targetPath) {
+    boolean overlapsRename(Rename other) {
+      return source.equals(other.source)
+          || PathKeys.isWithin(targetPath, other.targetPath)
+          || PathKeys.isWithin(other.targetPath, targetPath);
+    }
+  }
+
+  private final FolderContext context;
+  private final FolderIndex index;
+  private final Rebuild rebuild;
+  private final ShownVersionTable records;
+  private final Predicate<String> isRecordReplaced;
+  private final Map<String, Source> sourcesByPath = new LinkedHashMap<>();
+  private final Map<String, Integer> fileCountsByTarget = new HashMap<>();
+  private final Map<Rename, Integer> matchCountsByRename = new LinkedHashMap<>();
+  private final Map<String, String> recordedPathsByTarget = new HashMap<>();
+
+  public UnrecordedRenames(
+      FolderContext context, Rebuild rebuild, Predicate<String> isRecordReplaced) {
+    this.context = context;
+    this.index = context.index();
+    this.rebuild = rebuild;
+    this.records =
+        index.getMetadata().isRebuilding() && !index.getMetadata().isJoin()
+            ? rebuild.matcher().getShownVersions()
+            : ShownVersionTable.EMPTY;
+    this.isRecordReplaced = isRecordReplaced;
+  }
+
+  /** The first pass, parents first: reports each entry after the hashing. */
+  public void addEntry(Entry entry) {
+    if (sourcesByPath.size() <= MAX_SOURCE_COUNT
+        && !records.isEmpty()
+        && isMissingDirectory(entry)
+        && PathKeys.findAncestor(entry.path(), sourcesByPath::containsKey) == null) {
+      String recordedPath = findRecordedPath(entry);
+      if (recordedPath != null) {
+        sourcesByPath.put(entry.path(), new Source(entry.path(), recordedPath));
+      }
+    }
+  }
+
+  /** Returns whether the second pass can find a rename. An unread directory may still exist. */
+  public boolean hasSources() {
+    return !sourcesByPath.isEmpty()
+        && sourcesByPath.size() <= MAX_SOURCE_COUNT
+        && !rebuild.scope().hasUnreadRoots();
+  }
+
+  /** The second pass: reports each entry after the search of the history. */
+  public void compareEntry(Entry entry) {
+    LocalFile file = entry.local();
+    // Equal empty files are no evidence.
+    if (file == null
+        || !file.hasUnknownBase()
+        || file.isDirectory()
+        || file.snapshot().stat().size() == 0) {
+      return;
+    }
+    for (String target = PathKeys.getParent(entry.path());
+        isUnknownDirectory(target);
+        target = PathKeys.getParent(target)) {
+      fileCountsByTarget.merge(target, 1, Integer::sum);
+      for (Source source : sourcesByPath.values()) {
+        String recordedPath = PathKeys.replacePrefix(entry.path(), target, source.recordedPath());
+        if (records.findDot(recordedPath, file.snapshot()) != null) {
+          matchCountsByRename.merge(new Rename(source, target), 1, Integer::sum);
+        }
+      }
+    }
+  }
+
+  /**
+   * Reports the moves of each unambiguous rename after the second pass, parents first. Returns
+   * whether there was one.
+   */
+  public boolean visitMoves(BiConsumer<FileId, FileMove> onMove) {
+    List<Rename> candidates = matchCountsByRename.keySet().stream().filter(this::isLikely).toList();
+    for (Rename rename : candidates) {
+      if (candidates.stream().filter(rename::overlapsRename).count() == 1 && canMove(rename)) {
+        recordedPathsByTarget.put(rename.targetPath(), rename.source().recordedPath());
+        rebuild.matcher().addMove(rename.source().recordedPath(), rename.targetPath());
+        listTree(rename.source().path()).forEach(entry -> moveFiles(rename, entry, onMove));
+      }
+    }
+    return !recordedPathsByTarget.isEmpty();
+  }
+
+  /** Returns the path that has the record of the file at {@code path}. */
+  String getRecordedPath(String path) {
+    String target = PathKeys.findAncestor(path, recordedPathsByTarget::containsKey);
+    return target == null
+        ? path
+        : PathKeys.replacePrefix(
+            path, target, Objects.requireNonNull(recordedPathsByTarget.get(target)));
+  }
+
+  private boolean isMissingDirectory(Entry entry) {
+    return entry.hasLiveDirectory()
+        && (entry.local() == null || rebuild.createdDirectories().containsPath(entry.path()))
+        && isSynced(entry.path());
+  }
+
+  private boolean isUnknownDirectory(String path) {
+    if (path.isEmpty()) {
+      return false;
+    }
+    Entry entry = index.getEntry(path);
+    LocalFile row = entry.local();
+    return row != null
+        && row.isDirectory()
+        && row.hasUnknownBase()
+        && !entry.isLive()
+        && records.findUncheckedDot(path) == null
+        && isSynced(path);
+  }
+
+  private boolean isSynced(String directory) {
+    return context.filter().classifyPath(directory, true) == PathFilter.Verdict.SYNCED;
+  }
+
+  /** Returns the path that showed the missing directory, unless the disk has had that one since. */
+  private @Nullable String findRecordedPath(Entry entry) {
+    for (FileState file : entry.listFiles()) {
+      Stream<String> formerPaths =
+          Stream.concat(
+                  file.listLocations().stream()
+                      .map(location -> FileState.getMove(location).sourcePath()),
+                  Stream.of(file.id().homePath()))
+              .filter(path ->
+                  index.getEntry(path).local() == null
+                      && !isRecordReplaced.test(path)
+                      && isSynced(path));
+      String recordedPath =
+          Stream.concat(Stream.of(entry.path()), formerPaths)
+              .filter(path ->
+                  file.listContentVersions().stream()
+                      .anyMatch(version -> records.wasShowing(path, version.dot())))
+              .findFirst()
+              .orElse(null);
+      if (file.isDirectory() && recordedPath != null) {
+        return recordedPath;
+      }
+    }
+    return null;
+  }
+
+  /** At least half of the files of each directory must match, which a shared template does not. */
+  private boolean isLikely(Rename rename) {
+    Source source = rename.source();
+    long maxFileCount = 2L * Objects.requireNonNull(matchCountsByRename.get(rename));
+    return Objects.requireNonNull(fileCountsByTarget.get(rename.targetPath())) <= maxFileCount
+        && listTree(source.path()).stream()
+                .filter(entry ->
+                    entry.getLive().stream().anyMatch(version -> version.item().getFileSize() > 0))
+                .map(entry ->
+                    PathKeys.replacePrefix(entry.path(), source.path(), source.recordedPath()))
+                .filter(path -> records.findUncheckedDot(path) != null)
+                .count()
+            <= maxFileCount;
+  }
+
+  /** A queued change at the old name would not follow the files to the new one. */
+  private boolean canMove(Rename rename) {
+    Source source = rename.source();
+    return isMissingDirectory(index.getEntry(source.path()))
+        && isUnknownDirectory(rename.targetPath())
+        && index.getJournal().listSpooled().stream()
+            .map(SpooledFile::path)
+            .noneMatch(path ->
+                PathKeys.isWithin(path, source.path())
+                    || PathKeys.isWithin(path, source.recordedPath()))
+        && listTree(source.path()).stream()
+            .noneMatch(entry ->
+                hasQueuedChange(entry) || PathKeys.findProblem(mapPath(rename, entry)).isPresent());
+  }
+
+  private boolean hasQueuedChange(Entry entry) {
+    LocalFile row = entry.local();
+    return entry.hasUnpublishedMove()
+        || (row != null && (row.isUnpublished() || row.isRemoved()))
+        || entry.getLive().stream()
+            .anyMatch(version -> records.getChangedDots().containsDot(version.dot()));
+  }
+
+  private List<Entry> listTree(String root) {
+    List<Entry> entries = new ArrayList<>(List.of(index.getEntry(root)));
+    entries.addAll(index.listDescendants(root, "", Integer.MAX_VALUE));
+    return entries;
+  }
+
+  private static String mapPath(Rename rename, Entry entry) {
+    return PathKeys.replacePrefix(entry.path(), rename.source().path(), rename.targetPath());
+  }
+
+  private static void moveFiles(Rename rename, Entry entry, BiConsumer<FileId, FileMove> onMove) {
+    int depth = PathKeys.countLevels(entry.path()) - PathKeys.countLevels(rename.source().path());
+    for (FileState file : entry.listFiles()) {
+      // A file that conflicts with the directory itself is not inside it.
+      if (depth == 0 ? file.isDirectory() : !file.isOrphan()) {
+        DotSet dots = DotSet.ofDots(file.listContentVersions().stream().map(Version::dot).toList());
+        onMove.accept(file.id(), new FileMove(entry.path(), mapPath(rename, entry), depth, dots));
+      }
+    }
+  }
+}
