@@ -324,8 +324,7 @@ final class RenameDetector {
       long generation) {
     List<RenameProbe.Source> sources =
         candidates.stream()
-            .filter(
-                source -> canMove(source.path()) && !PathKeys.isWithin(targetPath, source.path()))
+            .filter(source -> canMove(source.path()) && !areNested(source.path(), targetPath))
             .toList();
     if (sources.isEmpty()
         || state.suspensions().containsPath(targetPath)
@@ -367,6 +366,11 @@ final class RenameDetector {
       probes.addValue(rename);
     }
     return true;
+  }
+
+  /** No single rename connects such paths, and the rows of one cannot move within the other's. */
+  private static boolean areNested(String firstPath, String secondPath) {
+    return PathKeys.isWithin(firstPath, secondPath) || PathKeys.isWithin(secondPath, firstPath);
   }
 
   /** A new directory has the base of the file that it replaces, which must not move with it. */
