@@ -505,12 +505,17 @@ final class RenameDetector {
                 || (save.stat().inode() == 0 && !save.hasSizeAndTimeOf(source.stat())));
   }
 
-  /** The next scan must index the target as a new entry, or it would propose the rename forever. */
+  /**
+   * The next scan must index the target as a new entry, or it would propose the rename forever. If
+   * the rename of an ancestor has moved the source's rows, that scan proposes their new path.
+   */
   private void rejectRename(Rename rename) {
     SaveTrace.recordStep(context, rename.targetPath, "no rename among " + rename.suspension.roots);
     LocalFile target = index.getEntry(rename.targetPath).local();
     if (rename.isDirectory
         && !rename.isTargetAbsent
+        && rename.sources.stream()
+            .allMatch(source -> index.getEntry(source.path()).getMain() != null)
         && (target == null || target.isFinallyRemoved() || target.hasUnknownBase())) {
       rejectedDirectories.add(rename.targetPath);
     }
