@@ -13,7 +13,7 @@ import org.junit.jupiter.params.provider.MethodSource;
 /** The renames of a directory and of its subdirectory are found together. */
 class NestedRenameScenarioTest extends BaseSpoolScenarioTest {
   /** The renames of {@code P} and {@code P/S} as pairs of paths, and their final paths. */
-  private record Renames(List<String> paths, String parent, String child) {}
+  record Renames(List<String> paths, String parent, String child) {}
 
   private static final List<Renames> SEQUENCES =
       List.of(
