@@ -53,6 +53,26 @@ public final class RecordSealer {
       @Nullable Version shown,
       Substitution substitution,
       long wallMillis) {
+    return sealChange(path, item, base, shown, substitution, false, wallMillis);
+  }
+
+  /**
+   * Like {@link #sealEdit}, for another file that was renamed over {@code shown}. The first record
+   * creates a file, so a concurrent rename of the replaced one survives it, as it does a delete.
+   */
+  public List<LogRecord> sealReplacement(
+      String path, Item item, DotSet base, @Nullable Version shown, long wallMillis) {
+    return sealChange(path, item, base, shown, Substitution.NONE, true, wallMillis);
+  }
+
+  private List<LogRecord> sealChange(
+      String path,
+      @Nullable Item item,
+      DotSet base,
+      @Nullable Version shown,
+      Substitution substitution,
+      boolean isReplacement,
+      long wallMillis) {
     Set<FileId> baseIds = listBaseIds(path, base, shown);
     FileId id = baseIds.isEmpty() || changesKind(shown, item) ? null : baseIds.iterator().next();
     List<LogRecord> records = new ArrayList<>(1);
@@ -67,7 +87,7 @@ public final class RecordSealer {
                     ? base
                     : base.computeUnion(DotSet.of(shown.getOriginalDot())));
         replaced = replaced.computeUnion(getObsoleteTimes(baseFile, replaced));
-        if (item == null || !baseId.equals(id)) {
+        if (item == null || isReplacement || !baseId.equals(id)) {
           replaced =
               replaced.computeUnion(endAppliedMoves(baseFile, path, replaced, wallMillis, records));
         }
@@ -80,11 +100,13 @@ public final class RecordSealer {
     records.addFirst(
         createRecord(
             homePath,
-            new Lineage(
-                id == null ? null : id.creationDot(),
-                writtenPath,
-                findOriginalDot(file, item, base, shown),
-                findKeptSave(item, base, shown, substitution)),
+            isReplacement
+                ? new Lineage(null, isRenamedFrom(file, path) ? path : writtenPath)
+                : new Lineage(
+                    id == null ? null : id.creationDot(),
+                    writtenPath,
+                    findOriginalDot(file, item, base, shown),
+                    findKeptSave(item, base, shown, substitution)),
             item,
             Objects.requireNonNullElse(replacedByHome.remove(homePath), base),
             wallMillis));
@@ -275,6 +297,16 @@ public final class RecordSealer {
       }
     }
     return ids;
+  }
+
+  /**
+   * Returns whether {@code file} itself, and not only an ancestor, has moved away from {@code
+   * path}.
+   */
+  private static boolean isRenamedFrom(@Nullable FileState file, String path) {
+    return file != null
+        && file.listUnappliedLocations(path).stream()
+            .anyMatch(location -> FileState.getMove(location).depth() == 0);
   }
 
   private static boolean changesKind(@Nullable Version shown, @Nullable Item item) {

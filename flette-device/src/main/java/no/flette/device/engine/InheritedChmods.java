@@ -39,7 +39,7 @@ final class InheritedChmods {
     SegmentMerge merge = new SegmentMerge(committed, index.getKnowledge());
     for (LogRecord record : committed.segment().records()) {
       List<Version> live =
-          record.lineage().creationDot() == null || record.item() instanceof Item.Attribute
+          record.item() instanceof Item.Attribute
               ? List.of()
               : index.getEntry(record.getWrittenPath()).getLive();
       Version chmod = live.size() == 1 ? live.getFirst() : null;

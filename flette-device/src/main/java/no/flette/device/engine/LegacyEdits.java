@@ -3,8 +3,6 @@ package no.flette.device.engine;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.Map;
-import java.util.Set;
-import java.util.stream.Collectors;
 import no.flette.core.DotSet;
 import no.flette.core.FileId;
 import no.flette.core.FileState;
@@ -30,9 +28,12 @@ final class LegacyEdits {
 
   /**
    * Notes a segment that is about to be merged, and returns the files that it edits in this way,
-   * with their successors. A later release deletes a file before it creates another at its path.
+   * with their successors.
    */
   Map<FileState, FileId> addSegment(Segment segment) {
+    if (!segment.isLegacy()) {
+      return Map.of();
+    }
     Map<FileState, FileId> edits = new LinkedHashMap<>();
     for (int position = 0; position < segment.records().size(); position++) {
       LogRecord record = segment.records().get(position);
@@ -47,12 +48,6 @@ final class LegacyEdits {
     if (edits.isEmpty() || !index.getKnowledge().containsAll(segment.context())) {
       return Map.of(); // A missing segment can have the delete.
     }
-    Set<String> deletedPaths =
-        segment.records().stream()
-            .filter(LogRecord::isDelete)
-            .map(LogRecord::path)
-            .collect(Collectors.toSet());
-    edits.values().removeIf(successor -> deletedPaths.contains(successor.homePath()));
     if (successorsById.size() < MAX_EDIT_COUNT) {
       edits.forEach((file, successor) -> successorsById.put(file.id(), successor));
     }

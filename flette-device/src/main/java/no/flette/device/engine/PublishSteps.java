@@ -152,6 +152,11 @@ final class PublishSteps {
             change.isReuseDisabled || predecessor == null ? null : predecessor.version(),
             stat == null ? Permissions.DEFAULT : derivePermissions(predecessor, stat),
             !change.ignoresWriters,
+            stat != null
+                && file != null
+                && state
+                    .renameCandidates()
+                    .isReplacement(task.path, file, stat, Objects.requireNonNull(content).hash()),
             estimateSaveMillis(task, file, stat)));
   }
 

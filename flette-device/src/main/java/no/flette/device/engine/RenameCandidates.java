@@ -16,6 +16,7 @@ import java.util.SequencedMap;
 import java.util.SequencedSet;
 import java.util.TreeMap;
 import java.util.stream.Stream;
+import no.flette.core.FileId;
 import no.flette.core.Hash;
 import no.flette.core.Item;
 import no.flette.core.MoveRules;
@@ -52,6 +53,15 @@ final class RenameCandidates {
       return snapshot.stat().inode() == stat.inode()
           && snapshot.hasSizeAndTimeOf(stat)
           && (stat.inode() != 0 || hash == null || hash.equals(snapshot.hash()));
+    }
+
+    /** Also identifies a file that was written in place, if {@code stat} has a generation. */
+    boolean hasInodeOf(FileStat stat) {
+      FileStat former = file.snapshot().stat();
+      return stat.inode() != 0
+          && stat.inode() == former.inode()
+          && stat.generation() != 0
+          && stat.generation() == former.generation();
     }
   }
 
@@ -270,9 +280,7 @@ final class RenameCandidates {
   /** Returns the unused paths from which the new file of {@code target} may have been moved. */
   List<String> listMoveSources(PathTask target) {
     FileStat stat = target.getChange().newFileStat;
-    if (stat == null
-        || index.getEntry(target.path).local() != null
-        || target.path.equals(PathFilter.IGNORE_FILE_PATH)) {
+    if (stat == null || index.getEntry(target.path).local() != null) {
       return List.of();
     }
     return streamSources(target.path, stat)
@@ -280,9 +288,35 @@ final class RenameCandidates {
         .filter(Objects::nonNull)
         .filter(source -> source.vanishedStat != null)
         .map(source -> source.path)
-        .filter(path -> !path.equals(PathFilter.IGNORE_FILE_PATH))
-        .filter(source -> !MoveRules.isBackupName(source, target.path))
+        .filter(source -> keepsIdentity(source, target.path))
         .toList();
+  }
+
+  /**
+   * Returns whether the file with {@code stat} and {@code hash} is another published file that was
+   * renamed over {@code row} at {@code path}, and so no save of it.
+   */
+  boolean isReplacement(String path, LocalFile row, FileStat stat, @Nullable Hash hash) {
+    FileId replacedId = findFileId(path, row);
+    return replacedId != null
+        && stat.type() == FileStat.Type.FILE
+        && !row.snapshot().isSameFile(stat)
+        && streamSources(path, stat)
+            .filter(source -> source.matchesFile(stat, hash) || source.hasInodeOf(stat))
+            .filter(source -> keepsIdentity(source.path(), path))
+            .map(source -> findFileId(source.path(), source.file()))
+            .anyMatch(id -> id != null && !id.equals(replacedId));
+  }
+
+  /** Returns null for a copy, and for a file without a version. */
+  private static @Nullable FileId findFileId(String path, LocalFile row) {
+    return row.copy() != null || row.version() == null ? null : row.version().getFileId(path);
+  }
+
+  private static boolean keepsIdentity(String sourcePath, String targetPath) {
+    return !sourcePath.equals(PathFilter.IGNORE_FILE_PATH)
+        && !targetPath.equals(PathFilter.IGNORE_FILE_PATH)
+        && !MoveRules.isBackupName(sourcePath, targetPath);
   }
 
   /** Returns the directories that the new directory with {@code stat} may be. */

@@ -17,6 +17,7 @@ import org.jspecify.annotations.Nullable;
  * @param spooled the source, if it is not the working copy
  * @param saveMillis when the user made the change
  * @param isTouch whether only the modification time differs from the published file's
+ * @param isReplacement whether the file of another path was renamed over the path's own
  * @param isOutdated whether the file is known to have a later state
  */
 public record Draft(
@@ -28,6 +29,7 @@ public record Draft(
     @Nullable SpooledFile spooled,
     long saveMillis,
     boolean isTouch,
+    boolean isReplacement,
     boolean isOutdated) {
   /** Returns the base of a save that an install displaced; null for any other change. */
   public @Nullable DotSet findDisplacedBase() {

@@ -61,6 +61,11 @@ public final class Sealer {
   private final Set<String> deletedAncestors = new LinkedHashSet<>();
   private final Set<String> redundantPaths = new HashSet<>();
   private final Set<String> replacedPaths = new HashSet<>();
+  private final Set<String> overwrittenPaths = new HashSet<>();
+
+  /** The paths whose overwritten file stays live, because a merged rename has taken it away. */
+  private final Set<String> separatedPaths = new HashSet<>();
+
   private final Set<String> skippedPaths = new HashSet<>();
   private final Map<String, Substitution> substitutionsByPath = new HashMap<>();
 
@@ -90,14 +95,7 @@ public final class Sealer {
     edits.forEach((path, edit) -> {
       positionsByPath.put(path, records.size());
       Version kept = keptVersionsByPath.get(path);
-      sealer
-          .sealEdit(
-              path,
-              edit.item(),
-              edit.base(),
-              edit.shown(),
-              substitutionsByPath.getOrDefault(path, Substitution.NONE),
-              chooseTime(edit.saveMillis(), edit.shown()))
+      sealEdit(path, edit)
           .forEach(record ->
               records.add(kept != null && record.isDelete() ? record.markChoiceOf(kept) : record));
       endIndexesByPath.put(path, records.size());
@@ -107,6 +105,20 @@ public final class Sealer {
         deleteAncestors(path, edit);
       }
     });
+  }
+
+  private List<LogRecord> sealEdit(String path, Edit edit) {
+    long timeMillis = chooseTime(edit.saveMillis(), edit.shown());
+    return overwrittenPaths.contains(path)
+        ? sealer.sealReplacement(
+            path, Objects.requireNonNull(edit.item()), edit.base(), edit.shown(), timeMillis)
+        : sealer.sealEdit(
+            path,
+            edit.item(),
+            edit.base(),
+            edit.shown(),
+            substitutionsByPath.getOrDefault(path, Substitution.NONE),
+            timeMillis);
   }
 
   /** Returns the directories whose deletes are sealed ahead of their own drafts. */
@@ -176,7 +188,7 @@ public final class Sealer {
             .withPermissions(Objects.requireNonNull(draft.item()).permissions());
     // A conflict that was resolved after sealing has added dots that still need replacing.
     DotSet unsealedBase =
-        previous == null || previous.copy() != null
+        previous == null || previous.copy() != null || separatedPaths.contains(draft.path())
             ? DotSet.EMPTY
             : previous
                 .base()
@@ -232,7 +244,9 @@ public final class Sealer {
     } else if (changesOnlyPermissions(draft, file)) {
       addPermissionChange(draft, file);
     } else if (file.copy() == null) {
-      if (draft.item() != null) {
+      if (draft.isReplacement()) {
+        addReplacement(draft, file);
+      } else if (draft.item() != null) {
         addMainEdit(draft, file);
       } else if (needsDelete(draft.path(), file) || precedesUnmovedFile(draft, file)) {
         DotSet base = new SubstituteRules(index).getDeleteBase(draft.path(), file, file.base());
@@ -305,6 +319,17 @@ public final class Sealer {
       addMainEdit(draft, file);
     } else {
       replacedPaths.add(draft.path());
+    }
+  }
+
+  /** A rename over {@code file} deletes it, and so loses to a concurrent rename of it (P4). */
+  private void addReplacement(Draft draft, LocalFile file) {
+    if (file.replacesCopies() || needsDelete(draft.path(), file)) {
+      overwrittenPaths.add(draft.path());
+      addMainEdit(draft, file);
+    } else {
+      separatedPaths.add(draft.path());
+      addEdit(draft.path(), new Edit(draft.item(), DotSet.EMPTY, null, draft.saveMillis()));
     }
   }
 

@@ -47,6 +47,7 @@ public final class UploadBatch {
    * @param indexed the path's row
    * @param predecessor a version whose stored content may be reused
    * @param isSettled false if the read did not wait for the file's writers
+   * @param isReplacement as in {@link Draft}
    */
   public record Source(
       String path,
@@ -58,6 +59,7 @@ public final class UploadBatch {
       @Nullable Version predecessor,
       Permissions permissions,
       boolean isSettled,
+      boolean isReplacement,
       long saveMillis) {
     DiskState.Present getContent() {
       return Objects.requireNonNull(content);
@@ -313,6 +315,7 @@ public final class UploadBatch {
           source.spooled(),
           source.saveMillis(),
           false,
+          false,
           false);
     }
     FileStat stat = source.spooled() == null ? read.stat() : source.spooled().snapshot().stat();
@@ -330,6 +333,7 @@ public final class UploadBatch {
         source.spooled(),
         source.saveMillis(),
         isTouch(source, item),
+        source.isReplacement(),
         isOutdated);
   }
 

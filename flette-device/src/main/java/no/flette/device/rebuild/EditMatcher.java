@@ -9,6 +9,7 @@ import no.flette.core.Dot;
 import no.flette.core.DotSet;
 import no.flette.core.FileState;
 import no.flette.core.Item;
+import no.flette.core.MoveRules;
 import no.flette.core.Permissions;
 import no.flette.core.Version;
 import no.flette.device.filter.PathFilter;
@@ -110,6 +111,9 @@ public final class EditMatcher {
             : mayBeStale(entry.path(), file, base, origin))) {
       return null;
     }
+    if (origin == Origin.RENAME && overwritesRenamedFile(entry.path(), file, base)) {
+      return null;
+    }
     Snapshot snapshot = file.snapshot();
     if (!base.item().permissions().isOwnerOnly()) {
       // Without a record a restriction counts as a chmod, or the edit would be published without
@@ -201,6 +205,17 @@ public final class EditMatcher {
             && (!target.isPublished()
                 || TimeUnit.NANOSECONDS.toMillis(target.snapshot().stat().getLastChangeNanos())
                     < index.getMetadata().getRebuildStartMillis()));
+  }
+
+  /**
+   * Returns whether {@code file} has taken the name of {@code base}, whose concurrent rename wins.
+   */
+  private boolean overwritesRenamedFile(String path, LocalFile file, Version base) {
+    FileState replaced = index.findFile(base.getFileId(path));
+    return replaced != null
+        && !file.snapshot().hasContentOf(base.item())
+        && MoveRules.survivesLocalDelete(
+            replaced.listUnappliedLocations(path), path, DotSet.of(base.dot()), path::equals);
   }
 
   /** Returns whether {@code file} may derive from an older version than {@code base}. */

@@ -43,6 +43,7 @@ class SealQueueTest {
                   null,
                   0,
                   false,
+                  false,
                   false)),
           false);
     }

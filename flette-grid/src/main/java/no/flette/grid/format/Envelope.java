@@ -42,7 +42,7 @@ public record Envelope(String formatName, int formatVersion, int maxBytes) {
     if (ByteBuffer.wrap(bytes).getInt(bytes.length - Integer.BYTES) != computeChecksum(bytes)) {
       throw new FormatException(formatName + " checksum does not match");
     }
-    int version = Byte.toUnsignedInt(bytes[0]);
+    int version = getFormatVersion(bytes);
     if (version == 0 || version > formatVersion) {
       FormatException.checkVersion(formatName, version, formatVersion);
     }
@@ -51,6 +51,10 @@ public record Envelope(String formatName, int formatVersion, int maxBytes) {
     } catch (InvalidProtocolBufferException e) {
       throw new FormatException(formatName + " is malformed: " + e.getMessage(), e);
     }
+  }
+
+  static int getFormatVersion(byte[] framed) {
+    return Byte.toUnsignedInt(framed[0]);
   }
 
   private static int computeChecksum(byte[] framed) {

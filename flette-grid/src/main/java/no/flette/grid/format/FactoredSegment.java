@@ -16,6 +16,9 @@ public record FactoredSegment(DotSet base, Segment additions) {
 
   public Segment toSegment() {
     return new Segment(
-        additions.firstDot(), base.computeUnion(additions.context()), additions.records());
+        additions.firstDot(),
+        base.computeUnion(additions.context()),
+        additions.records(),
+        additions.isLegacy());
   }
 }

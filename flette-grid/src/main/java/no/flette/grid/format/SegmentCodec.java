@@ -20,12 +20,13 @@ import no.flette.grid.proto.SegmentProto;
 public final class SegmentCodec {
   public static final int MAX_ENCODED_BYTES = 64 << 20;
 
+  private static final int LEGACY_FORMAT_VERSION = 1;
   private static final Envelope ENVELOPE = new Envelope("segment", 2, MAX_ENCODED_BYTES);
 
   private SegmentCodec() {}
 
   /** A segment whose frame is verified and whose base vector is not read yet. */
-  public record Parsed(SegmentProto proto, List<ChunkRef> baseChunks) {}
+  public record Parsed(SegmentProto proto, List<ChunkRef> baseChunks, boolean isLegacy) {}
 
   /** Encodes {@code segment} with its whole context. */
   public static byte[] encodeSegment(Segment segment) {
@@ -64,7 +65,10 @@ public final class SegmentCodec {
     SegmentProto proto = ENVELOPE.unwrapMessage(bytes, SegmentProto.parser());
     checkRange(
         "base vector chunk count", proto.getBaseVectorCount(), 0, BaseVector.MAX_CHUNK_COUNT);
-    return new Parsed(proto, WireTypes.fromChunkProtos(proto.getBaseVectorList()));
+    return new Parsed(
+        proto,
+        WireTypes.fromChunkProtos(proto.getBaseVectorList()),
+        Envelope.getFormatVersion(bytes) == LEGACY_FORMAT_VERSION);
   }
 
   /** Decodes a segment whose base vector has the dots {@code base}. */
@@ -89,7 +93,11 @@ public final class SegmentCodec {
     }
     return new FactoredSegment(
         base,
-        new Segment(firstDot, ContextCodec.decodeAdditions(proto, base), List.copyOf(records)));
+        new Segment(
+            firstDot,
+            ContextCodec.decodeAdditions(proto, base),
+            List.copyOf(records),
+            parsed.isLegacy()));
   }
 
   private static RecordProto encodeRecord(LogRecord record, long previousMillis) {

@@ -77,7 +77,8 @@ class SegmentCodecTest {
                 011a010132100a0805000000000000001201061a01037dcfc385
                 """
                     .replace("\n", ""));
-    assertThat(Samples.decodeSegment(fixture)).isEqualTo(SEGMENT);
+    assertThat(Samples.decodeSegment(fixture))
+        .isEqualTo(new Segment(SEGMENT.firstDot(), SEGMENT.context(), SEGMENT.records(), true));
   }
 
   @Test

@@ -1,25 +1,168 @@
 package no.flette.testkit.scenario;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import java.io.IOException;
 import java.util.Map;
-import no.flette.testkit.ExpectedFailure;
+import no.flette.device.history.HistoryApi;
+import no.flette.simulation.FileSystemProfile;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
-/** {@code alpha} renames a file over one that {@code beta} renames concurrently. */
+/** {@code alpha} renames a file over one that {@code beta} changes concurrently. */
 class OverwritingRenameScenarioTest extends BaseSpoolScenarioTest {
+  private static final Map<String, String> INITIAL_TEXTS =
+      Map.of("k", "bytes of k", "x", "bytes of x");
+  private static final Map<String, String> RENAMED_TEXTS =
+      Map.of("x", "bytes of k", "z", "bytes of x");
+
   @ParameterizedTest
   @EnumSource
-  @ExpectedFailure(messagePart = "\"z\"=\"bytes of k\"")
   void renamedFileSurvivesARenameOverItsOldName(Schedule schedule) throws IOException {
-    writeFiles(alpha, Map.of("k", "bytes of k", "x", "bytes of x"));
+    writeFiles(alpha, INITIAL_TEXTS);
     disconnectDevices(schedule);
     alpha.getDisk().deleteFile("x");
     alpha.getDisk().renamePath("k", "x");
     beta.getDisk().renamePath("x", "z");
+
+    assertAfterReconnect(schedule, RENAMED_TEXTS);
+  }
+
+  @Test
+  void renamedFileSurvivesWhileBothDevicesAreOnline() throws IOException {
+    writeFiles(alpha, INITIAL_TEXTS);
+    runFor(SETTLE_SECONDS);
+    renameConcurrently();
+    syncAfterDelay();
+
+    assertEverywhere(RENAMED_TEXTS);
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void renamedFileSurvivesARestartOfBothDevices(Schedule schedule) throws IOException {
+    writeFiles(alpha, INITIAL_TEXTS);
+    disconnectDevices(schedule);
+    renameConcurrently();
+    runFor(SETTLE_SECONDS);
+    alpha.restartProcess();
+    beta.restartProcess();
+
+    assertAfterReconnect(schedule, RENAMED_TEXTS);
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void fileSurvivesThatWasRenamedBefore(Schedule schedule) throws IOException {
+    writeFiles(alpha, Map.of("k", "bytes of k", "w", "bytes of x"));
+    runFor(SETTLE_SECONDS);
+    alpha.getDisk().renamePath("w", "x");
+    syncAfterDelay();
+    disconnectDevices(schedule);
+    renameConcurrently();
+
+    assertAfterReconnect(schedule, RENAMED_TEXTS);
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void renamedFileSurvivesWithoutInodeNumbers(Schedule schedule) throws IOException {
+    startCluster(1, SERVER_COUNT, FileSystemProfile.WINDOWS);
+    writeAndSync(alpha, "k", "bytes of k");
+    runFor(SETTLE_SECONDS);
+    writeAndSync(alpha, "x", "bytes of x");
+    disconnectDevices(schedule);
+    beta.getDisk().renameReplacing("k", "x");
+    alpha.getDisk().renamePath("x", "z");
+
+    assertAfterReconnect(schedule, RENAMED_TEXTS);
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void editOfTheOverwritingFileStaysAtItsPath(Schedule schedule) throws IOException {
+    writeFiles(alpha, INITIAL_TEXTS);
+    disconnectDevices(schedule);
+    renameConcurrently();
+    runFor(SETTLE_SECONDS);
+    alpha.writeText("x", "edit of k");
+
+    assertAfterReconnect(schedule, Map.of("x", "edit of k", "z", "bytes of x"));
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void editedFileOverwritesNoRenamedFile(Schedule schedule) throws IOException {
+    writeFiles(alpha, INITIAL_TEXTS);
+    disconnectDevices(schedule);
+    alpha.writeText("k", "edit of k");
+    runFor(SETTLE_SECONDS);
+    renameConcurrently();
+
+    assertAfterReconnect(schedule, Map.of("x", "edit of k", "z", "bytes of x"));
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void overwritingFileFollowsTheRenameOfItsDirectory(Schedule schedule) throws IOException {
+    writeFiles(alpha, Map.of("Draft/k", "bytes of k", "Draft/x", "bytes of x"));
+    disconnectDevices(schedule);
+    alpha.getDisk().renameReplacing("Draft/k", "Draft/x");
+    beta.getDisk().renamePath("Draft", "Final");
+
+    assertAfterReconnect(schedule, Map.of("Final/x", "bytes of k"));
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void overwritingFileConflictsWithAnEdit(Schedule schedule) throws IOException {
+    writeFiles(alpha, INITIAL_TEXTS);
+    disconnectDevices(schedule);
+    alpha.getDisk().renameReplacing("k", "x");
+    beta.writeText("x", "edit of x");
     runFor(SETTLE_SECONDS);
     reconnectDevices(schedule);
 
-    assertEverywhere(Map.of("x", "bytes of k", "z", "bytes of x"));
+    assertConflictEverywhere("x", "bytes of k", "edit of x");
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void saveThroughAPublishedTemporaryFileFollowsTheRename(Schedule schedule) throws IOException {
+    writeFiles(alpha, Map.of("x.new", "save of x", "x", "bytes of x"));
+    disconnectDevices(schedule);
+    alpha.getDisk().renameReplacing("x.new", "x");
+    beta.getDisk().renamePath("x", "z");
+
+    assertAfterReconnect(schedule, Map.of("z", "save of x"));
+  }
+
+  @Test
+  void overwrittenFileCanBeRestored() throws IOException {
+    writeFiles(alpha, Map.of("k", "bytes of k", "w", "bytes of x"));
+    runFor(SETTLE_SECONDS);
+    alpha.getDisk().renamePath("w", "x");
+    syncAfterDelay();
+    HistoryApi.Time time = markTime();
+    alpha.getDisk().renameReplacing("k", "x");
+    syncAfterDelay();
+    assertThat(readHistoryTexts("x")).containsExactly("bytes of x", "bytes of k");
+
+    restorePath(gamma, "", time);
+
+    assertEverywhere(INITIAL_TEXTS);
+  }
+
+  private void renameConcurrently() throws IOException {
+    alpha.getDisk().renameReplacing("k", "x");
+    beta.getDisk().renamePath("x", "z");
+  }
+
+  private void assertAfterReconnect(Schedule schedule, Map<String, String> expected)
+      throws IOException {
+    runFor(SETTLE_SECONDS);
+    reconnectDevices(schedule);
+    assertEverywhere(expected);
   }
 }
