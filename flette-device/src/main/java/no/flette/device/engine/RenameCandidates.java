@@ -215,12 +215,20 @@ final class RenameCandidates {
         : null;
   }
 
-  /** The commit of a spooled predecessor leaves a published row. */
+  /**
+   * The commit of a spooled predecessor leaves a published row. A file that replaces a directory
+   * has that one's removed row.
+   */
   private boolean isUncommitted(String path) {
     LocalFile file = index.getEntry(path).local();
     PathTask task = table.findTask(path);
     return file != null
-        && (file.isUnpublished() || (!file.isRemoved() && task != null && task.change != null));
+        && (file.isUnpublished()
+            || (task != null
+                && task.change != null
+                && (!file.isRemoved()
+                    || (file.isDirectory()
+                        && !(task.change.getState() instanceof DiskState.Absent)))));
   }
 
   void removeFinishedSources() {

@@ -147,6 +147,31 @@ class StaleRecoveryScenarioTest extends BaseSpoolScenarioTest {
     assertEverywhere(Map.of("other", "other"));
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"Other/plan", "Draft/plan"})
+  void recoveredDeleteFollowsANewNameThatReplacesADirectory(String sourcePath) throws IOException {
+    writeFiles(alpha, Map.of("Draft/notes", "notes", sourcePath, "plan"));
+    runFor(SETTLE_SECONDS);
+    gamma.getDisk().renamePath(sourcePath, "plan.tmp");
+    gamma.getDisk().deleteRecursively("Draft");
+    gamma.getDisk().renamePath("plan.tmp", "Draft");
+    cluster.getWorld().runFor(RECORD_DELAY);
+    gamma.getNode().wipeStores();
+    gamma.startProcess();
+
+    // A file can replace its own directory only after its delete.
+    if (!sourcePath.startsWith("Draft/")) {
+      assertThat(
+              cluster
+                  .getWorld()
+                  .runUntil(() -> !containsText(alpha, "plan"), Duration.ofSeconds(60)))
+          .as("file under neither name")
+          .isFalse();
+    }
+    syncAfterDelay();
+    assertEverywhere(Map.of("Draft", "plan"));
+  }
+
   private void loseIndexInPowerLoss() {
     cluster.getWorld().runFor(RECORD_DELAY);
     gamma.getNode().losePower();
