@@ -32,9 +32,12 @@ public final class FileLifetimes {
 
   private record Delete(long rank, String path) {}
 
+  /** A version of a file that has no live content. */
+  private record FormerSave(FileId id, long rank, Item.File item) {}
+
   private final FolderState folder;
   private final long restoredMillis;
-  private final Map<FileId, Set<Item.File>> itemsByDeletedFile = new HashMap<>();
+  private final Map<String, Set<FormerSave>> formerSavesByHome = new HashMap<>();
   private final Map<FileId, Creation> creationsByFile = new HashMap<>();
   private final Map<FileId, Delete> deletesByFile = new HashMap<>();
   private final Map<String, Set<Long>> deleteRanksByHome = new HashMap<>();
@@ -134,23 +137,41 @@ public final class FileLifetimes {
     if (findLivePath(folder, former) != null) {
       return false;
     }
-    if (isRestoredFrom(present, former)) {
+    if (isRestoredFrom(present, former, version)) {
       return true;
     }
     Creation creation = creationsByFile.get(present);
     long createdRank = creation == null ? Long.MIN_VALUE : creation.rank();
     return present.homePath().equals(former.homePath())
-        && deleteRanksByHome.getOrDefault(former.homePath(), Set.of()).stream()
-            .noneMatch(rank -> rank >= version.rank() && rank <= createdRank);
+        && !hasDeleteBetween(former.homePath(), version.rank(), createdRank);
+  }
+
+  private boolean hasDeleteBetween(String homePath, long firstRank, long lastRank) {
+    return deleteRanksByHome.getOrDefault(homePath, Set.of()).stream()
+        .anyMatch(rank -> rank >= firstRank && rank <= lastRank);
+  }
+
+  /** Returns whether {@code save} is of {@code former}, or linked to it by edits of 0.1.0. */
+  private boolean isSaveOf(FormerSave save, FileId former, long formerRank) {
+    return save.id().equals(former)
+        || (!deletesByFile.containsKey(save.rank() < formerRank ? save.id() : former)
+            && !hasDeleteBetween(
+                former.homePath(),
+                Math.min(save.rank(), formerRank),
+                Math.max(save.rank(), formerRank)));
   }
 
   /**
    * A restore reuses the stored chunks, which a new copy of the same bytes does not. After a failed
    * commit it uploads them again, and is then recognized only until it is edited.
    */
-  private boolean isRestoredFrom(FileId present, FileId former) {
+  private boolean isRestoredFrom(FileId present, FileId former, Version version) {
     Creation creation = creationsByFile.get(present);
-    Set<Item.File> items = itemsByDeletedFile.getOrDefault(former, Set.of());
+    List<Item.File> items =
+        formerSavesByHome.getOrDefault(former.homePath(), Set.of()).stream()
+            .filter(save -> isSaveOf(save, former, version.rank()))
+            .map(FormerSave::item)
+            .toList();
     FileState file = folder.findFile(present);
     return creation != null
         && (items.stream().anyMatch(item -> item.content().equals(creation.content()))
@@ -169,7 +190,7 @@ public final class FileLifetimes {
             .anyMatch(file ->
                 version.item() instanceof Item.Directory
                     ? file.isDirectory()
-                    : (isRestoredFrom(file.id(), former)
+                    : (isRestoredFrom(file.id(), former, version)
                         || file.listContentVersions().stream()
                             .anyMatch(live -> hasSameBytes(live.item(), version.item()))));
   }
@@ -229,7 +250,9 @@ public final class FileLifetimes {
           creationsByFile.put(id, new Creation(change.rank(), file.content()));
         }
         if (file.getFileSize() > 0 && findLivePath(folder, id) == null) {
-          itemsByDeletedFile.computeIfAbsent(id, _ -> new HashSet<>()).add(file);
+          formerSavesByHome
+              .computeIfAbsent(id.homePath(), _ -> new HashSet<>())
+              .add(new FormerSave(id, change.rank(), file));
         }
       }
       case Item.Directory _ -> {
