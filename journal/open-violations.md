@@ -7,30 +7,23 @@ In the order of the README's known issues. Scripts are in `regressions/`.
 | Bug | Test |
 |---|---|
 | A save through a hidden handle | `RetainedFileLimitScenarioTest#*LowDiskSpace` |
-| After a lost index: a `cp -p`, a recovered directory rename, an edit against a `chmod` | `LostQueueScenarioTest#immediateCopyOf*`, `#recoveredDirectoryRename*`, `#recoveredEdit*` |
-| A rename over a file that a colleague renames | `OverwritingRenameScenarioTest` |
 | An editor that shows no sign of its document | Three in `LocklessEditorScenarioTest` |
-| Opposite choices and a new extension | `CopyChangeScenarioTest#offlineChoiceSurvivesTheOppositeChoiceAndANewExtension` |
-| An interrupted rename, or a replaced directory | `RenameLossScenarioTest#interruptedRename*`, `#renameSurvivesAReplacement*` |
+| Opposite choices and a new extension; a kept version of a renamed conflict; a rename over a file after a lost index | None for the remaining variants, which were read from the code. |
+| An interrupted rename, or a replaced directory | None for the remaining variants. |
 | A partial or slow restore | Three in `StalledRestoreScenarioTest` |
 | A slow removal of the root | Two in `UnintendedDeleteScenarioTest`; `slow_root_removal.py` |
-| Changes around a lost index | Two in `UnrecordedChangeScenarioTest` |
-| A deleted file returns | Two in `UndoneDeleteScenarioTest`. The conflict copy has none. |
-| An ignored file after a restore | `UncoveredFileScenarioTest#editAfterARestoreReleasesNothingInEveryOrder`. `restore_and_edit_publish_ignored_files.py` failed once on 0f68e36, at a load average of 150. |
-| Local modes after a swap | `RenamedAccessScenarioTest#directoryThatReplaces*`. The late re-creation has none. |
+| Changes around a lost index | Two in `UnrecordedChangeScenarioTest`; two in `LostResolutionScenarioTest`. The renamed directory has none. |
+| A deleted file returns | `UndoneDeleteScenarioTest#deleteFollowsTheRename*`. The conflict copy has none. |
+| An ignored file after a restore | `UncoveredFileScenarioTest#editAfterARestoreReleasesNothingAfterTheRetention` |
+| Local modes after a swap or a late re-creation | Two in `RenamedAccessScenarioTest` |
 | A lifted `chmod 600` | `MissedRestrictionScenarioTest#liftThat*` |
 | A sync wait beside written-off or cut-off servers | `RemovedServerScenarioTest#syncWaitIncludes*`; `sync_wait_after_added_server.py force` |
-| A save against its predecessor | `excluded_save_conflicts_with_predecessor.py`; `read_through_outside_hard_link.py`; `UnrecordedChangeScenarioTest#fileThatIsEmptied*`; `ConcurrentRepublicationScenarioTest#offlineCopyDeleteYieldsToAMain*`. |
+| A save against its predecessor | `ExcludedSaveScenarioTest#closedFileOfAnotherType*`; `read_through_outside_hard_link.py`; `UnrecordedChangeScenarioTest#fileThatIsEmptied*`. The checkpoint has none. |
 | Excluded files and edits of 0.1.0 at an old name | `LateDirectoryRenameScenarioTest#excludedFilesFollow*`; `rename_against_edit_before_upgrade.py checkpoint` |
-| A backup file in a renamed directory | `backup_file_in_renamed_directory.py`. A regression: it passed on 0f68e36, and fails on 13477fa and 3e75902. Not bisected. |
-| A move after a return through a checkpoint | None. `returning_device_moves_file.py` failed in one of three runs. |
 | Reads from only 3 servers | `ThreeServersScenarioTest#holdersOfTheContent*` |
-| A renamed copy on a full grid | `RenamedSpooledFileScenarioTest#renamedConflictCopyStays*` |
-| Only excluded files under invalid rules | `InvalidRuleRenameScenarioTest#directoryWithOnlyExcludedFilesMoves` |
-| A kept version of a renamed conflict; a rename after a restore; a `chmod` against an edit or of a copy; a skipped restore | None |
-| A vanishing directory | `RenameLossScenarioTest#survivingDirectoryStays*` |
+| A skipped restore | `RestoreIdentityScenarioTest#*UploadedAgainAndEdited` |
 | A non-blocking open | `nonblocking_open_fails.py`, a race |
-| A full temporary directory; delays behind a backlog | Only `RenameLossScenarioTest#renamedFileStaysVisible*` |
+| Only excluded files under invalid rules; a vanishing directory; delays behind a backlog | None for the remaining variants. |
 
 ## Simulator
 
@@ -49,8 +42,7 @@ Other sweeps left these seeds, none of which has an expected failure. Replay eac
 
 | Commit | Seeds | Finding |
 |---|---|---|
-| d51fd65 | 71062 | A rebuild never ends after a file replaces a directory with spooled saves, and a power loss. Not replayed with the fix of [a similar hang](unverified-delete-blocks-rebuild.md). |
-| 269efe9 | 76859, 78091 | A livelock; a device lacks a concurrent version. Not traced. |
+| 269efe9 | 76859 | A livelock. Not traced. |
 | 0b523a5 | 90298 | Servers still refuse writes after the grid was full. The product's or the simulator's fault. |
 | c6c8367 | 60499 | A 24 MiB upload takes 97 s and stays queued. No cause found. |
 | c6c8367 | 60374, 64906 | A substitute, and a delayed copy, are published twice. |
@@ -82,13 +74,21 @@ Other sweeps left these seeds, none of which has an expected failure. Replay eac
 An independent tester (a model) recorded 1,868 operations under 67 faults on 13477fa. No acknowledged version was missing, but the checker gave
 77 reports, most of them untraced. These leads have no script and no confirmed cause:
 
-- A directory is renamed between a backup's restore and the daemon's start. Replaced and deleted versions return on all devices (twice).
 - A conflict copy is edited and deleted, and the index is lost before the acknowledgement. The file returns.
-- Two devices save over a kept version, and one loses its index. The version stays as a conflict copy.
 - After a colleague's rename and a sync wait, a device briefly shows a version that it had replaced.
 
-Read from the code by such testers, and not reproduced: `RetainedFiles.movePaths` updates only the active rows, so a late save through a hidden handle
-may go to the old path. `refusedPageKeys` is volatile, so a full server that restarts often may block collection. One reused file name makes a replaced directory count as a saved bundle.
+Another recorded 5,530 operations under 218 faults on f8beba9, and traced the reports. No acknowledged version was missing. Of 270 statements of the manual, 73 held,
+12 were broken by bugs that now have a file or a known issue, and 185 were not observable in that record. Its checker accepts the return of a deleted version that was renamed within 60 s
+or chosen by another user. Leads of the testers of that commit, without scripts:
+
+- A delete that was made while the daemon was down had no effect, amid a rename over a file and a restored backup. Two replaced versions returned after racing renames and deletes of copies.
+- Deletes that were queued shortly before `retire-folder` were undone once; five directed variants kept them.
+- One intermediate save that 0.1.0 had queued was missing from the history after the upgrade.
+- A daemon exits at its start with `SQLITE_CANTOPEN` on a disk without free inodes.
+- `restore --remove-new` does not restore a directory's owner-only mode, keeps an emptied new directory at a file's former name, and skips a hard-linked sibling until it is repeated.
+- After `mv E D/T; mv D Q; cp -a Q D` within 1 s, a file got a time from before the move. A backup file stayed readable after a concurrent `chmod 600`.
+
+Read from the code by such testers, and not reproduced: `refusedPageKeys` is volatile, so a full server that restarts often may block collection. One reused file name makes a replaced directory count as a saved bundle.
 
 Two tests failed once each at a load average of 150, for unknown reasons. In `undo_revives_rejected_conflict_versions.py`, one server was
 unreachable for 60 s. The page's test of an undo that leaves out an earlier delete did not see "restored 150 items"; three repetitions with the command gave that count.
