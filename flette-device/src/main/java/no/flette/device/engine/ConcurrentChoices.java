@@ -33,11 +33,12 @@ record ConcurrentChoices(EngineState state, PathTable table, FolderIndex index) 
         observeRepublication(record.getWrittenPath(), originalDot);
       } else if (save != null) {
         observeChoice(record, save, new SegmentMerge(committed, index.getKnowledge()));
-      } else if (record.item() instanceof Item.File && record.lineage().creationDot() != null) {
-        observeEdit(record, committed);
       } else if (record.isDelete()) {
         observeDelete(record, committed);
         observeDeleteBeforeMove(record, committed);
+      }
+      if (originalDot == null && record.usesContext() && record.lineage().creationDot() != null) {
+        endObsoleteChoices(record, committed);
       }
     }
   }
@@ -86,31 +87,31 @@ record ConcurrentChoices(EngineState state, PathTable table, FolderIndex index) 
   }
 
   /**
-   * If deletes have left only the main file's version, its choice needs no substitute. After the
-   * merge, an edit of that version would look like the opposite choice.
+   * Ends the choices that {@code record} leaves nothing to do. Once both the kept and the rejected
+   * version are dead, an edit of the former would look like the opposite choice.
    */
-  private void observeEdit(LogRecord edit, CommittedSegment committed) {
-    Entry entry = index.getEntry(edit.getWrittenPath());
+  private void endObsoleteChoices(LogRecord record, CommittedSegment committed) {
+    Entry entry = index.getEntry(record.getWrittenPath());
     LocalFile main = entry.getMain();
     if (main == null
+        || main.isRemoved()
+        || main.version() == null
         || (!main.replacesCopies() && entry.copyPaths().isEmpty())
-        || entry.getLive().isEmpty()
-        || entry.hasGap()
         || table.isSwapping(entry.path())) {
       return;
     }
-    SegmentMerge merge = new SegmentMerge(committed, index.getKnowledge());
-    boolean replacesOnlyMain =
-        entry.getLive().stream()
-            .allMatch(version ->
-                main.getOwnBase().containsDot(version.dot())
-                    && version.getFileId(entry.path()).homePath().equals(edit.path())
-                    && merge.isReplacedBy(version.dot(), edit));
-    if (replacesOnlyMain) {
-      clearCopyChoices(entry, _ -> true);
-      if (main.replacesCopies()) {
-        table.setRow(entry.path(), main.markPublished());
-      }
+    Successor successor =
+        new Successor(
+            entry,
+            main.version(),
+            main.getOwnBase(),
+            record,
+            committed.author(),
+            new SegmentMerge(committed, index.getKnowledge()));
+    clearCopyChoices(entry, copy -> successor.endsChoice(copy.base()));
+    if (main.replacesCopies()
+        && successor.endsChoice(main.base().computeDifference(main.getOwnBase()))) {
+      table.setRow(entry.path(), main.markPublished());
     }
   }
 
@@ -181,5 +182,74 @@ record ConcurrentChoices(EngineState state, PathTable table, FolderIndex index) 
 
   private static DotSet getDots(List<Version> versions) {
     return DotSet.ofDots(versions.stream().map(Version::dot).toList());
+  }
+
+  /**
+   * A {@code record} by {@code author} that is about to be merged into {@code entry}, whose main file
+   * shows {@code kept} and has the base {@code keptDots}.
+   */
+  private record Successor(
+      Entry entry,
+      Version kept,
+      DotSet keptDots,
+      LogRecord record,
+      String author,
+      SegmentMerge merge) {
+    /** Returns whether a choice against {@code rejectedDots} is unnecessary after the merge. */
+    boolean endsChoice(DotSet rejectedDots) {
+      if (isLive(rejectedDots)) {
+        return replacesRejectedVersion(rejectedDots);
+      }
+      return replacesVersion(kept) && (isEditOfKeptVersion(rejectedDots) || isOvertakenChoice());
+    }
+
+    /** In this state the choice is a plain delete of the rejected version. */
+    private boolean replacesRejectedVersion(DotSet rejectedDots) {
+      List<Version> rejected =
+          entry.getLive().stream()
+              .filter(version -> rejectedDots.containsDot(version.dot()))
+              .toList();
+      return !entry.hasGap()
+          && !isLive(keptDots)
+          && !rejected.isEmpty()
+          && rejected.size() < entry.getLive().size()
+          && rejected.stream().allMatch(this::replacesVersion);
+    }
+
+    /**
+     * A record does not name its base. It is not the rejected version if that survives it, if no other
+     * version is live, or if the author's own version, and so its main file, is the kept one.
+     */
+    private boolean isEditOfKeptVersion(DotSet rejectedDots) {
+      List<Version> others =
+          entry.getLive().stream().filter(version -> !keptDots.containsDot(version.dot())).toList();
+      return record.item() instanceof Item.File
+          && record.lineage().keptSave() == null
+          && others.stream().noneMatch(this::replacesVersion)
+          && (record.survivors().containsAll(rejectedDots)
+              || (!entry.hasGap()
+                  && others.size() < entry.getLive().size()
+                  && (others.isEmpty() || author.equals(kept.author()))));
+    }
+
+    /** Returns whether the record is a choice of the same save that arrives after its successor. */
+    private boolean isOvertakenChoice() {
+      KeptSave save = record.lineage().keptSave();
+      return save != null
+          && !record.isDelete()
+          && (save.isChoice() || save.replacedDot() == null)
+          && save.isSaveOf(kept)
+          && !isLive(keptDots);
+    }
+
+    private boolean isLive(DotSet dots) {
+      return entry.getLive().stream()
+          .anyMatch(version -> dots.containsDot(version.dot()) || version.isSubstituteFor(dots));
+    }
+
+    private boolean replacesVersion(Version version) {
+      return version.getFileId(entry.path()).homePath().equals(record.path())
+          && merge.isReplacedBy(version.dot(), record);
+    }
   }
 }

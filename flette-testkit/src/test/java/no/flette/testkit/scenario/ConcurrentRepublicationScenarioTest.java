@@ -6,6 +6,7 @@ import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -18,6 +19,7 @@ import no.flette.testkit.simulator.SimulatedCluster;
 import no.flette.testkit.simulator.SimulatedDevice;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A version that is published again must not return beside, or after, its successor. */
@@ -260,6 +262,60 @@ class ConcurrentRepublicationScenarioTest extends BaseScenarioTest {
     editAndReconnect();
 
     assertConflictEverywhere(PATH, "from alpha", "edit");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"false, false", "false, true", "true, false", "true, true"})
+  void offlineCopyDeleteYieldsToEditsOfBothVersions(boolean isStopped, boolean isMainEditedFirst)
+      throws IOException {
+    List<SimulatedDevice> authors = deleteCopyOnThirdDevice(isStopped);
+    for (SimulatedDevice author : isMainEditedFirst ? authors : authors.reversed()) {
+      author.writeText(PATH, "edit by " + author.getDeviceName());
+      runFor(5);
+    }
+    cluster.startAll();
+    setPaused(gamma, false);
+    syncAfterDelay();
+
+    assertConflictEverywhere(PATH, alpha.readText(PATH), beta.readText(PATH));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void offlineCopyDeleteSurvivesAnEditAndTheOppositeChoiceWithAnEdit(boolean isStopped)
+      throws IOException {
+    List<SimulatedDevice> authors = deleteCopyOnThirdDevice(isStopped);
+    String keptText = gamma.readText(PATH);
+    SimulatedDevice opponent = authors.getLast();
+    opponent.writeText(PATH, "first edit");
+    runFor(5);
+    setPaused(opponent, true);
+    opponent.getDisk().deleteFile(findPath(opponent, keptText));
+    runFor(5);
+    opponent.writeText(PATH, "edit");
+    setPaused(opponent, false);
+    runFor(5);
+    cluster.startAll();
+    setPaused(gamma, false);
+    syncAfterDelay();
+
+    assertConflictEverywhere(PATH, keptText, "edit");
+  }
+
+  /** Returns the authors of the version that {@code gamma} keeps and of the one that it deletes. */
+  private List<SimulatedDevice> deleteCopyOnThirdDevice(boolean isStopped) throws IOException {
+    createConflict(PATH);
+    runFor(5);
+    List<SimulatedDevice> authors =
+        gamma.readText(PATH).equals("from alpha") ? List.of(alpha, beta) : List.of(beta, alpha);
+    if (isStopped) {
+      gamma.getNode().crashNode();
+    } else {
+      setPaused(gamma, true);
+    }
+    gamma.getDisk().deleteFile(findPath(gamma, authors.getLast().readText(PATH)));
+    runFor(5);
+    return authors;
   }
 
   private void isolateAtCommit(SimulatedDevice device) {
