@@ -9,6 +9,9 @@
 device, which never searches, would also report the version as missing forever.
 
 **A directory without a version (open).** A directory that survived a delete is only implied. `RowMover` publishes its rename as one of each child,
-which wins against a concurrent delete of that child.
+which wins against a concurrent delete of that child. With a greater depth, the child would instead lose to the delete of the whole directory, which has no record.
+
+**Rejected, without an attempt.** Publishing the directory at the next save in it would shorten the time in which it is implied. A device that never had a
+deleted owner-only directory would then lift that restriction on the others.
 
 **Test.** `UndoneDeleteScenarioTest`; the second is expected to fail.

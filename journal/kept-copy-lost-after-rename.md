@@ -27,4 +27,4 @@ record, but changes every rename of a conflict and its history.
 **Open:** Case 2 remains after the rename of a directory, if that author is gone or returns through a checkpoint, or if the colleague's delete arrives in the
 second before the main file's is published.
 
-**Test:** `CopyChangeScenarioTest.copyKeptAfter*` and `conflictThatIsRenamedAndDeletedOfflineStaysDeleted`.
+**Test:** `CopyChangeScenarioTest.copyKeptAfter*` and `conflictThatIsRenamedAndDeletedOfflineStaysDeleted`. The one with a delete that arrives in that second is an expected failure.

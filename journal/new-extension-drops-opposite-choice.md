@@ -17,3 +17,4 @@
 another directory or has been edited.
 
 **Test:** `CopyChangeScenarioTest.offlineChoiceSurvivesTheOppositeChoiceAndANewExtension` and `renamedCopyDoesNotReviveAFileThatAColleagueDeleted`.
+`choiceWhileStoppedSurvives*` is an expected failure.

@@ -20,4 +20,4 @@ of the kept version, and with a choice of the same save that arrives late.
 **Open:** The false conflict remains after a return through a checkpoint, and if the rejected version is edited first and the kept one then by a device that did not write it.
 
 **Test:** `ConcurrentRepublicationScenarioTest.offlineCopyDeleteYieldsToEditsOfBothVersions` and `offlineCopyDeleteSurvivesAnEditAndTheOppositeChoiceWithAnEdit`;
-`offline_copy_delete_against_two_edits.py` and `offline_copy_delete_revives_edited_version.py`.
+`offline_copy_delete_against_two_edits.py` and `offline_copy_delete_revives_edited_version.py`. `offlineCopyDeleteYieldsToAThirdUsersEdit*` is an expected failure.

@@ -185,8 +185,8 @@ record ConcurrentChoices(EngineState state, PathTable table, FolderIndex index) 
   }
 
   /**
-   * A {@code record} by {@code author} that is about to be merged into {@code entry}, whose main file
-   * shows {@code kept} and has the base {@code keptDots}.
+   * A {@code record} by {@code author} that is about to be merged into {@code entry}, whose main
+   * file shows {@code kept} and has the base {@code keptDots}.
    */
   private record Successor(
       Entry entry,
@@ -217,8 +217,8 @@ record ConcurrentChoices(EngineState state, PathTable table, FolderIndex index) 
     }
 
     /**
-     * A record does not name its base. It is not the rejected version if that survives it, if no other
-     * version is live, or if the author's own version, and so its main file, is the kept one.
+     * A record does not name its base. It is not the rejected version if that survives it, if no
+     * other version is live, or if the author's own version, and so its main file, is the kept one.
      */
     private boolean isEditOfKeptVersion(DotSet rejectedDots) {
       List<Version> others =

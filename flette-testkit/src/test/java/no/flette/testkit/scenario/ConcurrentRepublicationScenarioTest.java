@@ -15,6 +15,7 @@ import no.flette.grid.proto.Frame;
 import no.flette.grid.proto.PutCommit;
 import no.flette.grid.proto.Request;
 import no.flette.simulation.FileSystemProfile;
+import no.flette.testkit.ExpectedFailure;
 import no.flette.testkit.simulator.SimulatedCluster;
 import no.flette.testkit.simulator.SimulatedDevice;
 import org.junit.jupiter.api.Test;
@@ -300,6 +301,29 @@ class ConcurrentRepublicationScenarioTest extends BaseScenarioTest {
     syncAfterDelay();
 
     assertConflictEverywhere(PATH, keptText, "edit");
+  }
+
+  @Test
+  @ExpectedFailure(messagePart = FALSE_CONFLICT)
+  void offlineCopyDeleteYieldsToAThirdUsersEditAfterAnEditOfTheCopy() throws IOException {
+    createConflict(PATH);
+    runFor(5);
+    SimulatedDevice keeper = gamma.readText(PATH).equals("from alpha") ? alpha : beta;
+    SimulatedDevice opponent = keeper.equals(alpha) ? beta : alpha;
+    setPaused(keeper, true);
+    setPaused(gamma, true);
+    keeper.getDisk().deleteFile(findPath(keeper, opponent.readText(PATH)));
+    opponent.writeText(PATH, "first edit");
+    gamma.writeText(PATH, "edit");
+    for (SimulatedDevice device : List.of(gamma, keeper)) {
+      runFor(5);
+      setPaused(device, false);
+    }
+    syncAfterDelay();
+
+    assertThat(gamma.readAllTexts().values())
+        .as(FALSE_CONFLICT)
+        .containsExactlyInAnyOrder("first edit", "edit");
   }
 
   /** Returns the authors of the version that {@code gamma} keeps and of the one that it deletes. */

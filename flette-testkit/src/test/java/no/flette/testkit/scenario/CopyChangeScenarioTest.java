@@ -11,6 +11,7 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import no.flette.core.Permissions;
 import no.flette.grid.proto.Frame;
 import no.flette.simulation.SimulatedDisk;
+import no.flette.testkit.ExpectedFailure;
 import no.flette.testkit.simulator.SimulatedDevice;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -300,6 +301,25 @@ class CopyChangeScenarioTest extends BaseHistoryScenarioTest {
   }
 
   @Test
+  @ExpectedFailure(messagePart = "the contents after both choices")
+  void choiceWhileStoppedSurvivesTheOppositeChoiceANewExtensionAndAnEdit() throws IOException {
+    beta.getNode().crashNode();
+    beta.getDisk().deleteFile(findPath(beta, "from alpha"));
+    alpha.getDisk().deleteFile(findPath(alpha, "from beta"));
+    runFor(5);
+    alpha.getDisk().renamePath(PATH, "plan.dxf");
+    runFor(5);
+    alpha.writeText("plan.dxf", "edit");
+    runFor(5);
+    cluster.startAll();
+    syncAfterDelay();
+
+    assertThat(gamma.readAllTexts().values())
+        .as("the contents after both choices")
+        .containsExactlyInAnyOrder("edit", "from beta");
+  }
+
+  @Test
   void renamedCopyDoesNotReviveAFileThatAColleagueDeleted() throws IOException {
     setPaused(beta, true);
     beta.getDisk().renamePath(findPath(beta, "from alpha"), "variant.dwg");
@@ -352,6 +372,17 @@ class CopyChangeScenarioTest extends BaseHistoryScenarioTest {
 
   @Test
   void copyKeptAfterARenameSurvivesADeleteThatWasSealedEarlier() throws IOException {
+    keepCopyBeforeDelayedDelete(Duration.ofSeconds(10));
+  }
+
+  @Test
+  @ExpectedFailure(messagePart = "the kept version")
+  void copyKeptAfterARenameSurvivesADeleteThatArrivesWhileItsOwnSettles() throws IOException {
+    keepCopyBeforeDelayedDelete(Duration.ofMillis(100));
+  }
+
+  /** The delete of the whole conflict is sent {@code delay} after that of the renamed main file. */
+  private void keepCopyBeforeDelayedDelete(Duration delay) throws IOException {
     AtomicBoolean hasLostLink = new AtomicBoolean();
     cluster
         .getWorld()
@@ -370,9 +401,14 @@ class CopyChangeScenarioTest extends BaseHistoryScenarioTest {
     alpha.getDisk().renamePath(PATH, "final.dwg");
     runFor(10);
     alpha.getDisk().deleteFile("final.dwg");
-    runFor(10);
-    assertThat(alpha.readAllTexts()).isEqualTo(Map.of("final.dwg", "from beta"));
+    cluster.getWorld().runFor(delay);
+    assertThat(alpha.readAllTexts().values()).containsExactly("from beta");
     gamma.setIsolated(false);
+    if (delay.toSeconds() == 0) {
+      gamma.restartProcess(); // Ends the backoff of its connections.
+    } else {
+      assertThat(alpha.readAllTexts()).containsKey("final.dwg");
+    }
     syncAfterDelay();
 
     assertThat(gamma.readAllTexts().values()).as("the kept version").containsExactly("from beta");
