@@ -124,7 +124,7 @@ final class MatchProposer {
                 .thenCompose(_ -> awaitProposals())
                 .thenCompose(_ -> recoverRenames(renames))
                 .thenRun(() -> {
-                  spooled.verifySaves(startMillis);
+                  spooled.verifySaves(startMillis, lostChanges::isRemovedCopy);
                   hasUnverifiedSaves = false;
                 })
                 .thenCompose(_ ->
@@ -168,8 +168,11 @@ final class MatchProposer {
               }
             })
         .thenCompose(_ -> {
-          changes.visitMoves(engine::addMove, this::proposeMatches);
           boolean mayDelete = mayRecoverDeletes(changes, historyStartMillis);
+          if (mayDelete) {
+            engine.spoolRemovals(changes.findOverwrittenRemovals());
+          }
+          changes.visitMoves(engine::addMove, this::proposeMatches);
           return visitIndex(entry -> {
             LocalFile removed = mayDelete ? changes.findRemovedFile(entry) : null;
             if (removed != null) {

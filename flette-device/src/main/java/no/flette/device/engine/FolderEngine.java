@@ -1,6 +1,7 @@
 package no.flette.device.engine;
 
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -444,6 +445,23 @@ public final class FolderEngine {
         state.renameCandidates().addRecoveredTarget(entry.path(), newPath);
       }
     }
+  }
+
+  /** The same for deletes whose paths have other files, unless the adopted spool has them. */
+  public void spoolRemovals(Map<String, LocalFile> rowsByPath) {
+    DotSet spooledDots =
+        state.spool().listRemovalPaths().stream()
+            .flatMap(path -> state.spool().listRemovals(path).stream())
+            .map(spooled -> spooled.getRemovedFile().base())
+            .reduce(DotSet.EMPTY, DotSet::computeUnion);
+    rowsByPath.forEach((path, removed) -> {
+      if (state.blockedTargets().isEmpty()
+          && state.spool().findOldestRemoval(path) == null
+          && !spooledDots.containsAll(removed.base())) {
+        state.spool().addRemoval(path, removed.withDeletedLevels(1), List.of());
+        table.requestRead(path, Lane.BULK, Generations.OLDEST);
+      }
+    });
   }
 
   /** The same for a resolution, by which the main file of {@code entry} replaces {@code dots}. */

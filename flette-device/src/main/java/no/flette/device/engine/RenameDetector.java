@@ -388,7 +388,13 @@ final class RenameDetector {
     return state.rebuild().scope().getPhase(path) == RebuildPhase.DONE
         || (main != null
             && (main.version() != null
-                || (main.isDirectory() && !state.rebuild().replay().isHidingVersions())));
+                || (main.isDirectory()
+                    && (!state.rebuild().replay().isHidingVersions() || isLogUnread()))));
+  }
+
+  /** Only the rows move then, and the rebuild recovers the rename from their records. */
+  private boolean isLogUnread() {
+    return index.getKnowledge().isEmpty() && !state.rebuild().replay().isRunning();
   }
 
   private CompletableFuture<Void> probeBatch(List<Rename> renames) {

@@ -9,6 +9,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import no.flette.core.Dot;
 import no.flette.core.DotSet;
@@ -97,12 +98,13 @@ public final class SpoolVerifier {
    * Call after the search and the recovery of deletes.
    *
    * @param historyStartMillis the time before which versions may have been collected
+   * @param isRemovedCopy whether the user has deleted a conflict copy at a path
    */
-  public void verifySaves(long historyStartMillis) {
+  public void verifySaves(long historyStartMillis, Predicate<String> isRemovedCopy) {
     for (String path : listFiles().stream().map(SpooledFile::path).distinct().toList()) {
       discardPublishedSaves(path);
       verifyRemovals(path);
-      verifyPredecessors(index.getEntry(path), historyStartMillis);
+      verifyPredecessors(index.getEntry(path), historyStartMillis, isRemovedCopy.test(path));
     }
   }
 
@@ -182,7 +184,7 @@ public final class SpoolVerifier {
     }
   }
 
-  private void verifyPredecessors(Entry entry, long historyStartMillis) {
+  private void verifyPredecessors(Entry entry, long historyStartMillis, boolean isRemovedCopy) {
     List<SpooledFile> saves = spool.listPredecessors(entry.path());
     if (saves.isEmpty()) {
       return;
@@ -202,7 +204,15 @@ public final class SpoolVerifier {
       return;
     }
     PathFilter filter = state.context().filter();
-    if (local instanceof LocalState.Absent
+    if (local instanceof LocalState.Absent && unverified.containsFile(last) && isRemovedCopy) {
+      // An edited copy is a new file, so its delete has no version that could be recovered.
+      spool.addRemoval(
+          entry.path(),
+          LocalFile.ofUnpublished(last.snapshot(), null)
+              .markRemoved(matcher.getShownVersions().getModifiedMillis())
+              .withDeletedLevels(1),
+          saves);
+    } else if (local instanceof LocalState.Absent
         && unverified.containsFile(last)
         && filter.getProblem().isEmpty()
         && filter.classifyPath(entry.path(), false) != PathFilter.Verdict.IGNORED) {

@@ -31,7 +31,6 @@ public final class LogReplay {
   private DotSet newDots = DotSet.EMPTY;
   private DotSet lastLiveDots = DotSet.EMPTY;
   private ShownVersionTable changeRecords = ShownVersionTable.EMPTY;
-  private DotSet hiddenDots = DotSet.EMPTY;
   private long visibleAfterMillis = Long.MAX_VALUE;
   private boolean isFinished;
 
@@ -101,7 +100,7 @@ public final class LogReplay {
   }
 
   public boolean hasHiddenDots() {
-    return !hiddenDots.isEmpty();
+    return !changeRecords.getChangedDots().isEmpty();
   }
 
   /** Returns the records of the lost index; none if they may be those of a backup. */
@@ -112,12 +111,12 @@ public final class LogReplay {
   /** Sets the records of the versions that the user may have removed, which are not downloaded. */
   public void setChangeRecords(ShownVersionTable records) {
     changeRecords = records;
-    hiddenDots = records.getChangedDots();
   }
 
   /** Returns {@code entry} with only the versions that are safe to install or already shown. */
   public Entry hideVersions(Entry entry) {
     LocalFile file = entry.local();
+    DotSet hiddenDots = changeRecords.getChangedDots();
     // A directory that the rebuild has created for its children is not the one that the user had.
     if (!hiddenDots.isEmpty()
         && (file == null || (file.isDirectory() && file.base().isEmpty() && !file.isUnpublished()))
@@ -153,6 +152,7 @@ public final class LogReplay {
    * file.
    */
   private Entry hideResolvedVersions(Entry entry) {
+    DotSet hiddenDots = changeRecords.getChangedDots();
     if (hiddenDots.isEmpty() || entry.getLive().size() < 2) {
       return entry;
     }

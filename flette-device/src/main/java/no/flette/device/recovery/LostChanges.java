@@ -13,6 +13,7 @@ import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
 import java.util.function.BinaryOperator;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import no.flette.core.CopyNames;
 import no.flette.core.Dot;
@@ -171,6 +172,52 @@ public final class LostChanges {
     return Stream.concat(
         formerPathsById.getOrDefault(file.id(), Set.of()).stream(),
         file.listLocations().stream().map(location -> FileState.getMove(location).sourcePath()));
+  }
+
+  /**
+   * Returns, after the second pass, the rows of the removed files whose paths are the targets of
+   * moves. The record of such a move has replaced that of the delete.
+   */
+  public Map<String, LocalFile> findOverwrittenRemovals() {
+    Set<String> targetPaths =
+        movesById.values().stream().map(FileMove::targetPath).collect(Collectors.toSet());
+    Map<String, LocalFile> rowsByPath = new LinkedHashMap<>();
+    idsByDot.forEach((dot, id) -> {
+      Version version = Objects.requireNonNull(versionsByDot.get(dot));
+      Snapshot snapshot = Snapshot.ofItem(version.item());
+      FileState file = movesById.containsKey(id) ? null : index.findFile(id);
+      if (file != null
+          && file.getDots().containsDot(dot)
+          && isChangedContent(snapshot)
+          && !newPathsByHash.containsKey(snapshot.hash())
+          && !lastOwnLocationsById.containsKey(id)) {
+        Stream.concat(Stream.of(file.getPath()), streamFormerPaths(file))
+            .filter(targetPaths::contains)
+            .findFirst()
+            .ifPresent(path ->
+                rowsByPath.put(
+                    path,
+                    new LocalFile(
+                            null,
+                            DotSet.of(dot),
+                            version.changePath(id.homePath(), path),
+                            snapshot,
+                            null,
+                            false)
+                        .markRemoved(records.getModifiedMillis())));
+      }
+    });
+    return rowsByPath;
+  }
+
+  /**
+   * Returns, after the first pass, whether the user has deleted a conflict copy at {@code path}.
+   */
+  public boolean isRemovedCopy(String path) {
+    Version version = versionsByDot.get(records.findChangedDot(path));
+    return version != null
+        && CopyNames.hasMarker(PathKeys.getName(path))
+        && isRemoved(path, version);
   }
 
   /**

@@ -6,11 +6,14 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongConsumer;
 import java.util.stream.Stream;
+import no.flette.core.Dot;
+import no.flette.core.PathKeys;
 import no.flette.device.index.Counter;
 import no.flette.device.index.Entry;
 import no.flette.device.index.FolderIndex;
@@ -85,7 +88,8 @@ public final class ShownVersionLog {
     index
         .getJournal()
         .addSpoolObserver((spooled, isStored) -> {
-          if (indirectRemovals.updateSpool(spooled, isStored)) {
+          if (indirectRemovals.updateSpool(spooled, isStored)
+              && !awaitsMatch(index.getEntry(spooled.path()))) {
             addRecord(createRecord(index.getEntry(spooled.path())));
           }
         });
@@ -171,14 +175,47 @@ public final class ShownVersionLog {
 
   private void recordChange(Entry before, Entry after) {
     ShownVersion shown = createRecord(after);
-    if (!shown.hasSameRecord(createRecord(before))) {
+    // A restarted rebuild needs the lost index's record of an unmatched file.
+    if (!shown.hasSameRecord(createRecord(before))
+        && !(before.local() == null && awaitsMatch(after))) {
       addRecord(shown);
+    } else if (after.local() == null && awaitsMatch(before)) {
+      recordUnmatchedRemoval(before);
     }
     indirectRemovals
         .updateEntry(before, after)
         .forEach(path -> addRecord(createRecord(index.getEntry(path))));
     if (before.hasUnpublishedMove() != after.hasUnpublishedMove()) {
       after.copyPaths().forEach(path -> addRecord(createRecord(index.getEntry(path))));
+    }
+  }
+
+  private boolean awaitsMatch(Entry entry) {
+    return entry.local() != null
+        && entry.local().hasUnknownBase()
+        && index.getMetadata().isRebuilding();
+  }
+
+  /**
+   * An offline rebuild matches nothing, and forgets a file that its user deletes. Its record lets
+   * {@link LostChanges} recover that delete. A file that left with its directory may be renamed.
+   */
+  private void recordUnmatchedRemoval(Entry entry) {
+    LocalFile row = Objects.requireNonNull(entry.local());
+    String parentPath = PathKeys.getParent(entry.path());
+    LocalFile parent = index.getEntry(parentPath).local();
+    IndexMetadata metadata = index.getMetadata();
+    Dot dot = previousRecords.findDot(entry.path(), row.snapshot(), ShownVersion.Kind.SHOWN);
+    if (dot != null
+        && row.isRemoved()
+        && !row.isDirectory()
+        && (parentPath.isEmpty() || (parent != null && !parent.isRemoved()))
+        && (metadata.isRootIntact() || metadata.isRootCurrentCopy())
+        && !isRecordReplaced(entry.path())) {
+      ShownVersion removal =
+          new ShownVersion(entry.path(), ShownVersion.Kind.REMOVED, dot, row.snapshot());
+      previousRecords.replaceRecord(removal);
+      addRecord(removal);
     }
   }
 

@@ -21,8 +21,8 @@ import no.flette.grid.format.FormatException;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The last record of each path in a {@link ShownVersionLog}, and the format of that file.
- * Immutable. The records stay encoded, because a folder can have millions.
+ * The last record of each path in a {@link ShownVersionLog}, and the format of that file. Only
+ * {@link #replaceRecord} changes it. The records stay encoded, because a folder can have millions.
  */
 public final class ShownVersionTable {
   public static final ShownVersionTable EMPTY = new ShownVersionTable(new byte[0], Long.MIN_VALUE);
@@ -146,6 +146,13 @@ public final class ShownVersionTable {
     writeRecords.accept(block);
     block.putInt(computeChecksum(bytes, 0, block.position()));
     return bytes;
+  }
+
+  /** Overwrites the record of the path of {@code removal}, which invalidates {@link #getBytes}. */
+  void replaceRecord(ShownVersion removal) {
+    removal.writeRecord(
+        ByteBuffer.wrap(log, findOffset(removal.path()), ShownVersion.RECORD_BYTES));
+    changedDots = changedDots.computeUnion(DotSet.of(Objects.requireNonNull(removal.dot())));
   }
 
   /** Returns when the last record was written; the minimum if there is none. */

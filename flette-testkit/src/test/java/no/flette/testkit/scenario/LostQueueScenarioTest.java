@@ -15,6 +15,7 @@ import no.flette.platform.fs.FileHandle;
 import no.flette.platform.fs.FileSystem.OpenMode;
 import no.flette.simulation.FileSystemProfile;
 import no.flette.simulation.SimulatedNode;
+import no.flette.testkit.ExpectedFailure;
 import no.flette.testkit.simulator.SimulatedDevice;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -53,7 +54,8 @@ class LostQueueScenarioTest extends BaseSpoolScenarioTest {
   enum Fault {
     NONE,
     LOST_INDEX,
-    DAMAGED_INDEX
+    DAMAGED_INDEX,
+    RESTART_IN_REBUILD
   }
 
   private int saveCount;
@@ -62,7 +64,8 @@ class LostQueueScenarioTest extends BaseSpoolScenarioTest {
     return LOCAL_SCRIPTS.stream()
         .flatMap(local ->
             Stream.concat(
-                Stream.of(Arguments.of(local, REMOTE_SCRIPTS.getFirst(), Fault.DAMAGED_INDEX)),
+                Stream.of(Fault.DAMAGED_INDEX, Fault.RESTART_IN_REBUILD)
+                    .map(fault -> Arguments.of(local, REMOTE_SCRIPTS.getFirst(), fault)),
                 REMOTE_SCRIPTS.stream()
                     .map(remote -> Arguments.of(local, remote, Fault.LOST_INDEX))));
   }
@@ -94,6 +97,66 @@ class LostQueueScenarioTest extends BaseSpoolScenarioTest {
   void recoveredDirectoryRenameKeepsAConcurrentRenameOfItsChild(
       String localScript, String remoteScript) throws IOException {
     rebuildDoesNotChangeTheOutcome(localScript, remoteScript, Fault.LOST_INDEX);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "save other.txt, LOST_INDEX",
+    "save other.txt, DAMAGED_INDEX",
+    "save other.txt, RESTART_IN_REBUILD",
+    "rm D/a.txt, LOST_INDEX",
+    "mv D/a.txt D/z.txt, LOST_INDEX",
+    "mv D F, LOST_INDEX"
+  })
+  void renamedAndDeletedFileStaysDeletedIfAnotherTakesItsName(String remoteScript, Fault fault)
+      throws IOException {
+    rebuildDoesNotChangeTheOutcome(
+        "mv D/a.txt D/c.txt; rm D/c.txt; mv D/b.txt D/a.txt", remoteScript, fault);
+  }
+
+  @Test
+  void restartInARebuildKeepsARenameOverAnotherFile() throws IOException {
+    rebuildDoesNotChangeTheOutcome(
+        "mv D/b.txt D/a.txt; save D/b.txt", "save other.txt", Fault.RESTART_IN_REBUILD);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "rm D/a.txt, save other.txt, false, D/b.txt other.txt",
+    "rm D/a.txt, save other.txt, true, D/b.txt other.txt",
+    "rm D/a.txt, save D/a.txt, false, D/a.txt D/b.txt",
+    "rm D/a.txt, mv D/a.txt D/z.txt, false, D/b.txt D/z.txt",
+    "save D/a.txt; rm D/a.txt, save other.txt, false, D/b.txt other.txt",
+    "rm D/a.txt; save D/a.txt, save other.txt, false, D/a.txt D/b.txt other.txt",
+    "mv D/a.txt D/c.txt, save other.txt, false, D/b.txt D/c.txt other.txt",
+    "mv D E, rm D/a.txt, false, E/b.txt",
+    "mv D E, save D/a.txt, true, E/a.txt E/b.txt"
+  })
+  void changeDuringAnOfflineRebuildIsPublished(
+      String localScript, String remoteScript, boolean restartsDevice, String expectedPaths)
+      throws IOException {
+    writeFiles(alpha, Map.of("D/a.txt", "a", "D/b.txt", "b"));
+    runFor(SETTLE_SECONDS);
+    startOfflineRebuild();
+    runScript(gamma, localScript);
+    runScript(alpha, remoteScript);
+    if (restartsDevice) {
+      gamma.restartProcess();
+    }
+
+    gamma.setIsolated(false);
+    syncAfterDelay();
+
+    assertThat(gamma.readAllTexts())
+        .as("files after '%s' against '%s'", localScript, remoteScript)
+        .isEqualTo(alpha.readAllTexts())
+        .containsOnlyKeys(expectedPaths.split(" ", -1));
+  }
+
+  @Test
+  @ExpectedFailure(messagePart = "files after 'rm D'")
+  void directoryDeleteDuringAnOfflineRebuildIsPublished() throws IOException {
+    changeDuringAnOfflineRebuildIsPublished("rm D", "save other.txt", false, "other.txt");
   }
 
   @Test
@@ -283,9 +346,11 @@ class LostQueueScenarioTest extends BaseSpoolScenarioTest {
       case NONE -> {}
       case LOST_INDEX -> gamma.getNode().wipeStores();
       case DAMAGED_INDEX -> gamma.getNode().damageStores();
+      case RESTART_IN_REBUILD -> startOfflineRebuild();
     }
     gamma.getNode().crashNode();
     runFor(SETTLE_SECONDS);
+    gamma.setIsolated(false);
     gamma.startProcess();
     setPaused(gamma, false);
     syncAfterDelay();
@@ -299,6 +364,13 @@ class LostQueueScenarioTest extends BaseSpoolScenarioTest {
       outcome.addAll(gamma.getFolderStatus().problems());
     }
     return outcome;
+  }
+
+  private void startOfflineRebuild() throws IOException {
+    gamma.getNode().wipeStores();
+    gamma.setIsolated(true);
+    gamma.startProcess();
+    runFor(45);
   }
 
   private static List<String> describeEntries(SimulatedDevice device) throws IOException {

@@ -24,6 +24,8 @@ class LostResolutionScenarioTest extends BaseSpoolScenarioTest {
     "save copy, save other",
     "save copy, save main",
     "save copy; save main, save other",
+    "save copy; rm copy, save other",
+    "save copy; save copy; rm copy, save main",
     "rm copy; save main, save other",
     "rm copy; save main, save main",
     "save main; rm copy, save other",
