@@ -87,6 +87,57 @@ final class PermissionSubstitutes {
   }
 
   /**
+   * Returns {@code draft} as owner-only, if it is the new name of a file whose merged restriction
+   * the working copy has not installed. Such a rename is no move, so no record relates the names.
+   */
+  Draft restrictNewName(Draft draft) {
+    if (!(draft.item() instanceof Item.File item)
+        || item.permissions().isOwnerOnly()
+        || draft.snapshot() == null
+        || draft.isTouch()
+        || draft.findDisplacedBase() != null) {
+      return draft;
+    }
+    FileStat stat = draft.snapshot().stat();
+    boolean isRestricted =
+        state
+            .renameCandidates()
+            .streamSources(draft.path(), stat)
+            .filter(
+                source -> !RenameCandidates.isReusedInode(source.file().snapshot().stat(), stat))
+            .anyMatch(this::hasMissedRestriction);
+    if (!isRestricted) {
+      return draft;
+    }
+    Permissions permissions = Permissions.of(item.permissions().bits() | Permissions.OWNER_ONLY);
+    return new Draft(
+        draft.path(),
+        new Item.File(item.content(), item.modifiedNanos(), permissions),
+        draft.snapshot(),
+        draft.diskName(),
+        draft.upload(),
+        draft.spooled(),
+        draft.saveMillis(),
+        false,
+        draft.isOutdated());
+  }
+
+  private boolean hasMissedRestriction(RenameCandidates.Source source) {
+    Version shown = source.file().version();
+    if (shown == null || source.file().copy() != null || shown.item().permissions().isOwnerOnly()) {
+      return false;
+    }
+    // The row of an edit lacks a restriction that its seal has added.
+    return findCurrentEntry(source.path(), shown).getLive().stream()
+        .filter(version -> version.item().permissions().isOwnerOnly())
+        .anyMatch(version ->
+            version.hasContentOf(shown)
+                || (version.rank() > shown.rank()
+                    && version.author().equals(context.deviceName())
+                    && version.getFileId(source.path()).equals(shown.getFileId(source.path()))));
+  }
+
+  /**
    * Returns the wait of {@code task}.
    *
    * @param findTarget runs again when the record is sealed; null postpones the substitute

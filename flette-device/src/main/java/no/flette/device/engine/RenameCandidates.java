@@ -404,7 +404,7 @@ final class RenameCandidates {
     return entry.local() == null ? null : entry.local().snapshot().stat();
   }
 
-  private static boolean isReusedInode(FileStat former, FileStat present) {
+  static boolean isReusedInode(FileStat former, FileStat present) {
     return former.generation() != 0
         && present.generation() != 0
         && former.generation() != present.generation();

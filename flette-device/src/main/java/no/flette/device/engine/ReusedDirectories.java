@@ -18,6 +18,7 @@ import no.flette.device.index.LocalFile;
 import no.flette.device.index.MergedMoves;
 import no.flette.device.index.VacatedPaths;
 import no.flette.device.publish.Draft;
+import no.flette.device.reconcile.DiskState;
 import no.flette.device.reconcile.HeuristicDelay;
 import no.flette.device.reconcile.RebuildPhase;
 import no.flette.device.reconcile.Step;
@@ -128,14 +129,18 @@ record ReusedDirectories(EngineState state, FolderIndex index) {
         .allMatch(Objects::isNull)) {
       return false;
     }
+    state.restoreDetector().addUsedDirectories(path);
     boolean isPending = false;
     for (String ancestor : ancestors) {
       Entry entry = index.getEntry(ancestor);
       PathTask task = state.table().findTask(ancestor);
+      LocalFile row = entry.local();
+      // After a row move, a spooled save can precede the read that indexes the new directory.
       if (task != null
           && task.change != null
-          && entry.isLocalDirectory()
-          && isNewDirectory(Objects.requireNonNull(entry.local()))) {
+          && (row == null
+              ? task.change.getState() instanceof DiskState.Suspected
+              : row.isDirectory() && isNewDirectory(row))) {
         // The directory may itself wait for the moves or, if it was removed, for this entry.
         if (task.isStalled()
             || task.isWaitingFor(WaitCondition.CHILD_CHANGES)
@@ -144,9 +149,6 @@ record ReusedDirectories(EngineState state, FolderIndex index) {
         }
         isPending = true;
       }
-    }
-    if (isPending) {
-      state.restoreDetector().addUsedDirectories(path);
     }
     return isPending;
   }

@@ -100,8 +100,13 @@ final class SealSteps {
         drafts.add(draft);
       }
     }
+    // The rows are created from the original drafts, so that an install applies a restriction.
     Sealer sealer =
-        new Sealer(index, state.spool(), drafts, context.environment().clock().getWallMillis());
+        new Sealer(
+            index,
+            state.spool(),
+            drafts.stream().map(permissions::restrictNewName).toList(),
+            context.environment().clock().getWallMillis());
     if (sealer.getRecords().size() > Segment.MAX_RECORD_COUNT && drafts.size() > 1) {
       return sealHalves(lane, drafts);
     }

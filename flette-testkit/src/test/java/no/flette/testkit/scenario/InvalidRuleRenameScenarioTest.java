@@ -3,8 +3,12 @@ package no.flette.testkit.scenario;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import no.flette.platform.fs.FileHandle;
+import no.flette.platform.fs.FileStat;
+import no.flette.platform.fs.FileSystem.OpenMode;
 import no.flette.simulation.FileSystemProfile;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -111,6 +115,42 @@ class InvalidRuleRenameScenarioTest extends BaseSpoolScenarioTest {
 
     runFor(30);
     assertThat(alpha.listEntries()).containsOnlyKeys(".fletteignore");
+  }
+
+  @Test
+  void fileInANewDirectoryAtTheOldNameStays() throws IOException {
+    int projectCount = 12;
+    for (int index = 0; index < projectCount; index++) {
+      alpha.writeText("p" + index + "/Current/plan", "plan " + index);
+    }
+    syncAfterDelay();
+    beta.writeText(".fletteignore", "Payroll\\*\n");
+    runFor(3);
+    for (int index = 0; index < projectCount; index++) {
+      beta.getDisk().renamePath("p" + index + "/Current", "p" + index + "/Issued");
+    }
+    runFor(3);
+    for (int index = 0; index < projectCount; index++) {
+      if (index % 2 == 0) {
+        beta.writeText("p" + index + "/Current/draft", "draft " + index);
+      } else {
+        // A copy with the old time looks like a restore.
+        FileStat stat = beta.listEntries().get("p" + index + "/Issued/plan");
+        String path = "p" + index + "/Current/plan";
+        beta.writeText(path, "plan " + index);
+        try (FileHandle file = beta.getDisk().openFile(path, OpenMode.READ_WRITE)) {
+          file.setAttributes(stat.modifiedNanos(), stat.permissions());
+        }
+      }
+      cluster.getWorld().runFor(Duration.ofMillis(150));
+    }
+    runFor(9);
+    beta.writeText(".fletteignore", "Payroll/\n");
+    Map<String, String> expected = beta.readAllTexts();
+
+    runFor(60);
+
+    assertEverywhere(expected);
   }
 
   private void renameUnderInvalidRules() throws IOException {

@@ -127,6 +127,38 @@ class MissedRestrictionScenarioTest extends BaseSpoolScenarioTest {
     assertOwnerOnlyEverywhere("salaries.csv");
   }
 
+  @Test
+  @ExpectedFailure(messagePart = "permissions on d000")
+  void editedFileWithANewExtensionKeepsARestrictionAfterARestart() throws IOException {
+    editedFileWithANewExtensionKeepsARestriction("edit first", true);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"edit first,false", "rename first,false", "rename first,true", "backup,false"})
+  void editedFileWithANewExtensionKeepsARestriction(String order, boolean isRestarted)
+      throws IOException {
+    writeAndSync(alpha, "salaries.txt", "first");
+    disconnectDevices(Schedule.BETA_OFFLINE);
+    alpha.getDisk().setPermissions("salaries.txt", OWNER_ONLY);
+    saveTexts(beta, "salaries.txt", order.equals("edit first") ? List.of("second") : List.of());
+    beta.getDisk().renamePath("salaries.txt", "salaries.csv");
+    if (order.equals("backup")) {
+      saveTexts(beta, "salaries.txt", List.of("second"));
+    } else {
+      runFor(SETTLE_SECONDS);
+      saveTexts(beta, "salaries.csv", order.equals("rename first") ? SAVES : List.of());
+    }
+    beta.writeText("menu.txt", "menu");
+    if (isRestarted) {
+      beta.restartProcess();
+    }
+    reconnectDevices(Schedule.BETA_OFFLINE);
+
+    assertEverywhere(beta.readAllTexts());
+    assertOwnerOnlyEverywhere("salaries.csv");
+    assertThat(alpha.listEntries().get("menu.txt").permissions()).isEqualTo(Permissions.DEFAULT);
+  }
+
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void editThatIsSealedBeforeTheMergeOfAChmodBecomesOwnerOnly(boolean isAuthorStopped)
