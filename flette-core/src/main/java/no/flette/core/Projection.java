@@ -60,17 +60,13 @@ public record Projection(boolean isDirectory, @Nullable Sibling main, List<Sibli
 
   private static Version selectMain(List<Version> ranked, String deviceName) {
     return ranked.stream()
-        .filter(version -> getWriter(version).equals(deviceName))
+        .filter(version -> !version.keepsRank() && version.author().equals(deviceName))
         .findFirst()
+        .or(() ->
+            ranked.stream()
+                .filter(version -> version.keepsRank() && version.getSaveAuthor().equals(deviceName))
+                .findFirst())
         .orElse(ranked.getFirst());
-  }
-
-  /** A change of permissions leaves a version with the device that saved it. */
-  private static String getWriter(Version version) {
-    KeptSave save = version.lineage().keptSave();
-    return save != null && save.replacedDot() != null && !save.isChoice()
-        ? save.author()
-        : version.author();
   }
 
   /** Of two versions with equal content, one that is owner-only is shown whatever its rank. */

@@ -55,6 +55,15 @@ public record Version(
     return lineage.keptSave() != null && lineage.keptSave().isChoice();
   }
 
+  /**
+   * Returns whether this version changes the permissions of one that its author did not show as a
+   * main file. Only such a substitute has a rank below its time.
+   */
+  public boolean keepsRank() {
+    KeptSave save = lineage.keptSave();
+    return save != null && save.replacedDot() != null && !save.isChoice() && rank < timeMillis;
+  }
+
   /** Returns the dot that this substitute or republication repeats; null for other versions. */
   public @Nullable Dot findRepeatedDot() {
     return lineage.originalDot() != null || lineage.keptSave() == null

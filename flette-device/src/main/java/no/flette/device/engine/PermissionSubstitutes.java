@@ -283,13 +283,25 @@ final class PermissionSubstitutes {
             .map(version -> new Target(file.getPath(), version, true));
   }
 
-  private static @Nullable Target findUnmetTarget(Stream<Target> targets) {
+  private @Nullable Target findUnmetTarget(Stream<Target> targets) {
     return targets
         .filter(target ->
             target.version().item() instanceof Item.File file
                 && file.permissions().isOwnerOnly() != target.isOwnerOnly())
+        .filter(this::preservesMainFiles)
         .findFirst()
         .orElse(null);
+  }
+
+  /**
+   * A substitute that {@linkplain Version#keepsRank keeps its rank} is the main file of the save's
+   * author. It cannot name another device that has kept that save.
+   */
+  private boolean preservesMainFiles(Target target) {
+    Version version = target.version();
+    return !index.getEntry(target.path()).isConflict()
+        || ((version.keepsRank() || version.author().equals(version.getSaveAuthor()))
+            && version.rank() < context.environment().clock().getWallMillis() - 1);
   }
 
   /** Follows a merged move that the working copy has not applied. */

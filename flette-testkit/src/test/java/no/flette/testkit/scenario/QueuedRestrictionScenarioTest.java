@@ -10,6 +10,7 @@ import java.util.Map;
 import no.flette.core.Permissions;
 import no.flette.simulation.FileSystemProfile;
 import no.flette.simulation.OperationHook;
+import no.flette.testkit.ExpectedFailure;
 import no.flette.testkit.simulator.SimulatedDevice;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -247,6 +248,44 @@ class QueuedRestrictionScenarioTest extends BaseSpoolScenarioTest {
       assertOwnerOnlyTexts("second");
       assertEverywhere(Map.of(PATH, "second"));
     }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"false, false", "false, true", "true, false", "true, true"})
+  void chmodBesideAKeptVersionChangesNoMainFile(boolean isOppositeChoice, boolean isCopy)
+      throws IOException {
+    createConflict(PATH);
+    disconnectDevices(Schedule.BETA_RETURNS_FIRST);
+    resolveConflict(beta, PATH, findPath(beta, "from alpha"));
+    if (isOppositeChoice) {
+      resolveConflict(alpha, PATH, findPath(alpha, "from beta"));
+    } else {
+      alpha.writeText(PATH, "edited");
+    }
+    runFor(SETTLE_SECONDS);
+    reconnectDevices(Schedule.BETA_RETURNS_FIRST);
+    String alphaText = isOppositeChoice ? "from beta" : "edited";
+    assertConflictEverywhere(PATH, "from alpha", alphaText);
+
+    for (SimulatedDevice device : List.of(beta, alpha)) {
+      String mainText = device.equals(alpha) ? alphaText : "from alpha";
+      String copyText = device.equals(alpha) ? "from alpha" : alphaText;
+      device.getDisk().setPermissions(findPath(device, isCopy ? copyText : mainText), OWNER_ONLY);
+      syncAfterDelay();
+
+      assertThat(alpha.readText(PATH)).isEqualTo(alphaText);
+      assertThat(beta.readText(PATH)).isEqualTo("from alpha");
+    }
+  }
+
+  @Test
+  @ExpectedFailure(messagePart = "owner-only files on d001")
+  void chmodOfACopyAppliesToAVersionThatAnotherDeviceKept() throws IOException {
+    chmodBesideAKeptVersionChangesNoMainFile(true, true);
+
+    assertThat(beta.listEntries().get(PATH).permissions())
+        .as("owner-only files on %s", beta)
+        .isEqualTo(OWNER_ONLY);
   }
 
   private Map<SimulatedDevice, String> readMainTexts() throws IOException {
