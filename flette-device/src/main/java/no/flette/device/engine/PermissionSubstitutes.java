@@ -118,7 +118,8 @@ final class PermissionSubstitutes {
         draft.upload(),
         draft.spooled(),
         draft.saveMillis(),
-        false,
+        draft.isTouch(),
+        draft.isReplacement(),
         draft.isOutdated());
   }
 
