@@ -64,7 +64,8 @@ public record Projection(boolean isDirectory, @Nullable Sibling main, List<Sibli
         .findFirst()
         .or(() ->
             ranked.stream()
-                .filter(version -> version.keepsRank() && version.getSaveAuthor().equals(deviceName))
+                .filter(
+                    version -> version.keepsRank() && version.getSaveAuthor().equals(deviceName))
                 .findFirst())
         .orElse(ranked.getFirst());
   }
