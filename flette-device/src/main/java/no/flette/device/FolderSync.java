@@ -51,7 +51,8 @@ final class FolderSync implements Closeable {
       TransferSlots uploadSlots,
       TransferSlots downloadSlots)
       throws IOException {
-    Rebuild rebuildState = Rebuild.loadState(context.index(), context.environment().clock());
+    Rebuild rebuildState =
+        Rebuild.loadState(context.index(), context.environment().clock(), context.deviceName());
     this.context = context;
     this.scans = new ScanQueue(context);
     this.uncoveredPaths = new UncoveredPaths(context, scans, search);

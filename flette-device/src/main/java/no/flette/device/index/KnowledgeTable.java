@@ -70,7 +70,7 @@ public final class KnowledgeTable {
   }
 
   /** Omits the dots of a checkpoint whose merge has failed. */
-  Map<String, LatestDot> getLatestDots() {
+  public Map<String, LatestDot> getLatestDots() {
     Map<String, LatestDot> dotsByDevice = new TreeMap<>();
     for (KeyValueStore.Row row : Table.LATEST_DOTS.scanAll(store)) {
       ByteBuffer value = ByteBuffer.wrap(row.value());

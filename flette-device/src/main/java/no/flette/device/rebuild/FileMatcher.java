@@ -6,11 +6,13 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
 import no.flette.core.CopyNames;
 import no.flette.core.Dot;
 import no.flette.core.DotSet;
+import no.flette.core.FileState;
 import no.flette.core.Item;
 import no.flette.core.PathKeys;
 import no.flette.core.Version;
@@ -24,12 +26,14 @@ import no.flette.device.index.Snapshot;
 import no.flette.device.reconcile.Step;
 import no.flette.device.recovery.ShownVersion;
 import no.flette.device.recovery.ShownVersionTable;
+import no.flette.grid.format.LatestDot;
 import org.jspecify.annotations.Nullable;
 
 /** Finds the version that an unmatched file shows. Only reads the index. */
 public final class FileMatcher {
   private final FolderIndex index;
   private final LogReplay replay;
+  private final String deviceName;
 
   /** The directories that were renamed after their files' records were written. */
   private final Map<String, String> sourcesByTarget = new HashMap<>();
@@ -42,7 +46,8 @@ public final class FileMatcher {
   /** Whether the recorded permissions are those of these files. A copy may have lost them. */
   private boolean isOriginalRoot;
 
-  public FileMatcher(FolderIndex index, LogReplay replay) {
+  public FileMatcher(FolderIndex index, LogReplay replay, String deviceName) {
+    this.deviceName = deviceName;
     this.replay = replay;
     this.index = index;
   }
@@ -173,7 +178,8 @@ public final class FileMatcher {
       return null;
     }
     Dot movedDot = shownVersions.findDot(entry.path(), file.snapshot(), ShownVersion.Kind.MOVED);
-    if (CopyNames.hasMarker(PathKeys.getName(entry.path())) || (movedDot != null && isRestore())) {
+    if (CopyNames.hasMarker(PathKeys.getName(entry.path()))
+        || (movedDot != null && (isRestore() || hasMovedSuccessor(entry, movedDot)))) {
       return matchReplacedVersion(entry, file, movedDot);
     }
     Step.Match edit = matchEdit.apply(file);
@@ -187,6 +193,14 @@ public final class FileMatcher {
    */
   public boolean hadConflictCopy(Dot dot) {
     return conflictCopyDots.contains(dot);
+  }
+
+  /** Returns whether the move of {@code dot} has brought other content to {@code entry}. */
+  private static boolean hasMovedSuccessor(Entry entry, Dot dot) {
+    return entry.listFiles().stream()
+        .filter(file -> !file.isOrphan())
+        .flatMap(file -> file.listLocations().stream())
+        .anyMatch(location -> FileState.getMove(location).shownDots().containsDot(dot));
   }
 
   private boolean isRestore() {
@@ -211,10 +225,27 @@ public final class FileMatcher {
       return false;
     }
 
-    return shownVersions.mustWithhold(
-        entry.path(),
-        file.snapshot(),
-        Math.min(historyStartMillis, index.getMetadata().getRebuildStartMillis()));
+    long startMillis = Math.min(historyStartMillis, index.getMetadata().getRebuildStartMillis());
+    return shownVersions.mustWithhold(entry.path(), file.snapshot(), startMillis)
+        || mayBeCollectedSave(entry, file.snapshot(), startMillis);
+  }
+
+  /**
+   * Returns whether {@code snapshot} is a queued save of a backup from before {@code startMillis},
+   * which this device may have published afterwards. It has not if the save's base is still live.
+   */
+  private boolean mayBeCollectedSave(Entry entry, Snapshot snapshot, long startMillis) {
+    long saveMillis = TimeUnit.NANOSECONDS.toMillis(snapshot.stat().modifiedNanos());
+    if (!isRestore()
+        || Math.max(saveMillis, shownVersions.getModifiedMillis()) >= startMillis
+        || shownVersions.hasMoveRecord(entry)) {
+      return false;
+    }
+    Dot baseDot = shownVersions.findUncheckedDot(entry.path());
+    LatestDot latest = index.getKnowledgeTable().getLatestDots().get(deviceName);
+    return (baseDot == null || findLiveVersion(entry, baseDot) == null)
+        && latest != null
+        && (latest.checkpointMillis() == 0 || latest.checkpointMillis() > saveMillis);
   }
 
   private void matchFile(

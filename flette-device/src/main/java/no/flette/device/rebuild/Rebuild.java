@@ -11,9 +11,9 @@ public record Rebuild(
     FileMatcher matcher,
     HashingOrder hashing,
     CreatedDirectories createdDirectories) {
-  public static Rebuild loadState(FolderIndex index, Clock clock) {
+  public static Rebuild loadState(FolderIndex index, Clock clock, String deviceName) {
     LogReplay replay = new LogReplay(index, clock);
-    FileMatcher matcher = new FileMatcher(index, replay);
+    FileMatcher matcher = new FileMatcher(index, replay, deviceName);
     index
         .getMoves()
         .vacatedPaths()

@@ -48,6 +48,7 @@ public final class LostChanges {
   private final Map<FileId, Version> lastOwnLocationsById = new HashMap<>();
   private final Map<Dot, Version> versionsByDot = new HashMap<>();
   private final Map<Dot, FileId> idsByDot = new LinkedHashMap<>();
+  private final Map<Dot, FileId> idsByCreationDot = new HashMap<>();
   private final Map<FileId, FileMove> movesById = new LinkedHashMap<>();
   private final Map<String, FileMove> directoryMovesByTarget = new HashMap<>();
   private final Map<String, String> directoryTargetsBySource = new HashMap<>();
@@ -79,6 +80,9 @@ public final class LostChanges {
       formerPathsById
           .computeIfAbsent(id, _ -> new LinkedHashSet<>())
           .add(version.lineage().getWrittenPath(homePath));
+    }
+    if (records.getChangedDots().containsDot(id.creationDot())) {
+      idsByCreationDot.put(id.creationDot(), id);
     }
     if (version.item() instanceof Item.Location) {
       if (changedIds.contains(id) && version.author().equals(deviceName)) {
@@ -121,6 +125,9 @@ public final class LostChanges {
     Dot dot = records.findChangedDot(path);
     Version version = versionsByDot.get(dot);
     FileId id = idsByDot.get(dot);
+    if (version == null) {
+      addCollectedMove(path, snapshot);
+    }
     // The file may have been edited since its move.
     if (version == null
         || id == null
@@ -157,6 +164,45 @@ public final class LostChanges {
       directoryMovesByTarget.put(target, move);
       directoryTargetsBySource.put(source, target);
     }
+  }
+
+  /**
+   * Recovers the move of an unchanged file whose version a colleague has replaced, and the grid has
+   * collected. The file is the one that this version created, or else the one that has its name in
+   * the source of its directory's move.
+   */
+  private void addCollectedMove(String path, Snapshot snapshot) {
+    Dot dot = records.findDot(path, snapshot, ShownVersion.Kind.MOVED);
+    String name = PathKeys.getName(path);
+    if (dot == null
+        || snapshot.isDirectory()
+        || CopyNames.hasMarker(name)
+        || !index.getKnowledge().containsDot(dot)) {
+      return;
+    }
+    FileMove parent = directoryMovesByTarget.get(PathKeys.getParent(path));
+    String childPath = parent == null ? null : PathKeys.joinPath(parent.sourcePath(), name);
+    FileId id = idsByCreationDot.get(dot);
+    FileState file = id != null ? index.findFile(id) : findUnchangedFile(childPath);
+    if (file != null
+        && !file.isOrphan()
+        && !file.getDots().containsDot(dot)
+        && !file.getPath().equals(path)) {
+      int depth = parent != null && file.getPath().equals(childPath) ? parent.depth() + 1 : 0;
+      movesById.putIfAbsent(file.id(), new FileMove(file.getPath(), path, depth, DotSet.of(dot)));
+    }
+  }
+
+  /** Returns the only file at {@code path}, unless a record of a change identifies it. */
+  private @Nullable FileState findUnchangedFile(@Nullable String path) {
+    List<FileState> files = path == null ? List.of() : index.listFiles(path);
+    FileState file = files.size() == 1 ? files.getFirst() : null;
+    return file == null
+            || file.isDirectory()
+            || changedIds.contains(file.id())
+            || idsByCreationDot.containsKey(file.id().creationDot())
+        ? null
+        : file;
   }
 
   /**
