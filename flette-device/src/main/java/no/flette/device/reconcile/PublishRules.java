@@ -113,8 +113,9 @@ final class PublishRules {
       return new Step.Wait(WaitCondition.UPLOAD_RETRY, DeleteRules.RENAME_POLL_INTERVAL);
     }
     // The log may have a republication of the base, or show that the file needs no substitute.
+    // A spooled delete is of an earlier file, and the present one's move waits for it.
     if (file != null
-        && (file.replacesCopies()
+        && ((file.replacesCopies() && !facts.hasSpooledDelete())
             ? facts.isCatchingUp()
             : !file.base().isEmpty() && facts.precedesCatchUp())) {
       return new Step.Wait(WaitCondition.CATCH_UP);
