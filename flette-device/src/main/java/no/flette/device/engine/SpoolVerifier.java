@@ -28,6 +28,8 @@ import no.flette.device.index.UnverifiedSaves;
 import no.flette.device.publish.Spool;
 import no.flette.device.rebuild.FileMatcher;
 import no.flette.device.reconcile.LocalState;
+import no.flette.device.work.Generations;
+import no.flette.platform.Lane;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -104,6 +106,7 @@ public final class SpoolVerifier {
     for (String path : listFiles().stream().map(SpooledFile::path).distinct().toList()) {
       discardPublishedSaves(path);
       verifyRemovals(path);
+      keepRecreatedFile(index.getEntry(path));
       verifyPredecessors(index.getEntry(path), historyStartMillis, isRemovedCopy.test(path));
     }
   }
@@ -181,6 +184,23 @@ public final class SpoolVerifier {
                 .withDeletedLevels(removed.deletedLevels()));
       }
       unverified.removeFile(entry);
+    }
+  }
+
+  /**
+   * A file that has returned with the bytes of a deleted one matches the version that the queued
+   * delete removes, so it must be published after that.
+   */
+  private void keepRecreatedFile(Entry entry) {
+    LocalFile main = entry.getMain();
+    if (main != null
+        && main.isPublished()
+        && !main.isDirectory()
+        && !main.isRemoved()
+        && !state.table().isSwapping(entry.path())
+        && spool.listRemovals(entry.path()).stream()
+            .anyMatch(queued -> queued.getRemovedFile().base().containsAll(main.base()))) {
+      state.republishFile(entry.path(), Lane.BULK, Generations.OLDEST);
     }
   }
 

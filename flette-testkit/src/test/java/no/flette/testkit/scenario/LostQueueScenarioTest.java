@@ -51,6 +51,8 @@ class LostQueueScenarioTest extends BaseSpoolScenarioTest {
   private static final List<String> REMOTE_SCRIPTS =
       List.of("save other.txt", "save D/a.txt", "rm D/a.txt", "mv D/a.txt D/z.txt", "mv D F");
 
+  private static final String RENAME_OVER_AND_BACK = "mv D/b.txt D/a.txt; mv D/a.txt D/b.txt";
+
   enum Fault {
     NONE,
     LOST_INDEX,
@@ -112,6 +114,28 @@ class LostQueueScenarioTest extends BaseSpoolScenarioTest {
       throws IOException {
     rebuildDoesNotChangeTheOutcome(
         "mv D/a.txt D/c.txt; rm D/c.txt; mv D/b.txt D/a.txt", remoteScript, fault);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "rm D/a.txt; revert D/a.txt, save other.txt",
+    "rm D/a.txt; revert D/a.txt, rm D/a.txt"
+  })
+  void fileThatReturnsAfterItsQueuedDeleteStays(String localScript, String remoteScript)
+      throws IOException {
+    rebuildDoesNotChangeTheOutcome(localScript, remoteScript, Fault.LOST_INDEX);
+  }
+
+  @Test
+  void fileThatIsRenamedOverAnotherAndBackStays() throws IOException {
+    assertThat(runCase(RENAME_OVER_AND_BACK, "save other.txt", Fault.LOST_INDEX))
+        .contains("d000 D/b.txt=b mode 0", "d002 D/b.txt=b mode 0");
+  }
+
+  @Test
+  @ExpectedFailure(messagePart = "D/a.txt=a mode")
+  void fileThatARenameAndItsReversalOverwroteStaysDeleted() throws IOException {
+    rebuildDoesNotChangeTheOutcome(RENAME_OVER_AND_BACK, "save other.txt", Fault.LOST_INDEX);
   }
 
   @Test
