@@ -93,6 +93,14 @@ final class Write {
     return contentId == NO_CONTENT;
   }
 
+  /** Returns whether this rename of a file deletes the one at its target, and is no save of it. */
+  boolean isOverwritingRename() {
+    return rename != null
+        && !rename.isDirectory
+        && replacesFile
+        && RenameGraph.hasSameExtension(rename.source, rename.target);
+  }
+
   boolean isAcknowledged() {
     return acknowledgedSequence != NOT_ACKNOWLEDGED;
   }
