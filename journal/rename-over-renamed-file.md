@@ -8,7 +8,7 @@
 
 **Fix.** If the new file is another published one, and the two names would make a move, its record creates a file and replaces the old one's versions.
 For a concurrent rename that is a delete, so the moved file is published again. A writer that has merged the move replaces nothing.
-The edits of release 0.1.0 have the same form, so `LegacyEdits` now goes by the segment's format version instead of the absence of a delete.
+The edits of release 0.1.0 have the same form, so `LegacyEdits` tells them apart by the segment's format version.
 
 **Rejected.** A delete and a creation as two records: the history would show a delete, and a restore would refuse the name as taken.
 Letting the mover recognize the edit by its content: the evidence is gone after a checkpoint, or if both have published.
@@ -17,7 +17,11 @@ Letting the mover recognize the edit by its content: the evidence is gone after 
 Applications save in these ways. A queued rename also becomes a save if `x` is saved again and the daemon restarts before the publication,
 or if the index is lost and the colleague's rename is published only after the rebuild.
 
-**Cost.** Against a concurrent rename of the directory, the file arrives as a new one, within about 20 s. A `chmod` of `x` that is sealed before
+**Regression.** An independent tester (a model) found that the new file stayed behind if a colleague renamed the directory and used its name again.
+The directory's renamer now moves the successor too, and a writer that has merged that rename publishes an edit.
+
+**Cost.** If the directory's renamer learns of the record only after its own publication, or from a checkpoint, the file counts as a new one: it follows within
+about 20 s, unless the name is in use again. A `chmod` of `x` that is sealed before
 either device has merged the other's record is a conflict.
 
 **Test.** `OverwritingRenameScenarioTest`. `LostQueueScenarioTest` showed that `EditMatcher` needed the same rule.

@@ -62,7 +62,11 @@ public final class RecordSealer {
    */
   public List<LogRecord> sealReplacement(
       String path, Item item, DotSet base, @Nullable Version shown, long wallMillis) {
-    return sealChange(path, item, base, shown, Substitution.NONE, true, wallMillis);
+    FileState file = shown == null ? null : folder.findFile(shown.getFileId(path));
+    // Only an edit follows a merged rename of the directory, whatever has its old name now.
+    boolean isReplacement =
+        file == null || file.getPath().equals(path) || isRenamedFrom(file, path);
+    return sealChange(path, item, base, shown, Substitution.NONE, isReplacement, wallMillis);
   }
 
   private List<LogRecord> sealChange(
@@ -101,7 +105,7 @@ public final class RecordSealer {
         createRecord(
             homePath,
             isReplacement
-                ? new Lineage(null, isRenamedFrom(file, path) ? path : writtenPath)
+                ? new Lineage(null, path)
                 : new Lineage(
                     id == null ? null : id.creationDot(),
                     writtenPath,
@@ -303,10 +307,9 @@ public final class RecordSealer {
    * Returns whether {@code file} itself, and not only an ancestor, has moved away from {@code
    * path}.
    */
-  private static boolean isRenamedFrom(@Nullable FileState file, String path) {
-    return file != null
-        && file.listUnappliedLocations(path).stream()
-            .anyMatch(location -> FileState.getMove(location).depth() == 0);
+  private static boolean isRenamedFrom(FileState file, String path) {
+    return file.listUnappliedLocations(path).stream()
+        .anyMatch(location -> FileState.getMove(location).depth() == 0);
   }
 
   private static boolean changesKind(@Nullable Version shown, @Nullable Item item) {

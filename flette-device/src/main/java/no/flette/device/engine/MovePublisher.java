@@ -80,6 +80,13 @@ final class MovePublisher {
     FileId resolvedId = legacyEdits.resolveFile(id);
     addLocation(
         resolvedId, resolvedId.equals(id) ? move : showCreation(move, resolvedId), moveGeneration);
+    FileId replacementId = legacyEdits.resolveReplacement(resolvedId);
+    if (!replacementId.equals(resolvedId)
+        && Objects.requireNonNull(index.findFile(replacementId))
+            .getPath()
+            .equals(move.sourcePath())) {
+      moveReplacement(replacementId, move, moveGeneration);
+    }
   }
 
   /** Passes unpublished moves on to the {@link LegacyEdits} of a segment that is to be merged. */
@@ -88,7 +95,10 @@ final class MovePublisher {
         .addSegment(segment)
         .forEach((file, successorId) -> {
           Version location = file.findUnpublishedLocation();
-          if (location != null) {
+          if (location != null && !segment.isLegacy()) {
+            moveReplacement(
+                successorId, FileMove.ofLocation(file, location), context.getGeneration());
+          } else if (location != null) {
             index.setUnpublishedLocation(file.id(), null, _ -> {});
             addLocation(
                 successorId,
@@ -96,6 +106,16 @@ final class MovePublisher {
                 context.getGeneration());
           }
         });
+  }
+
+  /**
+   * Lets the file {@code id} follow the {@code move} of the one that it replaces, if a user has
+   * renamed their directory.
+   */
+  private void moveReplacement(FileId id, FileMove move, long moveGeneration) {
+    if (move.depth() > 0 && !move.shownDots().isEmpty()) {
+      addLocation(id, showCreation(move, id), moveGeneration);
+    }
   }
 
   private static FileMove showCreation(FileMove move, FileId id) {

@@ -52,7 +52,8 @@ final class RenameRules {
                     .stream())
             .anyMatch(descendant ->
                 descendant.isResolution
-                    || (descendant.isOverwritingRename() && !descendant.machine.equals(write.machine))
+                    || (descendant.isOverwritingRename()
+                        && !descendant.machine.equals(write.machine))
                     || (descendant.isDelete() && !write.equals(descendant.pairedWrite)));
   }
 
@@ -74,7 +75,8 @@ final class RenameRules {
                 .anyMatch(target ->
                     descendants.stream()
                         .anyMatch(delete ->
-                            (delete.isDelete() || delete.isOverwritingRename()) && !delete.machine.equals(target.machine))));
+                            (delete.isDelete() || delete.isOverwritingRename())
+                                && !delete.machine.equals(target.machine))));
   }
 
   /**
@@ -113,7 +115,7 @@ final class RenameRules {
   /** An edit that no record has published is only a part of the delete that follows it. */
   private static boolean isNetDelete(Write change) {
     return change.isDelete()
- || change.isOverwritingRename()
+        || change.isOverwritingRename()
         || (change.recordCandidates.isEmpty()
             && change.possibleChildren.stream()
                 .anyMatch(next -> next.machine.equals(change.machine) && isNetDelete(next)));

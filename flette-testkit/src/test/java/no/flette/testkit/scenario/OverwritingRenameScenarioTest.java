@@ -116,6 +116,38 @@ class OverwritingRenameScenarioTest extends BaseSpoolScenarioTest {
 
   @ParameterizedTest
   @EnumSource
+  void overwritingFileFollowsADirectoryWhoseNameIsReused(Schedule schedule) throws IOException {
+    writeFiles(alpha, Map.of("Draft/k", "bytes of k", "Draft/w", "bytes of x"));
+    runFor(SETTLE_SECONDS);
+    alpha.getDisk().renamePath("Draft/w", "Draft/x");
+    syncAfterDelay();
+    disconnectDevices(schedule);
+    alpha.getDisk().renameReplacing("Draft/k", "Draft/x");
+    beta.getDisk().renamePath("Draft", "Final");
+    runFor(SETTLE_SECONDS);
+    alpha.writeText("Draft/x", "edit of k");
+    beta.writeText("Draft/x", "new file");
+
+    assertAfterReconnect(schedule, Map.of("Final/x", "edit of k", "Draft/x", "new file"));
+  }
+
+  @Test
+  void overwritingFileFollowsADirectoryThatWasRenamedWithoutADaemon() throws IOException {
+    writeFiles(alpha, Map.of("Draft/k", "bytes of k", "Draft/x", "bytes of x"));
+    runFor(SETTLE_SECONDS);
+    beta.getNode().crashNode();
+    alpha.getDisk().renameReplacing("Draft/k", "Draft/x");
+    beta.getDisk().renamePath("Draft", "Final");
+    runFor(SETTLE_SECONDS);
+    beta.writeText("Draft/notes", "new file");
+    beta.startProcess();
+    syncAfterDelay();
+
+    assertEverywhere(Map.of("Final/x", "bytes of k", "Draft/notes", "new file"));
+  }
+
+  @ParameterizedTest
+  @EnumSource
   void overwritingFileConflictsWithAnEdit(Schedule schedule) throws IOException {
     writeFiles(alpha, INITIAL_TEXTS);
     disconnectDevices(schedule);
