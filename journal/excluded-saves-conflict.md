@@ -11,6 +11,9 @@ document, or from one with a lock file, stays as long as that document.
 
 **Rejected.** Taking the device's own live version as the base. A scanner that finds its file name free again would then replace its earlier scan with no conflict.
 
+**Regression.** Another independent tester (a model) showed that such a save kept the old name of a renamed directory. It now stays only while its version
+is live at its path: `retained_excluded_save_keeps_old_directory.py`.
+
 **Wrong guess.** The task's lane did not identify an import, because it is raised later. The lane of the seal does.
 
 **Cost.** The space of those files is freed later, and `flette status` lists them meanwhile.

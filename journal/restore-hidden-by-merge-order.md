@@ -14,6 +14,9 @@ After a restore or a delete, the rules in force are also stored as lost, in rows
 
 A checkpoint has no replaced versions, so the older rules then stay until a search of the file's history has examined those.
 
+**Regression.** An independent tester (a model) showed that the search also counted a delete or restore that the device had merged long before, and withheld files
+after a plain edit. It now skips the dots that were known when the rules were last current: `edit_after_old_restore_withholds_files.py`. After a restart before the search it examines all.
+
 **Cost.** A rule that was edited away ends only when the earlier segments are merged or, after a checkpoint, when all but 9 servers have answered that search.
 
 **Open.** A device that was absent for longer than the retention finds no such history, and takes both changes for an edit.

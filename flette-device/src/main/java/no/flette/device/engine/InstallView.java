@@ -139,11 +139,15 @@ final class InstallView implements InstallFacts {
         || !state.context().locklessTypes().matchesPath(document.path)) {
       return false;
     }
-    LocalFile main = index.getEntry(document.path).getMain();
+    // A file that has moved or is replaced would only keep its old directory.
+    Entry saved = index.getEntry(document.path);
+    LocalFile main = saved.getMain();
     return main != null
-        && main.version() != null
-        && main.version().isEdit()
-        && main.version().author().equals(state.context().deviceName());
+        && saved.getLive().stream()
+            .anyMatch(version ->
+                main.base().containsDot(version.dot())
+                    && version.isEdit()
+                    && version.author().equals(state.context().deviceName()));
   }
 
   @Override

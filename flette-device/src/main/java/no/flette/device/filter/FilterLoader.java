@@ -72,6 +72,9 @@ public final class FilterLoader {
   /** The previous run may have ended before its search. */
   private HistoryState historyState = HistoryState.UNREAD;
 
+  /** The knowledge when the rules in force last were those of the live versions, in this run. */
+  private DotSet examinedDots = DotSet.EMPTY;
+
   private Entry loadedEntry = Entry.ofEmpty(IGNORE_FILE_PATH);
 
   /** The file on disk and, while that is invalid, its last valid content. */
@@ -212,6 +215,7 @@ public final class FilterLoader {
         segment,
         dot ->
             index.getKnowledge().containsDot(dot)
+                && !examinedDots.containsDot(dot)
                 && loadedEntry.getLive().stream().noneMatch(version -> version.dot().equals(dot)));
   }
 
@@ -366,6 +370,7 @@ public final class FilterLoader {
         loadedEntry.isConflict());
     if (!endedRules.hasUndecidedSource()) {
       historyState = HistoryState.READ;
+      examinedDots = index.getKnowledge();
     } else if (historyState == HistoryState.UNREAD) {
       onUnreadHistory.run();
     }

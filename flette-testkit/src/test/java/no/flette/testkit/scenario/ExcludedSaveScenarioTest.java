@@ -88,6 +88,19 @@ class ExcludedSaveScenarioTest extends BaseSpoolScenarioTest {
   }
 
   @Test
+  void locklessDocumentKeepsNoRenamedDirectory() throws IOException {
+    beta.getDisk().deleteFile("Archive/plan.dwl");
+    writeAndSync(beta, "Archive/facade.psd", "first");
+    runFor(SETTLE_SECONDS);
+
+    alpha.getDisk().renamePath("Archive", "Issued");
+
+    syncAfterDelay();
+    assertThat(beta.listEntries()).doesNotContainKey("Archive");
+    assertThat(alpha.readText("Issued/facade.psd")).isEqualTo("first");
+  }
+
+  @Test
   void importIsRemovedAtOnce() throws IOException {
     beta.getDisk().deleteFile("Archive/plan.dwl");
     for (int index = 0; index < 500; index++) {

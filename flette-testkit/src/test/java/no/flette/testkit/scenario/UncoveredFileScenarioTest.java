@@ -305,6 +305,24 @@ class UncoveredFileScenarioTest extends BaseHistoryScenarioTest {
   }
 
   @Test
+  void editThroughACheckpointPublishesAfterAnEarlierAbsenceOfTheRules() throws IOException {
+    alpha.getDisk().renamePath(IGNORE_FILE, "rules.txt");
+    syncAfterDelay();
+    alpha.getDisk().renamePath("rules.txt", IGNORE_FILE);
+    syncAfterDelay();
+    beta.getNode().crashNode();
+    alpha.writeText(IGNORE_FILE, "*.bak\n");
+    for (int index = 0; index < 400; index++) {
+      alpha.writeText("Import/" + index, "text");
+    }
+    runFor(200);
+
+    beta.startProcess();
+
+    assertPublished(PATH);
+  }
+
+  @Test
   void spooledSaveOfADeletedIgnoredFileIsNeverPublished() throws IOException {
     setPaused(beta, true);
     beta.writeText("bonus.xlsx", "bonus");
