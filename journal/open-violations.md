@@ -8,11 +8,14 @@ In the order of the README's known issues. Scripts are in `regressions/`.
 |---|---|
 | A save through a hidden handle | `RetainedFileLimitScenarioTest#*LowDiskSpace` |
 | An editor that shows no sign of its document | Three in `LocklessEditorScenarioTest` |
-| Opposite choices and a new extension; a kept version of a renamed conflict; a rename over a file after a lost index | None for the remaining variants, which were read from the code. |
+| Opposite choices and a new extension; a kept version of a renamed conflict | `CopyChangeScenarioTest#choiceWhileStoppedSurvives*`, `#copyKeptAfterARenameSurvivesADeleteThatArrives*`. The checkpoint and the directory rename have none. |
+| A rename over a renamed file, or in a renamed directory | None for the remaining variants. |
+| An offline copy delete; a version at an intermediate name | `ConcurrentRepublicationScenarioTest#offlineCopyDeleteYieldsToAThirdUsersEdit*`. The second has none. |
+| A `chmod 600` that stays local or is lost | `QueuedRestrictionScenarioTest#chmodOfACopyAppliesTo*`; `MissedRestrictionScenarioTest#editedFileWithANewExtension*AfterARestart` |
 | An interrupted rename, or a replaced directory | None for the remaining variants. |
 | A partial or slow restore | Three in `StalledRestoreScenarioTest` |
 | A slow removal of the root | Two in `UnintendedDeleteScenarioTest`; `slow_root_removal.py` |
-| Changes around a lost index | Two in `UnrecordedChangeScenarioTest`; two in `LostResolutionScenarioTest`. The renamed directory has none. |
+| Changes around a lost index | Two in `UnrecordedChangeScenarioTest`; two in `LostResolutionScenarioTest`; `LostQueueScenarioTest#directoryDeleteDuring*`; `lost_index_deletes_file_renamed_back.py`. The renamed directory, the deleted copy and the cases beyond the retention have none. |
 | A deleted file returns | `UndoneDeleteScenarioTest#deleteFollowsTheRename*`. The conflict copy has none. |
 | An ignored file after a restore | `UncoveredFileScenarioTest#editAfterARestoreReleasesNothingAfterTheRetention` |
 | Local modes after a swap or a late re-creation | Two in `RenamedAccessScenarioTest` |
@@ -27,16 +30,16 @@ In the order of the README's known issues. Scripts are in `regressions/`.
 
 ## Simulator
 
-On 3e75902, 9 of seeds 1 to 10,000 fail. No cause is confirmed, and none has an expected failure.
+On b7462c8, 5 of seeds 1 to 10,000 fail. None has an expected failure.
 
 | Seeds | Check | Finding |
 |---|---|---|
-| 1686, 2137, 3924, 9510 | I10 | Content, or a delete, is published without a user's action. |
-| 1457, 2005, 7695 | P2 | A deleted version is shown. In the last two, `MoveRules.continuesUserMove` probably takes the location that a colleague's delete leaves for an unseen rename. |
-| 2899, 5872 | P5 | Changes stay queued. |
+| 378, 1142 | P2, I10 | The index is lost within milliseconds of an install under the device's own unpublished rename. |
+| 407 | I10 | The oracle did not know that a rename over a file deletes it. It does since then, and so accepts the republication of the colleague's renamed file. |
+| 1655, 9630 | P2, I10 | A clone shows or publishes a deleted version. No cause is confirmed. |
 
 On 13477fa, 90 of seeds 10,001 to 90,000 fail: 33 P2, 32 I10, 9 of the rename check, 6 P5, 5 P3 (29621, 40343, 59110, 60291, 78091),
-2 P4 (24669, 87091), 1 P6, 1 published ignored file (12809) and 1 other. None is traced.
+2 P4 (24669, 87091), 1 P6, 1 published ignored file (12809) and 1 other. The P3 and P4 seeds and 12809 have fixes; the others were not traced.
 
 Other sweeps left these seeds, none of which has an expected failure. Replay each on its commit.
 
@@ -87,6 +90,13 @@ or chosen by another user. Leads of the testers of that commit, without scripts:
 - A daemon exits at its start with `SQLITE_CANTOPEN` on a disk without free inodes.
 - `restore --remove-new` does not restore a directory's owner-only mode, keeps an emptied new directory at a file's former name, and skips a hard-linked sibling until it is repeated.
 - After `mv E D/T; mv D Q; cp -a Q D` within 1 s, a file got a time from before the move. A backup file stayed readable after a concurrent `chmod 600`.
+
+The same recorder, with seed 11 on b7462c8 and at a load average of 150 to 240, **failed**: 1,060 operations under 38 faults gave 11 versions missing at the end, 7 after a sync,
+15 differing trees, 5 unsynced folders, 1 wrong conflict flag and 1 differing `restore --at`. The devices whose status was read had withheld files after a fault. That is probably
+the cost of b7462c8, which withholds the queued saves of an old backup; the five runs on f8beba9 had no such report. The reports were not traced one by one.
+
+The page's test below failed again on 9cf3209, at a load average of 130 to 190. Its cause is still unknown. In that run `large_move_publishes_deletes.py` and
+`large_delete_stalls_folder.py` timed out while they imported their files; the other 281 `long` scripts passed.
 
 Read from the code by such testers, and not reproduced: `refusedPageKeys` is volatile, so a full server that restarts often may block collection. One reused file name makes a replaced directory count as a saved bundle.
 
