@@ -92,10 +92,10 @@ or chosen by another user. Leads of the testers of that commit, without scripts:
 - After `mv E D/T; mv D Q; cp -a Q D` within 1 s, a file got a time from before the move. A backup file stayed readable after a concurrent `chmod 600`.
 
 The same recorder, with seed 11 on b7462c8 and at a load average of 150 to 240, **failed**: 1,060 operations under 38 faults gave 11 versions missing at the end, 7 after a sync,
-15 differing trees, 5 unsynced folders, 1 wrong conflict flag and 1 differing `restore --at`. The devices whose status was read had withheld files after a fault. That is probably
-the cost of b7462c8, which withholds the queued saves of an old backup; the five runs on f8beba9 had no such report. The reports were not traced one by one.
+15 differing trees, 5 unsynced folders, 1 wrong conflict flag and 1 differing `restore --at`. Each of the 11 was a file that its device kept and reported as withheld, in a folder with a retention of 20 s. That is probably
+the cost of b7462c8, which withholds the queued saves of an old backup; the five runs on f8beba9 had no such report. The flag and the restore were not traced.
 
-The page's test below failed again on 9cf3209, at a load average of 130 to 190. Its cause is still unknown. In that run `large_move_publishes_deletes.py` and
+The page's test below failed again on 9cf3209, at a load average of 130 to 190. Its cause is still unknown. At the same time `large_move_publishes_deletes.py` and
 `large_delete_stalls_folder.py` timed out while they imported their files; the other 281 `long` scripts passed.
 
 Read from the code by such testers, and not reproduced: `refusedPageKeys` is volatile, so a full server that restarts often may block collection. One reused file name makes a replaced directory count as a saved bundle.
