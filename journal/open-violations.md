@@ -30,13 +30,13 @@ In the order of the README's known issues. Scripts are in `regressions/`.
 
 ## Simulator
 
-On b7462c8, 5 of seeds 1 to 10,000 fail. None has an expected failure.
+On a46bd17, 3 of seeds 1 to 10,000 fail. None has an expected failure. On b7462c8, 407 and 9630 failed too (I10). Since then the oracle
+knows that a rename over a file deletes it, and accepts the republication of a colleague's renamed file.
 
 | Seeds | Check | Finding |
 |---|---|---|
 | 378, 1142 | P2, I10 | The index is lost within milliseconds of an install under the device's own unpublished rename. |
-| 407 | I10 | The oracle did not know that a rename over a file deletes it. It does since then, and so accepts the republication of the colleague's renamed file. |
-| 1655, 9630 | P2, I10 | A clone shows or publishes a deleted version. No cause is confirmed. |
+| 1655 | P2 | A device shows a version that its clone deleted. No cause is confirmed. |
 
 On 13477fa, 90 of seeds 10,001 to 90,000 fail: 33 P2, 32 I10, 9 of the rename check, 6 P5, 5 P3 (29621, 40343, 59110, 60291, 78091),
 2 P4 (24669, 87091), 1 P6, 1 published ignored file (12809) and 1 other. The P3 and P4 seeds and 12809 have fixes; the others were not traced.
