@@ -87,7 +87,7 @@ Only the last was built. The records are not applied after a recognized restore 
 a working copy has its renamed files under both names. A delete is also dropped if its content is among the unmatched files, or
 if any path is unreadable, since it may be half of a rename.
 
-An edit at first got the recorded dot as its base only if it was newer than the start of the rebuild; that [changed later](edit-before-rebuild.md). An older file may come from a backup
+An edit at first got the recorded dot as its base only if it was newer than the start of the rebuild; that [changed later](bugs/edit-before-rebuild.md). An older file may come from a backup
 that predates its record, and a false conflict is the smaller harm. The first version gave the base at once, and 2 of 1,200 seeds
 then published a version that had been installed just before the loss. It now comes after the search of the history.
 

@@ -10,11 +10,11 @@ A model traced the failing seeds of 9c818263, and read each exemption. Each chan
 | Any edit of the old path excused the loss of a renamed version | Only an edit that the delete had not seen, at the rename's target. Removing it failed seed 31923 of e8c020f3: the merged state is the same as if the edit had replaced the version. |
 | A deleted conflict copy could return after any rename of its file | Only at its owner's new name, and only after another user's delete of the file. |
 | The base of a renamed edit could return | Only in a record that is sealed before the edit's acknowledgement, and the edit must still replace it. Removing it failed seed 633098 of 54f3cecd: until then the move is all that the grid has. |
-| One invalid ignore rule excused every move and wait of the run | Only a directory's rename, on a device that reports the rule: [an open bug](rename-with-invalid-rules.md). |
+| One invalid ignore rule excused every move and wait of the run | Only a directory's rename, on a device that reports the rule: [an open bug](bugs/rename-with-invalid-rules.md). |
 | A late watcher excused any rename; coarse timestamps skipped a race | Removed. The race runs, and both edits must survive. |
 | A former selection excused deletes until a wait | Until the first scan. |
 | The audit accepted a history entry of the same size | It restores the bytes, and requires a sync wait to name the path. |
-| A directory at the old name excused an early delete | Removed. It hid [a bug](directory-at-renamed-name.md). |
+| A directory at the old name excused an early delete | Removed. It hid [a bug](bugs/directory-at-renamed-name.md). |
 | A blocked path excused deletes under all connected names | Only where its own user's renames have moved them. |
 | Withheld files were released unchecked | A rule must have covered the path, and may have ended without an edit. |
 

@@ -43,7 +43,7 @@ The evidence needed is which version another process read last. Only the last op
 inotify does not name the reader. The daemon drains the queue before and after each of its own reads, and drops that path's
 reads in between. The queue also carries writes, which order a read against the swap and the save, so a thumbnail of the saved
 file does not count as a reload. The pin becomes the row's base when the save is captured; from there it is the ordinary case of
-a held document. [Lost events](lockless-lost-events.md) and [moves](lockless-document-moves.md) have their own entries.
+a held document. [Lost events](bugs/lockless-lost-events.md) and [moves](bugs/lockless-document-moves.md) have their own entries.
 
 The first version drained the queue between `pread` and the copy out of the thread's native buffer, which both use, and so
 published event records as file content. All simulated cases of that read passed; `FileAccessTest` on the real kernel found it.

@@ -63,9 +63,9 @@ Other sweeps left these seeds, none of which has an expected failure. Replay eac
 
 | Run | Check | Finding |
 |---|---|---|
-| Long, on 4f978e3 | P4 | [A kept version was lost](stale-edit-withdraws-second-choice.md) from every device, and [another vanished for a moment](republished-version-out-of-sight.md). Both are fixed. |
+| Long, on 4f978e3 | P4 | [A kept version was lost](bugs/stale-edit-withdraws-second-choice.md) from every device, and [another vanished for a moment](bugs/republished-version-out-of-sight.md). Both are fixed. |
 | | P4 | A renamed file was missing behind a backlog. Two deleted files and a deleted conflict copy returned; 55 timings did not reproduce the last. |
-| | P4, integrity | Two [deleted versions appeared at other paths](deleted-version-at-home-path.md). Fixed. |
+| | P4, integrity | Two [deleted versions appeared at other paths](bugs/deleted-version-at-home-path.md). Fixed. |
 | | User's action | Three errors of the checker: a copy was deleted at the old path of a moved file. |
 | | P5, P6 | 800 of 296,892 deliveries and 9 acknowledgements were late, by up to 149 and 169 s, apart from the lost version. The load average was about 300, and 44 daemons shared one disk. The report names 20 deliveries, and none is on the 6 devices that used memory instead. Not traced further. |
 | Long, on 4f978e3, first attempt | | Stopped after 17 minutes for lack of disk space. Its records show the vanishing and the misplaced version, and similar delays. |

@@ -49,4 +49,4 @@ One run of 30 server processes and 3 devices, with `repair_after` 15 s and a ret
 `SiteScenarioTest` lets the majority delete and collect a version whose chunks an edit at the cut-off site reuses. The edit survives,
 also if its writer moves to the majority and loses its index there.
 
-A device that carries merged commits from the cut-off site to the majority [uploads their content again](save-on-removed-servers.md).
+A device that carries merged commits from the cut-off site to the majority [uploads their content again](bugs/save-on-removed-servers.md).

@@ -47,4 +47,4 @@ used to replace everybody's version at the next grant. It now moves to `.flette/
 | Scale it only with gaps in which deletes were still held, with file sizes, and once after two longer gaps | Chosen. |
 
 Only the last one was built. New files and saves end a series, and conflict copies do not count. Without the saves, the promise checker's users never published a delete. With gaps above 1 s, the first two small files cannot be
-told from ordinary deletes: 2 of 120 were deleted at one per 5 s, and none at one per 0.9 s. The delay was later [bounded](steady-deletes.md).
+told from ordinary deletes: 2 of 120 were deleted at one per 5 s, and none at one per 0.9 s. The delay was later [bounded](bugs/steady-deletes.md).

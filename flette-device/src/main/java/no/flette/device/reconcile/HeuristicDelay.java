@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The delay of a change that may belong to a restore or to a removal of the root. Timing cannot
- * prove either, so the delay is bounded. See journal/steady-deletes.md.
+ * prove either, so the delay is bounded. See journal/bugs/steady-deletes.md.
  *
  * @param remaining until the suspected series ends, if it has no further change
  * @param changeAge the time since the detection of this change

@@ -28,14 +28,14 @@ class UnintendedDeleteScenarioTest extends BaseScenarioTest {
     assertThat(alpha.readAllTexts()).hasSize(FILE_COUNT);
   }
 
-  /** It cannot be told from steady deletes; see journal/slow-root-removal.md. */
+  /** It cannot be told from steady deletes; see journal/bugs/slow-root-removal.md. */
   @Test
   @ExpectedFailure(messagePart = "Expected size: 120 but was")
   void slowRemovalOfTheRootDeletesNothing() throws IOException {
     removalOfTheRootDeletesNothing(900);
   }
 
-  /** It cannot be told from steady deletes; see journal/slow-root-removal.md. */
+  /** It cannot be told from steady deletes; see journal/bugs/slow-root-removal.md. */
   @Test
   @ExpectedFailure(messagePart = "Expected size: 118 but was")
   void removalOfTheRootWithLongGapsDeletesOnlyTwoFiles() throws IOException {

@@ -135,7 +135,7 @@ class UnrecordedChangeScenarioTest extends BaseScenarioTest {
         .hasSize(path.equals("d") ? 1 : 200);
   }
 
-  /** It cannot be told from a file that was lost with the index; see journal/lost-deletes.md. */
+  /** It cannot be told from a file that was lost with the index; see journal/bugs/lost-deletes.md. */
   @Test
   void ownerOnlySaveAroundALostIndexStaysOwnerOnly() throws IOException {
     writeAndSync(alpha, "salaries", "template");
@@ -209,7 +209,7 @@ class UnrecordedChangeScenarioTest extends BaseScenarioTest {
         .containsEntry("plan.dwg", "unrelated");
   }
 
-  /** It cannot be told from a new file; see journal/lost-deletes.md. */
+  /** It cannot be told from a new file; see journal/bugs/lost-deletes.md. */
   @Test
   @ExpectedFailure(messagePart = "files on d000")
   void collectedVersionThatArrivedWithoutARecordDoesNotReturn() throws IOException {
@@ -347,7 +347,7 @@ class UnrecordedChangeScenarioTest extends BaseScenarioTest {
 
   /**
    * It cannot be told from a file that an aborted restore truncated; see
-   * journal/edit-before-rebuild.md.
+   * journal/bugs/edit-before-rebuild.md.
    */
   @Test
   @ExpectedFailure(messagePart = "files on d000")

@@ -5,7 +5,7 @@
 **Symptom.** A replaced file was still open in a program that the daemon could not see. After 1,024 other installs its next save went nowhere,
 although the disk was nearly empty.
 
-**Cause.** All [retained files](open-files.md) were in memory and in every poll, so their number had a low limit.
+**Cause.** All [retained files](../open-files.md) were in memory and in every poll, so their number had a low limit.
 
 **Fix.** That limit now applies only to memory. The other files keep their index rows; each poll reads one page of them, and a wait reads all.
 A save restarts its file's retention. Sizes count in whole blocks.

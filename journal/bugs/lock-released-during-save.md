@@ -10,7 +10,7 @@ The outcome is no hold: it makes no incoming copy, a `wait` covers it, and a com
 Cost: a version arrives up to 2.5 s later after a close.
 
 A longer gap looks like a close, so the version is installed. On Linux, a document that has had a lock file is then pinned like a
-[lockless one](open-files.md#editors-without-a-lock-file), with no timeout: if its lock returns and it is saved before any process has read the installed version, the
+[lockless one](../open-files.md#editors-without-a-lock-file), with no timeout: if its lock returns and it is saved before any process has read the installed version, the
 save is a conflict. Requiring the lock keeps an overwrite of a closed document an ordinary edit, and the order of the events comes from the read monitor's queue.
 The pin outlasts a delete or rename, since another tester showed that a new file can take the path.
 Cost: an inotify watch for that directory, and a conflict for an application that reopens a document only through a memory mapping.

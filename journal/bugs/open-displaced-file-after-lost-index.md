@@ -8,7 +8,7 @@ went nowhere.
 **Cause:** The rebuild deleted every unchanged displaced file, although its writers were unknown.
 
 **Fix:** Such a file is retained again, so a later save becomes a conflict. If the folder no longer has its path, it stays a
-reported orphan. The [budget](open-files.md) of retained files is unchanged.
+reported orphan. The [budget](../open-files.md) of retained files is unchanged.
 
 **Cost:** Where writers are never known, recently deleted files are reported as orphans after a lost index.
 

@@ -10,6 +10,6 @@ earlier is merged after everything that precedes it.
 
 **Fix.** None. No order meets the limit if the metadata acknowledged within one minute needs longer than that on the device's
 link. For smaller cases, servers would have to announce recent saves as live, and a rebuild could no longer assume that its
-working copy has never seen a live version ([catching-up.md](catching-up.md)). That was not attempted.
+working copy has never seen a live version ([catching-up.md](../catching-up.md)). That was not attempted.
 
 **Test.** `BacklogDeadlineScenarioTest`, which is expected to fail.

@@ -1,6 +1,6 @@
 # A sync wait omits what only written-off servers hold
 
-Known since [barriers without a site](site-loss.md) were designed.
+Known since [barriers without a site](../site-loss.md) were designed.
 
 **How it showed.** A cut-off site of 10 servers acknowledges a save. After `repair_after`, `wait --until synced` succeeds on the other side
 without that save, and said nothing about it.
