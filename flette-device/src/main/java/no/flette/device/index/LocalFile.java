@@ -4,12 +4,18 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
+import no.flette.core.BaseRecord;
 import no.flette.core.CopyNames;
 import no.flette.core.Dot;
 import no.flette.core.DotSet;
+import no.flette.core.FileId;
 import no.flette.core.Item;
+import no.flette.core.Link;
+import no.flette.core.NodeView;
 import no.flette.core.PathKeys;
+import no.flette.core.PathView;
 import no.flette.core.Version;
 import org.jspecify.annotations.Nullable;
 
@@ -17,58 +23,30 @@ import org.jspecify.annotations.Nullable;
  * What the index knows to be in the working copy at one path.
  *
  * @param copy set if the file is a copy that shows a version of another path
- * @param base the dots that an edit or delete of this file replaces
- * @param version the version whose content the file has; null if the grid has none
+ * @param view the links and records that the file has applied, including queued operations
+ * @param version the version whose content the file has; null if it has none
  * @param diskName the name on disk, if it is not in NFC
- * @param isUnpublished whether the file must be published even if it does not change
- * @param removedMillis when the file was found absent, if its delete is pending; otherwise 0
- * @param chosenBase for a removed copy, the {@linkplain #getOwnBase own base} of its owner's main
- *     file at that time. Likewise for a copy whose change an install of that file has overtaken;
- *     its own base if there was no such file. For a file that {@link #replacesCopies}, its base
- *     before that.
- * @param deletedLevels 0 until a queued delete has settled, after which an entry at the path is a
- *     new file. Then 1, plus the number of ancestors that were deleted with it and have been
- *     created again.
+ * @param isUnpublished whether the file must be captured as a save even if it does not change. That
+ *     save replaces every version of {@code view}.
+ * @param removedMillis when the file was found absent at a synced path; otherwise 0. The row is
+ *     deleted once the absence has settled as a delete or a rename.
  */
 public record LocalFile(
     @Nullable Copy copy,
-    DotSet base,
+    PathView view,
     @Nullable Version version,
     Snapshot snapshot,
     @Nullable String diskName,
     boolean isUnpublished,
-    long removedMillis,
-    DotSet chosenBase,
     Presence presence,
-    int deletedLevels) {
-  public LocalFile(
-      @Nullable Copy copy,
-      DotSet base,
-      @Nullable Version version,
-      Snapshot snapshot,
-      @Nullable String diskName,
-      boolean isUnpublished) {
-    this(
-        copy,
-        base,
-        version,
-        snapshot,
-        diskName,
-        isUnpublished,
-        0,
-        DotSet.EMPTY,
-        Presence.IN_SCOPE,
-        0);
-  }
+    long removedMillis) {
 
   /** How the file was last known to be present, which decides what its absence means (I10). */
   public enum Presence {
     /** At a path that this device synced. */
     IN_SCOPE,
     /** At an ignored or unselected path, where a removal concerns only this device. */
-    OUT_OF_SCOPE,
-    /** Before any version of it was published. Its versions have all come from the spool. */
-    UNSHARED
+    OUT_OF_SCOPE
   }
 
   /** A conflict copy or an incoming copy of {@code ownerPath}. */
@@ -106,27 +84,56 @@ public record LocalFile(
     /** Returns where this copy shows {@code version}. Each {@code attempt} has another hash. */
     public String getPath(Version version, int attempt) {
       Version named =
-          new Version(
-              new Dot(version.dot().replicaId() + attempt, version.dot().counter()),
-              version.getSaveAuthor(),
-              version.getSaveMillis(),
-              version.rank(),
-              version.item(),
-              version.holders());
+          version.withDot(new Dot(version.dot().replicaId() + attempt, version.dot().counter()));
       return isIncoming
           ? CopyNames.getIncomingPath(ownerPath, named)
           : CopyNames.getConflictPath(ownerPath, named);
     }
   }
 
+  /** Returns a file that has applied {@code view}. */
+  public static LocalFile ofView(
+      @Nullable Copy copy,
+      PathView view,
+      @Nullable Version version,
+      Snapshot snapshot,
+      @Nullable String diskName) {
+    return new LocalFile(copy, view, version, snapshot, diskName, false, Presence.IN_SCOPE, 0);
+  }
+
   /** Returns a file that has no known relation to any version. */
   public static LocalFile ofUnpublished(Snapshot snapshot, @Nullable String diskName) {
-    return new LocalFile(null, DotSet.EMPTY, null, snapshot, diskName, true);
+    return new LocalFile(
+        null, PathView.EMPTY, null, snapshot, diskName, true, Presence.IN_SCOPE, 0);
+  }
+
+  /** Returns a file whose version is replaced, and known only by its {@code dot}. */
+  public static LocalFile ofReplacedDot(
+      String path, Dot dot, Snapshot snapshot, @Nullable String diskName) {
+    NodeView node =
+        new NodeView(
+            Link.ofNewNode(new FileId(path, dot), PathKeys.getName(path)),
+            null,
+            snapshot.isDirectory(),
+            false,
+            List.of(),
+            List.of(BaseRecord.ofSave(dot)));
+    return ofView(null, PathView.of(node), null, snapshot, diskName);
+  }
+
+  /** Returns the dots of the versions that an edit or delete of this file replaces. */
+  public DotSet base() {
+    DotSet dots = view.getVersionDots();
+    return dots.isEmpty() && !view.isEmpty() ? getSaveDots() : dots;
+  }
+
+  public List<FileId> listNodes() {
+    return view.nodes().stream().map(NodeView::getId).toList();
   }
 
   /** Returns a file that is withheld, or a directory that exists only for its children. */
   public LocalFile withoutVersion() {
-    return new LocalFile(null, DotSet.EMPTY, null, snapshot, diskName, false);
+    return ofView(null, PathView.EMPTY, null, snapshot, diskName);
   }
 
   /**
@@ -134,26 +141,30 @@ public record LocalFile(
    * decide whether to publish it.
    */
   public boolean isWithheld() {
-    return !isUnpublished && base.isEmpty() && !isDirectory();
+    return !isUnpublished && view.isEmpty() && !isDirectory();
   }
 
   /** Only new content is an edit of a copy, a withheld file or a version that is long replaced. */
   public boolean ignoresAttributes() {
-    return copy != null || isWithheld() || (version == null && isPublished() && !isDirectory());
+    return copy != null || (version == null && !isUnpublished && !isDirectory());
   }
 
-  /** Returns whether the file shows a version of the grid, live or not. */
+  /** Returns whether the file shows a version, which may be queued, live or replaced. */
   public boolean isPublished() {
-    return !isUnpublished && !base.isEmpty();
+    return !isUnpublished && !base().isEmpty();
   }
 
-  /** Returns whether the file has no known relation to any version. */
+  /** Returns whether the file has no known relation to any node. */
   public boolean hasUnknownBase() {
-    return isUnpublished && base.isEmpty();
+    return isUnpublished && view.isEmpty();
   }
 
   public boolean isDirectory() {
     return snapshot.isDirectory();
+  }
+
+  public boolean isRemoved() {
+    return removedMillis != 0;
   }
 
   /** Returns the path whose version this file, which is at {@code path}, shows. */
@@ -165,186 +176,6 @@ public record LocalFile(
     return copy != null && !copy.isIncoming();
   }
 
-  /**
-   * Returns whether this is a conflict copy that shows some of {@code dots}, or the content that
-   * {@code kept} publishes again.
-   */
-  public boolean isConflictCopyOf(DotSet dots, @Nullable Version kept) {
-    return isConflictCopy()
-        && (!base.computeDifference(dots).equals(base)
-            || (kept != null && snapshot.hasContentOf(kept.item())));
-  }
-
-  public LocalFile withSnapshot(Snapshot newSnapshot) {
-    return new LocalFile(
-        copy,
-        base,
-        version,
-        newSnapshot,
-        diskName,
-        isUnpublished,
-        removedMillis,
-        chosenBase,
-        presence,
-        deletedLevels);
-  }
-
-  public LocalFile withDiskName(@Nullable String newDiskName) {
-    return new LocalFile(
-        copy,
-        base,
-        version,
-        snapshot,
-        newDiskName,
-        isUnpublished,
-        removedMillis,
-        chosenBase,
-        presence,
-        deletedLevels);
-  }
-
-  /** Returns this file as the pending replacement of all of {@code newBase}. */
-  public LocalFile markUnpublished(DotSet newBase) {
-    return new LocalFile(
-        null,
-        newBase,
-        version,
-        snapshot,
-        diskName,
-        true,
-        removedMillis,
-        DotSet.EMPTY,
-        presence,
-        deletedLevels);
-  }
-
-  /**
-   * Returns this main file as the pending replacement of a conflict copy that its user has changed.
-   */
-  public LocalFile addCopyBase(DotSet copyBase) {
-    return new LocalFile(
-        null,
-        base.computeUnion(copyBase),
-        version,
-        snapshot,
-        diskName,
-        true,
-        removedMillis,
-        isUnpublished ? chosenBase : base,
-        presence,
-        deletedLevels);
-  }
-
-  /** Returns this unchanged main file without its pending substitute or republication. */
-  public LocalFile markPublished() {
-    return new LocalFile(null, getOwnBase(), version, snapshot, diskName, false)
-        .withPresence(presence);
-  }
-
-  /** Returns whether only changes of conflict copies have made this file unpublished. */
-  public boolean replacesCopies() {
-    return copy == null && isUnpublished && !isRemoved() && !chosenBase.isEmpty();
-  }
-
-  /** Returns whether {@link #chosenBase} is recorded, even if it is empty. */
-  public boolean hasChosenBase() {
-    return isRemoved() || replacesCopies() || (copy != null && !chosenBase.isEmpty());
-  }
-
-  /** Returns whether {@link #chosenBase} has the dots that a main file had at its removal. */
-  public boolean hasKnownDots() {
-    return copy == null && !isUnpublished && isRemoved() && !chosenBase.isEmpty();
-  }
-
-  public LocalFile withChosenBase(DotSet ownerBase) {
-    return withAbsence(removedMillis, ownerBase, presence);
-  }
-
-  /** Returns the base without the versions of the copies that this file replaces. */
-  public DotSet getOwnBase() {
-    return replacesCopies() ? chosenBase : base;
-  }
-
-  /** Returns this file after its move. A copy moves only together with its owner's directory. */
-  public LocalFile changePath(String sourcePath, String targetPath) {
-    String oldOwner = copy == null ? sourcePath : copy.ownerPath();
-    String newOwner =
-        copy == null
-            ? targetPath
-            : PathKeys.joinPath(PathKeys.getParent(targetPath), PathKeys.getName(oldOwner));
-    return new LocalFile(
-        copy == null ? null : new Copy(newOwner, copy.isIncoming()),
-        base,
-        version == null ? null : version.changePath(oldOwner, newOwner),
-        snapshot,
-        diskName,
-        isUnpublished,
-        removedMillis,
-        // The move is the user's own, and must not look concurrent with the removal.
-        hasKnownDots() ? DotSet.EMPTY : chosenBase,
-        presence,
-        deletedLevels);
-  }
-
-  public boolean isRemoved() {
-    return removedMillis != 0;
-  }
-
-  public LocalFile markRemoved(long wallMillis) {
-    return markRemoved(wallMillis, DotSet.EMPTY);
-  }
-
-  public LocalFile markRemoved(long wallMillis, DotSet ownerBase) {
-    return withAbsence(Math.max(1, wallMillis), ownerBase, presence);
-  }
-
-  public boolean isDeleteSettled() {
-    return deletedLevels > 0;
-  }
-
-  /**
-   * Returns whether an entry at the path is a new one. What was never published needs no delete.
-   */
-  public boolean isFinallyRemoved() {
-    return isDeleteSettled() || (isRemoved() && base.isEmpty());
-  }
-
-  public LocalFile withDeletedLevels(int levels) {
-    return new LocalFile(
-        copy,
-        base,
-        version,
-        snapshot,
-        diskName,
-        isUnpublished,
-        removedMillis,
-        chosenBase,
-        presence,
-        levels);
-  }
-
-  public LocalFile withPresence(Presence newPresence) {
-    return withAbsence(removedMillis, chosenBase, newPresence);
-  }
-
-  private LocalFile withAbsence(long wallMillis, DotSet ownerBase, Presence newPresence) {
-    return new LocalFile(
-        copy,
-        base,
-        version,
-        snapshot,
-        diskName,
-        isUnpublished,
-        wallMillis,
-        ownerBase,
-        newPresence,
-        deletedLevels);
-  }
-
-  public LocalFile markPresent() {
-    return new LocalFile(copy, base, version, snapshot, diskName, isUnpublished);
-  }
-
   /** Returns whether the file is {@code item}, except perhaps for its modification time. */
   public boolean showsContentAndMode(Item item) {
     return snapshot.hasContentOf(item)
@@ -352,5 +183,96 @@ public record LocalFile(
             || (version != null
                 && version.item() instanceof Item.File shown
                 && shown.permissions().equals(file.permissions())));
+  }
+
+  public LocalFile withView(PathView newView, @Nullable Version newVersion) {
+    return new LocalFile(
+        copy, newView, newVersion, snapshot, diskName, isUnpublished, presence, removedMillis);
+  }
+
+  public LocalFile withCopy(@Nullable Copy newCopy) {
+    return new LocalFile(
+        newCopy, view, version, snapshot, diskName, isUnpublished, presence, removedMillis);
+  }
+
+  public LocalFile withSnapshot(Snapshot newSnapshot) {
+    return new LocalFile(
+        copy, view, version, newSnapshot, diskName, isUnpublished, presence, removedMillis);
+  }
+
+  public LocalFile withDiskName(@Nullable String newDiskName) {
+    return new LocalFile(
+        copy, view, version, snapshot, newDiskName, isUnpublished, presence, removedMillis);
+  }
+
+  public LocalFile withPresence(Presence newPresence) {
+    return new LocalFile(
+        copy, view, version, snapshot, diskName, isUnpublished, newPresence, removedMillis);
+  }
+
+  /** Returns this file as the pending replacement of all versions of {@code replaced}. */
+  public LocalFile markUnpublished(PathView replaced) {
+    return new LocalFile(
+        null, replaced, version, snapshot, diskName, true, presence, removedMillis);
+  }
+
+  public LocalFile markRemoved(long wallMillis) {
+    return new LocalFile(
+        copy, view, version, snapshot, diskName, isUnpublished, presence, Math.max(1, wallMillis));
+  }
+
+  public LocalFile markPresent() {
+    return new LocalFile(
+        copy, view, version, snapshot, diskName, isUnpublished, Presence.IN_SCOPE, 0);
+  }
+
+  /** Returns this file after its move. A copy moves only together with its owner's directory. */
+  public LocalFile changePath(String targetPath) {
+    return copy == null
+        ? this
+        : withCopy(
+            new Copy(
+                PathKeys.joinPath(
+                    PathKeys.getParent(targetPath), PathKeys.getName(copy.ownerPath())),
+                copy.isIncoming()));
+  }
+
+  /** Replaces provisional dots. {@code mapping} must return every other dot unchanged. */
+  public LocalFile mapDots(UnaryOperator<Dot> mapping) {
+    return withView(
+        view.mapDots(mapping),
+        version == null ? null : version.withDot(mapping.apply(version.dot())));
+  }
+
+  /**
+   * Gives the version with the dot of {@code sealed} the fields that its seal has assigned. It
+   * keeps its attributes, which later operations may have changed.
+   */
+  public LocalFile withSealedVersion(Version sealed) {
+    UnaryOperator<Version> update =
+        shown -> shown.dot().equals(sealed.dot()) ? copyAttributes(shown, sealed) : shown;
+    NodeView node = view.findNode(sealed.node());
+    return withView(
+        node == null
+            ? view
+            : view.withNode(
+                node.withContents(node.versions().stream().map(update).toList(), node.records())),
+        version == null ? null : update.apply(version));
+  }
+
+  private static Version copyAttributes(Version source, Version target) {
+    Version copy = target.withPermissions(source.item().permissions());
+    return source.item() instanceof Item.File file
+        ? copy.withModifiedNanos(file.modifiedNanos())
+        : copy;
+  }
+
+  private DotSet getSaveDots() {
+    return DotSet.ofDots(
+        view.nodes().stream()
+            .flatMap(node -> node.records().stream())
+            .filter(record -> record.kind() == BaseRecord.Kind.SAVE)
+            .map(BaseRecord::dot)
+            .toList());
   }
 }
