@@ -55,15 +55,13 @@ public final class CopyNames {
 
   private static String getCopyPath(String path, String kind, Version version) {
     String author =
-        UNSAFE_AUTHOR_CHARACTER
-            .matcher(PathKeys.normalizePath(version.getSaveAuthor()))
-            .replaceAll("_");
+        UNSAFE_AUTHOR_CHARACTER.matcher(PathKeys.normalizePath(version.author())).replaceAll("_");
     String marker =
         String.join(
             "-",
             "." + kind,
             truncateText(author, MAX_AUTHOR_BYTES),
-            TIME_FORMAT.format(Instant.ofEpochMilli(version.getSaveMillis())),
+            TIME_FORMAT.format(Instant.ofEpochMilli(version.timeMillis())),
             hashDot(version.dot()));
     String name = PathKeys.getName(path);
     String copyName = insertMarker(name, marker);

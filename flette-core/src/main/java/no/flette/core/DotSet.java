@@ -4,7 +4,9 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
+import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -118,6 +120,21 @@ public final class DotSet {
   /** Returns the dots of one replica. */
   public DotSet restrictTo(long replicaId) {
     return wrapNode(findLeaf(replicaId).restrictTo(replicaId));
+  }
+
+  /** Returns this set with {@code mapping} applied to each provisional dot. */
+  public DotSet mapProvisionalDots(UnaryOperator<Dot> mapping) {
+    List<Dot> provisional = new ArrayList<>();
+    for (Interval interval : listIntervals()) {
+      if (new Dot(interval.replicaId(), interval.first()).isProvisional()) {
+        LongStream.rangeClosed(interval.first(), interval.last())
+            .forEach(counter -> provisional.add(new Dot(interval.replicaId(), counter)));
+      }
+    }
+    return provisional.isEmpty()
+        ? this
+        : computeDifference(ofDots(provisional))
+            .computeUnion(ofDots(provisional.stream().map(mapping).toList()));
   }
 
   /** Returns the maximal intervals, ordered by replica ID and counter. */

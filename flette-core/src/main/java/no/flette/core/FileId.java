@@ -1,9 +1,31 @@
 package no.flette.core;
 
 /**
- * The identity of a file, directory or symbolic link. Edits and moves preserve it.
+ * The identity of a node: a file, directory or symbolic link. Edits and moves preserve it.
  *
- * @param homePath the key of the file's {@link PathState}; normally the path of its creation
- * @param creationDot distinguishes the files that have one {@code homePath}
+ * @param homePath the key of the node's {@link PathState}; normally the path of its creation
+ * @param nonce distinguishes the nodes of one {@code homePath}. It is a random replica ID with the
+ *     counter 0 or, for a node that log format 1 or 2 created, the dot of that record.
  */
-public record FileId(String homePath, Dot creationDot) {}
+public record FileId(String homePath, Dot nonce) implements Comparable<FileId> {
+  private static final Dot NO_NONCE = new Dot(0, 0);
+
+  public static FileId ofRandom(String homePath, long randomValue) {
+    return new FileId(homePath, new Dot(randomValue == 0 ? 1 : randomValue, 0));
+  }
+
+  /** Returns the directory that a record of log format 1 or 2 names by {@code path} alone. */
+  public static FileId ofLegacyDirectory(String path) {
+    return new FileId(path, NO_NONCE);
+  }
+
+  public boolean isLegacyDirectory() {
+    return nonce.equals(NO_NONCE);
+  }
+
+  @Override
+  public int compareTo(FileId other) {
+    int order = nonce.compareTo(other.nonce);
+    return order != 0 ? order : homePath.compareTo(other.homePath);
+  }
+}

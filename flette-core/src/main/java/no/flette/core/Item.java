@@ -25,28 +25,17 @@ public sealed interface Item {
   /** A symbolic link. The target is opaque and never followed. */
   record Symlink(String target) implements Item {}
 
-  /**
-   * A change to a file that leaves its content versions live, so that concurrent edits and deletes
-   * still replace them. No path shows an attribute: {@link FileState} applies it to the content.
-   */
-  sealed interface Attribute extends Item {}
-
-  /**
-   * A move from {@code sourcePath} to the version's written path.
-   *
-   * @param renameCount the number of moves of this file with depth 0, including this one
-   * @param depth the number of levels between the file and the directory that it moved with; 0 if
-   *     the file itself was renamed
-   * @param shownDots the content versions that a user has moved; empty in a follow-up
-   */
-  record Location(String sourcePath, int renameCount, int depth, DotSet shownDots)
-      implements Attribute {}
-
-  /** A new modification time of the content version {@code versionDot}. */
-  record ModifiedTime(Dot versionDot, long modifiedNanos) implements Attribute {}
-
   default Permissions permissions() {
     return Permissions.DEFAULT;
+  }
+
+  /** Returns this item with {@code newPermissions}. A symbolic link has none. */
+  default Item withPermissions(Permissions newPermissions) {
+    return switch (this) {
+      case File file -> new File(file.content(), file.modifiedNanos(), newPermissions);
+      case Directory _ -> new Directory(newPermissions);
+      case Symlink _ -> this;
+    };
   }
 
   /** Returns whether both items are files, and equal in what a rename preserves. */

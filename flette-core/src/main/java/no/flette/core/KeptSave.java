@@ -11,9 +11,4 @@ import org.jspecify.annotations.Nullable;
  * @param isChoice whether the change of a conflict copy caused that substitute
  */
 public record KeptSave(
-    String author, long timeMillis, @Nullable Dot replacedDot, boolean isChoice) {
-  /** Returns whether {@code version} has the content of this save, or keeps it too. */
-  public boolean isSaveOf(Version version) {
-    return author.equals(version.getSaveAuthor()) && timeMillis == version.getSaveMillis();
-  }
-}
+    String author, long timeMillis, @Nullable Dot replacedDot, boolean isChoice) {}

@@ -4,86 +4,80 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One change to a file. It replaces the dots {@code context + extraContext - survivors} at {@code
- * path}, where the context belongs to the segment. See {@link #usesContext} for the exceptions.
+ * One change to a node. At the node's home path, it replaces the dots {@code context + extraContext
+ * - survivors}, where the context belongs to the segment.
  *
- * @param path the file's home path
- * @param item null for a delete
- * @param colocated the dots that the writer showed at the written path and did not replace
- * @param isCollection whether the record is a delete of attributes only, and so no user's action
+ * @param usesContext false if it replaces only {@code extraContext}. A record that may show no
+ *     version must not remove one whose successor is missing, because the file would then be
+ *     absent.
+ * @param colocated the dots of the nodes that the writer had at the written path
+ * @param predecessors the versions that the user replaced or removed, of any node at the path. Only
+ *     the history reads them.
+ * @param sourcePath the node's previous path, if the user renamed it or an ancestor
  */
 public record LogRecord(
-    String path,
-    @Nullable Item item,
+    Chain chain,
+    Change change,
     long timeMillis,
-    long rank,
+    boolean usesContext,
     DotSet survivors,
     DotSet extraContext,
-    Lineage lineage,
     DotSet colocated,
-    boolean isCollection) {
+    DotSet predecessors,
+    @Nullable String sourcePath) {
 
-  /** Creates a record for a path that no file has moved to or from. */
-  public LogRecord(
-      String path,
-      @Nullable Item item,
-      long timeMillis,
-      long rank,
-      DotSet survivors,
-      DotSet extraContext) {
-    this(path, item, timeMillis, rank, survivors, extraContext, Lineage.NONE, survivors, false);
+  public FileId getNode() {
+    return chain.getNode();
   }
 
-  /** Returns this record with {@code offsetMillis} added to its time. */
-  public LogRecord shiftTime(long offsetMillis) {
-    return new LogRecord(
-        path,
-        item,
-        timeMillis + offsetMillis,
-        rank,
-        survivors,
-        extraContext,
-        lineage,
-        colocated,
-        isCollection);
+  public String getHomePath() {
+    return getNode().homePath();
   }
 
-  public LogRecord withRank(long newRank) {
-    return new LogRecord(
-        path, item, timeMillis, newRank, survivors, extraContext, lineage, colocated, isCollection);
-  }
-
-  /** Returns this delete of a conflict copy, marked as a choice of the version {@code kept}. */
-  public LogRecord markChoiceOf(Version kept) {
-    KeptSave save = new KeptSave(kept.getSaveAuthor(), kept.getSaveMillis(), null, false);
-    Lineage marked =
-        Lineage.of(lineage.creationDot(), lineage.writtenPath(), lineage.originalDot(), save);
-    return new LogRecord(
-        path, item, timeMillis, rank, survivors, extraContext, marked, colocated, isCollection);
-  }
-
-  /** Returns the file's path on the writer, after this record. */
+  /** Returns the node's path on the writer, after this record. */
   public String getWrittenPath() {
-    return lineage.getWrittenPath(path);
+    return chain.getPath();
   }
 
-  /**
-   * Returns false if the record replaces only {@code extraContext}. A change of attributes must not
-   * remove an old version whose successor is missing, because the file would then be absent.
-   */
-  public boolean usesContext() {
-    return !isCollection && !(item instanceof Item.Attribute);
+  /** Returns the item of a SAVE or KEEP, whose content the segment's servers must hold. */
+  public @Nullable Item findItem() {
+    return switch (change) {
+      case Change.Save save -> save.item();
+      case Change.Keep keep -> keep.version().item();
+      default -> null;
+    };
   }
 
-  /** Returns whether the record deletes content. */
   public boolean isDelete() {
-    return item == null && !isCollection;
+    return change instanceof Change.Remove;
   }
 
   /** Returns the home path, the written path and the source of a move. They may be equal. */
   public List<String> listPaths() {
-    return item instanceof Item.Location location
-        ? List.of(path, getWrittenPath(), location.sourcePath())
-        : List.of(path, getWrittenPath());
+    return sourcePath == null
+        ? List.of(getHomePath(), getWrittenPath())
+        : List.of(getHomePath(), getWrittenPath(), sourcePath);
+  }
+
+  /** Returns this record with {@code offsetMillis} added to its time. */
+  public LogRecord shiftTime(long offsetMillis) {
+    return withChangeAndTime(change, timeMillis + offsetMillis);
+  }
+
+  public LogRecord withChange(Change newChange) {
+    return withChangeAndTime(newChange, timeMillis);
+  }
+
+  private LogRecord withChangeAndTime(Change newChange, long newTimeMillis) {
+    return new LogRecord(
+        chain,
+        newChange,
+        newTimeMillis,
+        usesContext,
+        survivors,
+        extraContext,
+        colocated,
+        predecessors,
+        sourcePath);
   }
 }

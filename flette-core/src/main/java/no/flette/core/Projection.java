@@ -60,13 +60,8 @@ public record Projection(boolean isDirectory, @Nullable Sibling main, List<Sibli
 
   private static Version selectMain(List<Version> ranked, String deviceName) {
     return ranked.stream()
-        .filter(version -> !version.keepsRank() && version.author().equals(deviceName))
+        .filter(version -> version.author().equals(deviceName))
         .findFirst()
-        .or(() ->
-            ranked.stream()
-                .filter(
-                    version -> version.keepsRank() && version.getSaveAuthor().equals(deviceName))
-                .findFirst())
         .orElse(ranked.getFirst());
   }
 

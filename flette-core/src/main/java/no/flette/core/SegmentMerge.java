@@ -35,22 +35,19 @@ public final class SegmentMerge {
     return knowledgeAfter;
   }
 
-  /** Returns the version that a record creates, live or not, or null if the record is a delete. */
-  public @Nullable Version getVersion(int recordIndex) {
+  /** Returns the live form of a record, replaced or not; null for a REMOVE or COLLECT. */
+  public @Nullable LiveRecord getLiveRecord(int recordIndex) {
     LogRecord record = committed.segment().records().get(recordIndex);
-    Item item = record.item();
-    if (item == null) {
+    if (!record.change().canBeLive()) {
       return null;
     }
-    return new Version(
+    return new LiveRecord(
         committed.segment().getDot(recordIndex),
         committed.author(),
         record.timeMillis(),
-        record.rank(),
-        item,
         committed.holders(),
-        record.lineage(),
-        null);
+        record.chain(),
+        record.change());
   }
 
   /**
@@ -63,16 +60,12 @@ public final class SegmentMerge {
       return state;
     }
     LogRecord record = committed.segment().records().get(recordIndex);
-    List<Version> live = new ArrayList<>(state.live().size() + 1);
-    for (Version version : state.live()) {
-      if (!isReplacedBy(version.dot(), record)) {
-        live.add(version);
-      }
-    }
-    Version created = getVersion(recordIndex);
+    List<LiveRecord> live = new ArrayList<>(state.live());
+    live.removeIf(other -> isReplacedBy(other.dot(), record));
+    LiveRecord created = getLiveRecord(recordIndex);
     if (created != null && !state.pending().containsDot(dot)) {
       live.add(created);
-      live.sort(Comparator.comparing(Version::dot));
+      live.sort(Comparator.comparing(LiveRecord::dot));
     }
     // Survivors are exempt from this record only; an earlier record may have replaced them.
     DotSet replacedMissing =
@@ -94,8 +87,8 @@ public final class SegmentMerge {
   public DotSet getDepartedDots(int recordIndex) {
     LogRecord record = committed.segment().records().get(recordIndex);
     return missingContext.isEmpty()
-            || record.item() == null
-            || record.item() instanceof Item.ModifiedTime
+            || !record.change().canBeLive()
+            || record.change() instanceof Change.Attribute
         ? DotSet.EMPTY
         : committed.segment().context().computeDifference(record.colocated());
   }
@@ -111,9 +104,9 @@ public final class SegmentMerge {
     List<LogRecord> records = committed.segment().records();
     if (lastIndexByPath.isEmpty()) {
       for (int index = 0; index < records.size(); index++) {
-        lastIndexByPath.put(records.get(index).path(), index);
+        lastIndexByPath.put(records.get(index).getHomePath(), index);
       }
     }
-    return lastIndexByPath.getOrDefault(records.get(recordIndex).path(), -1) == recordIndex;
+    return lastIndexByPath.getOrDefault(records.get(recordIndex).getHomePath(), -1) == recordIndex;
   }
 }

@@ -1,0 +1,393 @@
+package no.flette.core;
+
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Function;
+import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Turns a user's actions into operations. Pure: the result depends only on the arguments and on the
+ * {@link WorkingTree}, which must not change while an instance is in use. Each action sees the
+ * effects of the earlier ones.
+ */
+public final class Capture {
+  private final WorkingTree tree;
+  private final long wallMillis;
+  private final CaptureBuffer buffer;
+
+  /**
+   * Starts without operations.
+   *
+   * @param firstSequence the sequence number of the first operation; the others follow it
+   * @param random supplies the IDs of nodes and moves
+   */
+  public Capture(
+      WorkingTree tree,
+      String deviceName,
+      long firstSequence,
+      long wallMillis,
+      LongSupplier random) {
+    this.tree = tree;
+    this.wallMillis = wallMillis;
+    this.buffer = new CaptureBuffer(tree, deviceName, firstSequence, wallMillis, random);
+  }
+
+  /** Returns the operations to enqueue, in order. */
+  public List<NodeOperation> listOperations() {
+    return buffer.listOperations();
+  }
+
+  /** Returns, by path, the views to store in the local rows together with the operations. */
+  public Map<String, PathView> getChangedViews() {
+    return buffer.getChangedViews();
+  }
+
+  /**
+   * Captures a new file, link or directory. It replaces nothing.
+   *
+   * @param sourceNode as in {@link Change.Save}
+   */
+  public void createNode(String path, Item item, @Nullable FileId sourceNode) {
+    saveDerivedAncestors(path);
+    Chain chain = buffer.createNodeChain(path, item.permissions());
+    Change save = new Change.Save(item, wallMillis, 0, DotSet.EMPTY, sourceNode, null);
+    buffer.addOperation(path, chain, save, DotSet.EMPTY, DotSet.EMPTY, null);
+  }
+
+  /**
+   * Captures the file or link {@code item} as the successor of the versions {@code replaced}. The
+   * other versions at {@code path} stay in conflict with it.
+   *
+   * @param edited the node to continue if several have a replaced version; null for the first
+   */
+  public void saveFile(String path, Item item, DotSet replaced, @Nullable FileId edited) {
+    List<NodeView> files = buffer.getView(path).listFiles();
+    NodeView node =
+        files.stream()
+            .filter(file -> !file.getBase().intersect(replaced).isEmpty())
+            .min(Comparator.comparing(file -> !file.getId().equals(edited)))
+            .orElse(null);
+    if (node == null) {
+      createNode(path, item, null);
+      return;
+    }
+    saveDerivedAncestors(path);
+    Permissions permissions = getSavedPermissions(files, node, item, replaced);
+    DotSet remaining = Version.collectDots(node.versions()).computeDifference(replaced);
+    buffer.addOperation(
+        path,
+        setPermissions(buffer.getChain(path, node), permissions),
+        createSave(files, item.withPermissions(permissions), replaced),
+        node.getBase()
+            .computeDifference(remaining)
+            .computeDifference(node.selectDots(record -> record.belongsTo(remaining))),
+        replaced,
+        null);
+    for (NodeView other : files) {
+      if (other.getId().equals(node.getId())) {
+        continue;
+      }
+      Chain chain = setPermissions(buffer.getChain(path, other), permissions);
+      DotSet shown = Version.collectDots(other.versions());
+      if (shown.isEmpty() || !shown.intersect(replaced).isEmpty()) {
+        keepRemainingVersions(path, files, other, chain, replaced, null);
+      } else if (!permissions.equals(getPermissions(files))) {
+        addChmod(path, other, chain);
+      }
+    }
+  }
+
+  /** Captures the delete of the versions {@code removed} of a file, and keeps its other ones. */
+  public void removeVersions(String path, DotSet removed) {
+    List<NodeView> files = buffer.getView(path).listFiles();
+    for (NodeView node : files) {
+      saveDerivedAncestors(path);
+      Chain chain = setPermissions(buffer.getChain(path, node), getPermissions(files));
+      keepRemainingVersions(path, files, node, chain, removed, null);
+    }
+  }
+
+  /** Captures the delete of the file {@code path} with all its conflict copies. */
+  public void removeFile(String path) {
+    removeVersions(path, buffer.getView(path).getVersionDots());
+  }
+
+  /** Captures the delete of a directory. Those of its descendants must precede it. */
+  public void removeDirectory(String path) {
+    PathView view = buffer.getView(path).selectDirectories();
+    collectAppliedKeeps(view);
+    for (NodeView node : view.nodes()) {
+      saveDerivedAncestors(path);
+      addRemove(path, node, buffer.getChain(path, node), false);
+    }
+  }
+
+  /** Captures the rename of a file with all its versions. It overwrites a file at the target. */
+  public void moveFile(String sourcePath, String targetPath) {
+    saveDerivedAncestors(sourcePath);
+    saveDerivedAncestors(targetPath);
+    removeFile(targetPath);
+    List<NodeView> files = buffer.getView(sourcePath).listFiles();
+    for (NodeView node : files) {
+      Chain chain =
+          setPermissions(buffer.createMovedChain(targetPath, node), getPermissions(files));
+      buffer.moveView(sourcePath, targetPath, node);
+      keepRemainingVersions(targetPath, files, node, chain, DotSet.EMPTY, sourcePath);
+    }
+  }
+
+  /**
+   * Begins the capture of a directory's rename. Call {@link #keepDescendant} for each path below
+   * it, and then {@link #finishDirectoryMove}. Each call may use another instance.
+   */
+  public DirectoryMove beginDirectoryMove(String sourcePath, String targetPath) {
+    saveDerivedAncestors(sourcePath);
+    saveDerivedAncestors(targetPath);
+    List<NodeView> nodes = buffer.getView(sourcePath).listDirectories();
+    List<Chain> chains = new ArrayList<>();
+    List<RecordId> guard = new ArrayList<>();
+    for (NodeView node : nodes) {
+      chains.add(setPermissions(buffer.createMovedChain(targetPath, node), getPermissions(nodes)));
+      for (BaseRecord record : node.records()) {
+        if (record.kind() == BaseRecord.Kind.SAVE || record.keepsDeadVersion()) {
+          guard.add(new RecordId(node.getId(), record.dot()));
+        }
+      }
+    }
+    return new DirectoryMove(sourcePath, targetPath, List.copyOf(chains), List.copyOf(guard));
+  }
+
+  /**
+   * Keeps the versions at {@code path} in case the renamed directory is deleted concurrently.
+   *
+   * @param root the path of that directory in the local rows: the source or the target of {@code
+   *     move}. {@code path} is below it.
+   */
+  public void keepDescendant(DirectoryMove move, String root, String path) {
+    PathView view = buffer.getView(path);
+    DotSet guardDots = RecordId.collectDots(move.guard());
+    String sourcePath = PathKeys.replacePrefix(path, root, move.sourcePath());
+    for (NodeView node : view.nodes()) {
+      Chain chain = findMovedChain(move, root, path, node);
+      if (chain == null) {
+        continue;
+      }
+      List<NodeView> peers = node.isDirectory() ? view.listDirectories() : view.listFiles();
+      DotSet base =
+          node.selectDots(record -> !guardDots.isEmpty() && record.guard().equals(guardDots));
+      for (Version version : node.versions()) {
+        Change keep = createKeep(peers, node, version, move.guard());
+        buffer.addOperation(path, chain, keep, base, DotSet.EMPTY, sourcePath);
+      }
+    }
+  }
+
+  /** Moves the directory itself, whose view is at {@code root}, with one operation per node. */
+  public void finishDirectoryMove(DirectoryMove move, String root) {
+    String targetPath = move.targetPath();
+    for (Chain chain : move.chains()) {
+      NodeView node = buffer.getView(root).findNode(chain.getNode());
+      if (node == null) {
+        continue;
+      }
+      buffer.moveView(root, targetPath, node);
+      DotSet base =
+          node.selectDots(_ -> true).computeDifference(RecordId.collectDots(move.guard()));
+      if (node.versions().isEmpty()) {
+        buffer.saveDirectory(targetPath, chain, base, move.sourcePath());
+      } else {
+        Change keep =
+            new Change.Keep(node.versions().getFirst(), List.of(), List.of(), DotSet.EMPTY);
+        buffer.addOperation(targetPath, chain, keep, base, DotSet.EMPTY, move.sourcePath());
+      }
+    }
+  }
+
+  /** Captures a chmod of the directory at {@code path}, or of the file with all its versions. */
+  public void changePermissions(String path, boolean isDirectory, Permissions permissions) {
+    PathView view = buffer.getView(path);
+    for (NodeView node : isDirectory ? view.listDirectories() : view.listFiles()) {
+      saveDerivedAncestors(path);
+      addChmod(path, node, setPermissions(buffer.getChain(path, node), permissions));
+    }
+  }
+
+  /** Captures a new modification time of the versions {@code versionDots} of a file. */
+  public void changeModifiedTime(String path, DotSet versionDots, long modifiedNanos) {
+    for (NodeView node : buffer.getView(path).selectVersions(versionDots).nodes()) {
+      for (Version version : node.versions()) {
+        DotSet base =
+            node.selectDots(
+                record -> record.isAttribute() && version.dot().equals(record.versionDot()));
+        Change time = new Change.Attribute(version.dot(), modifiedNanos);
+        buffer.addOperation(path, buffer.getChain(path, node), time, base, DotSet.EMPTY, null);
+      }
+    }
+  }
+
+  /** Removes the records of {@code node}, which no path shows. This is no user's action. */
+  public void collectNode(NodeState node) {
+    addCollect(node.records().getFirst().chain(), node.getDots());
+  }
+
+  /** Fixes implied and displaced ancestors where they are shown, or the action could move them. */
+  private void saveDerivedAncestors(String path) {
+    String parent = PathKeys.getParent(path);
+    if (parent.isEmpty()) {
+      return;
+    }
+    saveDerivedAncestors(parent);
+    List<NodeView> nodes = buffer.getView(parent).listDirectories();
+    boolean isExplicit = nodes.stream().anyMatch(node -> !node.isDerived());
+    for (NodeView node : nodes) {
+      // The children of a directory that was moved in log format 2 name it by another, fixed link.
+      boolean isAlias =
+          isExplicit && node.getId().isLegacyDirectory() && node.link().moveCount() == 0;
+      if (node.isDerived() && !isAlias) {
+        buffer.saveDirectory(parent, buffer.getChain(parent, node), DotSet.EMPTY, null);
+      }
+    }
+  }
+
+  /** A delete of {@code directory} that has seen its rename must not enable that rename's KEEPs. */
+  private void collectAppliedKeeps(PathView directory) {
+    Function<FileId, @Nullable Link> findLink =
+        id -> {
+          NodeView node = directory.findNode(id);
+          if (node != null) {
+            return node.link();
+          }
+          Chain chain = tree.findChain(id);
+          return chain == null ? null : chain.link();
+        };
+    Map<Dot, LiveRecord> keeps = new TreeMap<>();
+    for (NodeView node : directory.nodes()) {
+      for (BaseRecord record : node.records()) {
+        tree.listDisabledKeeps(new RecordId(node.getId(), record.dot()))
+            .forEach(keep -> keeps.put(keep.dot(), keep));
+      }
+    }
+    DotSet replaced = keeps.isEmpty() ? DotSet.EMPTY : buffer.getReplacedDots();
+    for (LiveRecord keep : keeps.values()) {
+      if (!replaced.containsDot(keep.dot()) && keep.isRenameShown(findLink)) {
+        addCollect(keep.chain(), DotSet.of(keep.dot()));
+      }
+    }
+  }
+
+  /**
+   * Adds a KEEP for each version of {@code node} that is not in {@code removed}, or else a REMOVE.
+   *
+   * @param files the nodes at the path before the action
+   */
+  private void keepRemainingVersions(
+      String path,
+      List<NodeView> files,
+      NodeView node,
+      Chain chain,
+      DotSet removed,
+      @Nullable String sourcePath) {
+    DotSet remaining = Version.collectDots(node.versions()).computeDifference(removed);
+    if (remaining.isEmpty()) {
+      PathView current = new PathView(buffer.getView(path).listFiles());
+      addRemove(
+          path, node, chain, sourcePath != null || !removed.containsAll(current.getVersionDots()));
+      return;
+    }
+    // The SAVE stays live with its own modification time, so a later time must stay too.
+    DotSet times = node.selectDots(record -> record.isAttribute() && record.belongsTo(remaining));
+    DotSet base = node.getBase().computeDifference(remaining).computeDifference(times);
+    for (Version version : node.versions()) {
+      if (remaining.containsDot(version.dot())) {
+        Change keep = createKeep(files, node, version, List.of());
+        buffer.addOperation(path, chain, keep, base, removed, sourcePath);
+      }
+    }
+  }
+
+  private void addRemove(String path, NodeView node, Chain chain, boolean isResolution) {
+    DotSet versionDots = Version.collectDots(node.versions());
+    buffer.addOperation(
+        path, chain, new Change.Remove(isResolution), node.getBase(), versionDots, null);
+  }
+
+  private void addChmod(String path, NodeView node, Chain chain) {
+    DotSet base = node.selectDots(record -> record.isAttribute() && record.versionDot() == null);
+    buffer.addOperation(path, chain, Change.Attribute.CHMOD, base, DotSet.EMPTY, null);
+  }
+
+  private void addCollect(Chain chain, DotSet dots) {
+    buffer.appendOperation(chain, new Change.Collect(), dots, DotSet.EMPTY, null);
+  }
+
+  /** Returns null if {@code node} belongs elsewhere, and the installer has yet to move it there. */
+  private @Nullable Chain findMovedChain(
+      DirectoryMove move, String root, String path, NodeView node) {
+    String parentPath = PathKeys.getParent(path);
+    FileId parentId = node.parent();
+    Chain parentChain;
+    if (parentPath.equals(root)) {
+      parentChain =
+          move.chains().stream()
+              .filter(chain -> chain.getNode().equals(parentId))
+              .findAny()
+              .orElse(null);
+    } else {
+      NodeView parent = parentId == null ? null : buffer.getView(parentPath).findNode(parentId);
+      parentChain = parent == null ? null : findMovedChain(move, root, parentPath, parent);
+    }
+    return parentChain == null ? null : new Chain(parentChain, node.link());
+  }
+
+  private Change createSave(List<NodeView> files, Item item, DotSet replaced) {
+    List<Version> versions = new PathView(files).listVersions();
+    List<Version> keptOnly =
+        files.stream()
+            .flatMap(file -> file.versions().stream().filter(version -> !file.hasSaveOf(version)))
+            .toList();
+    return new Change.Save(
+        item,
+        Causality.raiseRank(wallMillis, versions),
+        1 + versions.stream().mapToLong(Version::editCount).max().orElse(0),
+        Version.collectDots(keptOnly).computeDifference(replaced),
+        null,
+        null);
+  }
+
+  private static Change createKeep(
+      List<NodeView> nodes, NodeView node, Version version, List<RecordId> guard) {
+    // A version that only a KEEP shows is already in conflict with the SAVEs of the other nodes.
+    List<FileId> peers =
+        node.hasSaveOf(version)
+            ? nodes.stream().map(NodeView::getId).filter(id -> !id.equals(node.getId())).toList()
+            : List.of();
+    return new Change.Keep(version, peers, guard, node.getRivals(version));
+  }
+
+  /** Only the flags that the user changed count, because a conflict copy may show a later chmod. */
+  private static Permissions getSavedPermissions(
+      List<NodeView> files, NodeView node, Item item, DotSet replaced) {
+    Permissions current = getPermissions(files);
+    Permissions before =
+        node.versions().stream()
+            .filter(version -> replaced.containsDot(version.dot()))
+            .map(Version::item)
+            .filter(Item.File.class::isInstance)
+            .map(Item::permissions)
+            .findFirst()
+            .orElse(current);
+    return item instanceof Item.File ? current.applyChange(before, item.permissions()) : current;
+  }
+
+  private static Permissions getPermissions(List<NodeView> nodes) {
+    return Link.combinePermissions(nodes.stream().map(NodeView::link).toList());
+  }
+
+  private static Chain setPermissions(Chain chain, Permissions permissions) {
+    return chain.withLink(chain.link().applyPermissions(permissions));
+  }
+}

@@ -1,0 +1,201 @@
+package no.flette.core;
+
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HexFormat;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
+
+/** The operations that {@link Capture} has created, and the working tree after them. */
+final class CaptureBuffer {
+  private static final int MOVE_ID_RANDOM_BITS = 20;
+
+  private final WorkingTree tree;
+  private final String deviceName;
+  private final long firstSequence;
+  private final long wallMillis;
+  private final LongSupplier random;
+  private final List<NodeOperation> operations = new ArrayList<>();
+  private final Map<String, PathView> views = new HashMap<>();
+  private final Map<String, PathView> changedViews = new LinkedHashMap<>();
+
+  CaptureBuffer(
+      WorkingTree tree,
+      String deviceName,
+      long firstSequence,
+      long wallMillis,
+      LongSupplier random) {
+    this.tree = tree;
+    this.deviceName = deviceName;
+    this.firstSequence = firstSequence;
+    this.wallMillis = wallMillis;
+    this.random = random;
+  }
+
+  List<NodeOperation> listOperations() {
+    return List.copyOf(operations);
+  }
+
+  Map<String, PathView> getChangedViews() {
+    return Collections.unmodifiableMap(changedViews);
+  }
+
+  PathView getView(String path) {
+    return views.computeIfAbsent(path, tree::getView);
+  }
+
+  /** Returns the chain of {@code node}, which stays at {@code path}. */
+  Chain getChain(String path, NodeView node) {
+    FileId parentId = node.parent();
+    if (parentId == null) {
+      return new Chain(null, node.link());
+    }
+    String parentPath = PathKeys.getParent(path);
+    NodeView parent = parentPath.isEmpty() ? null : getView(parentPath).findNode(parentId);
+    Chain parentChain = parent == null ? tree.findChain(parentId) : getChain(parentPath, parent);
+    if (parentChain != null && parentChain.findPrefix(node.getId()) == null) {
+      return new Chain(parentChain, node.link());
+    }
+    // A partial install has left the node without its parent, or above it.
+    Chain directory = getDirectoryChain(parentPath);
+    Chain own = directory == null ? null : directory.findPrefix(node.getId());
+    return new Chain(own == null ? directory : own.parent(), node.link().applyDisplacement());
+  }
+
+  /** Returns the chain of {@code node} after its rename. Of concurrent renames, the latest wins. */
+  Chain createMovedChain(String targetPath, NodeView node) {
+    long moveId =
+        (wallMillis << MOVE_ID_RANDOM_BITS)
+            | (random.getAsLong() >>> (Long.SIZE - MOVE_ID_RANDOM_BITS));
+    return new Chain(
+        getDirectoryChain(PathKeys.getParent(targetPath)),
+        node.link().applyRename(PathKeys.getName(targetPath), moveId));
+  }
+
+  /**
+   * Returns the chain of a new node. Its home is {@code path}, unless a node has moved away from
+   * there. Otherwise the state of a name like "Untitled" would grow with every reuse (I9).
+   */
+  Chain createNodeChain(String path, Permissions permissions) {
+    long nonce = random.getAsLong();
+    String homePath = path;
+    if (tree.isHomeOfAbsentNode(path)
+        || operations.stream().anyMatch(operation -> path.equals(operation.sourcePath()))) {
+      String name = HexFormat.of().toHexDigits(nonce);
+      String sibling = PathKeys.joinPath(PathKeys.getParent(path), name);
+      homePath = PathKeys.findProblem(sibling).isEmpty() ? sibling : name;
+    }
+    Link link = Link.ofNewNode(FileId.ofRandom(homePath, nonce), PathKeys.getName(path));
+    return new Chain(
+        getDirectoryChain(PathKeys.getParent(path)), link.applyPermissions(permissions));
+  }
+
+  /** Adds the SAVE of a directory that replaces {@code base}. */
+  void saveDirectory(String path, Chain chain, DotSet base, @Nullable String sourcePath) {
+    Item item = new Item.Directory(chain.link().modes().getPermissions());
+    addOperation(path, chain, new Change.Save(item, wallMillis), base, DotSet.EMPTY, sourcePath);
+  }
+
+  /** Adds an operation that changes no view. */
+  NodeOperation appendOperation(
+      Chain chain, Change change, DotSet base, DotSet predecessors, @Nullable String sourcePath) {
+    long sequence = firstSequence + operations.size();
+    operations.add(
+        new NodeOperation(sequence, wallMillis, chain, change, base, predecessors, sourcePath));
+    return operations.getLast();
+  }
+
+  /** Adds an operation, and applies it to the view of {@code path}. */
+  void addOperation(
+      String path,
+      Chain chain,
+      Change change,
+      DotSet base,
+      DotSet predecessors,
+      @Nullable String sourcePath) {
+    NodeOperation operation = appendOperation(chain, change, base, predecessors, sourcePath);
+    PathView view = getView(path);
+    setView(
+        path,
+        change.canBeLive()
+            ? view.withNode(applyOperation(view.findNode(chain.getNode()), operation))
+            : view.withoutNode(chain.getNode()));
+  }
+
+  void moveView(String sourcePath, String targetPath, NodeView node) {
+    setView(sourcePath, getView(sourcePath).withoutNode(node.getId()));
+    setView(targetPath, getView(targetPath).withNode(node));
+  }
+
+  /** Returns the dots that the operations replace. */
+  DotSet getReplacedDots() {
+    return DotSet.ofIntervals(
+        operations.stream().flatMap(added -> added.base().listIntervals().stream()).toList());
+  }
+
+  private void setView(String path, PathView view) {
+    views.put(path, view);
+    changedViews.put(path, view);
+  }
+
+  /** Returns the parent chain for an entry of the directory {@code path}, which may get a node. */
+  private @Nullable Chain getDirectoryChain(String path) {
+    if (path.isEmpty()) {
+      return null;
+    }
+    if (getView(path).listDirectories().isEmpty()) {
+      Chain chain = createNodeChain(path, tree.getDirectoryPermissions(path));
+      saveDirectory(path, chain, DotSet.EMPTY, null);
+    }
+    return getChain(
+        path,
+        Collections.min(
+            getView(path).listDirectories(), Comparator.comparing(NodeView::isDerived)));
+  }
+
+  private NodeView applyOperation(@Nullable NodeView node, NodeOperation operation) {
+    Chain chain = operation.chain();
+    Change change = operation.change();
+    Version version = operation.toLiveRecord(deviceName).findVersion();
+    if (node == null) {
+      return NodeView.ofSave(chain.link(), chain.getParentNode(), Objects.requireNonNull(version));
+    }
+    List<Version> versions = new ArrayList<>(node.versions());
+    versions.removeIf(shown -> operation.base().containsDot(shown.dot()));
+    if (version != null) {
+      versions.add(version);
+    }
+    boolean isGuarded = change instanceof Change.Keep keep && !keep.guard().isEmpty();
+    if (!isGuarded) {
+      versions.replaceAll(shown -> shown.withPermissions(chain.link().modes().getPermissions()));
+    }
+    if (change instanceof Change.Attribute time) {
+      versions.replaceAll(shown ->
+          shown.dot().equals(time.versionDot())
+              ? shown.withModifiedNanos(time.modifiedNanos())
+              : shown);
+    }
+    List<BaseRecord> records = new ArrayList<>(node.records());
+    records.removeIf(record -> operation.base().containsDot(record.dot()));
+    boolean keepsDeadVersion =
+        change instanceof Change.Keep keep
+            && !isGuarded
+            && node.records().stream()
+                .anyMatch(record ->
+                    record.keepsDeadVersion() && keep.version().dot().equals(record.versionDot()));
+    records.add(BaseRecord.of(operation.getProvisionalDot(), change, keepsDeadVersion));
+    return new NodeView(
+        chain.link(),
+        chain.getParentNode(),
+        node.isDirectory(),
+        node.isDerived() && (version == null || isGuarded),
+        versions,
+        records);
+  }
+}

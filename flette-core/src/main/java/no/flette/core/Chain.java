@@ -1,0 +1,60 @@
+package no.flette.core;
+
+import java.util.Comparator;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The links of a node and of all its ancestors, as one working copy showed them.
+ *
+ * @param parent null for a child of the root
+ */
+public record Chain(@Nullable Chain parent, Link link) {
+  /** Compares the nodes' own links first, and then those of their ancestors. */
+  static final Comparator<Chain> ORDER = Chain::compareChains;
+
+  /** Returns the chain of {@linkplain FileId#ofLegacyDirectory directories}; null for the root. */
+  public static @Nullable Chain ofLegacyDirectory(String path) {
+    return path.isEmpty()
+        ? null
+        : new Chain(
+            ofLegacyDirectory(PathKeys.getParent(path)),
+            Link.ofNewNode(FileId.ofLegacyDirectory(path), PathKeys.getName(path)));
+  }
+
+  public FileId getNode() {
+    return link.node();
+  }
+
+  public @Nullable FileId getParentNode() {
+    return parent == null ? null : parent.getNode();
+  }
+
+  public String getPath() {
+    return parent == null ? link.name() : appendPath(new StringBuilder()).toString();
+  }
+
+  /** Returns the prefix of this chain that ends with {@code node}, if any. */
+  public @Nullable Chain findPrefix(FileId node) {
+    Chain prefix = this;
+    while (prefix != null && !prefix.getNode().equals(node)) {
+      prefix = prefix.parent;
+    }
+    return prefix;
+  }
+
+  public Chain withLink(Link newLink) {
+    return new Chain(parent, newLink);
+  }
+
+  private StringBuilder appendPath(StringBuilder path) {
+    return (parent == null ? path : parent.appendPath(path).append('/')).append(link.name());
+  }
+
+  private static int compareChains(@Nullable Chain left, @Nullable Chain right) {
+    if (left == null || right == null) {
+      return Boolean.compare(left != null, right != null);
+    }
+    int order = Link.ORDER.compare(left.link, right.link);
+    return order != 0 ? order : compareChains(left.parent, right.parent);
+  }
+}

@@ -1,0 +1,54 @@
+package no.flette.core;
+
+import java.util.Comparator;
+import java.util.List;
+
+/**
+ * The name and permissions of a node. Its parent is the preceding link of a {@link Chain}.
+ *
+ * @param moveCount 0 for a new node. A rename adds 2, and a move that no user made adds 1.
+ * @param moveId orders concurrent renames with equal {@code moveCount}; 0 for a new node
+ */
+public record Link(FileId node, String name, long moveCount, long moveId, ModeCounts modes) {
+  /** The highest link of a node decides its name and its parent. */
+  public static final Comparator<Link> MOVE_ORDER =
+      Comparator.comparingLong(Link::moveCount).thenComparingLong(Link::moveId);
+
+  /** Extends {@link #MOVE_ORDER} to a total order. */
+  static final Comparator<Link> ORDER =
+      MOVE_ORDER
+          .thenComparing(Link::name)
+          .thenComparing(Link::node)
+          .thenComparing(Link::modes, ModeCounts.ORDER);
+
+  /** Returns the link of a node that was never renamed and has the default permissions. */
+  public static Link ofNewNode(FileId node, String name) {
+    return new Link(node, name, 0, 0, ModeCounts.ZERO);
+  }
+
+  /** Returns the permissions of a path whose nodes have {@code links}: each flag that any has. */
+  public static Permissions combinePermissions(List<Link> links) {
+    int bits = 0;
+    for (Link link : links) {
+      bits |= link.modes.getPermissions().bits();
+    }
+    return Permissions.of(bits);
+  }
+
+  public Link withModes(ModeCounts newModes) {
+    return newModes.equals(modes) ? this : new Link(node, name, moveCount, moveId, newModes);
+  }
+
+  Link applyPermissions(Permissions permissions) {
+    return withModes(modes.applyPermissions(permissions));
+  }
+
+  Link applyRename(String newName, long newMoveId) {
+    return new Link(node, newName, moveCount + 2, newMoveId, modes);
+  }
+
+  /** Returns the link below another parent. It loses to any concurrent rename. */
+  Link applyDisplacement() {
+    return new Link(node, name, moveCount + 1, moveId, modes);
+  }
+}

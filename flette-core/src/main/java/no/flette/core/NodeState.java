@@ -1,0 +1,85 @@
+package no.flette.core;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Predicate;
+
+/**
+ * The live records of one node.
+ *
+ * @param records in dot order; empty for a directory that only its descendants name
+ * @param deadDots those versions and guards of its KEEPs that are known to be replaced
+ */
+public record NodeState(FileId id, List<LiveRecord> records, DotSet deadDots) {
+  public static NodeState ofEmpty(FileId id) {
+    return new NodeState(id, List.of(), DotSet.EMPTY);
+  }
+
+  /**
+   * Groups the {@code live} records of one home path by node.
+   *
+   * @param isDead evaluates {@link PathState#isDead} at the home path of its argument
+   */
+  public static List<NodeState> listNodes(List<LiveRecord> live, Predicate<RecordId> isDead) {
+    Map<FileId, List<LiveRecord>> recordsByNode = new TreeMap<>();
+    for (LiveRecord record : LegacyRecords.translateLive(live)) {
+      recordsByNode.computeIfAbsent(record.getNode(), _ -> new ArrayList<>(1)).add(record);
+    }
+    List<NodeState> nodes = new ArrayList<>(recordsByNode.size());
+    recordsByNode.forEach((id, records) ->
+        nodes.add(new NodeState(id, List.copyOf(records), findDeadDots(records, isDead))));
+    return nodes;
+  }
+
+  public DotSet getDots() {
+    return DotSet.ofDots(records.stream().map(LiveRecord::dot).toList());
+  }
+
+  /** Returns whether {@code record} is a SAVE, or a KEEP whose guard is empty or has a dead dot. */
+  public boolean isEnabled(LiveRecord record) {
+    return record.change() instanceof Change.Save
+        || (record.change() instanceof Change.Keep keep
+            && (keep.guard().isEmpty()
+                || keep.guard().stream().anyMatch(guard -> deadDots.containsDot(guard.dot()))));
+  }
+
+  /** Returns false if the node has no path, unless its descendants imply it. */
+  public boolean hasEnabledRecord() {
+    return records.stream().anyMatch(this::isEnabled);
+  }
+
+  /** Returns whether no record has a file or a symbolic link. */
+  public boolean isDirectory() {
+    for (LiveRecord record : records) {
+      Version version = record.findVersion();
+      if (version != null) {
+        return version.item() instanceof Item.Directory;
+      }
+    }
+    return true;
+  }
+
+  /**
+   * Returns whether this is a file whose path has a successor, and whose own move or delete has not
+   * arrived.
+   *
+   * @param departed the {@linkplain SegmentMerge#getDepartedDots departed dots} of that path
+   */
+  public boolean hasDeparted(DotSet departed) {
+    return !departed.isEmpty() && !isDirectory() && departed.containsAll(getDots());
+  }
+
+  private static DotSet findDeadDots(List<LiveRecord> records, Predicate<RecordId> isDead) {
+    List<RecordId> ids = new ArrayList<>();
+    for (LiveRecord record : records) {
+      if (record.change() instanceof Change.Keep keep) {
+        ids.add(new RecordId(record.getNode(), keep.version().dot()));
+        ids.addAll(keep.guard());
+      }
+    }
+    ids.removeIf(isDead.negate());
+    return ids.isEmpty() ? DotSet.EMPTY : RecordId.collectDots(ids);
+  }
+}

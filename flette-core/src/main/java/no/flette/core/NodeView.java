@@ -1,0 +1,85 @@
+package no.flette.core;
+
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One node as the projection or a working copy shows it. It has no path, so the rename of an
+ * ancestor does not change it.
+ *
+ * @param parent null for a child of the root
+ * @param isDerived as in {@link PlacedNode}
+ * @param versions in dot order. Empty for an implied directory, and for a file whose KEEPs are all
+ *     superseded.
+ * @param records the applied records, in dot order
+ */
+public record NodeView(
+    Link link,
+    @Nullable FileId parent,
+    boolean isDirectory,
+    boolean isDerived,
+    List<Version> versions,
+    List<BaseRecord> records) {
+  public NodeView {
+    versions = sortByDot(versions, Version::dot);
+    records = sortByDot(records, BaseRecord::dot);
+  }
+
+  /** Returns the view of a node whose only applied record is the SAVE of {@code version}. */
+  public static NodeView ofSave(Link link, @Nullable FileId parent, Version version) {
+    return new NodeView(
+        link,
+        parent,
+        version.item() instanceof Item.Directory,
+        false,
+        List.of(version),
+        List.of(BaseRecord.ofSave(version.dot())));
+  }
+
+  public FileId getId() {
+    return link.node();
+  }
+
+  /** Returns the dots that a delete of this node replaces. */
+  public DotSet getBase() {
+    return selectDots(_ -> true).computeUnion(Version.collectDots(versions));
+  }
+
+  public NodeView withContents(List<Version> newVersions, List<BaseRecord> newRecords) {
+    return new NodeView(link, parent, isDirectory, isDerived, newVersions, newRecords);
+  }
+
+  DotSet selectDots(Predicate<BaseRecord> isSelected) {
+    return DotSet.ofDots(records.stream().filter(isSelected).map(BaseRecord::dot).toList());
+  }
+
+  /** Returns false if only a KEEP shows {@code version}. */
+  boolean hasSaveOf(Version version) {
+    return records.stream().anyMatch(record -> record.dot().equals(version.dot()));
+  }
+
+  /**
+   * Returns the versions that are, or were at an earlier KEEP of it, in conflict with {@code kept}.
+   */
+  DotSet getRivals(Version kept) {
+    DotSet keptDot = DotSet.of(kept.dot());
+    return records.stream()
+        .filter(record -> record.belongsTo(keptDot))
+        .map(BaseRecord::rivals)
+        .reduce(Version.collectDots(versions).computeDifference(keptDot), DotSet::computeUnion);
+  }
+
+  /** Of several elements with one dot, the result has the first. */
+  private static <T> List<T> sortByDot(List<T> elements, Function<T, Dot> getDot) {
+    if (elements.size() <= 1) {
+      return List.copyOf(elements);
+    }
+    Map<Dot, T> sorted = new TreeMap<>();
+    elements.forEach(element -> sorted.putIfAbsent(getDot.apply(element), element));
+    return List.copyOf(sorted.values());
+  }
+}

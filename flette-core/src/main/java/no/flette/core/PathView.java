@@ -1,0 +1,134 @@
+package no.flette.core;
+
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The nodes at one path. It is the result of the projection, the base of a local row, and the input
+ * of {@link Capture}. Directories at one path are one directory, and files are in conflict.
+ *
+ * @param nodes in the order of their IDs
+ */
+public record PathView(List<NodeView> nodes) {
+  public static final PathView EMPTY = new PathView(List.of());
+
+  public PathView {
+    nodes =
+        nodes.size() <= 1
+            ? List.copyOf(nodes)
+            : nodes.stream().sorted(Comparator.comparing(NodeView::getId)).toList();
+  }
+
+  public static PathView of(NodeView node) {
+    return new PathView(List.of(node));
+  }
+
+  public boolean isEmpty() {
+    return nodes.isEmpty();
+  }
+
+  public @Nullable NodeView findNode(FileId id) {
+    return nodes.stream().filter(node -> node.getId().equals(id)).findAny().orElse(null);
+  }
+
+  public List<NodeView> listDirectories() {
+    return nodes.stream().filter(NodeView::isDirectory).toList();
+  }
+
+  /** Returns the regular files and symbolic links. */
+  public List<NodeView> listFiles() {
+    return nodes.stream().filter(node -> !node.isDirectory()).toList();
+  }
+
+  /** Returns the shown versions in dot order, which {@link Projection} assigns to file names. */
+  public List<Version> listVersions() {
+    return nodes.size() == 1
+        ? nodes.getFirst().versions()
+        : nodes.stream()
+            .flatMap(node -> node.versions().stream())
+            .sorted(Comparator.comparing(Version::dot))
+            .toList();
+  }
+
+  public DotSet getVersionDots() {
+    return Version.collectDots(listVersions());
+  }
+
+  /** Returns the part of this view that the local directory applies. */
+  public PathView selectDirectories() {
+    return new PathView(listDirectories());
+  }
+
+  /**
+   * Returns the part of this view that a local file with the versions {@code versionDots} applies.
+   * That includes the records of its nodes that belong to no shown version, and the nodes that show
+   * no version.
+   */
+  public PathView selectVersions(DotSet versionDots) {
+    DotSet otherDots = getVersionDots().computeDifference(versionDots);
+    List<NodeView> selected = new ArrayList<>(1);
+    for (NodeView node : listFiles()) {
+      List<Version> versions =
+          node.versions().stream().filter(shown -> versionDots.containsDot(shown.dot())).toList();
+      if (!versions.isEmpty() || node.versions().isEmpty()) {
+        selected.add(
+            node.withContents(
+                versions,
+                node.records().stream().filter(record -> !record.belongsTo(otherDots)).toList()));
+      }
+    }
+    return new PathView(selected);
+  }
+
+  /** Returns the view of a working copy that has the rows of this view and of {@code other}. */
+  public PathView mergeView(PathView other) {
+    PathView merged = this;
+    for (NodeView node : other.nodes) {
+      NodeView own = findNode(node.getId());
+      merged = merged.withNode(own == null ? node : mergeNodes(own, node));
+    }
+    return merged;
+  }
+
+  /** See {@link Change#mapDots}. */
+  public PathView mapDots(UnaryOperator<Dot> mapping) {
+    List<NodeView> mapped = new ArrayList<>(nodes.size());
+    for (NodeView node : nodes) {
+      mapped.add(
+          node.withContents(
+              node.versions().stream()
+                  .map(version -> version.withDot(mapping.apply(version.dot())))
+                  .toList(),
+              node.records().stream().map(record -> record.mapDots(mapping)).toList()));
+    }
+    return new PathView(mapped);
+  }
+
+  /** Adds {@code node}, or replaces the view with its ID. */
+  public PathView withNode(NodeView node) {
+    return new PathView(concatLists(withoutNode(node.getId()).nodes, List.of(node)));
+  }
+
+  public PathView withoutNode(FileId id) {
+    return new PathView(nodes.stream().filter(node -> !node.getId().equals(id)).toList());
+  }
+
+  private static NodeView mergeNodes(NodeView first, NodeView second) {
+    NodeView newer = Link.MOVE_ORDER.compare(first.link(), second.link()) >= 0 ? first : second;
+    return new NodeView(
+        newer.link().withModes(first.link().modes().mergeCounts(second.link().modes())),
+        newer.parent(),
+        newer.isDirectory(),
+        newer.isDerived(),
+        concatLists(first.versions(), second.versions()),
+        concatLists(first.records(), second.records()));
+  }
+
+  private static <T> List<T> concatLists(List<T> first, List<T> second) {
+    return Stream.concat(first.stream(), second.stream()).toList();
+  }
+}
