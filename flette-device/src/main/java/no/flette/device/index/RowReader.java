@@ -3,32 +3,40 @@ package no.flette.device.index;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static no.flette.grid.format.FormatException.checkRange;
 
+import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
 import no.flette.core.Hash;
 import no.flette.grid.format.FormatException;
 import org.jspecify.annotations.Nullable;
 
 /** Reads the fields that a {@link RowWriter} wrote. */
-final class RowReader {
+public final class RowReader {
+  /** Reads one value from a row. */
+  public interface FieldReader<T> {
+    T readField(RowReader row) throws IOException;
+  }
+
   private final ByteBuffer buffer;
   private final String rowPath;
-  private byte @Nullable [] rowPathBytes;
+  private final List<Object> sharedValues = new ArrayList<>();
 
-  RowReader(byte[] bytes) {
+  public RowReader(byte[] bytes) {
     this(bytes, "");
   }
 
-  RowReader(byte[] bytes, String rowPath) {
+  public RowReader(byte[] bytes, String rowPath) {
     this.rowPath = rowPath;
     this.buffer = ByteBuffer.wrap(bytes);
   }
 
-  boolean hasRemaining() {
+  public boolean hasRemaining() {
     return buffer.hasRemaining();
   }
 
-  long readNumber() throws FormatException {
+  public long readNumber() throws FormatException {
     long value = 0;
     for (int shift = 0; shift < Long.SIZE && buffer.hasRemaining(); shift += 7) {
       byte next = buffer.get();
@@ -40,46 +48,81 @@ final class RowReader {
     throw new FormatException("the varint before offset " + buffer.position() + " does not end");
   }
 
-  long readSignedNumber() throws FormatException {
+  public long readSignedNumber() throws FormatException {
     long encoded = readNumber();
     return (encoded >>> 1) ^ -(encoded & 1);
   }
 
-  int readInt() throws FormatException {
+  public int readInt() throws FormatException {
     return (int) checkRange("integer field", readNumber(), 0, Integer.MAX_VALUE);
   }
 
   /** Reads the number of the following elements, each of which has at least one byte. */
-  int readCount() throws FormatException {
+  public int readCount() throws FormatException {
     long count = readNumber();
     return (int) checkRange("element count", count, 0, buffer.remaining());
   }
 
-  long readLong() throws FormatException {
+  public long readLong() throws FormatException {
     checkRange("field size", Long.BYTES, 0, buffer.remaining());
     return buffer.getLong();
   }
 
-  Hash readHash() throws FormatException {
+  public Hash readHash() throws FormatException {
     checkRange("hash size", Hash.BYTES, 0, buffer.remaining());
     return Hash.readHash(buffer);
   }
 
-  byte[] readBytes() throws FormatException {
+  public byte[] readBytes() throws FormatException {
     byte[] bytes = new byte[readCount()];
     buffer.get(bytes);
     return bytes;
   }
 
-  String readText() throws FormatException {
+  public String readText() throws FormatException {
     return new String(readBytes(), UTF_8);
   }
 
-  String readPath() throws FormatException {
-    if (rowPathBytes == null) {
-      rowPathBytes = rowPath.getBytes(UTF_8);
+  public String readPath() throws FormatException {
+    return readRelativePath(rowPath);
+  }
+
+  public String getRowPath() {
+    return rowPath;
+  }
+
+  public <T> T readShared(Class<T> type, FieldReader<T> reader) throws IOException {
+    int distance = (int) checkRange("shared value distance", readNumber(), 0, sharedValues.size());
+    if (distance == 0) {
+      T value = reader.readField(this);
+      sharedValues.add(value);
+      return value;
     }
-    byte[] reference = rowPathBytes;
+    Object value = sharedValues.get(sharedValues.size() - distance);
+    if (!type.isInstance(value)) {
+      throw new FormatException("the shared value at distance " + distance + " is no " + type.getSimpleName());
+    }
+    return type.cast(value);
+  }
+
+  public <T> List<T> readList(FieldReader<T> reader) throws IOException {
+    int count = readCount();
+    if (count <= 1) {
+      return count == 0 ? List.of() : List.of(reader.readField(this));
+    }
+    List<T> values = new ArrayList<>(count);
+    while (values.size() < count) {
+      values.add(reader.readField(this));
+    }
+    return List.copyOf(values);
+  }
+
+  public <T> @Nullable T readOptional(FieldReader<T> reader) throws IOException {
+    return readNumber() == 0 ? null : reader.readField(this);
+  }
+
+  public String readRelativePath(String referencePath) throws FormatException {
+    byte[] reference = referencePath.getBytes(UTF_8);
     int prefixLength = (int) checkRange("path prefix length", readNumber(), 0, reference.length);
     int suffixLength =
         (int) checkRange("path suffix length", readNumber(), 0, reference.length - prefixLength);
