@@ -5,6 +5,7 @@ import java.util.List;
 import no.flette.core.Content;
 import no.flette.core.DotSet;
 import no.flette.core.Item;
+import no.flette.core.PathView;
 import no.flette.core.Permissions;
 import no.flette.core.Version;
 import no.flette.device.index.LocalFile.Presence;
@@ -20,17 +21,15 @@ import org.jspecify.annotations.Nullable;
 final class LocalFileRows {
   // The flags of a local file. They are 0 if there is none.
   private static final int IS_PRESENT = 1;
-  private static final int SHOWS_LIVE_VERSION = 1 << 1;
-  private static final int HAS_VERSION = 1 << 2;
+  private static final int HAS_OWN_VIEW = 1 << 1;
+  private static final int HAS_FIRST_VERSION = 1 << 2;
   private static final int IS_UNPUBLISHED = 1 << 3;
   private static final int HAS_DISK_NAME = 1 << 4;
   private static final int IS_COPY = 1 << 5;
   private static final int IS_INCOMING = 1 << 6;
   private static final int IS_REMOVED = 1 << 7;
   private static final int IS_OUT_OF_SCOPE = 1 << 8;
-  private static final int IS_UNSHARED = 1 << 9;
-  private static final int IS_DELETE_SETTLED = 1 << 11;
-  private static final int HAS_CHOSEN_BASE = 1 << 10;
+  private static final int HAS_OWN_VERSION = 1 << 9;
 
   // The flags of a snapshot, above the index of its type.
   private static final int IS_EXECUTABLE = 1 << 2;
@@ -49,36 +48,30 @@ final class LocalFileRows {
 
   private LocalFileRows() {}
 
-  /** Omits the base and the version if they are those of the only version in {@code live}. */
-  static void writeLocal(RowWriter row, @Nullable LocalFile local, List<Version> live) {
+  /** Omits the view if it is {@code entryView}, and the version if it is the view's first. */
+  static void writeLocal(RowWriter row, @Nullable LocalFile local, PathView entryView) {
     if (local == null) {
       row.writeNumber(0);
       return;
     }
     Version version = local.version();
     LocalFile.Copy copy = local.copy();
-    boolean showsLiveVersion =
-        version != null
-            && live.size() == 1
-            && version.dot().equals(live.getFirst().dot())
-            && version.item().equals(live.getFirst().item())
-            && local.base().equals(DotSet.of(version.dot()));
+    boolean hasOwnView = !local.view().equals(entryView);
+    boolean hasFirstVersion = version != null && local.view().listVersions().indexOf(version) == 0;
     row.writeNumber(
         IS_PRESENT
-            | (showsLiveVersion ? SHOWS_LIVE_VERSION : version != null ? HAS_VERSION : 0)
+            | (hasOwnView ? HAS_OWN_VIEW : 0)
+            | (hasFirstVersion ? HAS_FIRST_VERSION : version != null ? HAS_OWN_VERSION : 0)
             | (local.isUnpublished() ? IS_UNPUBLISHED : 0)
             | (local.isRemoved() ? IS_REMOVED : 0)
-            | (local.isDeleteSettled() ? IS_DELETE_SETTLED : 0)
             | (local.presence() == Presence.OUT_OF_SCOPE ? IS_OUT_OF_SCOPE : 0)
-            | (local.presence() == Presence.UNSHARED ? IS_UNSHARED : 0)
-            | (local.hasChosenBase() && !local.isRemoved() ? HAS_CHOSEN_BASE : 0)
             | (local.diskName() != null ? HAS_DISK_NAME : 0)
             | (copy == null ? 0 : copy.isIncoming() ? IS_COPY | IS_INCOMING : IS_COPY));
-    if (!showsLiveVersion) {
-      row.writeBytes(WireTypes.toProto(local.base()).toByteArray());
-      if (version != null) {
-        VersionRows.writeVersion(row, version);
-      }
+    if (hasOwnView) {
+      ViewRows.writeView(row, local.view());
+    }
+    if (version != null && !hasFirstVersion) {
+      VersionRows.writeVersion(row, version);
     }
     if (copy != null) {
       row.writeText(copy.ownerPath());
@@ -90,46 +83,33 @@ final class LocalFileRows {
     if (local.isRemoved()) {
       row.writeNumber(local.removedMillis());
     }
-    if (local.hasChosenBase()) {
-      row.writeBytes(WireTypes.toProto(local.chosenBase()).toByteArray());
-    }
-    if (local.isDeleteSettled()) {
-      row.writeNumber(local.deletedLevels());
-    }
   }
 
-  static @Nullable LocalFile readLocal(RowReader row, List<Version> live) throws IOException {
+  static @Nullable LocalFile readLocal(RowReader row, PathView entryView) throws IOException {
     int flags = row.readInt();
     if (flags == 0) {
       return null;
     }
-    Version version;
-    DotSet base;
-    if ((flags & SHOWS_LIVE_VERSION) != 0) {
-      FormatException.checkRange("live version count of the shown path", live.size(), 1, 1);
-      version = live.getFirst();
-      base = DotSet.of(version.dot());
-    } else {
-      base = WireTypes.fromProto(DotSetProto.parseFrom(row.readBytes()));
-      version = (flags & HAS_VERSION) != 0 ? VersionRows.readVersion(row) : null;
+    PathView view = (flags & HAS_OWN_VIEW) != 0 ? ViewRows.readView(row) : entryView;
+    Version version = null;
+    if ((flags & HAS_FIRST_VERSION) != 0) {
+      List<Version> versions = view.listVersions();
+      FormatException.checkRange("version count of the view", versions.size(), 1, Integer.MAX_VALUE);
+      version = versions.getFirst();
+    } else if ((flags & HAS_OWN_VERSION) != 0) {
+      version = VersionRows.readVersion(row);
     }
     return new LocalFile(
         (flags & IS_COPY) != 0
             ? new LocalFile.Copy(row.readText(), (flags & IS_INCOMING) != 0)
             : null,
-        base,
+        view,
         version,
         readSnapshot(row, version),
         (flags & HAS_DISK_NAME) != 0 ? row.readText() : null,
         (flags & IS_UNPUBLISHED) != 0,
-        (flags & IS_REMOVED) != 0 ? row.readNumber() : 0,
-        (flags & (IS_REMOVED | HAS_CHOSEN_BASE)) != 0
-            ? WireTypes.fromProto(DotSetProto.parseFrom(row.readBytes()))
-            : DotSet.EMPTY,
-        (flags & IS_OUT_OF_SCOPE) != 0
-            ? Presence.OUT_OF_SCOPE
-            : (flags & IS_UNSHARED) != 0 ? Presence.UNSHARED : Presence.IN_SCOPE,
-        (flags & IS_DELETE_SETTLED) != 0 ? row.readInt() : 0);
+        (flags & IS_OUT_OF_SCOPE) != 0 ? Presence.OUT_OF_SCOPE : Presence.IN_SCOPE,
+        (flags & IS_REMOVED) != 0 ? row.readNumber() : 0);
   }
 
   /** Stores the size, the modification time and the hash relative to those of {@code version}. */
