@@ -7,6 +7,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -246,7 +247,9 @@ public final class Capture {
     for (NodeView node : nodes) {
       // The children of a directory that was moved in log format 2 name it by another, fixed link.
       boolean isAlias =
-          isExplicit && node.getId().isLegacyDirectory() && node.link().moveCount() == 0;
+          isExplicit
+              && node.getId().isLegacyDirectory()
+              && node.link().equals(Link.ofNewNode(node.getId(), node.link().name()));
       if (node.isDerived() && !isAlias) {
         buffer.saveDirectory(parent, buffer.getChain(parent, node), DotSet.EMPTY, null);
       }
@@ -266,10 +269,12 @@ public final class Capture {
         };
     Map<Dot, LiveRecord> keeps = new TreeMap<>();
     for (NodeView node : directory.nodes()) {
-      for (BaseRecord record : node.records()) {
-        tree.listDisabledKeeps(new RecordId(node.getId(), record.dot()))
-            .forEach(keep -> keeps.put(keep.dot(), keep));
-      }
+      Stream.concat(
+              node.records().stream().map(BaseRecord::dot),
+              node.versions().stream().map(Version::dot))
+          .distinct()
+          .flatMap(dot -> tree.listDisabledKeeps(new RecordId(node.getId(), dot)).stream())
+          .forEach(keep -> keeps.put(keep.dot(), keep));
     }
     DotSet replaced = keeps.isEmpty() ? DotSet.EMPTY : buffer.getReplacedDots();
     for (LiveRecord keep : keeps.values()) {

@@ -1,7 +1,6 @@
 package no.flette.core;
 
 import static no.flette.core.Fixtures.createFile;
-import static no.flette.core.Fixtures.createVersion;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
@@ -22,11 +21,10 @@ class CausalityTest {
     "9223372036854775807, 500, 9223372036854775807"
   })
   void raisesRankAboveKnownSiblings(long siblingRank, long wallMillis, long expectedRank) {
-    Version sibling = createVersion(1, siblingRank, FILE);
+    LiveRecord sibling = createLiveRecord(siblingRank);
     PathState state = new PathState(List.of(sibling), DotSet.EMPTY);
-    LogRecord record =
-        Causality.sealRecord("p", FILE, DotSet.EMPTY, state, DotSet.of(sibling.dot()), wallMillis);
-    assertThat(record.rank()).isEqualTo(expectedRank);
+    LogRecord record = sealSave(DotSet.EMPTY, state, DotSet.of(sibling.dot()), wallMillis);
+    assertThat(record.change()).isEqualTo(new Change.Save(FILE, expectedRank));
     assertThat(record.timeMillis()).isEqualTo(wallMillis);
     assertThat(record.survivors()).isEqualTo(DotSet.of(sibling.dot()));
   }
@@ -34,24 +32,23 @@ class CausalityTest {
   @Test
   void omitsKnownDotsFromExtraContext() {
     PathState state = new PathState(List.of(), DotSet.ofRange(1, 1, 9));
-    LogRecord record =
-        Causality.sealRecord("p", FILE, DotSet.EMPTY, state, DotSet.ofRange(1, 1, 6), 0);
+    LogRecord record = sealSave(DotSet.EMPTY, state, DotSet.ofRange(1, 1, 6), 0);
     assertThat(record.extraContext()).isEqualTo(DotSet.ofRange(1, 7, 9));
   }
 
   @Test
   void replacesBaseThatKnowledgeLacks() {
     DotSet base = DotSet.ofRange(1, 4, 4);
-    LogRecord record = Causality.sealRecord("p", FILE, base, PathState.EMPTY, DotSet.EMPTY, 0);
+    LogRecord record = sealSave(base, PathState.EMPTY, DotSet.EMPTY, 0);
     assertThat(record.extraContext()).isEqualTo(base);
   }
 
   @Test
   void buildsVersionsFromRecordAndCommit() {
     SegmentMerge merge = new SegmentMerge(createSegment(DotSet.EMPTY), DotSet.ofRange(2, 1, 3));
-    assertThat(merge.getVersion(0))
-        .isEqualTo(new Version(new Dot(7, 5), "writer", 10, 11, FILE, HOLDERS));
-    assertThat(merge.getVersion(1)).isNull();
+    assertThat(merge.getLiveRecord(0).findVersion())
+        .isEqualTo(new Version(new Dot(7, 5), "writer", 10, 10, FILE, HOLDERS, Fixtures.NODE, 0));
+    assertThat(merge.getLiveRecord(1)).isNull();
     assertThat(merge.getKnowledge())
         .isEqualTo(DotSet.ofRange(2, 1, 3).computeUnion(DotSet.ofRange(7, 5, 6)));
   }
@@ -64,7 +61,7 @@ class CausalityTest {
 
   @Test
   void storesNothingForDeletedPath() {
-    Version deleted = createVersion(1, 0, FILE);
+    LiveRecord deleted = createLiveRecord(0);
     DotSet knowledge = DotSet.of(deleted.dot());
     SegmentMerge merge = new SegmentMerge(createSegment(knowledge), knowledge);
     assertThat(merge.applyRecord(1, new PathState(List.of(deleted), DotSet.EMPTY)))
@@ -81,10 +78,43 @@ class CausalityTest {
   }
 
   private static CommittedSegment createSegment(DotSet context) {
+    NodeOperation remove =
+        Fixtures.createOperation(FileId.ofRandom("deleted", 1), null, DotSet.EMPTY, 10);
     List<LogRecord> records =
         List.of(
-            new LogRecord("created", FILE, 10, 11, DotSet.EMPTY, DotSet.EMPTY),
-            new LogRecord("deleted", null, 10, 10, DotSet.EMPTY, DotSet.EMPTY));
+            sealSave(DotSet.EMPTY, PathState.EMPTY, context, 10),
+            RecordSealer.sealOperation(new SingleHome(PathState.EMPTY, context), remove, 10));
     return new CommittedSegment(new Segment(new Dot(7, 5), context, records), "writer", HOLDERS);
+  }
+
+  private static LiveRecord createLiveRecord(long rank) {
+    return Fixtures.createOperation(Fixtures.NODE, FILE, DotSet.EMPTY, rank)
+        .toLiveRecord("d1")
+        .mapDots(_ -> new Dot(1, 1));
+  }
+
+  private static LogRecord sealSave(
+      DotSet base, PathState state, DotSet knowledge, long wallMillis) {
+    return RecordSealer.sealOperation(
+        new SingleHome(state, knowledge),
+        Fixtures.createOperation(Fixtures.NODE, FILE, base, 0),
+        wallMillis);
+  }
+
+  private record SingleHome(PathState state, DotSet knowledge) implements FolderState {
+    @Override
+    public DotSet getKnowledge() {
+      return knowledge;
+    }
+
+    @Override
+    public PathState getHomeState(String homePath) {
+      return state;
+    }
+
+    @Override
+    public List<NodeState> listNodes(String path) {
+      return List.of();
+    }
   }
 }

@@ -112,7 +112,7 @@ class CopyNamesTest {
   }
 
   private static Version createVersion(long counter, String author, long timeMillis) {
-    return new Version(
-        new Dot(42, counter), author, timeMillis, 0, Fixtures.createFile(""), ServerSet.EMPTY);
+    return Fixtures.createVersion(
+        new Dot(42, counter), author, timeMillis, 0, Fixtures.createFile(""));
   }
 }

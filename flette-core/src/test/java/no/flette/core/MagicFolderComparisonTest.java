@@ -133,7 +133,9 @@ class MagicFolderComparisonTest {
     public void saveFile(int device, String content) {
       ModelFolder folder = getFolder(device);
       Sibling main =
-          Projection.projectVersions(folder.getState(PATH).live(), "d" + device, false).main();
+          Projection.projectVersions(
+                  folder.getShownTree().getView(PATH).listVersions(), "d" + device, false)
+              .main();
       Set<Dot> base = main == null ? Set.of() : Fixtures.expandDots(main.dots());
       int ownDotCount = Fixtures.expandDots(folder.getKnowledge().restrictTo(device)).size();
       Dot dot = new Dot(device, ownDotCount + 1L);

@@ -1,6 +1,7 @@
 package no.flette.core;
 
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -8,7 +9,7 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 
 /** An in-memory folder state that runs the production rules, optionally with one part removed. */
-final class ModelFolder {
+final class ModelFolder implements FolderState {
   /** A deliberate defect, used to show that the oracle detects it. */
   enum Mutation {
     NONE,
@@ -24,22 +25,66 @@ final class ModelFolder {
 
   private final Mutation mutation;
   private final Map<String, PathState> states = new TreeMap<>();
+  private final Map<String, DotSet> departedDots = new TreeMap<>();
   private DotSet knowledge = DotSet.EMPTY;
+  private TreeProjection cachedProjection;
+
+  ModelFolder() {
+    this(Mutation.NONE);
+  }
 
   ModelFolder(Mutation mutation) {
     this.mutation = mutation;
   }
 
-  DotSet getKnowledge() {
+  @Override
+  public DotSet getKnowledge() {
     return knowledge;
   }
 
-  PathState getState(String path) {
+  @Override
+  public PathState getHomeState(String path) {
     return states.getOrDefault(path, PathState.EMPTY);
   }
 
+  @Override
+  public List<NodeState> listNodes(String path) {
+    return getProjection().listNodes(path).stream().map(PlacedNode::state).toList();
+  }
+
+  TreeProjection getProjection() {
+    if (cachedProjection == null) {
+      cachedProjection = TreeProjection.projectStates(states, knowledge);
+    }
+    return cachedProjection;
+  }
+
+  /** Returns the tree without departed files. */
+  ShownTree getShownTree() {
+    return ShownTree.ofViews(
+        getProjection().listPaths(),
+        path -> getProjection().getView(path, departedDots.getOrDefault(path, DotSet.EMPTY)));
+  }
+
+  Set<FileId> findDepartedNodes() {
+    Set<FileId> departed = new HashSet<>();
+    departedDots.forEach((path, dots) ->
+        listNodes(path).stream()
+            .filter(node -> node.hasDeparted(dots))
+            .forEach(node -> departed.add(node.id())));
+    return departed;
+  }
+
+  boolean isDead(RecordId id) {
+    return getHomeState(id.node().homePath()).isDead(id.dot(), knowledge);
+  }
+
+  List<LiveRecord> listLiveRecords() {
+    return states.values().stream().flatMap(state -> state.live().stream()).toList();
+  }
+
   Set<Dot> getLiveDots(String path) {
-    return Fixtures.getDots(getState(path).live());
+    return new TreeSet<>(getHomeState(path).live().stream().map(LiveRecord::dot).toList());
   }
 
   /** Returns the state without the pending dots that arrived after their path last changed. */
@@ -53,7 +98,21 @@ final class ModelFolder {
 
   /** Seals {@code edits} as one segment and merges it locally. */
   CommittedSegment commitEdits(Dot firstDot, List<Edit> edits, long wallMillis) {
-    List<LogRecord> records = edits.stream().map(edit -> sealEdit(edit, wallMillis)).toList();
+    return commitOperations(
+        firstDot,
+        edits.stream()
+            .map(edit ->
+                Fixtures.createOperation(
+                    FileId.ofRandom(edit.path(), 1),
+                    edit.item(),
+                    DotSet.ofDots(edit.base()),
+                    wallMillis))
+            .toList());
+  }
+
+  /** Seals {@code operations} as one segment and merges it locally. */
+  CommittedSegment commitOperations(Dot firstDot, List<NodeOperation> operations) {
+    List<LogRecord> records = operations.stream().map(this::sealOperation).toList();
     DotSet context = mutation == Mutation.NO_GAPS ? fillGaps(knowledge) : knowledge;
     CommittedSegment committed =
         new CommittedSegment(
@@ -63,59 +122,69 @@ final class ModelFolder {
   }
 
   void mergeSegment(CommittedSegment committed) {
+    if (knowledge.containsAll(committed.segment().getDots())) {
+      return;
+    }
     SegmentMerge merge = new SegmentMerge(committed, knowledge);
     List<LogRecord> records = committed.segment().records();
     for (int i = 0; i < records.size(); i++) {
-      String path = records.get(i).path();
-      PathState state = merge.applyRecord(i, getState(path));
+      departedDots.merge(
+          records.get(i).getWrittenPath(), merge.getDepartedDots(i), DotSet::computeUnion);
+      String path = records.get(i).getHomePath();
+      PathState state = merge.applyRecord(i, getHomeState(path));
       states.put(
           path,
           mutation == Mutation.NO_PENDING ? new PathState(state.live(), DotSet.EMPTY) : state);
     }
-    knowledge = merge.getKnowledge();
+    setKnowledge(merge.getKnowledge());
   }
 
   void mergeCheckpoint(ModelFolder checkpoint) {
     Set<String> paths = new TreeSet<>(states.keySet());
     paths.addAll(checkpoint.states.keySet());
     for (String path : paths) {
-      PathState own = getState(path);
-      PathState other = checkpoint.getState(path);
+      PathState own = getHomeState(path);
+      PathState other = checkpoint.getHomeState(path);
       PathState merged = Causality.mergeStates(own, knowledge, other, checkpoint.knowledge);
       if (mutation == Mutation.CHECKPOINT_UNION) {
-        List<Version> union = new ArrayList<>(own.live());
+        List<LiveRecord> union = new ArrayList<>(own.live());
         other.live().stream().filter(version -> !own.live().contains(version)).forEach(union::add);
         merged = new PathState(union, merged.pending());
       }
       states.put(path, merged);
     }
-    knowledge = knowledge.computeUnion(checkpoint.knowledge);
+    checkpoint.departedDots.forEach(
+        (path, dots) -> departedDots.merge(path, dots, DotSet::computeUnion));
+    setKnowledge(knowledge.computeUnion(checkpoint.knowledge));
   }
 
   /** Returns a copy that, like a stored checkpoint, has no entry for a deleted path. */
   ModelFolder createCheckpoint() {
     ModelFolder checkpoint = new ModelFolder(mutation);
     checkpoint.states.putAll(getCanonicalStates());
+    checkpoint.departedDots.putAll(departedDots);
     checkpoint.knowledge = knowledge;
     return checkpoint;
   }
 
-  private LogRecord sealEdit(Edit edit, long wallMillis) {
-    LogRecord record =
-        Causality.sealRecord(
-            edit.path(),
-            edit.item(),
-            DotSet.ofDots(edit.base()),
-            getState(edit.path()),
-            knowledge,
-            wallMillis);
+  private void setKnowledge(DotSet newKnowledge) {
+    knowledge = newKnowledge;
+    departedDots.values().removeIf(knowledge::containsAll);
+    cachedProjection = null;
+  }
+
+  private LogRecord sealOperation(NodeOperation operation) {
+    LogRecord record = RecordSealer.sealOperation(this, operation, operation.timeMillis());
     return new LogRecord(
-        record.path(),
-        record.item(),
+        record.chain(),
+        record.change(),
         record.timeMillis(),
-        record.rank(),
+        record.usesContext(),
         mutation == Mutation.NO_SURVIVORS ? DotSet.EMPTY : record.survivors(),
-        mutation == Mutation.NO_EXTRA_CONTEXT ? DotSet.EMPTY : record.extraContext());
+        mutation == Mutation.NO_EXTRA_CONTEXT ? DotSet.EMPTY : record.extraContext(),
+        record.colocated(),
+        record.predecessors(),
+        record.sourcePath());
   }
 
   private static DotSet fillGaps(DotSet dots) {

@@ -85,8 +85,7 @@ class ProjectionTest {
             default -> createFile(fields[2]);
           };
       Dot dot = new Dot(versions.size() + 1L, 1);
-      versions.add(
-          new Version(dot, fields[0], 0, Long.parseLong(fields[1]), item, ServerSet.EMPTY));
+      versions.add(Fixtures.createVersion(dot, fields[0], 0, Long.parseLong(fields[1]), item));
     }
     return versions;
   }

@@ -52,7 +52,7 @@ final class RandomHistory {
       devices.add(new Device());
     }
     for (int step = 0; step < STEP_COUNT; step++) {
-      Device device = selectRandom(devices);
+      Device device = Fixtures.selectRandom(random, devices);
       runStep(device);
       checkPartialState(device.folder);
     }
@@ -75,12 +75,12 @@ final class RandomHistory {
       for (String path : paths) {
         if (!folder.getLiveDots(path).equals(oracle.findUnreplaced(path, allDots, allDots))
             || !folder
-                .getState(path)
+                .getHomeState(path)
                 .live()
-                .equals(devices.getFirst().folder.getState(path).live())) {
+                .equals(devices.getFirst().folder.getHomeState(path).live())) {
           violations.add(Violation.WRONG_FINAL_STATE);
         }
-        if (!folder.getKnowledge().containsAll(folder.getState(path).pending())) {
+        if (!folder.getKnowledge().containsAll(folder.getHomeState(path).pending())) {
           violations.add(Violation.PENDING_AFTER_FULL_DELIVERY);
         }
       }
@@ -94,7 +94,7 @@ final class RandomHistory {
       commitRandomEdits(device);
     } else if (percentile < 64 && !log.isEmpty()) {
       int start = random.nextInt(4) == 0 ? 0 : Math.max(0, log.size() - RECENT_SEGMENT_COUNT);
-      device.folder.mergeSegment(selectRandom(log.subList(start, log.size())));
+      device.folder.mergeSegment(Fixtures.selectRandom(random, log.subList(start, log.size())));
     } else if (percentile < 91) {
       selectRandomPaths()
           .forEach(path -> device.workingCopy.put(path, device.folder.getLiveDots(path)));
@@ -104,7 +104,7 @@ final class RandomHistory {
       checkpoints.add(device.folder.createCheckpoint());
       log.removeIf(entry -> device.folder.getKnowledge().containsAll(entry.segment().getDots()));
     } else if (!checkpoints.isEmpty()) {
-      device.folder.mergeCheckpoint(selectRandom(checkpoints));
+      device.folder.mergeCheckpoint(Fixtures.selectRandom(random, checkpoints));
     }
   }
 
@@ -139,7 +139,7 @@ final class RandomHistory {
         violations.add(Violation.LOST_VERSION);
       }
       if (!oracle.findUnreplaced(path, known, known).containsAll(live)
-          || live.size() != folder.getState(path).live().size()) {
+          || live.size() != folder.getHomeState(path).live().size()) {
         violations.add(Violation.FALSE_CONFLICT_OR_RESURRECTION);
       }
     }
@@ -149,9 +149,5 @@ final class RandomHistory {
     List<String> shuffled = new ArrayList<>(paths);
     Collections.shuffle(shuffled, random);
     return shuffled.subList(0, 1 + random.nextInt(paths.size()));
-  }
-
-  private <T> T selectRandom(List<T> elements) {
-    return elements.get(random.nextInt(elements.size()));
   }
 }
