@@ -94,7 +94,9 @@ public final class Capture {
       }
       Chain chain = setPermissions(buffer.getChain(path, other), permissions);
       DotSet shown = Version.collectDots(other.versions());
-      if (shown.isEmpty() || !shown.intersect(replaced).isEmpty()) {
+      // This action may remove the peer's SAVE that supersedes such a KEEP.
+      boolean hasHiddenKeep = other.records().stream().anyMatch(record -> record.keepsDeadVersion() && !record.belongsTo(shown));
+      if (hasHiddenKeep || shown.isEmpty() || !shown.intersect(replaced).isEmpty()) {
         keepRemainingVersions(path, files, other, chain, replaced, null);
       } else if (!permissions.equals(getPermissions(files))) {
         addChmod(path, other, chain);
@@ -389,7 +391,7 @@ public final class Capture {
   }
 
   private static Permissions getPermissions(List<NodeView> nodes) {
-    return Link.combinePermissions(nodes.stream().map(NodeView::link).toList());
+    return new PathView(nodes).getPermissions();
   }
 
   private static Chain setPermissions(Chain chain, Permissions permissions) {

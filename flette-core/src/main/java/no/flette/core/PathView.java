@@ -58,6 +58,11 @@ public record PathView(List<NodeView> nodes) {
     return Version.collectDots(listVersions());
   }
 
+  /** Returns the permissions of a view that has only directories or only files. */
+  public Permissions getPermissions() {
+    return Link.combinePermissions(nodes.stream().map(NodeView::link).toList());
+  }
+
   /** Returns the part of this view that the local directory applies. */
   public PathView selectDirectories() {
     return new PathView(listDirectories());
@@ -92,6 +97,23 @@ public record PathView(List<NodeView> nodes) {
       merged = merged.withNode(own == null ? node : mergeNodes(own, node));
     }
     return merged;
+  }
+
+  /**
+   * Returns this view of a local file after its move to the path that shows {@code target}. The file
+   * has then applied the links and KEEPs of its nodes, and still has its own versions.
+   */
+  public PathView followMove(PathView target) {
+    DotSet unseenDots = target.getVersionDots().computeDifference(getVersionDots());
+    List<NodeView> moved = new ArrayList<>(1);
+    for (NodeView node : nodes) {
+      NodeView shown = target.findNode(node.getId());
+      if (shown != null) {
+        List<BaseRecord> applied = shown.records().stream().filter(record -> !record.belongsTo(unseenDots)).toList();
+        moved.add(shown.withContents(node.versions(), concatLists(applied, node.records())));
+      }
+    }
+    return moved.isEmpty() ? this : new PathView(moved);
   }
 
   /** See {@link Change#mapDots}. */

@@ -4,12 +4,8 @@ import java.io.IOException;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
-import no.flette.core.Dot;
-import no.flette.core.KeptSave;
 import no.flette.core.PathKeys;
 import no.flette.core.Permissions;
-import no.flette.core.Version;
 import no.flette.device.index.LocalFile;
 import no.flette.device.index.Snapshot;
 import no.flette.platform.fs.FileOperations;
@@ -25,8 +21,6 @@ public final class InstallAccess {
   private final FileSystem fileSystem;
   private final Map<String, Predecessor> predecessorsByPath;
   private final Map<String, String> modelPathsByPath;
-  private final Set<String> restrictedPaths;
-  private final Set<Dot> inheritedChmodDots;
   private final Map<String, Boolean> inheritanceByDirectory = new HashMap<>();
 
   /** The entry that a new one replaces under another name. */
@@ -38,19 +32,12 @@ public final class InstallAccess {
    * @param predecessorsByPath by the path of each new entry
    * @param modelPathsByPath by the old path of a renamed directory, the private one that keeps its
    *     access rights
-   * @param restrictedPaths the directories without a version that are owner-only because their
-   *     deleted predecessor was
-   * @param inheritedChmodDots the chmods that the author of the next version had merged
    */
   public InstallAccess(
       FileSystem fileSystem,
       Map<String, Predecessor> predecessorsByPath,
-      Map<String, String> modelPathsByPath,
-      Set<String> restrictedPaths,
-      Set<Dot> inheritedChmodDots) {
-    this.inheritedChmodDots = inheritedChmodDots;
+      Map<String, String> modelPathsByPath) {
     this.modelPathsByPath = modelPathsByPath;
-    this.restrictedPaths = restrictedPaths;
     this.fileSystem = fileSystem;
     this.predecessorsByPath = predecessorsByPath;
   }
@@ -78,7 +65,7 @@ public final class InstallAccess {
     Permissions permissions = getShownPermissions(next);
     if (previous != null) {
       permissions =
-          keepRestrictions(next, previous, previous.snapshot().hasContentOf(next.snapshot()));
+          keepRestrictions(next, previous);
     } else if (next.copy() == null
         && next.snapshot().isFile()
         && next.snapshot().stat().permissions().equals(permissions)
@@ -108,15 +95,10 @@ public final class InstallAccess {
       fileSystem.syncPaths(List.of(diskPath));
       return readSnapshot(diskPath, next);
     }
-    Permissions implied = Permissions.of(false, restrictedPaths.contains(diskPath), false);
-    Permissions expected =
-        stat.permissions()
-            .applyChange(
-                previous != null && previous.version() == null
-                    ? implied
-                    : getShownPermissions(previous),
-                next.version() == null ? implied : getShownPermissions(next));
-    if ((previous == null || next.version() != null) && !expected.equals(stat.permissions())) {
+    // The chains that imply a directory can predate its chmod, so they lift no restriction.
+    Permissions before = next.version() == null ? Permissions.DEFAULT : getShownPermissions(previous);
+    Permissions expected = stat.permissions().applyChange(before, getShownPermissions(next));
+    if (!expected.equals(stat.permissions())) {
       fileSystem.setPermissions(diskPath, expected);
       fileSystem.syncPaths(List.of(diskPath));
       return readSnapshot(diskPath, next);
@@ -139,7 +121,7 @@ public final class InstallAccess {
     fileSystem.inheritAccess(
         entryPath,
         predecessor.diskPath(),
-        keepRestrictions(next, predecessor.file(), /* mayBeChmod= */ false));
+        keepRestrictions(next, predecessor.file()));
     return true;
   }
 
@@ -152,32 +134,16 @@ public final class InstallAccess {
     return hasAccess;
   }
 
-  /** Returns whether {@code file} is owner-only by a chmod that {@code next} may not have seen. */
-  private boolean isRestrictedByChmod(LocalFile file, LocalFile next) {
-    Version chmod = file.version();
-    KeptSave kept = chmod == null ? null : chmod.lineage().keptSave();
-    return chmod != null
-        && kept != null
-        && kept.replacedDot() != null
-        && !inheritedChmodDots.contains(chmod.dot())
-        && file.snapshot().stat().permissions().isOwnerOnly()
-        && (next.version() == null || !next.version().author().equals(chmod.author()));
-  }
 
-  /** An edit or a rename replaces a concurrent chmod, but only another chmod lifts it. */
-  private Permissions keepRestrictions(LocalFile next, LocalFile replaced, boolean mayBeChmod) {
-    Permissions permissions =
-        getShownPermissions(next)
-            .keepLocalRestrictions(
-                replaced.snapshot().stat().permissions(), getShownPermissions(replaced));
-    return !mayBeChmod && isRestrictedByChmod(replaced, next)
-        ? Permissions.of(permissions.bits() | Permissions.OWNER_ONLY)
-        : permissions;
+
+  private static Permissions keepRestrictions(LocalFile next, LocalFile replaced) {
+    return getShownPermissions(next).keepLocalRestrictions(replaced.snapshot().stat().permissions(), getShownPermissions(replaced));
   }
 
   private static Permissions getShownPermissions(@Nullable LocalFile local) {
-    return local == null || local.version() == null
-        ? Permissions.DEFAULT
-        : local.version().item().permissions();
+    if (local == null) {
+      return Permissions.DEFAULT;
+    }
+    return local.version() == null ? local.view().selectDirectories().getPermissions() : local.version().item().permissions();
   }
 }

@@ -40,22 +40,16 @@ public final class SwapExecutor {
    *
    * @param installed the new file, if the intent was applied
    * @param displaced the old file, if it is now in the private area
-   * @param changedCopyPaths the conflict copies that a user may have changed before {@code
-   *     installed} appeared
    */
   public record Result(
       Outcome outcome,
       @Nullable Snapshot installed,
-      @Nullable Displaced displaced,
-      List<String> changedCopyPaths) {
+      @Nullable Displaced displaced) {
     Result(Outcome outcome) {
       this(outcome, null, null);
     }
 
-    Result(Outcome outcome, @Nullable Snapshot installed, @Nullable Displaced displaced) {
-      this(outcome, installed, displaced, List.of());
     }
-  }
 
   /**
    * A file that was moved out of the working copy.
@@ -65,13 +59,13 @@ public final class SwapExecutor {
   public record Displaced(String path, Snapshot snapshot, boolean mayBeOpen) {}
 
   /**
-   * A conflict copy beside the main file. If the user has removed it, the main file as it is now is
-   * the resolution of the conflict.
+   * A conflict copy beside the main file. If the user has changed or removed it, the main file as it
+   * is now is the resolution of the conflict.
    *
-   * @param isPromoted whether the copy's version is about to take the main name, so that the copy
-   *     must be unchanged (P2)
+   * @param isPromoted whether the copy's version is about to take the main name, so that even a racy
+   *     change must be found (P2)
    */
-  public record ConflictCopy(String path, String diskPath, Snapshot snapshot, boolean isPromoted) {}
+  public record ConflictCopy(String diskPath, Snapshot snapshot, boolean isPromoted) {}
 
   private final WorkingCopy workingCopy;
   private final FileSystem fileSystem;
@@ -112,19 +106,8 @@ public final class SwapExecutor {
     for (Intent intent : intents) {
       List<ConflictCopy> copies = conflictCopies.getOrDefault(intent.path(), List.of());
       try {
-        Result result =
-            isRecovery
-                ? recoverIntent(intent, Outcome.of(Kind.OBSOLETE))
-                : applyIntent(intent, copies);
-        results.add(
-            result.installed() == null || copies.isEmpty() || isRebase(intent)
-                ? result
-                : new Result(
-                    result.outcome(),
-                    result.installed(),
-                    result.displaced(),
-                    copies.stream().filter(this::mayBeChanged).map(ConflictCopy::path).toList()));
-      } catch (IOException e) {
+        results.add(isRecovery ? recoverIntent(intent, Outcome.of(Kind.OBSOLETE)) : applyIntent(intent, copies));
+} catch (IOException e) {
         results.add(new Result(Outcome.of(Kind.UNKNOWN, e)));
       }
     }
@@ -133,24 +116,15 @@ public final class SwapExecutor {
     return results;
   }
 
-  private boolean mayBeChanged(ConflictCopy copy) {
-    try {
-      FileStat stat = fileSystem.statPath(copy.diskPath());
-      return stat == null || !copy.snapshot().matchesStat(stat);
-    } catch (IOException _) {
-      return true;
-    }
-  }
+
 
   private Result applyIntent(Intent intent, List<ConflictCopy> conflictCopies) throws IOException {
     try {
       for (ConflictCopy copy : conflictCopies) {
         FileStat stat = fileSystem.statPath(copy.diskPath());
         if (stat == null
-            || (copy.isPromoted()
-                && !(copy.snapshot().matchesStat(stat)
-                    && hasContent(copy.diskPath(), stat, copy.snapshot())))) {
-          return new Result(Outcome.of(Kind.CHANGED));
+            || !copy.snapshot().matchesStat(stat) || (copy.isPromoted() && !hasContent(copy.diskPath(), stat, copy.snapshot()))) {
+return new Result(Outcome.of(Kind.CHANGED));
         }
       }
       Outcome failure = findFailedPrecondition(intent);

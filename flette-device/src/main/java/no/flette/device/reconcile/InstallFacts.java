@@ -56,19 +56,14 @@ public interface InstallFacts {
     /** The task of {@code targetPath} is about to move or copy the local file. */
     record Outgoing(String targetPath) implements Move {}
 
-    /**
-     * A merged delete of the local file loses to this device's move, once all records are known.
-     */
-    record Deleted(boolean isDecided) implements Move {}
 
-    /** The file's delete has lost to another device's move. */
-    record AwaitingRepublication() implements Move {}
+
+
 
     /**
      * The file's content is on its way to another name.
      *
-     * @param targetPaths that name; empty while a segment that may have it is missing, or the move
-     *     to this path is not published
+     * @param targetPaths that name; empty while a segment that may have it is missing
      */
     record AwaitingNewName(List<String> targetPaths) implements Move {}
   }
@@ -124,6 +119,15 @@ public interface InstallFacts {
   Parent getParent();
 
   Children getChildren();
+
+  /** Returns whether a node of the local directory is shown at another path. */
+  boolean isMovedDirectory();
+
+  /** Returns whether the local directory may have new entries that are not captured yet. */
+  boolean hasUncapturedEntries();
+
+  /** Returns whether the index is still moving the descendants of a directory to or from the path. */
+  boolean isProjecting();
 
   Download getDownload();
 

@@ -20,8 +20,10 @@ final class InstallRules {
   /** How long a new entry waits for the download of rules that may ignore it. */
   private static final Duration IGNORE_RULES_TIMEOUT = Duration.ofSeconds(3);
 
-  /** How long a file stays while another device is to publish it again. */
-  private static final Duration REPUBLICATION_TIMEOUT = Duration.ofSeconds(30);
+  /** For how long after a merged rename a new entry of the old directory still follows it. */
+  private static final Duration DETACH_DELAY = Duration.ofSeconds(1);
+
+  private static final Duration CAPTURE_POLL_INTERVAL = Duration.ofMillis(100);
 
   private static final Duration RELEASE_POLL_INTERVAL = Duration.ofMillis(500);
 
@@ -51,7 +53,13 @@ final class InstallRules {
     if (facts.getLocalState() instanceof LocalState.Unmatched) {
       return facts.isRequired() ? new Step.Wait(WaitCondition.HISTORY_SEARCH) : new Step.Done();
     }
+    if (facts.isProjecting()) {
+      return new Step.Wait(WaitCondition.PROJECTION);
+    }
     Outcome failure = facts.findFailure();
+    if (failure != null && isLeftoverDirectory(facts, failure)) {
+      return new Step.DetachDirectory();
+    }
     Operation operation = facts.findOperation();
     if (failure != null
         && failure.isHoldOf(facts.getPlan())
@@ -71,13 +79,6 @@ final class InstallRules {
     InstallFacts.Move move = facts.getMove();
     Step prerequisite =
         switch (move) {
-          case InstallFacts.Move.Deleted(boolean isDecided) ->
-              isDecided
-                  ? new Step.Republish()
-                  : new Step.Wait(WaitCondition.OTHER_PATH, DeleteRules.SETTLE_DELAY);
-          case InstallFacts.Move.AwaitingRepublication _
-              when facts.getAge().compareTo(REPUBLICATION_TIMEOUT) < 0 ->
-              new Step.Wait(WaitCondition.OTHER_PATH, DeleteRules.SETTLE_DELAY);
           case InstallFacts.Move.AwaitingNewName(List<String> targetPaths) ->
               new Step.Wait(WaitCondition.NEW_NAME, targetPaths, NEW_NAME_POLL_INTERVAL, null);
           case InstallFacts.Move.RemovedAtSource(String sourcePath) -> awaitPath(sourcePath);
@@ -88,11 +89,26 @@ final class InstallRules {
       prerequisite = decideCreation(facts, operation);
     } else if (prerequisite == null && operation.removesDirectory()) {
       prerequisite = decideChildren(facts.getChildren());
+    } else if (prerequisite == null
+        && operation.dropsDirectoryNode()
+        && facts.getAge().compareTo(OWNER_CHANGE_TIMEOUT) < 0
+        && facts.isMovedDirectory()
+        && facts.hasUncapturedEntries()) {
+      // Those entries were created in the renamed directory, and not in its successor.
+      prerequisite = new Step.Wait(WaitCondition.OWNER_CHANGE, CAPTURE_POLL_INTERVAL);
     }
     if (prerequisite == null && move instanceof InstallFacts.Move.Incoming incoming) {
       prerequisite = decideMove(facts, incoming);
     }
     return prerequisite != null ? prerequisite : decideExecution(facts, operation);
+  }
+
+  /** Returns whether only open, ignored or later files keep a renamed directory at its old path. */
+  private static boolean isLeftoverDirectory(InstallFacts facts, Outcome failure) {
+    return failure.kind() == Outcome.Kind.NOT_EMPTY
+        && facts.getAge().compareTo(DETACH_DELAY) >= 0
+        && facts.isMovedDirectory()
+        && !facts.hasUncapturedEntries();
   }
 
   /** A source that stays busy is copied, so that the new path does not depend on it (P5). */
@@ -212,6 +228,9 @@ final class InstallRules {
   }
 
   private static Step decideExecution(InstallFacts facts, Operation operation) {
+    if (operation.awaitsSeal()) {
+      return new Step.Wait(WaitCondition.ACKNOWLEDGEMENT);
+    }
     return switch (operation.needsStaging() ? facts.getDownload() : InstallFacts.Download.STAGED) {
       case NOT_STARTED ->
           facts

@@ -3,6 +3,7 @@ package no.flette.device.reconcile;
 import java.util.Objects;
 import no.flette.core.DotSet;
 import no.flette.core.Item;
+import no.flette.core.PathView;
 import no.flette.core.Version;
 import no.flette.device.index.LocalFile;
 import no.flette.device.index.Snapshot;
@@ -18,13 +19,16 @@ public record Operation(String path, @Nullable LocalFile previous, @Nullable Tar
   /**
    * The desired state of a local path.
    *
+   * @param view the links and records that the path has applied afterwards
    * @param version null for a directory that only its descendants imply
    */
   public record Target(
       LocalFile.@Nullable Copy copy,
-      DotSet base,
-      @Nullable Version version,
-      boolean isUnpublished) {
+      PathView view, @Nullable Version version, boolean isUnpublished) {
+    public DotSet getVersionDots() {
+      return view.getVersionDots();
+    }
+
     public Item getItem() {
       return version == null ? new Item.Directory() : version.item();
     }
@@ -34,10 +38,11 @@ public record Operation(String path, @Nullable LocalFile previous, @Nullable Tar
     }
 
     public LocalFile toLocalFile(Snapshot snapshot, @Nullable String diskName) {
-      return new LocalFile(copy, base, version, snapshot, diskName, isUnpublished);
+      LocalFile file = LocalFile.ofView(copy, view, version, snapshot, diskName);
+ return isUnpublished ? file.markUnpublished(view) : file;
     }
 
-    /** Returns whether {@code local} has the right content and attributes, whatever its base. */
+    /** Returns whether {@code local} has the right content and attributes, whatever its view. */
     boolean isShownBy(LocalFile local) {
       return showsItem(local, getItem());
     }
@@ -54,7 +59,7 @@ public record Operation(String path, @Nullable LocalFile previous, @Nullable Tar
             && shown.hasAttributesOf(item));
   }
 
-  /** Returns whether only the base changes. */
+  /** Returns whether only the view changes. */
   boolean isRebase() {
     return previous != null && target != null && target.isShownBy(previous);
   }
@@ -66,6 +71,18 @@ public record Operation(String path, @Nullable LocalFile previous, @Nullable Tar
 
   boolean removesDirectory() {
     return target == null && previous != null && previous.isDirectory();
+  }
+
+  /** Returns whether a local directory stays, but loses one of its nodes. */
+  boolean dropsDirectoryNode() {
+    return previous != null && previous.isDirectory() && target != null
+        && previous.listNodes().stream().anyMatch(id -> target.view().findNode(id) == null);
+  }
+
+  /** Returns whether the target has no stored content, or no final name, until its SAVE is sealed. */
+  boolean awaitsSeal() {
+    return target != null && needsStaging() && getVersion().dot().isProvisional()
+        && (target.copy() != null || target.getItem().getFileSize() > 0);
   }
 
   boolean createsImpliedDirectory() {

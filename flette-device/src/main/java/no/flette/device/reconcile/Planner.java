@@ -12,6 +12,7 @@ import no.flette.core.Dot;
 import no.flette.core.DotSet;
 import no.flette.core.Hash;
 import no.flette.core.Item;
+import no.flette.core.PathView;
 import no.flette.core.Projection;
 import no.flette.core.Sibling;
 import no.flette.core.Version;
@@ -82,7 +83,7 @@ public final class Planner {
     Target target = Objects.requireNonNull(fetched.target());
     return !target.isUnpublished()
         && !target.isDirectory()
-        && isReplaced(entry, target.base())
+        && isReplaced(entry, target.getVersionDots())
         && fetched.expectsBaseOf(current)
         && (current == null || !target.isShownBy(current))
         && plan.operations().stream()
@@ -125,7 +126,7 @@ public final class Planner {
         (path, target) -> addOperation(operations, input, path, input.copies().get(path), target));
     // A path that is occupied by another path's copy waits until that copy has moved.
     LocalFile main = entry.getMain();
-    Target mainTarget = getMainTarget(projection);
+    Target mainTarget = getMainTarget(entry.view(), projection);
     // An open document that already has the bytes of a version replaces that with its next save.
     boolean isHeldRebase =
         input.hold() == HoldReason.IN_USE
@@ -148,12 +149,16 @@ public final class Planner {
     return operations;
   }
 
-  private static @Nullable Target getMainTarget(Projection projection) {
+  private static @Nullable Target getMainTarget(PathView view, Projection projection) {
     Sibling main = projection.main();
-    if (main != null) {
-      return new Target(null, main.dots(), main.version(), false);
+    if (projection.isDirectory()) {
+      return new Target(null, view.selectDirectories(), main == null ? null : main.version(), false);
     }
-    return projection.isDirectory() ? new Target(null, DotSet.EMPTY, null, false) : null;
+    return main == null ? null : createFileTarget(null, view, main);
+  }
+
+  private static Target createFileTarget(LocalFile.@Nullable Copy copy, PathView view, Sibling sibling) {
+    return new Target(copy, view.selectVersions(sibling.dots()), sibling.version(), false);
   }
 
   private static Map<String, Target> listDesiredCopies(Input input, Projection projection) {
@@ -174,7 +179,7 @@ public final class Planner {
     for (Sibling sibling : siblings) {
       targets.put(
           chooseCopyPath(copy, sibling.version(), input.isTaken().or(targets::containsKey)),
-          new Target(copy, sibling.dots(), sibling.version(), false));
+          createFileTarget(copy, input.entry().view(), sibling));
     }
     return targets;
   }
@@ -201,7 +206,7 @@ public final class Planner {
         operations.add(new Operation(path, null, target));
       }
     } else if (target != null && target.isShownBy(current)) {
-      if (!current.base().equals(target.base())) {
+      if (!current.view().equals(target.view())) {
         operations.add(new Operation(path, current, target));
       }
     } else if (current.isDirectory() || isExpendable(input, path, current, target)) {
@@ -213,14 +218,14 @@ public final class Planner {
 
   /**
    * Returns whether each live version that {@code file} shows stays visible without it. That
-   * includes one that has published its content again under a new dot.
+   * includes one that has its content under another dot.
    */
   private static boolean isExpendable(
       Input input, String path, LocalFile file, @Nullable Target replacement) {
     for (Version version : input.entry().getLive()) {
       Dot dot = version.dot();
       if ((file.base().containsDot(dot) || file.snapshot().hasContentOf(version.item()))
-          && (replacement == null || !replacement.base().containsDot(dot))
+          && (replacement == null || !replacement.getVersionDots().containsDot(dot))
           && !isShownElsewhere(input, path, version)) {
         return false;
       }
