@@ -95,7 +95,9 @@ public final class Capture {
       Chain chain = setPermissions(buffer.getChain(path, other), permissions);
       DotSet shown = Version.collectDots(other.versions());
       // This action may remove the peer's SAVE that supersedes such a KEEP.
-      boolean hasHiddenKeep = other.records().stream().anyMatch(record -> record.keepsDeadVersion() && !record.belongsTo(shown));
+      boolean hasHiddenKeep =
+          other.records().stream()
+              .anyMatch(record -> record.keepsDeadVersion() && !record.belongsTo(shown));
       if (hasHiddenKeep || shown.isEmpty() || !shown.intersect(replaced).isEmpty()) {
         keepRemainingVersions(path, files, other, chain, replaced, null);
       } else if (!permissions.equals(getPermissions(files))) {

@@ -100,8 +100,8 @@ public record PathView(List<NodeView> nodes) {
   }
 
   /**
-   * Returns this view of a local file after its move to the path that shows {@code target}. The file
-   * has then applied the links and KEEPs of its nodes, and still has its own versions.
+   * Returns this view of a local file after its move to the path that shows {@code target}. The
+   * file has then applied the links and KEEPs of its nodes, and still has its own versions.
    */
   public PathView followMove(PathView target) {
     DotSet unseenDots = target.getVersionDots().computeDifference(getVersionDots());
@@ -109,7 +109,8 @@ public record PathView(List<NodeView> nodes) {
     for (NodeView node : nodes) {
       NodeView shown = target.findNode(node.getId());
       if (shown != null) {
-        List<BaseRecord> applied = shown.records().stream().filter(record -> !record.belongsTo(unseenDots)).toList();
+        List<BaseRecord> applied =
+            shown.records().stream().filter(record -> !record.belongsTo(unseenDots)).toList();
         moved.add(shown.withContents(node.versions(), concatLists(applied, node.records())));
       }
     }

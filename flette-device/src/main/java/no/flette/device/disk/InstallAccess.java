@@ -64,8 +64,7 @@ public final class InstallAccess {
     }
     Permissions permissions = getShownPermissions(next);
     if (previous != null) {
-      permissions =
-          keepRestrictions(next, previous);
+      permissions = keepRestrictions(next, previous);
     } else if (next.copy() == null
         && next.snapshot().isFile()
         && next.snapshot().stat().permissions().equals(permissions)
@@ -96,7 +95,8 @@ public final class InstallAccess {
       return readSnapshot(diskPath, next);
     }
     // The chains that imply a directory can predate its chmod, so they lift no restriction.
-    Permissions before = next.version() == null ? Permissions.DEFAULT : getShownPermissions(previous);
+    Permissions before =
+        next.version() == null ? Permissions.DEFAULT : getShownPermissions(previous);
     Permissions expected = stat.permissions().applyChange(before, getShownPermissions(next));
     if (!expected.equals(stat.permissions())) {
       fileSystem.setPermissions(diskPath, expected);
@@ -119,9 +119,7 @@ public final class InstallAccess {
       return false;
     }
     fileSystem.inheritAccess(
-        entryPath,
-        predecessor.diskPath(),
-        keepRestrictions(next, predecessor.file()));
+        entryPath, predecessor.diskPath(), keepRestrictions(next, predecessor.file()));
     return true;
   }
 
@@ -134,16 +132,18 @@ public final class InstallAccess {
     return hasAccess;
   }
 
-
-
   private static Permissions keepRestrictions(LocalFile next, LocalFile replaced) {
-    return getShownPermissions(next).keepLocalRestrictions(replaced.snapshot().stat().permissions(), getShownPermissions(replaced));
+    return getShownPermissions(next)
+        .keepLocalRestrictions(
+            replaced.snapshot().stat().permissions(), getShownPermissions(replaced));
   }
 
   private static Permissions getShownPermissions(@Nullable LocalFile local) {
     if (local == null) {
       return Permissions.DEFAULT;
     }
-    return local.version() == null ? local.view().selectDirectories().getPermissions() : local.version().item().permissions();
+    return local.version() == null
+        ? local.view().selectDirectories().getPermissions()
+        : local.version().item().permissions();
   }
 }

@@ -5,16 +5,16 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import no.flette.core.Change;
 import no.flette.core.DotSet;
-import no.flette.core.FileState;
 import no.flette.core.Hash;
 import no.flette.core.Item;
 import no.flette.core.LogRecord;
 import no.flette.core.PathKeys;
 import no.flette.core.Segment;
+import no.flette.device.index.Entry;
 import no.flette.device.index.FolderIndex;
 import no.flette.device.index.LocalFile;
-import no.flette.device.index.MergedMoves;
 import no.flette.device.reconcile.HeuristicDelay;
 import no.flette.device.reconcile.InstallFacts;
 import no.flette.device.reconcile.Operation;
@@ -68,7 +68,9 @@ final class ContentLinks {
     }
     for (LogRecord record : segment.records()) {
       PathTask target = table.findTask(record.getWrittenPath());
-      if (target != null && record.item() instanceof Item.File file) {
+      if (target != null
+          && record.change() instanceof Change.Save save
+          && save.item() instanceof Item.File file) {
         Hash hash = file.content().hash();
         removeTask(target);
         target.install.linkedHash = hash;
@@ -98,8 +100,7 @@ final class ContentLinks {
       return new InstallFacts.Move.None();
     }
     boolean hasDeparted = hasDeparted(task.path);
-    if (hasDeparted
-        && context.log().isLoadingAny(index.getEntry(task.path).placement().departed())) {
+    if (hasDeparted && context.log().isLoadingAny(index.getEntry(task.path).departed())) {
       // Only a segment that may never arrive needs the timeout.
       task.install.backlogNanos = context.getMonotonicNanos();
     }
@@ -109,11 +110,6 @@ final class ContentLinks {
       return new InstallFacts.Move.None();
     }
     String ownerPath = file.copy() == null ? task.path : file.copy().ownerPath();
-    // After a lost index, nothing would relate the new version to a path that the log lacks.
-    if (index.getEntry(ownerPath).hasUnpublishedMove()
-        && context.log().findWriteProblem().isEmpty()) {
-      return new InstallFacts.Move.AwaitingNewName(List.of());
-    }
     PathTask target = targetsByHash.get(file.snapshot().hash());
     if (target != null && !target.path.equals(ownerPath) && canAwait(task, target, file)) {
       return new InstallFacts.Move.AwaitingNewName(List.of(target.path));
@@ -130,10 +126,13 @@ final class ContentLinks {
 
   /** Returns whether the move or delete of the file at {@code path} is in a missing segment. */
   private boolean hasDeparted(String path) {
-    FileState shown = new MergedMoves(index).findShownFile(path);
-    return shown != null
-        && shown.getPath().equals(path)
-        && shown.hasDeparted(index.getEntry(path).placement().departed());
+    Entry entry = index.getEntry(path);
+    LocalFile main = entry.getMain();
+    return main != null
+        && !entry.departed().isEmpty()
+        && index.listNodes(path).stream()
+            .anyMatch(node ->
+                main.view().findNode(node.id()) != null && node.hasDeparted(entry.departed()));
   }
 
   private boolean canAwait(PathTask task, PathTask target, LocalFile file) {

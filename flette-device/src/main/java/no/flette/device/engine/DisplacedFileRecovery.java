@@ -12,11 +12,12 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import no.flette.core.Change;
 import no.flette.core.CommittedSegment;
 import no.flette.core.DotSet;
-import no.flette.core.FileState;
 import no.flette.core.Item;
 import no.flette.core.LogRecord;
+import no.flette.core.PathView;
 import no.flette.device.disk.DisplacedName;
 import no.flette.device.disk.Orphans;
 import no.flette.device.index.FolderIndex;
@@ -129,11 +130,9 @@ public final class DisplacedFileRecovery {
           @Override
           public void onSegment(CommittedSegment committed) {
             for (LogRecord record : committed.segment().records()) {
-              Item item = record.item();
+              Item item = record.change() instanceof Change.Save saved ? saved.item() : null;
               String path =
-                  item instanceof Item.Location location
-                      ? location.sourcePath()
-                      : record.getWrittenPath();
+                  Objects.requireNonNullElse(record.sourcePath(), record.getWrittenPath());
               pathsByDigest.replace(DisplacedName.computePathDigest(path), path);
               if (item instanceof Item.File && committed.author().equals(context.deviceName())) {
                 saves.stream()
@@ -169,7 +168,7 @@ public final class DisplacedFileRecovery {
       queuedPaths.add(file.orphanPath());
     }
     if (path != null && file.isSave() && !isPublished && !isLive(path, file.snapshot())) {
-      state.addDisplacedSave(path, file.orphanPath(), file.snapshot(), DotSet.EMPTY);
+      state.addDisplacedSave(path, file.orphanPath(), file.snapshot(), PathView.EMPTY);
     }
     return CompletableFuture.completedFuture(null);
   }
@@ -178,7 +177,11 @@ public final class DisplacedFileRecovery {
   private boolean isLive(String path, Snapshot save) {
     FolderIndex index = context.index();
     return Stream.concat(
-            Stream.of(path), index.listHomeFiles(path).stream().map(FileState::getPath))
+            Stream.of(path),
+            index.getHomeState(path).live().stream()
+                .map(record -> index.findNode(record.getNode()))
+                .filter(Objects::nonNull)
+                .map(StoredNode::path))
         .flatMap(livePath -> index.getEntry(livePath).getLive().stream())
         .anyMatch(version -> save.hasContentOf(version.item()));
   }

@@ -128,7 +128,7 @@ final class FetchSteps {
     String ownerPath = Objects.requireNonNullElse(task.install.ownerPath, task.path);
     List<String> paths = new ArrayList<>(index.getEntry(ownerPath).copyPaths());
     paths.addFirst(ownerPath);
-    for (String movedPath : index.getEntry(ownerPath).placement().sourcePaths()) {
+    for (String movedPath : index.listSourcePaths(index.getEntry(ownerPath))) {
       paths.add(movedPath);
       paths.addAll(index.getEntry(movedPath).copyPaths());
     }
@@ -140,6 +140,7 @@ final class FetchSteps {
       LocalFile file = index.getEntry(path).local();
       if (file != null
           && file.version() != null
+          && !file.version().dot().isProvisional()
           && file.snapshot().isFile()
           && (source == null || file.snapshot().hasContentOf(item))) {
         source = new FileStager.LocalSource(index.getDiskPath(path), file.version());

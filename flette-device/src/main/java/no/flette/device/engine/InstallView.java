@@ -13,7 +13,6 @@ import no.flette.device.filter.PathFilter;
 import no.flette.device.index.Entry;
 import no.flette.device.index.FolderIndex;
 import no.flette.device.index.LocalFile;
-import no.flette.device.index.MergedMoves;
 import no.flette.device.reconcile.InstallFacts;
 import no.flette.device.reconcile.LocalState;
 import no.flette.device.reconcile.Operation;
@@ -146,7 +145,6 @@ final class InstallView implements InstallFacts {
         && saved.getLive().stream()
             .anyMatch(version ->
                 main.base().containsDot(version.dot())
-                    && version.isEdit()
                     && version.author().equals(state.context().deviceName()));
   }
 
@@ -202,12 +200,12 @@ final class InstallView implements InstallFacts {
 
   @Override
   public Optional<String> findNameProblem() {
-    // The path of a copy is longer than its owner's, and can exceed the limit.
+    // A copy's marker, or concurrent moves, can make a path exceed the limits.
     return state
         .context()
         .getFileSystem()
         .findNameProblem(PathKeys.getName(task.path))
-        .or(() -> isCopyOperation() ? PathKeys.findProblem(task.path) : Optional.empty());
+        .or(() -> PathKeys.findProblem(task.path));
   }
 
   @Override
@@ -250,6 +248,25 @@ final class InstallView implements InstallFacts {
   }
 
   @Override
+  public boolean isMovedDirectory() {
+    return entry.isLocalDirectory() && index.findTarget(task.path) != null;
+  }
+
+  @Override
+  public boolean hasUncapturedEntries() {
+    return state.scans().hasPendingListings()
+        || table.listTreeTasks(task.path).stream()
+            .filter(descendant -> descendant.change != null)
+            .map(descendant -> index.getEntry(descendant.path))
+            .anyMatch(changed -> changed.local() == null || changed.local().hasUnknownBase());
+  }
+
+  @Override
+  public boolean isProjecting() {
+    return index.isProjecting(task.path);
+  }
+
+  @Override
   public Download getDownload() {
     if (task.install.isDownloading) {
       return Download.RUNNING;
@@ -272,10 +289,9 @@ final class InstallView implements InstallFacts {
 
   @Override
   public Optional<String> findSwapPrerequisite() {
-    Operation.Target target = getOperation().target();
     return findRelative(relative -> relative.status == PathTask.Status.SWAPPING)
         .or(this::findSwappingDirectory)
-        .or(() -> target == null ? findEditedConflictCopy() : findChangedConflictCopy(target));
+        .or(this::findChangedConflictCopy);
   }
 
   /** Returns the main file's or a copy's task, other than this one, that {@code filter} accepts. */
@@ -295,57 +311,29 @@ final class InstallView implements InstallFacts {
     if (!entry.isLocalDirectory() && (target == null || !target.isDirectory())) {
       return Optional.empty();
     }
-    MergedMoves moves = new MergedMoves(index);
+
     return Stream.concat(
-            Stream.ofNullable(moves.findTarget(task.path)),
-            Stream.ofNullable(moves.findSource(entry)))
+            Stream.ofNullable(index.findTarget(task.path)),
+            Stream.ofNullable(index.findSource(entry)))
         .filter(table::isSwapping)
         .findFirst();
   }
 
-  /** A main file that a colleague has rejected is not removed before a copy's edit can keep it. */
-  private Optional<String> findEditedConflictCopy() {
-    for (String path : entry.isLocalDirectory() ? List.<String>of() : entry.copyPaths()) {
-      PathTask copy = table.findTask(path);
-      if (copy != null
-          && copy.change != null
-          && copy.change.isModified
-          && isConcurrentChoice(Objects.requireNonNull(index.getEntry(path).local()))) {
-        return Optional.of(path);
-      }
-    }
-    return Optional.empty();
-  }
-
-  /** The main file stays while the user's change of a conflict copy is pending. */
-  private Optional<String> findChangedConflictCopy(Operation.Target target) {
-    for (String path :
-        target.copy() != null || target.isUnpublished()
-            ? List.<String>of()
-            : new CopyOwners(state).listCopyPaths(entry)) {
-      PathTask copy = table.findTask(path);
-      LocalFile file = Objects.requireNonNull(index.getEntry(path).local());
-      if (copy != null
-          && copy.change != null
-          && (file.isConflictCopyOf(target.base(), target.version())
-              || (file.isConflictCopy() && file.isRemoved())
-              || (copy.change.isModified && isConcurrentChoice(file)))) {
-        return Optional.of(path);
-      }
-    }
-    return Optional.empty();
-  }
-
   /**
-   * Returns whether the edit of {@code copy} keeps a main file that a colleague may have rejected.
+   * A change of a conflict copy is captured against the other rows, which stay as they are
+   * meanwhile.
    */
-  private boolean isConcurrentChoice(LocalFile copy) {
-    LocalFile main = entry.getMain();
-    return main != null
-        && copy.isConflictCopy()
-        && (!copy.hasChosenBase() || copy.chosenBase().equals(main.getOwnBase()))
-        && state.context().writeAccess().isGranted()
-        && entry.getLive().stream().noneMatch(version -> copy.base().containsDot(version.dot()));
+  private Optional<String> findChangedConflictCopy() {
+    for (String path : task.install.command == null ? owner.copyPaths() : List.<String>of()) {
+      PathTask copy = table.findTask(path);
+      if (copy != null
+          && copy.change != null
+          && !copy.isStalled()
+          && Objects.requireNonNull(index.getEntry(path).local()).isConflictCopy()) {
+        return Optional.of(path);
+      }
+    }
+    return Optional.empty();
   }
 
   private Operation getOperation() {

@@ -12,7 +12,6 @@ import java.util.SequencedMap;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Stream;
-import no.flette.core.FileMove;
 import no.flette.core.PathKeys;
 import no.flette.core.Version;
 import no.flette.device.filter.LocklessTypes;
@@ -198,22 +197,23 @@ public final class LoadedDocuments implements Closeable {
     }
   }
 
-  /** Call after the row {@code file} has followed its user's rename. */
-  void followRename(FileMove move, LocalFile file) {
-    String targetPath = move.targetPath();
+  /**
+   * Call after the row {@code file} has followed its user's rename.
+   *
+   * @param isOwnRename false if an ancestor was renamed
+   */
+  void followRename(String sourcePath, String targetPath, boolean isOwnRename, LocalFile file) {
     if (file.copy() != null || !file.snapshot().isFile() || !isMonitored(targetPath)) {
       return;
     }
     monitor.deliverEvents();
-    pinRow(move.sourcePath(), file);
+    pinRow(sourcePath, file);
     // The event of a file's own rename has removed the target's record, so this is a later read.
     boolean isReloaded =
-        move.depth() == 0
-            && documentsByPath.containsKey(targetPath)
-            && findPinned(targetPath) == null;
+        isOwnRename && documentsByPath.containsKey(targetPath) && findPinned(targetPath) == null;
     if (!isReloaded) {
       removeDocument(targetPath);
-      copyDocument(move.sourcePath(), targetPath);
+      copyDocument(sourcePath, targetPath);
       if (findPinned(targetPath) != null) {
         phasesByPath.put(targetPath, Phase.INSTALLED);
         verifyPhase(targetPath);
@@ -257,7 +257,7 @@ public final class LoadedDocuments implements Closeable {
     boolean isOverwritten = phasesByPath.get(task.path) == Phase.OVERWRITTEN;
     if (pinned != null && installed != null) {
       if (isOverwritten && hasUnreadVersion(task.path)) {
-        table.setRow(task, createConcurrentRow(task.path, pinned, installed));
+        table.setRow(task, createConcurrentRow(pinned, installed));
       } else if (!isOverwritten
           && capture.hash() == null
           && capture.stat().size() == installed.snapshot().stat().size()) {
@@ -271,11 +271,13 @@ public final class LoadedDocuments implements Closeable {
   }
 
   /** Another file may have taken the path. The save then stays there, and replaces nothing. */
-  private static LocalFile createConcurrentRow(String path, LocalFile pinned, LocalFile installed) {
+  private static LocalFile createConcurrentRow(LocalFile pinned, LocalFile installed) {
     Version loaded = pinned.version();
     Version unread = installed.version();
-    return loaded != null && unread != null && loaded.getFileId(path).equals(unread.getFileId(path))
-        ? pinned.markUnpublished(pinned.base()).withDiskName(installed.diskName())
+    return loaded != null && unread != null && loaded.node().equals(unread.node())
+        ? pinned
+            .markUnpublished(pinned.view().followMove(installed.view()))
+            .withDiskName(installed.diskName())
         : LocalFile.ofUnpublished(installed.snapshot(), installed.diskName());
   }
 
@@ -326,7 +328,7 @@ public final class LoadedDocuments implements Closeable {
   private void copyDocument(String sourcePath, String targetPath) {
     LocalFile pinned = findPinned(sourcePath);
     if (pinned != null && isMonitored(targetPath)) {
-      putDocument(targetPath, pinned.changePath(sourcePath, targetPath));
+      putDocument(targetPath, pinned);
     }
   }
 

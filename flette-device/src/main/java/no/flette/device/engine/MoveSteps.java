@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import no.flette.core.PathView;
 import no.flette.device.index.FolderIndex;
 import no.flette.device.index.LocalFile;
 import no.flette.device.index.MoveJournal;
@@ -14,6 +15,7 @@ import no.flette.device.index.Snapshot;
 import no.flette.device.install.MoveExecutor;
 import no.flette.device.install.OpenDocuments;
 import no.flette.device.reconcile.Step;
+import no.flette.device.reconcile.WaitCondition;
 import no.flette.device.work.FolderContext;
 import no.flette.device.work.Generations;
 import no.flette.device.work.Slices;
@@ -55,6 +57,23 @@ final class MoveSteps {
     index.getMoves().fileMoves().addMove(move.toJournalRow());
     state.loadedDocuments().beginMove(sourcePath, target.path);
     batches.addValue(target.lane, move);
+  }
+
+  void detachDirectory(PathTask task) {
+    table.setRow(task, Objects.requireNonNull(index.getEntry(task.path).local()).withoutVersion());
+    table.wakeTask(task);
+  }
+
+  void wakeAfterProjection(PathTask task) {
+    context
+        .getScheduler()
+        .observeFuture(
+            index.awaitProjection(),
+            _ -> {
+              if (task.isWaitingFor(WaitCondition.PROJECTION)) {
+                table.wakeTask(task);
+              }
+            });
   }
 
   /** Reserves the paths of the previous run's moves, and finds out what became of them. */
@@ -133,8 +152,9 @@ final class MoveSteps {
     state.loadedDocuments().endMove(source.path, target.path, moved != null);
     target.install.hasMoveFailed = moved == null;
     if (moved != null) {
-      LocalFile file =
-          getRow(move).changePath(source.path, target.path).withSnapshot(moved).withDiskName(null);
+      LocalFile row = getRow(move);
+      PathView view = row.view().followMove(index.getEntry(target.path).view());
+      LocalFile file = row.withView(view, row.version()).withSnapshot(moved).withDiskName(null);
       table.setRow(source, null);
       table.setRow(target, file);
       state

@@ -1,13 +1,14 @@
 package no.flette.device.engine;
 
+import java.util.Objects;
 import no.flette.core.DotSet;
-import no.flette.core.FileState;
+import no.flette.core.Link;
+import no.flette.core.NodeView;
 import no.flette.core.PathKeys;
 import no.flette.device.filter.PathFilter;
 import no.flette.device.index.Entry;
 import no.flette.device.index.FolderIndex;
 import no.flette.device.index.LocalFile;
-import no.flette.device.index.MergedMoves;
 import no.flette.device.reconcile.InstallFacts.Move;
 import no.flette.device.reconcile.LocalState;
 import no.flette.device.reconcile.Operation;
@@ -35,21 +36,8 @@ record MoveView(EngineState state, FolderIndex index, PathTask task, Entry entry
     if (operation.target() != null && getIncoming() instanceof Move.RemovedAtSource removed) {
       return removed;
     }
-    FileState file = new MergedMoves(index).findShownFile(task.path);
-    if (file == null) {
-      return getOutgoing(main, task.install.contentTargetPath);
-    } else if (file.isOrphan()) {
-      // A missing segment can have the delete of the directory, or a successor.
-      boolean isOwnMove = file.isMovedBy(state.context().deviceName());
-      if (isOwnMove && index.hasPendingDots(file)) {
-        return new Move.Deleted(false);
-      } else if (new MergedMoves(index).findFileToRepublish(task.path) != null) {
-        return isOwnMove
-            ? new Move.Deleted(file.findUnpublishedLocation() == null)
-            : new Move.AwaitingRepublication();
-      }
-    }
-    return getOutgoing(main, file.isOrphan() ? null : file.getPath());
+    String targetPath = index.findTarget(task.path);
+    return getOutgoing(main, targetPath != null ? targetPath : task.install.contentTargetPath);
   }
 
   Move getCopyMove(Operation operation) {
@@ -63,10 +51,10 @@ record MoveView(EngineState state, FolderIndex index, PathTask task, Entry entry
       return new Move.None();
     }
     String ownerPath = copy.copy().ownerPath();
-    FileState file = index.findFile(copy.version().getFileId(ownerPath));
-    return file == null || file.getPath().equals(ownerPath)
+    StoredNode node = index.findNode(copy.version().node());
+    return node == null || node.isHidden() || node.path().equals(ownerPath)
         ? new Move.None()
-        : getOutgoing(copy, file.getPath());
+        : getOutgoing(copy, node.path());
   }
 
   /**
@@ -99,7 +87,7 @@ record MoveView(EngineState state, FolderIndex index, PathTask task, Entry entry
 
   /** Returns whether {@code target} shows the version of {@code file}, or all of its successors. */
   private boolean isShownAt(Entry target, LocalFile file) {
-    DotSet shownDots = new MergedMoves(index).getShownDots(target.path());
+    DotSet shownDots = index.getShownDots(target.path());
     return shownDots.containsAll(file.base())
         || target.getLive().stream().allMatch(version -> shownDots.containsDot(version.dot()));
   }
@@ -112,7 +100,7 @@ record MoveView(EngineState state, FolderIndex index, PathTask task, Entry entry
   }
 
   private Move getIncoming() {
-    String sourcePath = new MergedMoves(index).findSource(entry);
+    String sourcePath = index.findSource(entry);
     if (sourcePath == null
         || index.isLocalDirectory(sourcePath)
         || state.context().filter().classifyEntry(index.getEntry(sourcePath))
@@ -123,12 +111,11 @@ record MoveView(EngineState state, FolderIndex index, PathTask task, Entry entry
     LocalState local = state.getLocalState(index.getEntry(sourcePath));
     if (local instanceof LocalState.Removed) {
       return new Move.RemovedAtSource(sourcePath);
-    } else if (isDeletedWithLocation(sourcePath)) {
+    } else if (isDeletedWithRename(sourcePath)) {
       return new Move.None();
     }
     boolean isIdle =
         (local instanceof LocalState.Clean || local instanceof LocalState.Committed)
-            && state.spool().findOldest(sourcePath) == null
             && !state.suspensions().containsPath(sourcePath)
             && (source == null
                 || (source.status == PathTask.Status.IDLE
@@ -140,17 +127,16 @@ record MoveView(EngineState state, FolderIndex index, PathTask task, Entry entry
   }
 
   /**
-   * Returns whether a delete has removed both the version at {@code sourcePath} and the move that
-   * led there. A concurrent edit then has an earlier path, to which nobody has moved that version.
-   * Away from the home path, a missing segment can still have such a move.
+   * Returns whether a delete has removed both the version at {@code sourcePath} and the rename that
+   * led there. A concurrent edit then has an earlier link, which nobody has given that version.
    */
-  private boolean isDeletedWithLocation(String sourcePath) {
-    MergedMoves moves = new MergedMoves(index);
-    FileState file = moves.findShownFile(sourcePath);
-    return file != null
-        && file.findLocation() == null
-        && (file.id().homePath().equals(task.path) || entry.placement().departed().isEmpty())
-        && moves.getShownDots(sourcePath).intersect(file.getDots()).isEmpty();
+  private boolean isDeletedWithRename(String sourcePath) {
+    return index.getShownDots(sourcePath).intersect(entry.view().getVersionDots()).isEmpty()
+        && Objects.requireNonNull(index.getEntry(sourcePath).local()).view().nodes().stream()
+            .anyMatch(applied -> {
+              NodeView shown = entry.view().findNode(applied.getId());
+              return shown != null && Link.MOVE_ORDER.compare(shown.link(), applied.link()) < 0;
+            });
   }
 
   /** A target that waits for the removal of any file could be waiting for this one. */

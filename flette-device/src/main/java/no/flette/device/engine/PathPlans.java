@@ -7,14 +7,12 @@ import java.util.Objects;
 import no.flette.core.DotSet;
 import no.flette.core.Hash;
 import no.flette.core.PathKeys;
-import no.flette.core.PathState;
 import no.flette.core.Version;
 import no.flette.device.filter.PathFilter;
 import no.flette.device.index.Entry;
 import no.flette.device.index.FolderIndex;
 import no.flette.device.index.LocalFile;
 import no.flette.device.index.MergedMoves;
-import no.flette.device.publish.Spool;
 import no.flette.device.rebuild.Rebuild;
 import no.flette.device.reconcile.Operation;
 import no.flette.device.reconcile.Outcome;
@@ -29,25 +27,18 @@ final class PathPlans {
   private final FolderContext context;
   private final FolderIndex index;
   private final PathTable table;
-  private final Spool spool;
   private final Rebuild rebuild;
-  private final QueuedDeletes queuedDeletes;
 
-  PathPlans(FolderContext context, PathTable table, Spool spool, Rebuild rebuild) {
+  PathPlans(FolderContext context, PathTable table, Rebuild rebuild) {
     this.context = context;
     this.index = context.index();
     this.table = table;
-    this.spool = spool;
     this.rebuild = rebuild;
-    this.queuedDeletes = new QueuedDeletes(context, table, spool);
   }
 
   /** Returns whether the working copy may differ from what this device is to show. */
   boolean needsTask(Entry indexed) {
-    if (rebuild.matcher().wasCurrent(indexed)) {
-      return false;
-    }
-    Entry entry = hideFilteredChildren(queuedDeletes.hideVersions(indexed));
+    Entry entry = hideFilteredChildren(indexed);
     if (entry.isSettled()) {
       return entry.local() != null && context.filter().canEvict(entry);
     }
@@ -70,7 +61,7 @@ final class PathPlans {
     if (!needsTask(indexed)) {
       return Plan.COMPLETE;
     }
-    if (awaitsHash(indexed)) {
+    if (awaitsHash(indexed) || index.isProjecting(indexed.path())) {
       return new Plan(List.of(), false, false);
     }
     if (context.filter().classifyEntry(indexed) == PathFilter.Verdict.UNSELECTED
@@ -79,10 +70,8 @@ final class PathPlans {
     }
     Entry entry =
         context.filter().canEvict(indexed)
-            ? new Entry(indexed.path(), PathState.EMPTY, 0, indexed.local(), indexed.copyPaths())
-            : rebuild
-                .replay()
-                .hideVersions(hideFilteredChildren(queuedDeletes.hideVersions(indexed)));
+            ? indexed.withoutNodes()
+            : rebuild.replay().hideVersions(hideFilteredChildren(indexed));
     Map<String, LocalFile> copies = new LinkedHashMap<>();
     entry
         .copyPaths()
@@ -174,7 +163,7 @@ final class PathPlans {
             && entry.getLive().isEmpty()
             && index.getDirectoryDigest(entry.path()) == 0
             && !hasSyncedDescendant(entry.path())
-        ? new Entry(entry.path(), entry.state(), 0, entry.local(), entry.copyPaths())
+        ? entry.withoutNodes()
         : entry;
   }
 
@@ -198,7 +187,6 @@ final class PathPlans {
     LocalFile main = entry.getMain();
     PathTask task = table.findTask(entry.path());
     if ((main != null && main.isUnpublished() && !main.base().isEmpty())
-        || spool.findOldest(entry.path()) != null
         || (task != null && task.change != null && task.change.isModified)
         || (task != null && task.install.hasFailed(Outcome.Kind.NOT_EMPTY))) {
       return Planner.HoldReason.MODIFIED;

@@ -1,17 +1,17 @@
 package no.flette.device.engine;
 
+import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.SequencedMap;
 import no.flette.core.FileId;
-import no.flette.core.FileState;
 import no.flette.core.PathKeys;
 import no.flette.device.disk.InstallAccess;
 import no.flette.device.filter.PathFilter;
+import no.flette.device.index.Entry;
 import no.flette.device.index.FolderIndex;
 import no.flette.device.index.Intent;
 import no.flette.device.index.LocalFile;
-import no.flette.device.index.MergedMoves;
 import no.flette.device.work.FolderContext;
 import org.jspecify.annotations.Nullable;
 
@@ -39,24 +39,23 @@ final class ReplacedDirectories {
         && previous.isDirectory()
         && next != null
         && next.version() != null
-        && next.base().intersect(previous.base()).isEmpty()
-        && !next.version().getFileId(intent.path()).equals(findDirectoryId(intent, previous));
+        && Collections.disjoint(previous.listNodes(), next.listNodes());
   }
 
   /** Returns the private path that must get the rights of the intent's directory first, if any. */
   @Nullable String reserveModel(Intent intent) {
     LocalFile previous = intent.previous();
-    FileId id = findDirectoryId(intent, previous);
-    FileState file = id == null ? null : index.findFile(id);
-    if (previous == null || file == null || !awaitsInstall(intent, previous, file)) {
+    FileId id = findDirectoryId(previous);
+    StoredNode node = id == null ? null : index.findNode(id);
+    if (previous == null || node == null || !awaitsInstall(intent, node)) {
       return null;
     }
-    InstallAccess.Predecessor earlier = modelsById.get(file.id());
+    InstallAccess.Predecessor earlier = modelsById.get(node.id());
     String modelPath =
         earlier != null
             ? earlier.diskPath()
             : context.privateArea().allocatePath(PathKeys.getParent(intent.stagedPath()));
-    modelsById.put(file.id(), new InstallAccess.Predecessor(modelPath, previous));
+    modelsById.put(node.id(), new InstallAccess.Predecessor(modelPath, previous));
     if (modelsById.size() > MAX_DIRECTORY_COUNT) {
       context.discardFiles(List.of(modelsById.pollFirstEntry().getValue().diskPath()));
     }
@@ -64,7 +63,7 @@ final class ReplacedDirectories {
   }
 
   InstallAccess.@Nullable Predecessor findModel(Intent intent) {
-    return modelsById.get(findDirectoryId(intent, intent.next()));
+    return modelsById.get(findDirectoryId(intent.next()));
   }
 
   /** Adds the model of the directory that {@code applied} has installed to {@code garbage}. */
@@ -75,21 +74,21 @@ final class ReplacedDirectories {
     }
   }
 
-  /** While its move has yet to arrive, {@code file} is hidden at the path of {@code intent}. */
-  private boolean awaitsInstall(Intent intent, LocalFile previous, FileState file) {
-    String targetPath = file.getPath();
-    boolean isLeaving =
-        intent.next() == null || intent.next().version() == null || replacesDirectory(intent);
-    return isLeaving
-        && file.isDirectory()
-        && context.filter().classifyEntry(index.getEntry(targetPath)) == PathFilter.Verdict.SYNCED
-        && (targetPath.equals(intent.path())
-            || !new MergedMoves(index).getShownDots(targetPath).containsAll(previous.base()));
+  private boolean awaitsInstall(Intent intent, StoredNode node) {
+    Entry target = index.getEntry(node.path());
+    return !node.isHidden()
+        && !hasNode(intent.next(), node)
+        && !hasNode(target.local(), node)
+        && context.filter().classifyEntry(target) == PathFilter.Verdict.SYNCED;
   }
 
-  private static @Nullable FileId findDirectoryId(Intent intent, @Nullable LocalFile file) {
-    return file == null || !file.isDirectory() || file.version() == null
+  private static boolean hasNode(@Nullable LocalFile row, StoredNode node) {
+    return row != null && row.view().findNode(node.id()) != null;
+  }
+
+  private static @Nullable FileId findDirectoryId(@Nullable LocalFile row) {
+    return row == null || !row.isDirectory() || row.view().isEmpty()
         ? null
-        : file.version().getFileId(intent.path());
+        : row.listNodes().getFirst();
   }
 }

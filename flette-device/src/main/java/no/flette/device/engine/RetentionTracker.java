@@ -9,7 +9,6 @@ import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import no.flette.core.Dot;
 import no.flette.core.DotSet;
-import no.flette.core.FileState;
 import no.flette.core.Version;
 import no.flette.device.index.Counter;
 import no.flette.device.index.Entry;
@@ -139,10 +138,10 @@ final class RetentionTracker {
 
   private boolean isLive(String ownerPath, LocalFile file) {
     Version version = file.version();
-    FileState moved = version == null ? null : index.findFile(version.getFileId(ownerPath));
+    StoredNode node = version == null ? null : index.findNode(version.node());
     return Stream.concat(
             index.getEntry(ownerPath).getLive().stream(),
-            moved == null ? Stream.empty() : moved.listContentVersions().stream())
+            node == null ? Stream.empty() : index.getEntry(node.path()).getLive().stream())
         .anyMatch(live -> file.snapshot().hasContentOf(live.item()));
   }
 

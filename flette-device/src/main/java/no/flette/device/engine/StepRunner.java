@@ -312,6 +312,7 @@ final class StepRunner {
         }
       }
       case Step.Match match -> probes.verifyMatch(task, match);
+      case Step.DetachDirectory _ -> moves.detachDirectory(task);
       case Step.ProbeName _ -> probes.probeName(task);
       case Step.ProbeHold _ -> probes.probeHold(task);
       case Step.Fetch(Operation operation) -> fetches.fetchContent(task, operation, install);
@@ -370,6 +371,8 @@ final class StepRunner {
     }
     if (wait.condition() == WaitCondition.DETECTION_BARRIER) {
       state.barrier().addTask(task);
+    } else if (wait.condition() == WaitCondition.PROJECTION) {
+      moves.wakeAfterProjection(task);
     } else if (wait.condition() == WaitCondition.SUSPENSION) {
       state.suspensions().addWaitingTask(task);
     } else if (wait.condition() == WaitCondition.CHILD_CHANGES) {

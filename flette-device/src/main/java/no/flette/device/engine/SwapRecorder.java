@@ -3,10 +3,7 @@ package no.flette.device.engine;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.Stream;
-import no.flette.core.DotSet;
-import no.flette.core.FileState;
-import no.flette.core.MoveRules;
-import no.flette.core.Version;
+import no.flette.core.PathView;
 import no.flette.device.index.Entry;
 import no.flette.device.index.FolderIndex;
 import no.flette.device.index.Intent;
@@ -14,7 +11,6 @@ import no.flette.device.index.LocalFile;
 import no.flette.device.install.SwapExecutor;
 import no.flette.device.reconcile.InstallFacts;
 import no.flette.device.reconcile.Outcome;
-import no.flette.device.reconcile.RebuildPhase;
 import no.flette.device.work.FolderContext;
 import no.flette.device.work.SaveTrace;
 import no.flette.platform.Lane;
@@ -105,13 +101,11 @@ final class SwapRecorder {
             .listDependents(task.path)
             .forEach(child -> child.install.name = InstallFacts.Name.FREE);
       }
-      new CopyOwners(state).markEarlierChanges(intent.previous(), result.changedCopyPaths());
       table.setRow(
           task,
           next == null
               ? getRowAfterRemoval(task, intent)
               : next.withSnapshot(Objects.requireNonNull(result.installed())));
-      separateNewEntries(task, intent.previous());
     } else if (result.displaced() != null) {
       // A non-atomic replace left the name vacant, so whoever took it has not seen the old file.
       table.setRow(task, null);
@@ -124,32 +118,6 @@ final class SwapRecorder {
             table.requestRead(entry.path(), task.lane, context.getGeneration());
           });
     }
-  }
-
-  /**
-   * Makes the task's directory a new one, if a later directory has taken over the row of the
-   * renamed {@code previous} while that has unpublished entries. They were never in the later one,
-   * so they must not follow its rename: see {@link ReusedDirectories}.
-   */
-  private void separateNewEntries(PathTask task, @Nullable LocalFile previous) {
-    LocalFile row = index.getEntry(task.path).local();
-    Version former = previous == null || !previous.isDirectory() ? null : previous.version();
-    if (former == null || row == null || row.version() == null || !row.isDirectory()) {
-      return;
-    }
-    FileState renamed = index.findFile(former.getFileId(task.path));
-    if (renamed != null
-        && !renamed.getPath().equals(task.path)
-        && !renamed.id().equals(row.version().getFileId(task.path))
-        && state.rebuild().scope().getPhase(task.path) == RebuildPhase.DONE
-        && table.listTreeTasks(task.path).stream().anyMatch(this::isNewEntry)) {
-      table.setRow(task, LocalFile.ofUnpublished(row.snapshot(), row.diskName()));
-    }
-  }
-
-  private boolean isNewEntry(PathTask task) {
-    LocalFile row = index.getEntry(task.path).local();
-    return task.change != null && (row == null || row.hasUnknownBase());
   }
 
   /**
@@ -177,37 +145,17 @@ final class SwapRecorder {
     if (displaced == null || previous == null) {
       return;
     }
-    DotSet base = previous.copy() == null ? previous.base() : DotSet.EMPTY;
+    PathView base = previous.copy() == null ? previous.view() : PathView.EMPTY;
     boolean isSave = !displaced.snapshot().hasContentOf(previous.snapshot());
     if (isSave) {
       state.addDisplacedSave(task.path, displaced.path(), displaced.snapshot(), base);
     }
     boolean isLastCopy = !isSave && state.retentionTracker().mayBeLastCopy(task.path, previous);
-    boolean isRepublished = isLastCopy && tryRepublishMoved(task.path, previous, displaced);
-    if (displaced.mayBeOpen() || (isLastCopy && !isRepublished)) {
-      state.retainedFiles().retainFile(task, displaced, base, isLastCopy && !isRepublished);
-    } else if (!isSave && !isRepublished) {
+    if (displaced.mayBeOpen() || isLastCopy) {
+      state.retainedFiles().retainFile(task, displaced, base, isLastCopy);
+    } else if (!isSave) {
       garbage.add(displaced.path());
     }
-  }
-
-  /**
-   * Publishes a version whose delete loses to this device's move, and that the history may lack.
-   */
-  private boolean tryRepublishMoved(
-      String path, LocalFile previous, SwapExecutor.Displaced displaced) {
-    Version version = previous.version();
-    FileState file =
-        version == null ? null : index.findFile(version.getFileId(previous.getOwnerPath(path)));
-    if (version == null
-        || file == null
-        || !file.isMovedBy(context.deviceName())
-        || !MoveRules.getDotsToRepublish(index, file).containsDot(version.dot())) {
-      return false;
-    }
-    state.addDisplacedSave(
-        file.getPath(), displaced.path(), displaced.snapshot(), DotSet.of(version.dot()));
-    return true;
   }
 
   private void requestScans(PathTask task, Intent intent, SwapExecutor.Result result) {

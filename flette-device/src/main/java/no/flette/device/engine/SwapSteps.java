@@ -7,13 +7,8 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.stream.Collectors;
-import java.util.stream.Stream;
-import no.flette.core.Dot;
 import no.flette.core.Permissions;
-import no.flette.core.Version;
 import no.flette.device.disk.InstallAccess;
 import no.flette.device.disk.PrivateArea;
 import no.flette.device.filter.PathFilter;
@@ -21,7 +16,6 @@ import no.flette.device.index.Entry;
 import no.flette.device.index.FolderIndex;
 import no.flette.device.index.Intent;
 import no.flette.device.index.LocalFile;
-import no.flette.device.index.MergedMoves;
 import no.flette.device.index.Snapshot;
 import no.flette.device.install.SwapExecutor;
 import no.flette.device.reconcile.Operation;
@@ -60,7 +54,6 @@ final class SwapSteps {
   private final RemovedFiles removedFiles;
   private final ReplacedDirectories replacedDirectories;
   private final LoadedDocuments documents;
-  private final InheritedChmods inheritedChmods;
   private final LaneBatches<Swap> batches;
 
   SwapSteps(EngineState state) {
@@ -71,7 +64,6 @@ final class SwapSteps {
     this.removedFiles = new RemovedFiles(context, table);
     this.replacedDirectories = new ReplacedDirectories(context);
     this.documents = state.loadedDocuments();
-    this.inheritedChmods = state.inheritedChmods();
     this.batches =
         new LaneBatches<>(
             context.getScheduler(), CONCURRENT_BATCH_COUNT, MAX_BATCH_SIZE, this::runBatch);
@@ -132,13 +124,15 @@ final class SwapSteps {
       for (Entry copy : recorder.listConflictCopies(intent)) {
         LocalFile file = Objects.requireNonNull(copy.local());
         boolean isPromoted =
-            intent.next() != null
-                && file.isConflictCopyOf(intent.next().base(), intent.next().version());
-        conflictCopies
-            .computeIfAbsent(intent.path(), _ -> new ArrayList<>())
-            .add(
-                new SwapExecutor.ConflictCopy(
-                    copy.path(), index.getDiskPath(copy.path()), file.snapshot(), isPromoted));
+            intent.next() != null && file.snapshot().hasContentOf(intent.next().snapshot());
+        PathTask copyTask = table.findTask(copy.path());
+        if (isPromoted || copyTask == null || !copyTask.isStalled()) {
+          conflictCopies
+              .computeIfAbsent(intent.path(), _ -> new ArrayList<>())
+              .add(
+                  new SwapExecutor.ConflictCopy(
+                      index.getDiskPath(copy.path()), file.snapshot(), isPromoted));
+        }
       }
     }
     Map<String, InstallAccess.Predecessor> predecessors = new HashMap<>();
@@ -148,20 +142,6 @@ final class SwapSteps {
       modelPaths.compute(
           swap.intent().diskPath(), (_, _) -> replacedDirectories.reserveModel(swap.intent()));
     }
-    Set<String> restrictedPaths =
-        intents.stream()
-            .filter(intent -> intent.next() != null && intent.next().isDirectory())
-            .filter(intent -> index.getRestrictedDirectories().containsPath(intent.path()))
-            .map(Intent::diskPath)
-            .collect(Collectors.toSet());
-    Set<Dot> inheritedChmodDots =
-        Stream.concat(
-                intents.stream().flatMap(intent -> Stream.ofNullable(intent.previous())),
-                predecessors.values().stream().map(InstallAccess.Predecessor::file))
-            .flatMap(file -> Stream.ofNullable(file.version()))
-            .map(Version::dot)
-            .filter(inheritedChmods::containsDot)
-            .collect(Collectors.toSet());
     PathFilter filter = context.filter();
     return context
         .retryOnWorker(
@@ -173,12 +153,7 @@ final class SwapSteps {
                           context.workingCopy(),
                           filter,
                           context.lockNames(),
-                          new InstallAccess(
-                              context.getFileSystem(),
-                              predecessors,
-                              modelPaths,
-                              restrictedPaths,
-                              inheritedChmodDots))
+                          new InstallAccess(context.getFileSystem(), predecessors, modelPaths))
                       .executeIntents(intents, conflictCopies, attempt + retryCount > 0);
                 })
         .thenCompose(results -> recordResults(lane, swaps, results, attempt));
@@ -192,7 +167,7 @@ final class SwapSteps {
         || (intent.previous() != null && !ReplacedDirectories.replacesDirectory(intent))) {
       return null;
     }
-    String movedPath = new MergedMoves(index).findSource(index.getEntry(intent.path()));
+    String movedPath = index.findSource(index.getEntry(intent.path()));
     String sourcePath = movedPath != null ? movedPath : swap.task().install.contentSourcePath;
     LocalFile source = sourcePath == null ? null : index.getEntry(sourcePath).getMain();
     if (sourcePath != null

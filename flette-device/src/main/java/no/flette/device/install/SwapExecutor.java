@@ -42,14 +42,11 @@ public final class SwapExecutor {
    * @param displaced the old file, if it is now in the private area
    */
   public record Result(
-      Outcome outcome,
-      @Nullable Snapshot installed,
-      @Nullable Displaced displaced) {
+      Outcome outcome, @Nullable Snapshot installed, @Nullable Displaced displaced) {
     Result(Outcome outcome) {
       this(outcome, null, null);
     }
-
-    }
+  }
 
   /**
    * A file that was moved out of the working copy.
@@ -59,11 +56,11 @@ public final class SwapExecutor {
   public record Displaced(String path, Snapshot snapshot, boolean mayBeOpen) {}
 
   /**
-   * A conflict copy beside the main file. If the user has changed or removed it, the main file as it
-   * is now is the resolution of the conflict.
+   * A conflict copy beside the main file. If the user has changed or removed it, the main file as
+   * it is now is the resolution of the conflict.
    *
-   * @param isPromoted whether the copy's version is about to take the main name, so that even a racy
-   *     change must be found (P2)
+   * @param isPromoted whether the copy's version is about to take the main name, so that even a
+   *     racy change must be found (P2)
    */
   public record ConflictCopy(String diskPath, Snapshot snapshot, boolean isPromoted) {}
 
@@ -106,8 +103,11 @@ public final class SwapExecutor {
     for (Intent intent : intents) {
       List<ConflictCopy> copies = conflictCopies.getOrDefault(intent.path(), List.of());
       try {
-        results.add(isRecovery ? recoverIntent(intent, Outcome.of(Kind.OBSOLETE)) : applyIntent(intent, copies));
-} catch (IOException e) {
+        results.add(
+            isRecovery
+                ? recoverIntent(intent, Outcome.of(Kind.OBSOLETE))
+                : applyIntent(intent, copies));
+      } catch (IOException e) {
         results.add(new Result(Outcome.of(Kind.UNKNOWN, e)));
       }
     }
@@ -116,15 +116,14 @@ public final class SwapExecutor {
     return results;
   }
 
-
-
   private Result applyIntent(Intent intent, List<ConflictCopy> conflictCopies) throws IOException {
     try {
       for (ConflictCopy copy : conflictCopies) {
         FileStat stat = fileSystem.statPath(copy.diskPath());
         if (stat == null
-            || !copy.snapshot().matchesStat(stat) || (copy.isPromoted() && !hasContent(copy.diskPath(), stat, copy.snapshot()))) {
-return new Result(Outcome.of(Kind.CHANGED));
+            || !copy.snapshot().matchesStat(stat)
+            || (copy.isPromoted() && !hasContent(copy.diskPath(), stat, copy.snapshot()))) {
+          return new Result(Outcome.of(Kind.CHANGED));
         }
       }
       Outcome failure = findFailedPrecondition(intent);

@@ -56,10 +56,6 @@ public interface InstallFacts {
     /** The task of {@code targetPath} is about to move or copy the local file. */
     record Outgoing(String targetPath) implements Move {}
 
-
-
-
-
     /**
      * The file's content is on its way to another name.
      *
@@ -126,7 +122,9 @@ public interface InstallFacts {
   /** Returns whether the local directory may have new entries that are not captured yet. */
   boolean hasUncapturedEntries();
 
-  /** Returns whether the index is still moving the descendants of a directory to or from the path. */
+  /**
+   * Returns whether the index is still moving the descendants of a directory to or from the path.
+   */
   boolean isProjecting();
 
   Download getDownload();

@@ -24,7 +24,9 @@ public record Operation(String path, @Nullable LocalFile previous, @Nullable Tar
    */
   public record Target(
       LocalFile.@Nullable Copy copy,
-      PathView view, @Nullable Version version, boolean isUnpublished) {
+      PathView view,
+      @Nullable Version version,
+      boolean isUnpublished) {
     public DotSet getVersionDots() {
       return view.getVersionDots();
     }
@@ -39,7 +41,7 @@ public record Operation(String path, @Nullable LocalFile previous, @Nullable Tar
 
     public LocalFile toLocalFile(Snapshot snapshot, @Nullable String diskName) {
       LocalFile file = LocalFile.ofView(copy, view, version, snapshot, diskName);
- return isUnpublished ? file.markUnpublished(view) : file;
+      return isUnpublished ? file.markUnpublished(view) : file;
     }
 
     /** Returns whether {@code local} has the right content and attributes, whatever its view. */
@@ -75,13 +77,19 @@ public record Operation(String path, @Nullable LocalFile previous, @Nullable Tar
 
   /** Returns whether a local directory stays, but loses one of its nodes. */
   boolean dropsDirectoryNode() {
-    return previous != null && previous.isDirectory() && target != null
+    return previous != null
+        && previous.isDirectory()
+        && target != null
         && previous.listNodes().stream().anyMatch(id -> target.view().findNode(id) == null);
   }
 
-  /** Returns whether the target has no stored content, or no final name, until its SAVE is sealed. */
+  /**
+   * Returns whether the target has no stored content, or no final name, until its SAVE is sealed.
+   */
   boolean awaitsSeal() {
-    return target != null && needsStaging() && getVersion().dot().isProvisional()
+    return target != null
+        && needsStaging()
+        && getVersion().dot().isProvisional()
         && (target.copy() != null || target.getItem().getFileSize() > 0);
   }
 

@@ -152,12 +152,14 @@ public final class Planner {
   private static @Nullable Target getMainTarget(PathView view, Projection projection) {
     Sibling main = projection.main();
     if (projection.isDirectory()) {
-      return new Target(null, view.selectDirectories(), main == null ? null : main.version(), false);
+      return new Target(
+          null, view.selectDirectories(), main == null ? null : main.version(), false);
     }
     return main == null ? null : createFileTarget(null, view, main);
   }
 
-  private static Target createFileTarget(LocalFile.@Nullable Copy copy, PathView view, Sibling sibling) {
+  private static Target createFileTarget(
+      LocalFile.@Nullable Copy copy, PathView view, Sibling sibling) {
     return new Target(copy, view.selectVersions(sibling.dots()), sibling.version(), false);
   }
 

@@ -108,6 +108,9 @@ public sealed interface Step {
   /** Publishes the file again, because a merged delete loses to this device's move of it. */
   record Republish() implements Step {}
 
+  /** Takes the moved nodes from the row of a directory, so that later entries in it stay there. */
+  record DetachDirectory() implements Step {}
+
   /** Ends an operation that cannot succeed, without an attempt. */
   record Fail(Outcome outcome) implements Step {}
 }

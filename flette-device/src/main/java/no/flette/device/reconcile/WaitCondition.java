@@ -42,6 +42,8 @@ public enum WaitCondition {
   HISTORY_SEARCH,
   /** The end of a short local change of the copy's owner, which makes the copy unnecessary. */
   OWNER_CHANGE(INSTALLATION),
+  /** The index, while it moves the descendants of a renamed directory. */
+  PROJECTION(INSTALLATION),
   /** A step of another path. */
   OTHER_PATH,
   /** The steps of the path's conflict and incoming copies. */

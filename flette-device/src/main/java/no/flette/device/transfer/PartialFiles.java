@@ -128,7 +128,6 @@ final class PartialFiles {
   }
 
   private static String computeFileKey(FileStager.Request request) {
-    return SessionFiles.computeKey(
-        request.version().getFileId(request.path()).creationDot().toString());
+    return SessionFiles.computeKey(request.version().node().nonce().toString());
   }
 }
