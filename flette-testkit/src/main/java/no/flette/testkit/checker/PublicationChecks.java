@@ -83,11 +83,6 @@ final class PublicationChecks {
     }
     version.possibleWriters.forEach(
         writer -> allowChange(new Change(writer.device(), size), writer));
-    if (ancestry.isRenamedAgainstDelete(version)) {
-      // Any device may publish it again.
-      plan.listDevices()
-          .forEach(device -> allowedCounts.merge(new Change(device, size), 1L, Long::sum));
-    }
     for (Operation displacer : version.displacers) {
       allowChange(toDelete(displacer.device(), version.key.file()), displacer);
     }

@@ -95,24 +95,11 @@ final class DeviceChecks {
     }
   }
 
-  /**
-   * Waits until this new device shows everything acknowledged. A renamed version that awaits its
-   * republication after a concurrent delete may be only in the history.
-   */
+  /** Waits until this new device shows everything acknowledged. */
   void awaitAcknowledgedVersions(SimulatedDisk.Action safetyCheck) throws IOException {
-    try {
-      context.waitUntilPasses(
-          () -> context.oracle.checkAcknowledgedReadable(workstation.name, listShownKeys()),
-          safetyCheck);
-    } catch (Violation violation) {
-      if (violation.getInvariant() != Invariant.P1_DURABLE) {
-        throw violation;
-      }
-      // The audit's wait must not cause the installs that were due without it.
-      Set<VersionKey> readable = new HashSet<>(listShownKeys());
-      readable.addAll(new HistoryAudit(context, workstation.device).listRestorableVersions());
-      context.oracle.checkAcknowledgedReadable(workstation.name, readable);
-    }
+    context.waitUntilPasses(
+        () -> context.oracle.checkAcknowledgedReadable(workstation.name, listShownKeys()),
+        safetyCheck);
   }
 
   /**

@@ -367,6 +367,7 @@ final class DeviceFaults {
       inheritWrites(clone, context.history.listUnacknowledged(workstation.name));
       inheritWrites(clone, workstation.inheritedWrites);
       clone.removedDirectories.addAll(workstation.removedDirectories);
+      clone.entryActions.addActions(workstation.entryActions);
       clone.restrictedSequence = workstation.restrictedSequence;
       clone.supervisor.setHeld(false);
     }

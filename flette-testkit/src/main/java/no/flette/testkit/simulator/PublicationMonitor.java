@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.MessageLite;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -11,13 +12,14 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
+import no.flette.core.Chain;
+import no.flette.core.Change;
 import no.flette.core.ChunkRef;
 import no.flette.core.Dot;
 import no.flette.core.DotSet;
 import no.flette.core.FileId;
 import no.flette.core.Hash;
 import no.flette.core.Item;
-import no.flette.core.KeptSave;
 import no.flette.core.LogRecord;
 import no.flette.core.PackRange;
 import no.flette.core.Segment;
@@ -41,16 +43,7 @@ final class PublicationMonitor implements SimulatedNetwork.FrameObserver {
   private record PreparedSegment(
       Workstation author, long sequence, Map<Integer, List<Share>> sharesByServer) {}
 
-  private record PublishedMove(Workstation author, FileId fileId, String path) {}
-
-  /** A version that repeats another, which {@code holder} has not withdrawn. */
-  private record Substitute(Workstation holder, FileId fileId, PublishedVersion version) {}
-
-  private record PublishedVersion(String deviceName, Dot dot, DotSet contextDots) {
-    boolean isConcurrentWith(PublishedVersion other) {
-      return !contextDots.containsDot(other.dot) && !other.contextDots.containsDot(dot);
-    }
-  }
+  private record PublishedMove(Workstation author, Dot versionDot, String path) {}
 
   private record StoredShare(SimulatedNode server, RangeProto range) {}
 
@@ -59,8 +52,6 @@ final class PublicationMonitor implements SimulatedNetwork.FrameObserver {
   private final Set<ByteString> committedIds = new HashSet<>();
   private final Set<FileId> directoryIds = new HashSet<>();
   private final Map<PublishedMove, Long> sealSequencesByMove = new HashMap<>();
-  private final Set<Substitute> substitutes = new HashSet<>();
-  private final Map<FileId, List<PublishedVersion>> editsByFile = new HashMap<>();
   private final Set<StoredShare> storedShares = new HashSet<>();
   private final Map<String, Long> publishedBytesByPath = new HashMap<>();
   private final Map<Integer, FolderKeys> keysByEpoch = new HashMap<>();
@@ -112,11 +103,6 @@ final class PublicationMonitor implements SimulatedNetwork.FrameObserver {
     }
   }
 
-  /** A wait need not cover what a device publishes in reaction to a later merge. */
-  private void recordReaction(Workstation author) {
-    author.lastActionSequence = context.history.advanceSequence();
-  }
-
   private void countShares(SimulatedNode server, List<Share> shares) {
     for (Share share : shares) {
       if (storedShares.add(new StoredShare(server, share.getRange()))) {
@@ -127,61 +113,15 @@ final class PublicationMonitor implements SimulatedNetwork.FrameObserver {
 
   /** A segment is atomic, so its deletes are judged after its other records. */
   private void checkSegment(PreparedSegment prepared, Segment segment) {
-    for (boolean isDelete : List.of(false, true)) {
-      for (int index = 0; index < segment.records().size(); index++) {
-        LogRecord record = segment.records().get(index);
-        if (record.isCollection()) {
-          recordReaction(prepared.author());
-        } else if (record.isDelete() == isDelete) {
-          FileId fileId = record.lineage().getFileId(record.path(), segment.getDot(index));
-          checkRecord(prepared, record, fileId);
-          recordVersion(
-              record,
-              fileId,
-              new PublishedVersion(
-                  prepared.author().device.getDeviceName(),
-                  segment.getDot(index),
-                  segment.context()));
-        }
-      }
-    }
+    segment.records().stream()
+        .sorted(Comparator.comparing(LogRecord::isDelete))
+        .forEach(record -> checkRecord(prepared, record));
   }
 
-  private void recordVersion(LogRecord record, FileId fileId, PublishedVersion version) {
-    KeptSave kept = record.lineage().keptSave();
-    if (!record.isDelete()
-        && (record.lineage().originalDot() != null
-            || (kept != null && kept.replacedDot() != null))) {
-      context.workstations.forEach(
-          holder -> substitutes.add(new Substitute(holder, fileId, version)));
-    } else if (kept == null
-        && (record.item() instanceof Item.File || record.item() instanceof Item.Symlink)) {
-      editsByFile.computeIfAbsent(fileId, _ -> new ArrayList<>()).add(version);
-    }
-  }
-
-  /**
-   * Returns whether {@code delete} keeps another version in place of a substitute. After a
-   * concurrent edit, the authors of both versions do that by themselves, once each.
-   */
-  private boolean tryWithdrawSubstitute(Workstation author, LogRecord delete, FileId fileId) {
-    String deviceName = author.device.getDeviceName();
-    return delete.lineage().keptSave() != null
-        && substitutes.removeIf(substitute ->
-            substitute.holder().equals(author)
-                && substitute.fileId().equals(fileId)
-                && !delete.survivors().containsDot(substitute.version().dot())
-                && editsByFile.getOrDefault(fileId, List.of()).stream()
-                    .filter(substitute.version()::isConcurrentWith)
-                    .anyMatch(edit ->
-                        deviceName.equals(edit.deviceName())
-                            || deviceName.equals(substitute.version().deviceName())));
-  }
-
-  private void checkRecord(PreparedSegment segment, LogRecord record, FileId fileId) {
+  private void checkRecord(PreparedSegment segment, LogRecord record) {
     Workstation author = segment.author();
     String path = record.getWrittenPath();
-    Item item = record.item();
+    Item item = record.findItem();
     List<Integer> contentIds =
         switch (item) {
           case Item.File file -> context.contents.listMatchingIds(file.content());
@@ -190,45 +130,43 @@ final class PublicationMonitor implements SimulatedNetwork.FrameObserver {
                   ContentRegistry.parseId(link.target(), ContentRegistry.SYMLINK_TARGET_PREFIX));
           case null, default -> List.of();
         };
-    String kind = item == null ? "Delete" : item.getClass().getSimpleName();
+    String kind = record.change().getClass().getSimpleName();
     context.world.traceMessage(
         "%s publishes %s %s %s".formatted(author.name, kind, path, contentIds));
     author.publishedSequences.put(path, context.history.advanceSequence());
-    publishedBytesByPath.merge(path, item == null ? 0 : item.getFileSize(), Long::sum);
     PublicationOracle oracle =
         new PublicationOracle(
             context.history,
             author.name,
             segment.sequence(),
             author.removedDirectories,
+            author.selectQueuedActions(),
             author.inheritedWrites,
-            context.ignoreActions::mayBeIgnored,
-            author::mayBeUnselected);
-    if (switch (item) {
-      case Item.Location move -> move.shownDots().isEmpty();
-      case Item.Directory _ -> record.lineage().writtenPath() != null;
-      case null, default -> record.lineage().originalDot() != null;
-    }) {
-      recordReaction(author);
+            context.ignoreActions::mayBeIgnored);
+    Chain directory = item instanceof Item.Directory ? record.chain() : record.chain().parent();
+    for (; directory != null; directory = directory.parent()) {
+      directoryIds.add(directory.getNode());
     }
-    if (item == null && tryWithdrawSubstitute(author, record, fileId)) {
-      recordReaction(author);
-    } else if (item == null) {
-      oracle.checkDelete(path, directoryIds.contains(fileId));
-    } else if (item instanceof Item.Directory) {
-      directoryIds.add(fileId);
-    } else if (item instanceof Item.Location move
-        && !move.shownDots().isEmpty()
-        && !directoryIds.contains(fileId)) {
-      Long previousSequence =
-          sealSequencesByMove.put(new PublishedMove(author, fileId, path), segment.sequence());
-      oracle.checkMove(path, move.depth(), Objects.requireNonNullElse(previousSequence, 0L));
-    } else if (item instanceof Item.File || item instanceof Item.Symlink) {
-      if (record.lineage().originalDot() == null) {
+    switch (record.change()) {
+      case Change.Save _ when item instanceof Item.Directory -> oracle.checkDirectory(path, false);
+      case Change.Keep _ when item instanceof Item.Directory -> oracle.checkDirectory(path, true);
+      case Change.Save save -> {
+        publishedBytesByPath.merge(path, save.item().getFileSize(), Long::sum);
         oracle.checkEdit(path, contentIds);
-      } else {
-        oracle.checkRepublication(path, contentIds);
       }
+      case Change.Keep _ when record.sourcePath() == null -> oracle.checkChoice(path);
+      case Change.Keep keep -> {
+        PublishedMove move = new PublishedMove(author, keep.version().dot(), path);
+        Long previousSequence = sealSequencesByMove.put(move, segment.sequence());
+        oracle.checkMove(path, Objects.requireNonNullElse(previousSequence, 0L));
+      }
+      case Change.Attribute _ -> oracle.checkAttribute(path);
+      case Change.Remove _ -> oracle.checkDelete(path, directoryIds.contains(record.getNode()));
+      // The only record that needs no user's action. No wait must cover it.
+      case Change.Collect _ -> author.lastActionSequence = context.history.advanceSequence();
+      case Change.Location _ ->
+          throw new Violation(
+              Invariant.I10_USER_ACTION, author.name + " publishes a format 2 move at " + path);
     }
   }
 

@@ -7,13 +7,15 @@ import java.util.List;
 import java.util.Set;
 import java.util.function.Predicate;
 import no.flette.testkit.simulator.Violation.Invariant;
+import no.flette.core.PathKeys;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Checks that a user's action explains each edit, move and delete that {@code machine} publishes.
+ * Checks that a user's action explains each record that {@code machine} publishes.
  *
  * @param sequence when the records were sealed
  * @param removedDirectories the directories that its user has deleted or renamed
+ * @param queuedActions those that no wait has acknowledged
  * @param inheritedWrites see {@link Workstation#inheritedWrites}
  */
 record PublicationOracle(
@@ -21,9 +23,9 @@ record PublicationOracle(
     String machine,
     long sequence,
     Set<String> removedDirectories,
+    EntryActions queuedActions,
     List<Write> inheritedWrites,
-    Predicate<String> mayBeIgnored,
-    Predicate<String> mayBeUnselected) {
+    Predicate<String> mayBeIgnored) {
 
   /** Checks a version whose content is one of {@code contentIds}. A save explains only one. */
   void checkEdit(String path, List<Integer> contentIds) {
@@ -34,7 +36,7 @@ record PublicationOracle(
       return;
     }
     List<Write> versions = listWrites(write -> contentIds.contains(write.contentId));
-    List<Write> saves = versions.stream().filter(this::isQueued).toList();
+    List<Write> saves = versions.stream().filter(write -> isQueued(write) && !write.isChoice).toList();
     saves.forEach(this::markPublished);
     if (versions.stream()
         .anyMatch(write -> write.isRepeatable || followsForgottenRename(write, path))) {
@@ -46,7 +48,6 @@ record PublicationOracle(
     }
     if (RenameRules.requiresMove(history, save)
         && !removedDirectories.contains(path)
-        && !RenameRules.isRenameAgainstDelete(save)
         && history.renames.listConnectedPaths(path).stream().noneMatch(mayBeIgnored)) {
       throw new Violation(
           Invariant.RENAME, "%s publishes the renamed %s as a new file".formatted(machine, save));
@@ -54,11 +55,11 @@ record PublicationOracle(
   }
 
   /**
-   * Checks a user's move to {@code path}, as opposed to a follow-up.
+   * Checks the KEEP of a file that has moved to {@code path}, alone or with a directory.
    *
-   * @param previousSequence when this machine last sealed a move of that file to {@code path}, or 0
+   * @param previousSequence when this machine last sealed a move of that version to {@code path}, or 0
    */
-  void checkMove(String path, int depth, long previousSequence) {
+  void checkMove(String path, long previousSequence) {
     boolean isRepeated = previousSequence > 0;
     List<Write> targets =
         listWrites(write ->
@@ -68,7 +69,7 @@ record PublicationOracle(
                     || history.renames.canAppearAt(
                         write, WorkingCopyReader.removeCopyMarkers(path))));
 
-    if ((isRepeated || (depth == 0 && !isAbsentFileInRenamedDirectory(path)))
+    if ((isRepeated || !isWithinRenamedDirectory(path))
         && WorkingCopyReader.isRecorded(path)
         && targets.stream()
             .noneMatch(write ->
@@ -83,8 +84,7 @@ record PublicationOracle(
    * other files that were shown at its path, but only once it is published itself.
    */
   void checkDelete(String path, boolean isDirectory) {
-    Set<String> paths = new HashSet<>(history.renames.listConnectedPaths(path));
-    paths.addAll(history.renames.listConnectedPaths(WorkingCopyReader.removeCopyMarkers(path)));
+    Set<String> paths = listConnectedPaths(path);
     if (!WorkingCopyReader.isRecorded(path)
         || (isDirectory && !Collections.disjoint(paths, removedDirectories))) {
       return;
@@ -105,39 +105,61 @@ record PublicationOracle(
     }
   }
 
-  /** Checks a record that publishes a deleted version again. */
-  void checkRepublication(String path, List<Integer> contentIds) {
-    // A recovered move protects what its target showed, which may be a concurrent edit.
-    List<Write> followingEdits =
-        listWrites(write ->
-            contentIds.contains(write.contentId)
-                && !write.path.equals(path)
-                && followsForgottenRename(write, path));
-    followingEdits.forEach(edit -> edit.isRepeatable = true);
-    if (WorkingCopyReader.isRecorded(path)
-        && followingEdits.isEmpty()
-        && listWrites(write ->
-                contentIds.contains(write.contentId)
-                    && (RenameRules.isRenameAgainstDelete(write)
-                        || RenameRules.precedesMovedEdit(write, sequence)
-                        || RenameRules.mayReturnAsCopy(history, write, path)))
-            .isEmpty()) {
-      throw createViolation("the deleted content " + contentIds, path);
-    }
+  /** Checks a KEEP without a move. Its user must have removed another version of a conflict. */
+  void checkChoice(String path) {
+    Set<String> paths = listConnectedPaths(path);
+    List<Write> causes =
+        listWrites(write -> paths.contains(write.path) && write.replacesFile && isQueued(write));
+    requireCause(!causes.isEmpty(), "a choice", path);
+    causes.stream().filter(write -> write.isResolution).forEach(this::markPublished);
   }
 
-  /**
-   * A directory also moves its unselected files and those with a queued delete, and at depth 0 if
-   * it has no version of its own.
-   */
-  private boolean isAbsentFileInRenamedDirectory(String path) {
-    if (history.renames.isInDirectoryRenamedBy(machine, path) && mayBeUnselected.test(path)) {
-      return true;
+  /** Checks an ATTRIBUTE. A save of unchanged bytes changes the modification time too. */
+  void checkAttribute(String path) {
+    Set<String> paths = listConnectedPaths(path);
+    requireCause(
+        queuedActions.hasAction(EntryActions.Kind.TOUCH_FILE, paths::contains)
+            || hasQueuedWrite(write -> !write.isDelete() && paths.contains(write.path)),
+        "an attribute",
+        path);
+  }
+
+  /** Checks a directory's SAVE or KEEP. An action below an implied directory saves that first. */
+  void checkDirectory(String path, boolean isMove) {
+    Set<String> paths = listConnectedPaths(path);
+    Predicate<String> isBelow =
+        other -> paths.stream().anyMatch(root -> PathKeys.isWithin(other, root));
+    requireCause(
+        isWithinRenamedDirectory(path)
+            || (!isMove
+                && (queuedActions.hasAction(EntryActions.Kind.USE_DIRECTORY, isBelow)
+                    || hasQueuedWrite(write -> isBelow.test(write.path)))),
+        isMove ? "a directory's move" : "a directory",
+        path);
+  }
+
+  /** A directory also moves the entries that are not on this disk. */
+  private boolean isWithinRenamedDirectory(String path) {
+    Set<String> paths = listConnectedPaths(path);
+    return queuedActions.hasAction(
+        EntryActions.Kind.RENAME_DIRECTORY,
+        target -> paths.stream().anyMatch(other -> PathKeys.isWithin(other, target)));
+  }
+
+  private Set<String> listConnectedPaths(String path) {
+    Set<String> paths = new HashSet<>(history.renames.listConnectedPaths(path));
+    paths.addAll(history.renames.listConnectedPaths(WorkingCopyReader.removeCopyMarkers(path)));
+    return paths;
+  }
+
+  private boolean hasQueuedWrite(Predicate<Write> isCause) {
+    return history.getWrites().stream().anyMatch(write -> isQueued(write) && isCause.test(write));
+  }
+
+  private void requireCause(boolean hasCause, String change, String path) {
+    if (!hasCause && WorkingCopyReader.isRecorded(path)) {
+      throw createViolation(change, path);
     }
-    Set<String> paths = history.renames.listConnectedPaths(path);
-    return history.renames.isInRenamedDirectory(path)
-        && history.getWrites().stream()
-            .anyMatch(write -> write.isDelete() && isQueued(write) && paths.contains(write.path));
   }
 
   /**

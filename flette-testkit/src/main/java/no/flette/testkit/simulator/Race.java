@@ -35,13 +35,13 @@ record Race(String setupSteps, String steps, List<String> acceptedTrees) {
           // A new file at a vacated path is another file.
           createRace("0 rm D/a.dwg; 0 write D/a.dwg x", "D/a.dwg=x D/b.dwg=b"),
           createRace("0 mv D/a.dwg c.dwg; 0 write D/a.dwg x", "D/a.dwg=x D/b.dwg=b c.dwg=a"),
-          // New files follow a directory, unless its name is in use again.
+          // New files follow a directory, even if its name is in use again.
           createRace("0 mv D F; 1 write D/n.dwg n", "F/a.dwg=a F/b.dwg=b F/n.dwg=n"),
           createRace(
               "0 mv D F; 0 mv F G; 1 write D/S/n.dwg n; 2 rm D/b.dwg", "G/S/n.dwg=n G/a.dwg=a"),
           createRace(
               "0 mv D F; 0 write D/m.dwg m; 1 write D/n.dwg n",
-              "D/m.dwg=m D/n.dwg=n F/a.dwg=a F/b.dwg=b"),
+              "D/m.dwg=m F/a.dwg=a F/b.dwg=b F/n.dwg=n"),
           // Several renames leave each file once.
           createRace(
               "0 mv D F; 1 mv D G; 2 write D/a.dwg x",
@@ -59,7 +59,7 @@ record Race(String setupSteps, String steps, List<String> acceptedTrees) {
               "D/b.dwg=b e.dwg=x"),
           createRace("0 mv D F; 1 mv D/a.dwg D/c.dwg", "F/b.dwg=b F/c.dwg=a"),
           createRace("0 mv D F; 1 mv D/a.dwg D/c.dwg; 2 write D/a.dwg x", "F/b.dwg=b F/c.dwg=x"),
-          createRace("0 mv D E/D; 1 mv E D/E", "D/E/e.dwg=e E/D/a.dwg=a E/D/b.dwg=b")
+          createRace("0 mv D E/D; 1 mv E D/E", "D/E/e.dwg=e D/a.dwg=a D/b.dwg=b", "E/D/a.dwg=a E/D/b.dwg=b E/e.dwg=e")
               .withSetup("0 write E/e.dwg e"),
           // Conflicts arise at, and move to, the new path.
           createRace("0 mv D/a.dwg c.dwg; 1 write c.dwg x", "D/b.dwg=b c.dwg=a|x"),

@@ -43,6 +43,7 @@ final class RecordedEditor {
       if (!isDirectory(ancestor)) {
         deleteEntry(ancestor);
         workstation.disk.createDirectory(ancestor);
+        recordAction(EntryActions.Kind.USE_DIRECTORY, ancestor);
       }
     }
     return true;
@@ -81,6 +82,7 @@ final class RecordedEditor {
   void touchFile(String path) throws IOException {
     context.world.traceMessage(workstation.name + " touches " + path);
     workstation.recordLostEvents();
+    recordAction(EntryActions.Kind.TOUCH_FILE, path);
     try (FileHandle handle = workstation.disk.openFile(path, OpenMode.READ_WRITE)) {
       FileStat stat = handle.getStat();
       handle.setAttributes(
@@ -112,6 +114,7 @@ final class RecordedEditor {
       context.world.traceMessage(workstation.name + " deletes " + path);
       workstation.removedDirectories.addAll(listDirectories(path));
       workstation.disk.deleteRecursively(path);
+      recordAction(EntryActions.Kind.USE_DIRECTORY, PathKeys.getParent(path));
       for (ShownVersion version : deleted) {
         recordDelete(version);
       }
@@ -188,6 +191,9 @@ final class RecordedEditor {
     workstation.removedDirectories.addAll(listDirectories(source));
     workstation.disk.createDirectories(PathKeys.getParent(target));
     workstation.disk.renamePath(source, target);
+    recordAction(EntryActions.Kind.RENAME_DIRECTORY, target);
+    recordAction(EntryActions.Kind.USE_DIRECTORY, PathKeys.getParent(source));
+    recordAction(EntryActions.Kind.USE_DIRECTORY, PathKeys.getParent(target));
     // A device that crashed inside an install leaves a visible but volatile entry. The move of that
     // entry is recorded as durable, so the user must make it so.
     workstation.disk.syncPaths(listDirectories(target));
@@ -220,8 +226,8 @@ final class RecordedEditor {
 
   /**
    * While a version moves from a conflict copy to the main name both show it, and removing the copy
-   * may then mean no more than removing a duplicate. Otherwise it acts as a resolve, which writes
-   * the main file's content again.
+   * may then mean no more than removing a duplicate. Otherwise it is a choice, which keeps the
+   * main file's version against a concurrent delete.
    */
   Write recordDelete(ShownVersion seen) throws IOException {
     Write write =
@@ -233,7 +239,9 @@ final class RecordedEditor {
       ShownVersion main = findMainFile(seen.key().path());
       write.isOptional |= isRacing || (main != null && main.key().equals(seen.key()));
       if (main != null) {
-        recordWrite(main.key(), List.of(main.key())).isOptional = true;
+        Write choice = recordWrite(main.key(), List.of(main.key()));
+        choice.isChoice = true;
+        choice.isOptional = true;
       }
     }
     return write;
@@ -292,6 +300,10 @@ final class RecordedEditor {
     }
     context.world.traceMessage(write + " replaces " + seen);
     return write;
+  }
+
+  private void recordAction(EntryActions.Kind kind, String path) {
+    workstation.entryActions.addAction(kind, path, context.history.advanceSequence());
   }
 
   private List<String> listDirectories(String root) {

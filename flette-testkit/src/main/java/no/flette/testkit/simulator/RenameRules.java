@@ -43,8 +43,8 @@ final class RenameRules {
             other -> other.possibleChildren.contains(target) || interferes(other, target, rename));
   }
 
-  /** Returns whether {@code write} is a new name that a device may publish again after a delete. */
-  static boolean isRenameAgainstDelete(Write write) {
+  /** Returns whether {@code write} is a new name that may keep its file against a delete. */
+  private static boolean isRenameAgainstDelete(Write write) {
     return write.rename != null
         && RenameGraph.listAliases(write).stream()
             .flatMap(alias ->
@@ -58,37 +58,9 @@ final class RenameRules {
   }
 
   /**
-   * The move of a file with an unpublished edit protects the version that the edit replaces, until
-   * the edit is acknowledged.
-   *
-   * @param sealSequence when the record that publishes {@code version} again was sealed
+   * Returns whether {@code version} may stay at {@code path}: it was a conflict copy beside a file
+   * that one user renamed to there, and others have only deleted that file.
    */
-  static boolean precedesMovedEdit(Write version, long sealSequence) {
-    Set<Write> descendants =
-        RenameGraph.computeClosure(version, write -> write.possibleChildren.stream());
-    return descendants.stream()
-        .filter(edit -> !edit.equals(version) && edit.acknowledgedSequence > sealSequence)
-        .anyMatch(edit ->
-            edit.renameTargets.stream()
-                .filter(target -> target.machine.equals(edit.machine))
-                .filter(target -> target.sequence < edit.publishedSequence)
-                .anyMatch(target ->
-                    descendants.stream()
-                        .anyMatch(delete ->
-                            (delete.isDelete() || delete.isOverwritingRename())
-                                && !delete.machine.equals(target.machine))));
-  }
-
-  /**
-   * Returns whether {@code version} may be published again at {@code path}: it was a conflict copy
-   * beside a file that one user renamed to there, while another deleted the file.
-   */
-  static boolean mayReturnAsCopy(History history, Write version, String path) {
-    return version.possibleChildren.stream()
-        .anyMatch(child -> losesToOwnerRename(history, version, child, path));
-  }
-
-  /** Like {@link #mayReturnAsCopy}, if nothing else has replaced {@code version}. */
   static boolean survivesAsCopy(History history, Write version, String path) {
     return !version.possibleChildren.isEmpty()
         && version.possibleChildren.stream()

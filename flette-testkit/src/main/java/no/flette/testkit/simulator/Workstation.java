@@ -42,6 +42,8 @@ final class Workstation {
   /** The directories that a user has deleted or renamed on this disk. */
   final Set<String> removedDirectories = new HashSet<>();
 
+  final EntryActions entryActions = new EntryActions();
+
   /** When the device lost write access; 0 once it has synced after learning of the next grant. */
   long restrictedSequence;
 
@@ -123,10 +125,10 @@ final class Workstation {
     return isSelected(path, selection);
   }
 
-  /** Returns whether the present or a recent selection omits {@code path} under any name. */
-  boolean mayBeUnselected(String path) {
-    return !isSelected(path)
-        || !formerSelections.stream().allMatch(former -> isSelected(path, former));
+  /** A restored or cloned device can have any earlier action queued, until a wait completes. */
+  EntryActions selectQueuedActions() {
+    return entryActions.selectActionsAfter(
+        acknowledgedSequence > indexResetSequence ? acknowledgedSequence : 0);
   }
 
   private boolean isSelected(String path, SelectedPaths paths) {

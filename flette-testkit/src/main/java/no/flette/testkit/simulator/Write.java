@@ -73,6 +73,9 @@ final class Write {
 
   boolean isResolution;
 
+  /** Whether it stands for the main file that stays when its user removes a conflict copy. */
+  boolean isChoice;
+
   /** Whether its user saw a file at its path. */
   boolean replacesFile;
 

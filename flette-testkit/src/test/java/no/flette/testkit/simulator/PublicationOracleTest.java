@@ -13,6 +13,7 @@ import org.junit.jupiter.api.Test;
 class PublicationOracleTest {
   private static final VersionKey KEY = new VersionKey("a.dwg", 1);
 
+  private final EntryActions actions = new EntryActions();
   private final AtomicLong nanos = new AtomicLong();
   private final History history = new History(() -> nanos.addAndGet(1_000_000_000));
 
@@ -44,13 +45,10 @@ class PublicationOracleTest {
     Write target = renameFile();
     history.addWrite("x", new VersionKey("a.dwg", 2), List.of(KEY));
     assertUnexplained(() -> createOracle("y").checkEdit("b.dwg", List.of(2)));
-    assertUnexplained(() -> createOracle("y").checkRepublication("b.dwg", List.of(2)));
     history.forgetBase(target);
     createOracle("y").checkEdit("b.dwg", List.of(2));
     assertUnexplained(() -> createOracle("y").checkEdit("a.dwg", List.of(2)));
     assertUnexplained(() -> createOracle("z").checkEdit("b.dwg", List.of(2)));
-    assertUnexplained(() -> createOracle("z").checkRepublication("b.dwg", List.of(2)));
-    createOracle("y").checkRepublication("b.dwg", List.of(2));
   }
 
   @Test
@@ -90,11 +88,11 @@ class PublicationOracleTest {
   @Test
   void renameExplainsOneMove() {
     history.addWrite("x", KEY, List.of());
-    assertUnexplained(() -> createOracle("y").checkMove("b.dwg", 0, 0));
+    assertUnexplained(() -> createOracle("y").checkMove("b.dwg", 0));
     renameFile();
     long sequence = history.advanceSequence();
-    createOracle("y").checkMove("b.dwg", 0, 0);
-    assertUnexplained(() -> createOracle("y").checkMove("b.dwg", 0, sequence));
+    createOracle("y").checkMove("b.dwg", 0);
+    assertUnexplained(() -> createOracle("y").checkMove("b.dwg", sequence));
   }
 
   @Test
@@ -103,56 +101,54 @@ class PublicationOracleTest {
     long earlierMoveSequence = history.advanceSequence();
     renameFile();
     long sequence = history.advanceSequence();
-    createOracle("y").checkMove("b.dwg", 0, 0);
-    createOracle("y").checkMove("b.dwg", 0, earlierMoveSequence);
-    assertUnexplained(() -> createOracle("y").checkMove("b.dwg", 0, sequence));
+    createOracle("y").checkMove("b.dwg", 0);
+    createOracle("y").checkMove("b.dwg", earlierMoveSequence);
+    assertUnexplained(() -> createOracle("y").checkMove("b.dwg", sequence));
   }
 
   @Test
-  void unselectedFileMovesOnlyWithADirectoryThatItsUserRenamed() {
-    history.renames.addRename("draft", "final", true).machine = "y";
-    createOracle("y").checkMove("final/unselected.dwg", 0, 0);
-    assertUnexplained(() -> createOracle("y").checkMove("final/a.dwg", 0, 0));
-    assertUnexplained(() -> createOracle("z").checkMove("final/unselected.dwg", 0, 0));
+  void entriesMoveOnlyWithADirectoryThatTheUserRenamed() {
+    assertUnexplained(() -> createOracle("y").checkDirectory("final", true));
+    actions.addAction(EntryActions.Kind.RENAME_DIRECTORY, "final", 1);
+    createOracle("y").checkDirectory("final", true);
+    createOracle("y").checkMove("final/unselected.dwg", 0);
+    assertUnexplained(() -> createOracle("y").checkMove("other/a.dwg", 0));
   }
 
   @Test
-  void onlyARenameAgainstADeleteIsRepublished() {
+  void directoryNeedsAnActionInOrBelowIt() {
+    history.addWrite("x", new VersionKey("d/e/a.dwg", 1), List.of());
+    createOracle("x").checkDirectory("d", false);
+    assertUnexplained(() -> createOracle("x").checkDirectory("d", true));
+    assertUnexplained(() -> createOracle("y").checkDirectory("d", false));
+    actions.addAction(EntryActions.Kind.USE_DIRECTORY, "d", 1);
+    createOracle("y").checkDirectory("d", false);
+    assertUnexplained(() -> createOracle("y").checkDirectory("d/e", false));
+  }
+
+  @Test
+  void attributeNeedsATouchOfItsFile() {
+    actions.addAction(EntryActions.Kind.TOUCH_FILE, "a.dwg", 1);
+    createOracle("y").checkAttribute("a.dwg");
+    assertUnexplained(() -> createOracle("y").checkAttribute("b.dwg"));
+  }
+
+  @Test
+  void choiceExplainsAKeepAndNoSave() {
+    history.addWrite("x", KEY, List.of());
+    assertUnexplained(() -> createOracle("y").checkChoice("a.dwg"));
+    history.addWrite("y", KEY, List.of(KEY)).isChoice = true;
+    createOracle("y").checkChoice("a.dwg");
+    assertUnexplained(() -> createOracle("y").checkEdit("a.dwg", List.of(1)));
+  }
+
+  @Test
+  void renameAgainstADeleteExplainsNoSave() {
     history.addWrite("x", KEY, List.of());
     renameFile();
-    assertUnexplained(() -> createOracle("z").checkRepublication("b.dwg", List.of(1)));
     history.addWrite("x", new VersionKey("a.dwg", Write.NO_CONTENT), List.of(KEY));
-    createOracle("z").checkRepublication("b.dwg", List.of(1));
     assertUnexplained(() -> createOracle("z").checkEdit("b.dwg", List.of(1)));
-  }
-
-  @Test
-  void baseOfARenamedEditIsRepublishedOnlyUntilTheEditIsAcknowledged() {
-    history.addWrite("x", KEY, List.of());
-    Write edit = history.addWrite("y", new VersionKey("a.dwg", 2), List.of(KEY));
-    renameFile(edit.getKey());
-    history.addWrite("x", new VersionKey("a.dwg", Write.NO_CONTENT), List.of(KEY));
-    createOracle("z").checkRepublication("b.dwg", List.of(1));
-    history.acknowledgeOperations("y", _ -> true);
-    assertUnexplained(() -> createOracle("z").checkRepublication("b.dwg", List.of(1)));
-  }
-
-  @Test
-  void movedCopyIsRepublishedOnlyAtItsOwnersTargetAndAfterTheDeleteOfAMainFile() {
-    history.addWrite("y", KEY, List.of());
-    Write copy = history.addWrite("x", new VersionKey("a.dwg", 2), List.of());
-    Write target = renameFile();
-    Write delete =
-        history.addWrite("x", new VersionKey("a.dwg", Write.NO_CONTENT), List.of(copy.getKey()));
-    assertUnexplained(() -> createOracle("z").checkRepublication("b.dwg", List.of(2)));
-    copy.ownerTargets.add(target);
-    createOracle("z").checkRepublication("b.dwg", List.of(2));
-    assertUnexplained(() -> createOracle("z").checkRepublication("a.dwg", List.of(2)));
-    delete.isCopyDelete = true;
-    assertUnexplained(() -> createOracle("z").checkRepublication("b.dwg", List.of(2)));
-    Write main = history.addWrite("x", new VersionKey("a.dwg", 3), List.of());
-    history.addWrite("x", new VersionKey("a.dwg", Write.NO_CONTENT), List.of(main.getKey()));
-    createOracle("z").checkRepublication("b.dwg", List.of(2));
+    assertViolation(Invariant.RENAME, () -> createOracle("y").checkEdit("b.dwg", List.of(1)));
   }
 
   @Test
@@ -197,9 +193,9 @@ class PublicationOracleTest {
         machine,
         history.advanceSequence(),
         Set.of("removed"),
+        actions,
         List.of(),
-        _ -> false,
-        path -> path.endsWith("unselected.dwg"));
+        _ -> false);
   }
 
   private static void assertUnexplained(Runnable check) {
