@@ -50,12 +50,21 @@ public final class Capture {
   /**
    * Captures a new file, link or directory. It replaces nothing.
    *
-   * @param sourceNode as in {@link Change.Save}
+   * @param source the view of the file that it was made from, such as by a rename that is no move;
+   *     otherwise empty
    */
-  public void createNode(String path, Item item, @Nullable FileId sourceNode) {
-    saveDerivedAncestors(path);
+  public void createNode(String path, Item item, PathView source) {
+    buffer.saveDerivedAncestors(path);
     Chain chain = buffer.createNodeChain(path, item.permissions());
-    Change save = new Change.Save(item, wallMillis, 0, DotSet.EMPTY, sourceNode, null);
+    if (item instanceof Item.File && !source.isEmpty() && !source.getPermissions().isOwnerOnly()) {
+      Link link = source.nodes().getFirst().link();
+      List<FileId> sources =
+          Stream.concat(Stream.of(link.node()), link.sources().stream())
+              .limit(Link.MAX_SOURCE_COUNT)
+              .toList();
+      chain = chain.withLink(chain.link().withSources(sources));
+    }
+    Change save = new Change.Save(item, wallMillis);
     buffer.addOperation(path, chain, save, DotSet.EMPTY, DotSet.EMPTY, null);
   }
 
@@ -73,16 +82,16 @@ public final class Capture {
             .min(Comparator.comparing(file -> !file.getId().equals(edited)))
             .orElse(null);
     if (node == null) {
-      createNode(path, item, null);
+      createNode(path, item, PathView.EMPTY);
       return;
     }
-    saveDerivedAncestors(path);
+    buffer.saveDerivedAncestors(path);
     Permissions permissions = getSavedPermissions(files, node, item, replaced);
     DotSet remaining = Version.collectDots(node.versions()).computeDifference(replaced);
     buffer.addOperation(
         path,
         setPermissions(buffer.getChain(path, node), permissions),
-        createSave(files, item.withPermissions(permissions), replaced),
+        createSave(files, node.getId(), item.withPermissions(permissions), replaced),
         node.getBase()
             .computeDifference(remaining)
             .computeDifference(node.selectDots(record -> record.belongsTo(remaining))),
@@ -101,7 +110,7 @@ public final class Capture {
       if (hasHiddenKeep || shown.isEmpty() || !shown.intersect(replaced).isEmpty()) {
         keepRemainingVersions(path, files, other, chain, replaced, null);
       } else if (!permissions.equals(getPermissions(files))) {
-        addChmod(path, other, chain);
+        buffer.addChmod(path, other, chain);
       }
     }
   }
@@ -110,7 +119,7 @@ public final class Capture {
   public void removeVersions(String path, DotSet removed) {
     List<NodeView> files = buffer.getView(path).listFiles();
     for (NodeView node : files) {
-      saveDerivedAncestors(path);
+      buffer.saveDerivedAncestors(path);
       Chain chain = setPermissions(buffer.getChain(path, node), getPermissions(files));
       keepRemainingVersions(path, files, node, chain, removed, null);
     }
@@ -123,18 +132,19 @@ public final class Capture {
 
   /** Captures the delete of a directory. Those of its descendants must precede it. */
   public void removeDirectory(String path) {
+    buffer.saveCycleMembers(path);
     PathView view = buffer.getView(path).selectDirectories();
     collectAppliedKeeps(view);
     for (NodeView node : view.nodes()) {
-      saveDerivedAncestors(path);
+      buffer.saveDerivedAncestors(path);
       addRemove(path, node, buffer.getChain(path, node), false);
     }
   }
 
   /** Captures the rename of a file with all its versions. It overwrites a file at the target. */
   public void moveFile(String sourcePath, String targetPath) {
-    saveDerivedAncestors(sourcePath);
-    saveDerivedAncestors(targetPath);
+    buffer.saveDerivedAncestors(sourcePath);
+    buffer.saveDerivedAncestors(targetPath);
     removeFile(targetPath);
     List<NodeView> files = buffer.getView(sourcePath).listFiles();
     for (NodeView node : files) {
@@ -150,8 +160,9 @@ public final class Capture {
    * it, and then {@link #finishDirectoryMove}. Each call may use another instance.
    */
   public DirectoryMove beginDirectoryMove(String sourcePath, String targetPath) {
-    saveDerivedAncestors(sourcePath);
-    saveDerivedAncestors(targetPath);
+    buffer.saveDerivedAncestors(sourcePath);
+    buffer.saveDerivedAncestors(targetPath);
+    buffer.saveCycleMembers(sourcePath);
     List<NodeView> nodes = buffer.getView(sourcePath).listDirectories();
     List<Chain> chains = new ArrayList<>();
     List<RecordId> guard = new ArrayList<>();
@@ -173,6 +184,7 @@ public final class Capture {
    *     move}. {@code path} is below it.
    */
   public void keepDescendant(DirectoryMove move, String root, String path) {
+    buffer.saveCycleMembers(path);
     PathView view = buffer.getView(path);
     DotSet guardDots = RecordId.collectDots(move.guard());
     String sourcePath = PathKeys.replacePrefix(path, root, move.sourcePath());
@@ -181,11 +193,11 @@ public final class Capture {
       if (chain == null) {
         continue;
       }
-      List<NodeView> peers = node.isDirectory() ? view.listDirectories() : view.listFiles();
+
       DotSet base =
           node.selectDots(record -> !guardDots.isEmpty() && record.guard().equals(guardDots));
       for (Version version : node.versions()) {
-        Change keep = createKeep(peers, node, version, move.guard());
+        Change keep = createKeep(view.listFiles(), node, version, move.guard());
         buffer.addOperation(path, chain, keep, base, DotSet.EMPTY, sourcePath);
       }
     }
@@ -202,11 +214,11 @@ public final class Capture {
       buffer.moveView(root, targetPath, node);
       DotSet base =
           node.selectDots(_ -> true).computeDifference(RecordId.collectDots(move.guard()));
-      if (node.versions().isEmpty()) {
+      if (base.containsAll(Version.collectDots(node.versions()))) {
         buffer.saveDirectory(targetPath, chain, base, move.sourcePath());
       } else {
-        Change keep =
-            new Change.Keep(node.versions().getFirst(), List.of(), List.of(), DotSet.EMPTY);
+        DotSet retained = node.selectDots(_ -> true).computeDifference(base);
+        Change keep = new Change.Keep(node.versions().getFirst(), List.of(), List.of(), retained);
         buffer.addOperation(targetPath, chain, keep, base, DotSet.EMPTY, move.sourcePath());
       }
     }
@@ -216,8 +228,8 @@ public final class Capture {
   public void changePermissions(String path, boolean isDirectory, Permissions permissions) {
     PathView view = buffer.getView(path);
     for (NodeView node : isDirectory ? view.listDirectories() : view.listFiles()) {
-      saveDerivedAncestors(path);
-      addChmod(path, node, setPermissions(buffer.getChain(path, node), permissions));
+      buffer.saveDerivedAncestors(path);
+      buffer.addChmod(path, node, setPermissions(buffer.getChain(path, node), permissions));
     }
   }
 
@@ -239,27 +251,6 @@ public final class Capture {
     addCollect(node.records().getFirst().chain(), node.getDots());
   }
 
-  /** Fixes implied and displaced ancestors where they are shown, or the action could move them. */
-  private void saveDerivedAncestors(String path) {
-    String parent = PathKeys.getParent(path);
-    if (parent.isEmpty()) {
-      return;
-    }
-    saveDerivedAncestors(parent);
-    List<NodeView> nodes = buffer.getView(parent).listDirectories();
-    boolean isExplicit = nodes.stream().anyMatch(node -> !node.isDerived());
-    for (NodeView node : nodes) {
-      // The children of a directory that was moved in log format 2 name it by another, fixed link.
-      boolean isAlias =
-          isExplicit
-              && node.getId().isLegacyDirectory()
-              && node.link().equals(Link.ofNewNode(node.getId(), node.link().name()));
-      if (node.isDerived() && !isAlias) {
-        buffer.saveDirectory(parent, buffer.getChain(parent, node), DotSet.EMPTY, null);
-      }
-    }
-  }
-
   /** A delete of {@code directory} that has seen its rename must not enable that rename's KEEPs. */
   private void collectAppliedKeeps(PathView directory) {
     Function<FileId, @Nullable Link> findLink =
@@ -273,10 +264,7 @@ public final class Capture {
         };
     Map<Dot, LiveRecord> keeps = new TreeMap<>();
     for (NodeView node : directory.nodes()) {
-      Stream.concat(
-              node.records().stream().map(BaseRecord::dot),
-              node.versions().stream().map(Version::dot))
-          .distinct()
+      node.getBase().listDots().stream()
           .flatMap(dot -> tree.listDisabledKeeps(new RecordId(node.getId(), dot)).stream())
           .forEach(keep -> keeps.put(keep.dot(), keep));
     }
@@ -324,11 +312,6 @@ public final class Capture {
         path, chain, new Change.Remove(isResolution), node.getBase(), versionDots, null);
   }
 
-  private void addChmod(String path, NodeView node, Chain chain) {
-    DotSet base = node.selectDots(record -> record.isAttribute() && record.versionDot() == null);
-    buffer.addOperation(path, chain, Change.Attribute.CHMOD, base, DotSet.EMPTY, null);
-  }
-
   private void addCollect(Chain chain, DotSet dots) {
     buffer.appendOperation(chain, new Change.Collect(), dots, DotSet.EMPTY, null);
   }
@@ -352,29 +335,44 @@ public final class Capture {
     return parentChain == null ? null : new Chain(parentChain, node.link());
   }
 
-  private Change createSave(List<NodeView> files, Item item, DotSet replaced) {
+  private Change createSave(List<NodeView> files, FileId node, Item item, DotSet replaced) {
     List<Version> versions = new PathView(files).listVersions();
     List<Version> keptOnly =
         files.stream()
             .flatMap(file -> file.versions().stream().filter(version -> !file.hasSaveOf(version)))
+            .toList();
+    List<Version> predecessors =
+        versions.stream().filter(version -> replaced.containsDot(version.dot())).toList();
+    List<FileId> absorbed =
+        Stream.concat(
+                predecessors.stream().map(Version::node),
+                predecessors.stream().flatMap(version -> version.absorbed().stream()))
+            .filter(id -> !id.equals(node))
+            .distinct()
+            .limit(Version.MAX_ABSORBED_COUNT)
             .toList();
     return new Change.Save(
         item,
         Causality.raiseRank(wallMillis, versions),
         1 + versions.stream().mapToLong(Version::editCount).max().orElse(0),
         Version.collectDots(keptOnly).computeDifference(replaced),
-        null,
+        absorbed,
         null);
   }
 
   private static Change createKeep(
       List<NodeView> nodes, NodeView node, Version version, List<RecordId> guard) {
+    if (node.isDirectory()) {
+      return new Change.Keep(version, List.of(), guard, DotSet.EMPTY);
+    }
+    DotSet keptDot = DotSet.of(version.dot());
+    DotSet others = new PathView(nodes).getVersionDots().computeDifference(keptDot);
     // A version that only a KEEP shows is already in conflict with the SAVEs of the other nodes.
     List<FileId> peers =
         node.hasSaveOf(version)
             ? nodes.stream().map(NodeView::getId).filter(id -> !id.equals(node.getId())).toList()
             : List.of();
-    return new Change.Keep(version, peers, guard, node.getRivals(version));
+    return new Change.Keep(version, peers, guard, others.computeUnion(node.getRivals(keptDot)));
   }
 
   /** Only the flags that the user changed count, because a conflict copy may show a later chmod. */

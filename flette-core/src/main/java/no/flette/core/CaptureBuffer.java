@@ -9,7 +9,9 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.BiConsumer;
 import java.util.function.LongSupplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The operations that {@link Capture} has created, and the working tree after them. */
@@ -121,11 +123,57 @@ final class CaptureBuffer {
       @Nullable String sourcePath) {
     NodeOperation operation = appendOperation(chain, change, base, predecessors, sourcePath);
     PathView view = getView(path);
+    NodeView node = view.findNode(chain.getNode());
     setView(
         path,
         change.canBeLive()
-            ? view.withNode(applyOperation(view.findNode(chain.getNode()), operation))
+            ? view.withNode(applyOperation(node, operation))
             : view.withoutNode(chain.getNode()));
+    boolean isOwnerOnly = change.canBeLive() && isOwnerOnly(chain.link());
+    if (node != null && !node.isDirectory() && isOwnerOnly != isOwnerOnly(node.link())) {
+      detachDependents(node.getId(), isOwnerOnly);
+    }
+  }
+
+  void addChmod(String path, NodeView node, Chain chain) {
+    DotSet base = node.selectDots(record -> record.isAttribute() && record.versionDot() == null);
+    addOperation(path, chain, Change.Attribute.CHMOD, base, DotSet.EMPTY, null);
+  }
+
+  /** Fixes implied and displaced ancestors where they are shown, or the action could move them. */
+  void saveDerivedAncestors(String path) {
+    String parent = PathKeys.getParent(path);
+    if (parent.isEmpty()) {
+      return;
+    }
+    saveDerivedAncestors(parent);
+    saveCycleMembers(parent);
+    List<NodeView> nodes = getView(parent).listDirectories();
+    boolean isExplicit = nodes.stream().anyMatch(node -> !node.isDerived());
+    for (NodeView node : nodes) {
+      // The children of a directory that was moved in log format 2 name it by another, fixed link.
+      boolean isAlias =
+          isExplicit
+              && node.getId().isLegacyDirectory()
+              && node.link().equals(Link.ofNewNode(node.getId(), node.link().name()));
+      if (!isAlias) {
+        saveIfDerived(parent, node);
+      }
+    }
+  }
+
+  /** If the directory {@code path} is displaced, its records may supply the links of its cycle. */
+  void saveCycleMembers(String path) {
+    for (NodeView node : getView(path).listDirectories()) {
+      if (node.isDerived()) {
+        NodeState state = tree.getState(node.getId());
+        state.records().stream()
+            .filter(state::isEnabled)
+            .flatMap(
+                record -> Stream.iterate(record.chain().parent(), Objects::nonNull, Chain::parent))
+            .forEach(ancestor -> visitViews(ancestor.getNode(), this::saveIfDerived));
+      }
+    }
   }
 
   void moveView(String sourcePath, String targetPath, NodeView node) {
@@ -137,6 +185,41 @@ final class CaptureBuffer {
   DotSet getReplacedDots() {
     return DotSet.ofIntervals(
         operations.stream().flatMap(added -> added.base().listIntervals().stream()).toList());
+  }
+
+  private void saveIfDerived(String path, NodeView node) {
+    if (node.isDerived()) {
+      saveDirectory(path, getChain(path, node), DotSet.EMPTY, null);
+    }
+  }
+
+  /**
+   * A change of the owner-only flag of {@code source} must not reach the files that its user saw.
+   */
+  private void detachDependents(FileId source, boolean isOwnerOnly) {
+    for (FileId dependent : tree.listDependents(source)) {
+      visitViews(
+          dependent,
+          (path, node) -> {
+            if (node.link().sources().contains(source) && isOwnerOnly(node.link()) != isOwnerOnly) {
+              Chain chain = getChain(path, node);
+              addChmod(path, node, chain.withLink(chain.link().withSources(List.of())));
+            }
+          });
+    }
+  }
+
+  private void visitViews(FileId id, BiConsumer<String, NodeView> visitor) {
+    for (String path : tree.listPaths(id)) {
+      NodeView node = getView(path).findNode(id);
+      if (node != null) {
+        visitor.accept(path, node);
+      }
+    }
+  }
+
+  private static boolean isOwnerOnly(Link link) {
+    return link.modes().getPermissions().isOwnerOnly();
   }
 
   private void setView(String path, PathView view) {

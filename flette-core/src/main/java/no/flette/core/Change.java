@@ -12,7 +12,7 @@ public sealed interface Change {
    * @param rank as in {@link Version}
    * @param editCount as in {@link Version}
    * @param spared the versions that its author left beside it, and that only a KEEP showed
-   * @param sourceNode for a new node, the node whose content it took over in a rename
+   * @param absorbed as in {@link Version}
    * @param lineage set only in a record of log format 1 or 2
    */
   record Save(
@@ -20,26 +20,25 @@ public sealed interface Change {
       long rank,
       long editCount,
       DotSet spared,
-      @Nullable FileId sourceNode,
+      List<FileId> absorbed,
       @Nullable Lineage lineage)
       implements Change {
     /** Creates the first version of a node. */
     public Save(Item item, long rank) {
-      this(item, rank, 0, DotSet.EMPTY, null, null);
+      this(item, rank, 0, DotSet.EMPTY, List.of(), null);
     }
 
     public Save withItem(Item newItem) {
-      return new Save(newItem, rank, editCount, spared, sourceNode, lineage);
+      return new Save(newItem, rank, editCount, spared, absorbed, lineage);
     }
 
     public Save withRank(long newRank) {
-      return new Save(item, newRank, editCount, spared, sourceNode, lineage);
+      return new Save(item, newRank, editCount, spared, absorbed, lineage);
     }
 
     @Override
     public Save mapDots(UnaryOperator<Dot> mapping) {
-      return new Save(
-          item, rank, editCount, spared.mapProvisionalDots(mapping), sourceNode, lineage);
+      return new Save(item, rank, editCount, spared.mapProvisionalDots(mapping), absorbed, lineage);
     }
   }
 
@@ -51,7 +50,7 @@ public sealed interface Change {
    * @param guard if not empty, the KEEP is disabled until one of these records is dead. A delete of
    *     the renamed ancestor replaces them.
    * @param rivals the versions that are, or were at an earlier KEEP, in conflict with {@code
-   *     version}
+   *     version}. For a renamed directory, its records in the guard, which a delete of it replaces.
    */
   record Keep(Version version, List<FileId> peers, List<RecordId> guard, DotSet rivals)
       implements Change {

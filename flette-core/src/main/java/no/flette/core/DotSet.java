@@ -122,15 +122,19 @@ public final class DotSet {
     return wrapNode(findLeaf(replicaId).restrictTo(replicaId));
   }
 
+  /** Returns each dot, so the set must be small. */
+  public List<Dot> listDots() {
+    List<Dot> dots = new ArrayList<>();
+    for (Interval interval : listIntervals()) {
+      LongStream.rangeClosed(interval.first(), interval.last())
+          .forEach(counter -> dots.add(new Dot(interval.replicaId(), counter)));
+    }
+    return dots;
+  }
+
   /** Returns this set with {@code mapping} applied to each provisional dot. */
   public DotSet mapProvisionalDots(UnaryOperator<Dot> mapping) {
-    List<Dot> provisional = new ArrayList<>();
-    for (Interval interval : listIntervals()) {
-      if (new Dot(interval.replicaId(), interval.first()).isProvisional()) {
-        LongStream.rangeClosed(interval.first(), interval.last())
-            .forEach(counter -> provisional.add(new Dot(interval.replicaId(), counter)));
-      }
-    }
+    List<Dot> provisional = restrictTo(0).listDots().stream().filter(Dot::isProvisional).toList();
     return provisional.isEmpty()
         ? this
         : computeDifference(ofDots(provisional))

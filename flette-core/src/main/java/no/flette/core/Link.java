@@ -8,8 +8,13 @@ import java.util.List;
  *
  * @param moveCount 0 for a new node. A rename adds 2, and a move that no user made adds 1.
  * @param moveId orders concurrent renames with equal {@code moveCount}; 0 for a new node
+ * @param sources the files that this one was made from, newest first. Until its own owner-only flag
+ *     changes, it inherits a concurrent restriction of theirs.
  */
-public record Link(FileId node, String name, long moveCount, long moveId, ModeCounts modes) {
+public record Link(
+    FileId node, String name, long moveCount, long moveId, ModeCounts modes, List<FileId> sources) {
+  public static final int MAX_SOURCE_COUNT = 4;
+
   /** The highest link of a node decides its name and its parent. */
   public static final Comparator<Link> MOVE_ORDER =
       Comparator.comparingLong(Link::moveCount).thenComparingLong(Link::moveId);
@@ -20,6 +25,10 @@ public record Link(FileId node, String name, long moveCount, long moveId, ModeCo
           .thenComparing(Link::name)
           .thenComparing(Link::node)
           .thenComparing(Link::modes, ModeCounts.ORDER);
+
+  public Link(FileId node, String name, long moveCount, long moveId, ModeCounts modes) {
+    this(node, name, moveCount, moveId, modes, List.of());
+  }
 
   /** Returns the link of a node that was never renamed and has the default permissions. */
   public static Link ofNewNode(FileId node, String name) {
@@ -36,19 +45,28 @@ public record Link(FileId node, String name, long moveCount, long moveId, ModeCo
   }
 
   public Link withModes(ModeCounts newModes) {
-    return newModes.equals(modes) ? this : new Link(node, name, moveCount, moveId, newModes);
+    return newModes.equals(modes)
+        ? this
+        : new Link(node, name, moveCount, moveId, newModes, sources);
+  }
+
+  public Link withSources(List<FileId> newSources) {
+    return newSources.equals(sources)
+        ? this
+        : new Link(node, name, moveCount, moveId, modes, newSources);
   }
 
   Link applyPermissions(Permissions permissions) {
-    return withModes(modes.applyPermissions(permissions));
+    Link link = withModes(modes.applyPermissions(permissions));
+    return link.modes.ownerOnlyCount() == 0 ? link : link.withSources(List.of());
   }
 
   Link applyRename(String newName, long newMoveId) {
-    return new Link(node, newName, moveCount + 2, newMoveId, modes);
+    return new Link(node, newName, moveCount + 2, newMoveId, modes, sources);
   }
 
   /** Returns the link below another parent. It loses to any concurrent rename. */
   Link applyDisplacement() {
-    return new Link(node, name, moveCount + 1, moveId, modes);
+    return new Link(node, name, moveCount + 1, moveId, modes, sources);
   }
 }

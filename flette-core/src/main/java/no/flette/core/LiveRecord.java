@@ -66,6 +66,7 @@ public record LiveRecord(
         save.item(),
         holders,
         getNode(),
-        save.editCount());
+        save.editCount(),
+        save.absorbed());
   }
 }

@@ -76,14 +76,10 @@ public record NodePosition(Chain chain, ModeCounts modes, int distance, List<Cha
   private static NodePosition selectPosition(
       NodeState node, Collection<Chain> candidates, Collection<Chain> allChains, int distance) {
     Chain winner = Collections.max(candidates, Chain.ORDER);
-    ModeCounts modes = winner.link().modes();
+    ModeCounts modes =
+        node.getOwnModes().mergeCounts(new ModeCounts(0, node.hasOwnerOnlySource() ? 1 : 0, 0));
     for (Chain chain : candidates) {
       modes = modes.mergeCounts(chain.link().modes());
-    }
-    for (LiveRecord record : node.records()) {
-      if (record.change() instanceof Change.Attribute) {
-        modes = modes.mergeCounts(record.chain().link().modes());
-      }
     }
     List<Chain> parentChains = new ArrayList<>(1);
     for (Chain chain : allChains) {
@@ -94,6 +90,10 @@ public record NodePosition(Chain chain, ModeCounts modes, int distance, List<Cha
       }
     }
     parentChains.sort(Chain.ORDER);
-    return new NodePosition(winner, modes, distance, List.copyOf(parentChains));
+    return new NodePosition(
+        winner.withLink(winner.link().withSources(node.listSources())),
+        modes,
+        distance,
+        List.copyOf(parentChains));
   }
 }

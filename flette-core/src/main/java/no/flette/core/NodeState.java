@@ -11,14 +11,21 @@ import java.util.function.Predicate;
  *
  * @param records in dot order; empty for a directory that only its descendants name
  * @param deadDots those versions and guards of its KEEPs that are known to be replaced
+ * @param hasOwnerOnlySource whether a node of {@link #listSources} {@link #isOwnerOnly}
  */
-public record NodeState(FileId id, List<LiveRecord> records, DotSet deadDots) {
+public record NodeState(
+    FileId id, List<LiveRecord> records, DotSet deadDots, boolean hasOwnerOnlySource) {
+  public NodeState(FileId id, List<LiveRecord> records, DotSet deadDots) {
+    this(id, records, deadDots, false);
+  }
+
   public static NodeState ofEmpty(FileId id) {
     return new NodeState(id, List.of(), DotSet.EMPTY);
   }
 
   /**
-   * Groups the {@code live} records of one home path by node.
+   * Groups the {@code live} records of one home path by node. {@link #resolveSources} completes the
+   * results.
    *
    * @param isDead evaluates {@link PathState#isDead} at the home path of its argument
    */
@@ -69,6 +76,45 @@ public record NodeState(FileId id, List<LiveRecord> records, DotSet deadDots) {
    */
   public boolean hasDeparted(DotSet departed) {
     return !departed.isEmpty() && !isDirectory() && departed.containsAll(getDots());
+  }
+
+  /** Returns the {@linkplain Link#sources sources} whose restriction this node still inherits. */
+  public List<FileId> listSources() {
+    List<FileId> sources = List.of();
+    for (LiveRecord record : records) {
+      Link link = record.chain().link();
+      if (suppliesModes(record)) {
+        if (link.sources().isEmpty() || link.modes().ownerOnlyCount() != 0) {
+          return List.of();
+        }
+        sources = link.sources();
+      }
+    }
+    return sources;
+  }
+
+  /** {@code isOwnerOnly} evaluates {@link #isOwnerOnly} for a source, also for a hidden one. */
+  public NodeState resolveSources(Predicate<FileId> isOwnerOnly) {
+    return new NodeState(id, records, deadDots, listSources().stream().anyMatch(isOwnerOnly));
+  }
+
+  /** Returns whether the node's own records restrict it, whatever its sources and peers are. */
+  public boolean isOwnerOnly() {
+    return getOwnModes().getPermissions().isOwnerOnly();
+  }
+
+  ModeCounts getOwnModes() {
+    ModeCounts modes = ModeCounts.ZERO;
+    for (LiveRecord record : records) {
+      if (suppliesModes(record)) {
+        modes = modes.mergeCounts(record.chain().link().modes());
+      }
+    }
+    return modes;
+  }
+
+  private boolean suppliesModes(LiveRecord record) {
+    return isEnabled(record) || record.change() instanceof Change.Attribute;
   }
 
   private static DotSet findDeadDots(List<LiveRecord> records, Predicate<RecordId> isDead) {

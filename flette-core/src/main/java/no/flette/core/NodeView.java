@@ -46,7 +46,10 @@ public record NodeView(
 
   /** Returns the dots that a delete of this node replaces. */
   public DotSet getBase() {
-    return selectDots(_ -> true).computeUnion(Version.collectDots(versions));
+    DotSet base = selectDots(_ -> true).computeUnion(Version.collectDots(versions));
+    return isDirectory
+        ? records.stream().map(BaseRecord::rivals).reduce(base, DotSet::computeUnion)
+        : base;
   }
 
   public NodeView withContents(List<Version> newVersions, List<BaseRecord> newRecords) {
@@ -62,15 +65,12 @@ public record NodeView(
     return records.stream().anyMatch(record -> record.dot().equals(version.dot()));
   }
 
-  /**
-   * Returns the versions that are, or were at an earlier KEEP of it, in conflict with {@code kept}.
-   */
-  DotSet getRivals(Version kept) {
-    DotSet keptDot = DotSet.of(kept.dot());
+  /** Returns the rivals that the applied KEEPs of {@code versionDots} list. */
+  DotSet getRivals(DotSet versionDots) {
     return records.stream()
-        .filter(record -> record.belongsTo(keptDot))
+        .filter(record -> record.belongsTo(versionDots))
         .map(BaseRecord::rivals)
-        .reduce(Version.collectDots(versions).computeDifference(keptDot), DotSet::computeUnion);
+        .reduce(DotSet.EMPTY, DotSet::computeUnion);
   }
 
   /** Of several elements with one dot, the result has the first. */

@@ -1,12 +1,9 @@
 package no.flette.core;
 
 import java.util.ArrayList;
-import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
-import java.util.TreeMap;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -14,6 +11,9 @@ import org.jspecify.annotations.Nullable;
 public final class PathProjector {
   private static final Comparator<LiveRecord> TIME_ORDER =
       Comparator.comparingLong(LiveRecord::timeMillis).thenComparing(LiveRecord::dot);
+
+  /** An enabled KEEP that no SAVE supersedes. */
+  private record KeptVersion(LiveRecord record, Change.Keep keep, boolean isDead) {}
 
   private PathProjector() {}
 
@@ -39,9 +39,10 @@ public final class PathProjector {
     for (List<PlacedNode> peers : List.of(directories, files)) {
       Permissions permissions =
           Link.combinePermissions(peers.stream().map(PlacedNode::link).toList());
+      List<KeptVersion> keeps = listKeptVersions(peers);
       for (PlacedNode node : peers) {
         NodeState state = node.state();
-        List<Version> versions = listShownVersions(state, peers);
+        List<Version> versions = listShownVersions(state, keeps);
         versions.replaceAll(
             version -> applyModifiedTime(state, version).withPermissions(permissions));
         views.add(
@@ -61,58 +62,69 @@ public final class PathProjector {
    * A version can occur repeatedly. Its first occurrence is that of its SAVE or else of its newest
    * KEEP, and {@link NodeView} retains that one.
    */
-  private static List<Version> listShownVersions(NodeState node, List<PlacedNode> peers) {
+  private static List<Version> listShownVersions(NodeState node, List<KeptVersion> keeps) {
     List<Version> versions = new ArrayList<>(1);
-    Map<LiveRecord, Change.Keep> keeps = new TreeMap<>(TIME_ORDER.reversed());
     for (LiveRecord record : node.records()) {
       if (record.change() instanceof Change.Save) {
         versions.add(Objects.requireNonNull(record.findVersion()));
-      } else if (record.change() instanceof Change.Keep keep
-          && node.isEnabled(record)
-          && !isSuperseded(node, keep, peers)) {
-        keeps.put(record, keep);
       }
     }
-    keeps.forEach((record, keep) -> {
-      if (!isOutdated(node, keep.version(), keeps.values())) {
-        versions.add(Objects.requireNonNull(record.findVersion()));
+    for (KeptVersion kept : keeps) {
+      if (kept.record.getNode().equals(node.id()) && !isOutdated(kept, keeps)) {
+        versions.add(Objects.requireNonNull(kept.record.findVersion()));
       }
-    });
+    }
     return versions;
   }
 
-  /**
-   * Returns whether a live SAVE supplies the content in place of {@code keep}. The version must be
-   * known to be dead: otherwise its SAVE may only be missing, and nobody has removed it.
-   */
-  private static boolean isSuperseded(NodeState node, Change.Keep keep, List<PlacedNode> peers) {
-    Dot dot = keep.version().dot();
-    return node.deadDots().containsDot(dot)
-        && peers.stream()
-            .map(PlacedNode::state)
-            .filter(peer -> peer.id().equals(node.id()) || keep.peers().contains(peer.id()))
-            .flatMap(peer -> peer.records().stream())
-            .anyMatch(record ->
-                record.change() instanceof Change.Save save && !save.spared().containsDot(dot));
+  /** Returns the newest KEEP first. */
+  private static List<KeptVersion> listKeptVersions(List<PlacedNode> peers) {
+    List<KeptVersion> keeps = new ArrayList<>();
+    for (PlacedNode peer : peers) {
+      NodeState node = peer.state();
+      for (LiveRecord record : node.records()) {
+        if (record.change() instanceof Change.Keep keep && node.isEnabled(record)) {
+          // The SAVE of a version that is not known to be dead may only be missing.
+          boolean isDead = node.deadDots().containsDot(keep.version().dot());
+          if (!isDead || !hasSupersedingSave(node.id(), keep, peers)) {
+            keeps.add(new KeptVersion(record, keep, isDead));
+          }
+        }
+      }
+    }
+    keeps.sort(Comparator.comparing(KeptVersion::record, TIME_ORDER.reversed()));
+    return keeps;
   }
 
-  /**
-   * Returns whether {@code version} is dead, and may be a predecessor of another dead, kept one.
-   */
-  private static boolean isOutdated(
-      NodeState node, Version version, Collection<Change.Keep> keeps) {
-    return node.deadDots().containsDot(version.dot())
+  /** Returns whether a live SAVE supplies the content in place of {@code keep} of {@code node}. */
+  private static boolean hasSupersedingSave(FileId node, Change.Keep keep, List<PlacedNode> peers) {
+    return peers.stream()
+        .flatMap(peer -> peer.state().records().stream())
+        .anyMatch(record ->
+            record.change() instanceof Change.Save save
+                && (record.getNode().equals(node)
+                    || keep.peers().contains(record.getNode())
+                    || save.absorbed().contains(node))
+                && !save.spared().containsDot(keep.version().dot()));
+  }
+
+  /** Returns whether {@code kept} is dead, and may be a predecessor of another dead version. */
+  private static boolean isOutdated(KeptVersion kept, List<KeptVersion> keeps) {
+    Version version = kept.keep.version();
+    return kept.isDead
         && keeps.stream()
-            .map(Change.Keep::version)
+            .filter(KeptVersion::isDead)
+            .map(other -> other.keep.version())
             .anyMatch(other ->
-                node.deadDots().containsDot(other.dot())
+                (other.node().equals(version.node()) || other.absorbed().contains(version.node()))
                     && version.editCount() < other.editCount()
                     && !hasRival(keeps, version, other)
                     && !hasRival(keeps, other, version));
   }
 
-  private static boolean hasRival(Collection<Change.Keep> keeps, Version version, Version rival) {
+  private static boolean hasRival(List<KeptVersion> keeps, Version version, Version rival) {
     return keeps.stream()
+        .map(KeptVersion::keep)
         .anyMatch(keep ->
             keep.version().dot().equals(version.dot()) && keep.rivals().containsDot(rival.dot()));
   }

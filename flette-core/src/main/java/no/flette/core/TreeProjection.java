@@ -23,7 +23,9 @@ public final class TreeProjection {
 
   public TreeProjection(Collection<NodeState> nodes) {
     List<NodePosition> enabled = new ArrayList<>();
-    for (NodeState node : nodes) {
+    nodes.forEach(node -> states.put(node.id(), node));
+    for (NodeState unresolved : nodes) {
+      NodeState node = unresolved.resolveSources(source -> getState(source).isOwnerOnly());
       states.put(node.id(), node);
       NodePosition position = NodePosition.ofRecords(node);
       if (position != null) {

@@ -11,6 +11,7 @@ import java.util.List;
  * @param rank orders concurrent versions for the choice of file name; never decides survival
  * @param holders a hint: the servers that stored the content when it was committed
  * @param editCount exceeds that of every version that its author had at the path
+ * @param absorbed the other nodes whose versions it or its predecessors replaced, newest first
  */
 public record Version(
     Dot dot,
@@ -20,7 +21,22 @@ public record Version(
     Item item,
     ServerSet holders,
     FileId node,
-    long editCount) {
+    long editCount,
+    List<FileId> absorbed) {
+  public static final int MAX_ABSORBED_COUNT = 8;
+
+  /** Creates a version that has replaced no version of another node. */
+  public Version(
+      Dot dot,
+      String author,
+      long timeMillis,
+      long rank,
+      Item item,
+      ServerSet holders,
+      FileId node,
+      long editCount) {
+    this(dot, author, timeMillis, rank, item, holders, node, editCount, List.of());
+  }
 
   public static DotSet collectDots(List<Version> versions) {
     return versions.size() == 1
@@ -46,14 +62,14 @@ public record Version(
   }
 
   public Version withItem(Item newItem) {
-    return new Version(dot, author, timeMillis, rank, newItem, holders, node, editCount);
+    return new Version(dot, author, timeMillis, rank, newItem, holders, node, editCount, absorbed);
   }
 
   public Version withDot(Dot newDot) {
-    return new Version(newDot, author, timeMillis, rank, item, holders, node, editCount);
+    return new Version(newDot, author, timeMillis, rank, item, holders, node, editCount, absorbed);
   }
 
   public Version withHolders(ServerSet newHolders) {
-    return new Version(dot, author, timeMillis, rank, item, newHolders, node, editCount);
+    return new Version(dot, author, timeMillis, rank, item, newHolders, node, editCount, absorbed);
   }
 }

@@ -3,7 +3,7 @@ package no.flette.core;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** What {@link Capture} reads: the local rows, and three lookups in the merged state and queue. */
+/** What {@link Capture} reads: the local rows, and lookups in the merged state and queue. */
 public interface WorkingTree {
   /** Returns the merged views of the main row of {@code path} and of its conflict copies. */
   PathView getView(String path);
@@ -22,4 +22,13 @@ public interface WorkingTree {
 
   /** Returns the live, disabled KEEPs whose guard has {@code guard}. */
   List<LiveRecord> listDisabledKeeps(RecordId guard);
+
+  /** Returns the state of {@code node}, which is empty if it has no live record. */
+  NodeState getState(FileId node);
+
+  /** Returns the paths whose {@linkplain #getView views} have {@code node}. */
+  List<String> listPaths(FileId node);
+
+  /** Returns the nodes whose {@linkplain NodeState#listSources sources} include {@code source}. */
+  List<FileId> listDependents(FileId source);
 }

@@ -10,8 +10,9 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 
 /**
- * A user's action: {@code save PATH CONTENT [REPLACED...]}, {@code rm PATH [CONTENT...]}, {@code mv
- * PATH TARGET}, {@code mkdir PATH} or {@code chmod PATH}. A directory's path ends with a slash.
+ * A user's action: {@code save PATH CONTENT [REPLACED...]}, {@code save PATH CONTENT @SOURCE},
+ * {@code rm PATH [CONTENT...]}, {@code mv PATH TARGET}, {@code mkdir PATH} or {@code chmod PATH}. A
+ * directory's path ends with a slash.
  */
 record TreeCommand(Verb verb, String path, List<String> arguments) {
   enum Verb {
@@ -45,6 +46,11 @@ record TreeCommand(Verb verb, String path, List<String> arguments) {
             : filePath;
     Set<String> contents = entries.getOrDefault(path, ShownTree.Entry.EMPTY).contents();
     String oneContent = contents.isEmpty() ? "" : Fixtures.selectRandom(random, contents);
+    List<String> files = entries.keySet().stream().filter(other -> !other.endsWith("/")).toList();
+    if (!entries.containsKey(path) && draw < 0.06 && !files.isEmpty()) {
+      return parseCommand(
+          "save " + path + " " + content + " @" + Fixtures.selectRandom(random, files));
+    }
     if (!entries.containsKey(path) || (!contents.isEmpty() && draw < 0.45)) {
       String replaced = random.nextDouble() < 0.15 ? String.join(" ", contents) : oneContent;
       return parseCommand(String.join(" ", "save", path, content, replaced));

@@ -98,11 +98,15 @@ final class TreeDevice implements WorkingTree {
                 .filter(version -> command.removesContent(Fixtures.getText(version.item())))
                 .toList());
     switch (command.verb()) {
-      case MKDIR -> capture.createNode(path, new Item.Directory(), null);
+      case MKDIR -> capture.createNode(path, new Item.Directory(), PathView.EMPTY);
       case SAVE -> {
         Item item = Fixtures.createFile(command.arguments().getFirst());
         Permissions permissions = Permissions.of(false, isOwnerOnly, false);
-        capture.saveFile(path, item.withPermissions(permissions), replaced, null);
+        if (command.arguments().getLast().startsWith("@")) {
+          capture.createNode(path, item, getView(command.arguments().getLast().substring(1)));
+        } else {
+          capture.saveFile(path, item.withPermissions(permissions), replaced, null);
+        }
       }
       case CHMOD ->
           capture.changePermissions(
@@ -127,7 +131,12 @@ final class TreeDevice implements WorkingTree {
   /** Removes the records of the nodes without a path. The product waits for the retention first. */
   void collectHiddenNodes() {
     Capture capture = createCapture();
-    listNodes(index.listLiveRecords()).stream()
+    List<NodeState> nodes = listNodes(index.listLiveRecords());
+    nodes.stream()
+        .filter(node ->
+            nodes.stream()
+                .filter(NodeState::hasEnabledRecord)
+                .noneMatch(shown -> shown.listSources().contains(node.id())))
         .filter(node -> index.getProjection().findChain(node.id()) == null)
         .forEach(capture::collectNode);
     enqueueOperations(capture);
@@ -177,6 +186,27 @@ final class TreeDevice implements WorkingTree {
     return applied.values().stream()
         .filter(record -> record.getGuard().contains(guard))
         .filter(record -> record.getGuard().stream().noneMatch(this::isRemoved))
+        .toList();
+  }
+
+  @Override
+  public NodeState getState(FileId id) {
+    return listNodes(applied.values()).stream()
+        .filter(node -> node.id().equals(id))
+        .findAny()
+        .orElse(NodeState.ofEmpty(id));
+  }
+
+  @Override
+  public List<String> listPaths(FileId node) {
+    return rows.keySet().stream().filter(path -> getView(path).findNode(node) != null).toList();
+  }
+
+  @Override
+  public List<FileId> listDependents(FileId source) {
+    return listNodes(applied.values()).stream()
+        .filter(node -> node.listSources().contains(source))
+        .map(NodeState::id)
         .toList();
   }
 

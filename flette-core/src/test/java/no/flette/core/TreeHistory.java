@@ -164,6 +164,8 @@ final class TreeHistory {
         .filter(path -> !ShownTree.toPathKey(path).contains("/"))
         .forEach(path -> runCommands(device, "rm " + path));
     device.publishQueue(ALL, 1);
+    device.collectHiddenNodes();
+    device.publishQueue(ALL, 1);
     assertThat(device.getIndex().getCanonicalStates()).as("state of an empty tree").isEmpty();
   }
 

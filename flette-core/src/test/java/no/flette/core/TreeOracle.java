@@ -131,7 +131,12 @@ final class TreeOracle {
       }
     }
     Map<FileId, String> paths = findPaths(tree);
-    actions.forEach(action -> checkKeptNodes(action, paths.keySet()));
+    Set<FileId> replacedNodes = new HashSet<>();
+    tree.listVersionDots().stream()
+        .filter(saves::containsKey)
+        .flatMap(dot -> saves.get(dot).ancestors().stream())
+        .forEach(ancestor -> replacedNodes.add(saves.get(ancestor).node()));
+    actions.forEach(action -> checkKeptNodes(action, paths.keySet(), replacedNodes));
     paths.keySet().removeAll(removedNodes);
     paths.forEach((node, path) -> {
       List<String> targets = moveTargets.getOrDefault(node, List.of());
@@ -193,8 +198,11 @@ final class TreeOracle {
         && (action.roots.isEmpty() || !Collections.disjoint(action.roots, removedNodes));
   }
 
-  /** A renamed or chosen node must survive, unless a later action on it has seen {@code action}. */
-  private void checkKeptNodes(Action action, Set<FileId> visibleNodes) {
+  /**
+   * A renamed or chosen node must survive or have a shown successor, unless a later action on it
+   * has seen {@code action}.
+   */
+  private void checkKeptNodes(Action action, Set<FileId> visibleNodes, Set<FileId> replacedNodes) {
     boolean isRootRemoved =
         action.kept.entrySet().stream()
             .filter(entry -> action.roots.contains(entry.getValue().id()))
@@ -207,6 +215,7 @@ final class TreeOracle {
       Set<Dot> dots = action.publishedDots.get(node.id());
       requireProperty(
           dots == null
+              || replacedNodes.contains(node.id())
               || !Collections.disjoint(node.peers(), visibleNodes)
               || actions.stream()
                   .anyMatch(later ->
