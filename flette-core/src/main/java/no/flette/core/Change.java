@@ -86,8 +86,13 @@ public sealed interface Change {
    * A delete. Never live.
    *
    * @param isResolution whether its author left a version of another node at the path
+   * @param rank orders it in the history, after the versions that it follows; 0 before the seal
    */
-  record Remove(boolean isResolution) implements Change {}
+  record Remove(boolean isResolution, long rank) implements Change {
+    public Remove(boolean isResolution) {
+      this(isResolution, 0);
+    }
+  }
 
   /** Removes records that show nothing. Never live. */
   record Collect() implements Change {}

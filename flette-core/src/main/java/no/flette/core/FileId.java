@@ -19,6 +19,11 @@ public record FileId(String homePath, Dot nonce) implements Comparable<FileId> {
     return new FileId(path, NO_NONCE);
   }
 
+  /** Returns whether a record of log format 1 or 2 created the node under this ID. */
+  public boolean hasCreationDot() {
+    return nonce.counter() != 0;
+  }
+
   public boolean isLegacyDirectory() {
     return nonce.equals(NO_NONCE);
   }

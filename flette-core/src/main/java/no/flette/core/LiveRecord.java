@@ -32,6 +32,10 @@ public record LiveRecord(
     return change instanceof Change.Keep keep ? keep.guard() : List.of();
   }
 
+  public LiveRecord withChain(Chain newChain) {
+    return new LiveRecord(dot, author, timeMillis, holders, newChain, change);
+  }
+
   /** See {@link Change#mapDots}. */
   public LiveRecord mapDots(UnaryOperator<Dot> mapping) {
     return new LiveRecord(

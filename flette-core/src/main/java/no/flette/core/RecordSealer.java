@@ -34,12 +34,12 @@ public final class RecordSealer {
           case Change.Attribute _, Change.Collect _, Change.Location _ -> false;
         };
     if (change instanceof Change.Save save) {
-      List<Version> known =
-          Stream.concat(home.live().stream(), colocated.stream())
-              .filter(record -> !record.dot().isProvisional())
-              .flatMap(record -> Stream.ofNullable(record.findVersion()))
-              .toList();
-      change = save.withRank(Causality.raiseRank(Math.max(save.rank(), wallMillis), known));
+      change = save.withRank(raiseRank(Math.max(save.rank(), wallMillis), home, colocated));
+    } else if (change instanceof Change.Remove remove) {
+      change = new Change.Remove(remove.isResolution(), raiseRank(wallMillis, home, colocated));
+    } else if (change instanceof Change.Keep keep) {
+      // The log does not store them, and the writer's state must equal that of each reader.
+      change = keep.withVersion(keep.version().withHolders(ServerSet.EMPTY));
     }
     return new LogRecord(
         operation.chain(),
@@ -51,6 +51,15 @@ public final class RecordSealer {
         collectMergedDots(colocated).computeDifference(base),
         operation.predecessors(),
         operation.sourcePath());
+  }
+
+  private static long raiseRank(long minRank, PathState home, List<LiveRecord> colocated) {
+    return Causality.raiseRank(
+        minRank,
+        Stream.concat(home.live().stream(), colocated.stream())
+            .filter(record -> !record.dot().isProvisional())
+            .flatMap(record -> Stream.ofNullable(record.findVersion()))
+            .toList());
   }
 
   private static DotSet collectMergedDots(List<LiveRecord> records) {

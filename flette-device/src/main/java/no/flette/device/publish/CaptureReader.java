@@ -23,7 +23,7 @@ import no.flette.device.transfer.FileChangedException;
 import no.flette.grid.coding.ContentHasher;
 import no.flette.grid.content.FolderContent;
 import no.flette.grid.content.GridFolderContent;
-import no.flette.grid.format.VersionCodec;
+import no.flette.grid.format.ItemCodec;
 import no.flette.platform.Errors;
 import no.flette.platform.fs.FileHandle;
 import no.flette.platform.fs.FileStat;
@@ -182,12 +182,12 @@ public final class CaptureReader {
   private DiskState readSymlink(String path, FileStat stat, boolean isRacy) throws IOException {
     String target = fileSystem.readSymlink(path);
     byte[] bytes = target.getBytes(StandardCharsets.UTF_8);
-    if (bytes.length > VersionCodec.MAX_SYMLINK_TARGET_BYTES) {
+    if (bytes.length > ItemCodec.MAX_SYMLINK_TARGET_BYTES) {
       return new DiskState.Unreadable(
           "the link target has "
               + bytes.length
               + " bytes; the limit is "
-              + VersionCodec.MAX_SYMLINK_TARGET_BYTES,
+              + ItemCodec.MAX_SYMLINK_TARGET_BYTES,
           false);
     }
     return new DiskState.Present(stat, Snapshot.hashSymlink(target), isRacy, bytes);

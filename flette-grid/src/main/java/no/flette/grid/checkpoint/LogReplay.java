@@ -235,7 +235,7 @@ final class LogReplay implements EntryStream {
     knowledge = merge.getKnowledge();
     List<LogRecord> records = committed.segment().records();
     for (int index = 0; index < records.size(); index++) {
-      String path = records.get(index).path();
+      String path = records.get(index).getHomePath();
       if (!isBeforeStart(path) && isBeforeEnd(path)) {
         PathState state =
             changedStates.getState(path, initialStates.getState(path, PathState.EMPTY));
@@ -257,7 +257,7 @@ final class LogReplay implements EntryStream {
   private void recordSpan(Segment segment) {
     if (spans.size() < MAX_SPAN_COUNT && dotsWithoutSpan.containsDot(segment.firstDot())) {
       dotsWithoutSpan = dotsWithoutSpan.computeDifference(segment.getDots());
-      List<String> paths = segment.records().stream().map(LogRecord::path).toList();
+      List<String> paths = segment.records().stream().map(LogRecord::getHomePath).toList();
       spans.add(
           new Span(
               segment.getDots().getInterval(0),

@@ -7,8 +7,8 @@ import java.util.concurrent.CompletableFuture;
 import no.flette.core.CheckpointEntry;
 import no.flette.core.Dot;
 import no.flette.core.DotSet;
+import no.flette.core.LiveRecord;
 import no.flette.core.PathState;
-import no.flette.core.Version;
 import no.flette.grid.format.ParsedCheckpoint;
 import no.flette.grid.transfer.ShareTransfer;
 import no.flette.platform.AsyncLoop;
@@ -44,7 +44,7 @@ public final class StateVerifier {
    * Checks the current state of {@code source}, and reports a mismatch to it as damage. Returns its
    * live versions whose segments the servers have lost.
    */
-  public CompletableFuture<List<Version>> verifyIndex(CheckpointSource source) {
+  public CompletableFuture<List<LiveRecord>> verifyIndex(CheckpointSource source) {
     CheckpointSource.View view;
     try {
       view = source.openView();
@@ -68,12 +68,12 @@ public final class StateVerifier {
     return verifyState(checkpoint.vector(), openEntries(checkpoint)).thenAccept(_ -> {});
   }
 
-  private CompletableFuture<List<Version>> verifyState(DotSet vector, EntryStream actual) {
+  private CompletableFuture<List<LiveRecord>> verifyState(DotSet vector, EntryStream actual) {
     return checkpoints
         .listTrusted()
         .thenCompose(trusted -> {
           Comparison comparison = new Comparison(vector, trusted, actual);
-          return comparison.startComparison().thenApply(_ -> comparison.lostVersions);
+          return comparison.startComparison().thenApply(_ -> comparison.lostRecords);
         });
   }
 
@@ -97,8 +97,8 @@ public final class StateVerifier {
   }
 
   private static String describeMismatch(String path, PathState expected, PathState actual) {
-    List<Dot> expectedDots = expected.live().stream().map(Version::dot).toList();
-    List<Dot> actualDots = actual.live().stream().map(Version::dot).toList();
+    List<Dot> expectedDots = expected.live().stream().map(LiveRecord::dot).toList();
+    List<Dot> actualDots = actual.live().stream().map(LiveRecord::dot).toList();
     return expectedDots.equals(actualDots)
         ? "'%s' has wrong version metadata or pending dots".formatted(path)
         : "'%s' has the live versions %s; expected %s".formatted(path, actualDots, expectedDots);
@@ -109,7 +109,7 @@ public final class StateVerifier {
     private final DotSet vector;
     private final List<ParsedCheckpoint> predecessors;
     private final EntryStream actual;
-    private final List<Version> lostVersions = new ArrayList<>();
+    private final List<LiveRecord> lostRecords = new ArrayList<>();
     private LostSegments lost = LostSegments.NONE;
     private boolean hasReadRows;
 
@@ -159,8 +159,8 @@ public final class StateVerifier {
       try {
         for (EntryJoin.Row row : rows) {
           row.right().live().stream()
-              .filter(version -> lost.dots().containsDot(version.dot()))
-              .forEach(lostVersions::add);
+              .filter(record -> lost.dots().containsDot(record.dot()))
+              .forEach(lostRecords::add);
           if (!row.left().equals(row.right())
               && !lost.mayChangePath(row.path(), transfer.getKeys())) {
             throw new StateMismatchException(describeMismatch(row.path(), row.left(), row.right()));

@@ -13,6 +13,7 @@ import java.util.stream.Stream;
 import no.flette.core.Dot;
 import no.flette.core.DotSet;
 import no.flette.core.Item;
+import no.flette.core.LiveRecord;
 import no.flette.core.PackRange;
 import no.flette.core.Version;
 import no.flette.grid.FolderId;
@@ -37,10 +38,10 @@ public record UnreadableVersions(ServerPool pool, FolderId folderId) {
 
   private record Reference(Dot dot, PackRange range) {}
 
-  /** Returns the dots of those {@code versions} that have a range with fewer than 3 shares. */
-  public CompletableFuture<DotSet> findDots(List<Version> versions) {
+  /** Returns the dots of those {@code records} that have a range with fewer than 3 shares. */
+  public CompletableFuture<DotSet> findDots(List<LiveRecord> records) {
     Iterator<List<Reference>> batches =
-        versions.stream()
+        records.stream()
             .flatMap(UnreadableVersions::streamReferences)
             .gather(Gatherers.windowFixed(BATCH_RANGE_COUNT))
             .iterator();
@@ -99,9 +100,10 @@ public record UnreadableVersions(ServerPool pool, FolderId folderId) {
     }
   }
 
-  private static Stream<Reference> streamReferences(Version version) {
-    return version.item() instanceof Item.File file
-        ? file.content().listRanges().stream().map(range -> new Reference(version.dot(), range))
+  private static Stream<Reference> streamReferences(LiveRecord record) {
+    Version version = record.findVersion();
+    return version != null && version.item() instanceof Item.File file
+        ? file.content().listRanges().stream().map(range -> new Reference(record.dot(), range))
         : Stream.empty();
   }
 }

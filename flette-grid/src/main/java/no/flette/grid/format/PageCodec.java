@@ -6,10 +6,11 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import no.flette.core.CheckpointEntry;
+import no.flette.core.Dot;
 import no.flette.core.DotSet;
 import no.flette.core.Item;
+import no.flette.core.LiveRecord;
 import no.flette.core.PackRange;
 import no.flette.core.PathKeys;
 import no.flette.core.PathState;
@@ -18,8 +19,9 @@ import no.flette.core.Version;
 import no.flette.grid.coding.FolderKeys;
 import no.flette.grid.proto.DotSetProto;
 import no.flette.grid.proto.EntryPage;
+import no.flette.grid.proto.LegacyVersionProto;
+import no.flette.grid.proto.LiveRecordProto;
 import no.flette.grid.proto.ReferencePage;
-import no.flette.grid.proto.VersionProto;
 
 /** Encodes the plaintext of a checkpoint's pages. */
 public final class PageCodec {
@@ -40,7 +42,7 @@ public final class PageCodec {
         }
       };
 
-  private static final Envelope ENTRIES = new Envelope("entry page", 2, MAX_ENCODED_BYTES);
+  private static final Envelope ENTRIES = new Envelope("entry page", 3, MAX_ENCODED_BYTES);
   private static final Envelope REFERENCES = new Envelope("reference page", 1, MAX_ENCODED_BYTES);
 
   /** The content of live versions whose commits list {@code holders}. */
@@ -53,17 +55,18 @@ public final class PageCodec {
     long byteCount =
         entry.path().length()
             + 11L * (entry.state().pending().countIntervals() + entry.departed().countIntervals());
-    for (Version version : entry.state().live()) {
+    for (LiveRecord record : entry.state().live()) {
+      Version version = record.findVersion();
       byteCount +=
-          60
-              + version.lineage().getWrittenPath("").length()
-              + switch (version.item()) {
+          80
+              + record.chain().link().name().length()
+              + 60L * record.getGuard().size()
+              + switch (version == null ? null : version.item()) {
                 case Item.File file ->
                     65L * file.content().chunks().size()
                         + 27L * file.content().manifestRanges().size();
                 case Item.Symlink symlink -> symlink.target().length();
-                case Item.Location location -> location.sourcePath().length();
-                case Item.Directory _, Item.ModifiedTime _ -> 0;
+                case null, default -> 0;
               };
     }
     return byteCount;
@@ -76,17 +79,18 @@ public final class PageCodec {
    */
   public static byte[] encodeEntries(List<CheckpointEntry> entries) throws FormatException {
     EntryPage.Builder page = EntryPage.newBuilder();
+    RecordEncoder encoder = new RecordEncoder();
     Map<DotSet, Integer> pendingNumbers = new LinkedHashMap<>();
     for (CheckpointEntry entry : entries) {
       EntryPage.Entry.Builder proto = EntryPage.Entry.newBuilder().setPath(entry.path());
-      entry.state().live().forEach(version -> proto.addLive(VersionCodec.toProto(version)));
+      entry.state().live().forEach(record -> proto.addLive(encoder.encodeLiveRecord(record)));
       proto
           .setPendingNumber(assignNumber(entry.state().pending(), pendingNumbers))
           .setDepartedNumber(assignNumber(entry.departed(), pendingNumbers));
       page.addEntries(proto);
     }
     pendingNumbers.keySet().forEach(pending -> page.addPendingSets(WireTypes.toProto(pending)));
-    EntryPage built = page.build();
+    EntryPage built = page.addAllAncestors(encoder.listAncestors()).build();
     checkRange(
         "entry page size in bytes", built.getSerializedSize(), 0, ENTRIES.getMaxMessageBytes());
     return ENTRIES.wrapMessage(built);
@@ -101,31 +105,32 @@ public final class PageCodec {
     for (DotSetProto pending : page.getPendingSetsList()) {
       pendingSets.add(WireTypes.fromProto(pending));
     }
+    RecordDecoder decoder = new RecordDecoder(page.getAncestorsList());
     List<CheckpointEntry> entries = new ArrayList<>(page.getEntriesCount());
     for (EntryPage.Entry proto : page.getEntriesList()) {
-      String path = proto.getPath();
-      Optional<String> problem = PathKeys.findProblem(path);
-      if (problem.isPresent()) {
-        throw new FormatException("entry " + entries.size() + ": " + problem.get());
-      }
+      String path = WireTypes.checkPath("entry path", proto.getPath());
       if (!entries.isEmpty() && PathKeys.compareInIndexOrder(entries.getLast().path(), path) >= 0) {
         throw new FormatException("entry " + entries.size() + " is not in index order");
       }
       checkRange("pending number", proto.getPendingNumber(), 0, pendingSets.size() - 1);
       PathState state =
-          new PathState(decodeVersions(proto, vector), pendingSets.get(proto.getPendingNumber()));
+          new PathState(
+              decodeRecords(proto, decoder, vector), pendingSets.get(proto.getPendingNumber()));
       checkRange("departed number", proto.getDepartedNumber(), 0, pendingSets.size() - 1);
       entries.add(new CheckpointEntry(path, state, pendingSets.get(proto.getDepartedNumber())));
     }
     return entries;
   }
 
-  /** Groups the content ranges of the live versions of {@code entries} by their holders. */
+  /** Groups the content ranges of the SAVEs and KEEPs of {@code entries} by their holders. */
   public static List<ReferenceGroup> listReferences(List<CheckpointEntry> entries) {
     Map<ServerSet, List<PackRange>> groups = new LinkedHashMap<>();
     for (CheckpointEntry entry : entries) {
-      for (Version version : entry.state().live()) {
-        if (version.item() instanceof Item.File file && !file.content().chunks().isEmpty()) {
+      for (LiveRecord record : entry.state().live()) {
+        Version version = record.findVersion();
+        if (version != null
+            && version.item() instanceof Item.File file
+            && !file.content().chunks().isEmpty()) {
           groups
               .computeIfAbsent(version.holders(), _ -> new ArrayList<>())
               .addAll(file.content().listRanges());
@@ -162,18 +167,23 @@ public final class PageCodec {
     return groups;
   }
 
-  private static List<Version> decodeVersions(EntryPage.Entry entry, DotSet vector)
-      throws FormatException {
-    List<Version> live = new ArrayList<>(entry.getLiveCount());
-    for (VersionProto proto : entry.getLiveList()) {
-      Version version = VersionCodec.fromProto(proto);
-      if (!vector.containsDot(version.dot())) {
-        throw new FormatException("version " + version.dot() + " is not in the vector");
+  private static List<LiveRecord> decodeRecords(
+      EntryPage.Entry entry, RecordDecoder decoder, DotSet vector) throws FormatException {
+    List<LiveRecord> live = new ArrayList<>(entry.getLegacyLiveCount() + entry.getLiveCount());
+    for (LegacyVersionProto proto : entry.getLegacyLiveList()) {
+      live.add(LegacyCodec.decodeVersion(proto, entry.getPath()));
+    }
+    for (LiveRecordProto proto : entry.getLiveList()) {
+      live.add(decoder.decodeLiveRecord(proto, entry.getPath()));
+    }
+    for (int index = 0; index < live.size(); index++) {
+      Dot dot = live.get(index).dot();
+      if (!vector.containsDot(dot)) {
+        throw new FormatException("record " + dot + " is not in the vector");
       }
-      if (!live.isEmpty() && live.getLast().dot().compareTo(version.dot()) >= 0) {
-        throw new FormatException("version " + version.dot() + " is not in dot order");
+      if (index > 0 && live.get(index - 1).dot().compareTo(dot) >= 0) {
+        throw new FormatException("record " + dot + " is not in dot order");
       }
-      live.add(version);
     }
     return List.copyOf(live);
   }

@@ -4,15 +4,12 @@ import static no.flette.grid.format.FormatException.checkRange;
 
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Optional;
 import no.flette.core.ChunkRef;
 import no.flette.core.Dot;
 import no.flette.core.DotSet;
-import no.flette.core.Item;
-import no.flette.core.Lineage;
 import no.flette.core.LogRecord;
-import no.flette.core.PathKeys;
 import no.flette.core.Segment;
+import no.flette.grid.proto.LegacyRecordProto;
 import no.flette.grid.proto.RecordProto;
 import no.flette.grid.proto.SegmentProto;
 
@@ -21,7 +18,7 @@ public final class SegmentCodec {
   public static final int MAX_ENCODED_BYTES = 64 << 20;
 
   private static final int LEGACY_FORMAT_VERSION = 1;
-  private static final Envelope ENVELOPE = new Envelope("segment", 2, MAX_ENCODED_BYTES);
+  private static final Envelope ENVELOPE = new Envelope("segment", 3, MAX_ENCODED_BYTES);
 
   private SegmentCodec() {}
 
@@ -44,15 +41,17 @@ public final class SegmentCodec {
         ContextCodec.encodeContext(segment.context(), base).toBuilder()
             .setReplicaId(segment.firstDot().replicaId())
             .setFirstCounter(segment.firstDot().counter());
+    RecordEncoder encoder = new RecordEncoder();
     long previousMillis = 0;
     for (LogRecord record : segment.records()) {
-      proto.addRecords(encodeRecord(record, previousMillis));
+      proto.addRecords(encoder.encodeRecord(record, previousMillis));
       previousMillis = record.timeMillis();
     }
-    byte[] bytes = ENVELOPE.wrapMessage(proto.build());
+    byte[] bytes = ENVELOPE.wrapMessage(proto.addAllAncestors(encoder.listAncestors()).build());
     try {
       if (!decodeSegment(parseSegment(bytes), base.dots()).toSegment().equals(segment)) {
-        throw new FormatException("a path or symlink target is not valid Unicode");
+        throw new FormatException(
+            "a path or symlink target is not valid Unicode, or a KEEP's version has holders or another node");
       }
     } catch (FormatException e) {
       throw new IllegalArgumentException(
@@ -74,22 +73,22 @@ public final class SegmentCodec {
   /** Decodes a segment whose base vector has the dots {@code base}. */
   public static FactoredSegment decodeSegment(Parsed parsed, DotSet base) throws FormatException {
     SegmentProto proto = parsed.proto();
-    int recordCount = proto.getRecordsCount();
+    int recordCount = proto.getLegacyRecordsCount() + proto.getRecordsCount();
     checkRange("segment record count", recordCount, 1, Segment.MAX_RECORD_COUNT);
     Dot firstDot = WireTypes.toDot(proto.getReplicaId(), proto.getFirstCounter());
     checkRange("last counter", firstDot.counter() + recordCount - 1, 1, WireTypes.MAX_COUNTER);
     List<LogRecord> records = new ArrayList<>(recordCount);
-
-    long previousMillis = 0;
-    for (RecordProto recordProto : proto.getRecordsList()) {
-      Optional<String> problem = PathKeys.findProblem(recordProto.getPath());
-      if (problem.isPresent()) {
-        throw new FormatException("record " + records.size() + ": " + problem.get());
+    RecordDecoder decoder = new RecordDecoder(proto.getAncestorsList());
+    try {
+      for (LegacyRecordProto record : proto.getLegacyRecordsList()) {
+        Dot dot = new Dot(firstDot.replicaId(), firstDot.counter() + records.size());
+        records.add(LegacyCodec.decodeRecord(record, dot, getLastMillis(records)));
       }
-
-      LogRecord record = decodeRecord(recordProto, previousMillis);
-      records.add(record);
-      previousMillis = record.timeMillis();
+      for (RecordProto record : proto.getRecordsList()) {
+        records.add(decoder.decodeRecord(record, getLastMillis(records)));
+      }
+    } catch (FormatException e) {
+      throw new FormatException("record " + records.size() + ": " + e.getMessage(), e);
     }
     return new FactoredSegment(
         base,
@@ -100,47 +99,7 @@ public final class SegmentCodec {
             parsed.isLegacy()));
   }
 
-  private static RecordProto encodeRecord(LogRecord record, long previousMillis) {
-    RecordProto.Builder proto =
-        RecordProto.newBuilder()
-            .setPath(record.path())
-            .setTimeDeltaMillis(record.timeMillis() - previousMillis)
-            .setRankDelta(record.rank() - record.timeMillis());
-    Item item = record.item();
-    if (item != null) {
-      proto.setItem(VersionCodec.toProto(item));
-    }
-    if (!record.survivors().isEmpty()) {
-      proto.setSurvivors(WireTypes.toProto(record.survivors()));
-    }
-    if (!record.extraContext().isEmpty()) {
-      proto.setExtraContext(WireTypes.toProto(record.extraContext()));
-    }
-    if (!record.lineage().equals(Lineage.NONE)) {
-      proto.setLineage(VersionCodec.toProto(record.lineage()));
-    }
-    if (!record.colocated().equals(record.survivors())) {
-      proto.setColocated(WireTypes.toProto(record.colocated()));
-    }
-    return proto.setIsCollection(record.isCollection()).build();
-  }
-
-  private static LogRecord decodeRecord(RecordProto proto, long previousMillis)
-      throws FormatException {
-    long timeMillis = previousMillis + proto.getTimeDeltaMillis();
-    DotSet survivors = WireTypes.fromProto(proto.getSurvivors());
-    if (proto.getIsCollection() && proto.hasItem()) {
-      throw new FormatException("a collection record has an item");
-    }
-    return new LogRecord(
-        proto.getPath(),
-        proto.hasItem() ? VersionCodec.fromProto(proto.getItem()) : null,
-        timeMillis,
-        timeMillis + proto.getRankDelta(),
-        survivors,
-        WireTypes.fromProto(proto.getExtraContext()),
-        VersionCodec.fromProto(proto.getLineage()),
-        proto.hasColocated() ? WireTypes.fromProto(proto.getColocated()) : survivors,
-        proto.getIsCollection());
+  private static long getLastMillis(List<LogRecord> records) {
+    return records.isEmpty() ? 0 : records.getLast().timeMillis();
   }
 }

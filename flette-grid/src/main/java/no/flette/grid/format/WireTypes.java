@@ -7,6 +7,7 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
+import java.util.Optional;
 import no.flette.core.ChunkRef;
 import no.flette.core.Content;
 import no.flette.core.Dot;
@@ -14,6 +15,7 @@ import no.flette.core.DotSet;
 import no.flette.core.Hash;
 import no.flette.core.PackId;
 import no.flette.core.PackRange;
+import no.flette.core.PathKeys;
 import no.flette.core.ServerSet;
 import no.flette.grid.proto.ChunkProto;
 import no.flette.grid.proto.DotSetProto;
@@ -134,6 +136,15 @@ public final class WireTypes {
 
   public static Dot toDot(long replicaId, long counter) throws FormatException {
     return new Dot(replicaId, checkRange("dot counter", counter, 1, MAX_COUNTER));
+  }
+
+  /** Returns {@code path} if it is a valid path key. */
+  static String checkPath(String fieldName, String path) throws FormatException {
+    Optional<String> problem = PathKeys.findProblem(path);
+    if (problem.isPresent()) {
+      throw new FormatException(fieldName + ": " + problem.get());
+    }
+    return path;
   }
 
   public static Hash toHash(ByteString bytes) throws FormatException {

@@ -6,19 +6,21 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
+import no.flette.core.Chain;
+import no.flette.core.Change;
 import no.flette.core.CheckpointEntry;
 import no.flette.core.CommittedSegment;
 import no.flette.core.Content;
 import no.flette.core.FileId;
-import no.flette.core.FileState;
-import no.flette.core.FolderState;
 import no.flette.core.Item;
+import no.flette.core.LegacyRecords;
 import no.flette.core.LogRecord;
+import no.flette.core.ModeCounts;
 import no.flette.core.PathKeys;
 import no.flette.core.Version;
 import org.jspecify.annotations.Nullable;
@@ -30,12 +32,12 @@ import org.jspecify.annotations.Nullable;
 public final class FileLifetimes {
   private record Creation(long rank, Content content) {}
 
-  private record Delete(long rank, String path) {}
+  private record Delete(long rank, Chain chain) {}
 
   /** A version of a file that has no live content. */
   private record FormerSave(FileId id, long rank, Item.File item) {}
 
-  private final FolderState folder;
+  private final CurrentTree tree;
   private final long restoredMillis;
   private final Map<String, Set<FormerSave>> formerSavesByHome = new HashMap<>();
   private final Map<FileId, Creation> creationsByFile = new HashMap<>();
@@ -44,16 +46,16 @@ public final class FileLifetimes {
 
   private final Map<FileId, Version> newestVersionsByDirectory = new HashMap<>();
 
+  private final Map<FileId, ModeCounts> modesByNode = new HashMap<>();
+  private final Set<FileId> legacyMovedNodes = new HashSet<>();
+  private final Map<FileId, Set<String>> sourcePathsByDirectory = new HashMap<>();
+
   /** The directories and moved entries that came to each path, by rank. */
   private final Map<String, NavigableMap<Long, FileId>> arrivalsByPath = new HashMap<>();
 
-  /**
-   * Creates an empty record for a restore of what existed at {@code restoredMillis}.
-   *
-   * @param folder the merged state
-   */
-  public FileLifetimes(FolderState folder, long restoredMillis) {
-    this.folder = folder;
+  /** Creates an empty record for a restore of what existed at {@code restoredMillis}. */
+  public FileLifetimes(CurrentTree tree, long restoredMillis) {
+    this.tree = tree;
     this.restoredMillis = restoredMillis;
   }
 
@@ -69,40 +71,50 @@ public final class FileLifetimes {
   }
 
   void addBaseEntry(CheckpointEntry entry) {
-    entry.state().live().forEach(version -> addChange(PathChange.ofVersion(entry.path(), version)));
+    PathChange.listBaseChanges(entry).forEach(this::addChange);
   }
 
   /** Adding a segment again has no effect. */
   void addSegment(CommittedSegment committed) {
     List<LogRecord> records = committed.segment().records();
     for (int index = 0; index < records.size(); index++) {
-      if (!records.get(index).isCollection()) {
-        addChange(PathChange.ofRecord(committed, index));
-      }
+      addChange(PathChange.ofRecord(committed, index));
     }
   }
 
   /** Returns the newest version of the directory that was last at {@code path}. */
   public Optional<Version> findDirectoryVersion(String path) {
     return Optional.ofNullable(findDirectory(path, Long.MAX_VALUE))
-        .map(newestVersionsByDirectory::get);
+        .map(newestVersionsByDirectory::get)
+        .map(
+            version -> version.withPermissions(getDirectoryModes(version.node()).getPermissions()));
+  }
+
+  /** The later records of a directory of log format 2 have the ID of its path. */
+  private ModeCounts getDirectoryModes(FileId id) {
+    FileId laterId = id.hasCreationDot() ? FileId.ofLegacyDirectory(id.homePath()) : id;
+    return modesByNode.getOrDefault(laterId, modesByNode.getOrDefault(id, ModeCounts.ZERO));
   }
 
   /** Returns the path of each deleted file in the directory that held it, wherever that is now. */
   public Map<FileId, String> getDeletedPaths() {
     Map<FileId, String> pathsByFile = new LinkedHashMap<>();
     deletesByFile.forEach((id, delete) -> {
-      if (findLivePath(folder, id) == null) {
-        pathsByFile.put(id, findPath(id, delete.path(), delete.rank(), new HashSet<>()));
+      if (tree.findPath(id) == null) {
+        pathsByFile.put(id, findPath(id, delete.chain(), delete.rank(), new HashSet<>()));
       }
     });
     return pathsByFile;
   }
 
-  /** Returns the path at which {@code id} was deleted, or else {@code formerPath}. */
-  public String getLastPath(FileId id, String formerPath) {
-    Delete delete = deletesByFile.get(id);
-    return delete == null ? formerPath : delete.path();
+  /** Returns the paths from which the directory {@code id} has moved. */
+  public Set<String> getSourcePaths(FileId id) {
+    return sourcePathsByDirectory.getOrDefault(id, Set.of());
+  }
+
+  /** Returns where the node of {@code change} is now, or would be if it were not deleted. */
+  public String findCurrentPath(PathChange change) {
+    return findPath(change.getNode(), change.record().chain(), change.getRank(), new HashSet<>());
   }
 
   /**
@@ -113,17 +125,18 @@ public final class FileLifetimes {
     return hasReturned(version, formerPath)
         ? formerPath
         : findPath(
-            resolveLegacyEdits(version, formerPath), formerPath, version.rank(), new HashSet<>());
+            resolveLegacyEdits(version),
+            LegacyRecords.createChain(version.node(), formerPath),
+            version.rank(),
+            new HashSet<>());
   }
 
   /** Returns the file of {@code version}, or the moved one that edits of 0.1.0 have made of it. */
-  private FileId resolveLegacyEdits(Version version, String formerPath) {
-    FileId former = version.getFileId(formerPath);
+  private FileId resolveLegacyEdits(Version version) {
+    FileId former = version.node();
     return !(version.item() instanceof Item.File) || deletesByFile.containsKey(former)
         ? former
-        : folder.listHomeFiles(former.homePath()).stream()
-            .filter(file -> !file.isOrphan() && !file.isDirectory() && file.findLocation() != null)
-            .map(FileState::id)
+        : tree.listHomeFiles(former.homePath()).stream()
             .filter(present -> isSuccessor(present, former, version))
             .findFirst()
             .orElse(former);
@@ -134,7 +147,7 @@ public final class FileLifetimes {
    * a delete, as every edit of release 0.1.0 does, or a restore of that file created it.
    */
   public boolean isSuccessor(FileId present, FileId former, Version version) {
-    if (findLivePath(folder, former) != null) {
+    if (tree.findPath(former) != null) {
       return false;
     }
     if (isRestoredFrom(present, former, version)) {
@@ -172,58 +185,54 @@ public final class FileLifetimes {
             .filter(save -> isSaveOf(save, former, version.rank()))
             .map(FormerSave::item)
             .toList();
-    FileState file = folder.findFile(present);
+    String path = tree.findPath(present);
+    List<Version> shown =
+        path == null
+            ? List.of()
+            : tree.listVersions(path).stream().filter(live -> live.node().equals(present)).toList();
     return creation != null
         && (items.stream().anyMatch(item -> item.content().equals(creation.content()))
-            || (file != null
-                && !file.isOrphan()
-                && file.listContentVersions().stream()
+            || (!shown.isEmpty()
+                && shown.stream()
                     .allMatch(live ->
                         items.stream().anyMatch(item -> item.hasContentAndTimeOf(live.item())))));
   }
 
   /** Returns whether a deleted entry is at its former path again, as after an earlier restore. */
   private boolean hasReturned(Version version, String formerPath) {
-    FileId former = version.getFileId(formerPath);
-    return findLivePath(folder, former) == null
-        && folder.listFiles(formerPath).stream()
-            .anyMatch(file ->
-                version.item() instanceof Item.Directory
-                    ? file.isDirectory()
-                    : (isRestoredFrom(file.id(), former, version)
-                        || file.listContentVersions().stream()
-                            .anyMatch(live -> hasSameBytes(live.item(), version.item()))));
+    FileId former = version.node();
+    return tree.findPath(former) == null
+        && tree.listVersions(formerPath).stream()
+            .anyMatch(
+                live -> live.hasContentOf(version) || isRestoredFrom(live.node(), former, version));
   }
 
-  private static boolean hasSameBytes(Item first, Item second) {
-    return (first instanceof Item.File file && second instanceof Item.File other)
-        ? file.content().hash().equals(other.content().hash())
-        : first.equals(second);
-  }
-
-  /** Returns null if the file {@code id} has no live content. */
-  public static @Nullable String findLivePath(FolderState folder, FileId id) {
-    FileState file = folder.findFile(id);
-    return file == null || file.isOrphan() ? null : file.getPath();
-  }
-
-  private String findPath(
-      @Nullable FileId id, String formerPath, long formerRank, Set<FileId> visited) {
-    Delete last = new Delete(formerRank, formerPath);
+  /**
+   * Returns the current path of {@code id}, which had {@code formerChain} at {@code formerRank}.
+   */
+  private String findPath(FileId id, Chain formerChain, long formerRank, Set<FileId> visited) {
+    Delete last = new Delete(formerRank, formerChain);
     // Crossed moves can leave two deleted directories inside each other.
-    if (id != null && visited.add(id)) {
-      String livePath = findLivePath(folder, id);
+    if (visited.add(id)) {
+      String livePath = tree.findPath(id);
       if (livePath != null) {
         return livePath;
       }
       last = deletesByFile.getOrDefault(id, last);
     }
-    String parent = PathKeys.getParent(last.path());
-    return parent.isEmpty()
-        ? last.path()
+    Chain parent = last.chain().parent();
+    String name = last.chain().link().name();
+    return parent == null
+        ? name
         : PathKeys.joinPath(
-            findPath(findDirectory(parent, last.rank()), parent, last.rank(), visited),
-            PathKeys.getName(last.path()));
+            findPath(resolveDirectory(parent, last.rank()), parent, last.rank(), visited), name);
+  }
+
+  /** A record of log format 2 names its parent by a path, which successive directories can have. */
+  private FileId resolveDirectory(Chain chain, long rank) {
+    FileId named = chain.getNode();
+    FileId arrived = named.isLegacyDirectory() ? findDirectory(chain.getPath(), rank) : null;
+    return arrived != null && legacyMovedNodes.contains(arrived) ? arrived : named;
   }
 
   private @Nullable FileId findDirectory(String path, long rank) {
@@ -236,40 +245,50 @@ public final class FileLifetimes {
   }
 
   private void addChange(PathChange change) {
-    FileId id = change.getFileId();
-    switch (change.item()) {
-      case null -> {
-        deletesByFile.merge(
-            id,
-            new Delete(change.rank(), change.getPath()),
-            (first, second) -> first.rank() > second.rank() ? first : second);
-        deleteRanksByHome.computeIfAbsent(id.homePath(), _ -> new HashSet<>()).add(change.rank());
+    FileId id = change.getNode();
+    Change kind = change.record().change();
+    Version version = change.record().findVersion();
+    if (change.isDelete()) {
+      deletesByFile.merge(
+          id,
+          new Delete(change.getRank(), change.record().chain()),
+          (first, second) -> first.rank() > second.rank() ? first : second);
+    } else if (kind instanceof Change.Location) {
+      legacyMovedNodes.add(id);
+      addArrival(change);
+    } else if (version != null && version.item() instanceof Item.Directory) {
+      addArrival(change);
+      newestVersionsByDirectory.merge(
+          id, version, (first, second) -> first.rank() > second.rank() ? first : second);
+    } else if (version != null && version.item() instanceof Item.File file) {
+      if (isCreation(change) && change.getRank() >= restoredMillis) {
+        creationsByFile.put(id, new Creation(change.getRank(), file.content()));
       }
-      case Item.File file -> {
-        if (id.creationDot().equals(change.dot()) && change.rank() >= restoredMillis) {
-          creationsByFile.put(id, new Creation(change.rank(), file.content()));
-        }
-        if (file.getFileSize() > 0 && findLivePath(folder, id) == null) {
-          formerSavesByHome
-              .computeIfAbsent(id.homePath(), _ -> new HashSet<>())
-              .add(new FormerSave(id, change.rank(), file));
-        }
+      if (file.getFileSize() > 0 && tree.findPath(id) == null) {
+        formerSavesByHome
+            .computeIfAbsent(id.homePath(), _ -> new HashSet<>())
+            .add(new FormerSave(id, version.rank(), file));
       }
-      case Item.Directory _ -> {
-        newestVersionsByDirectory.merge(
-            id,
-            Objects.requireNonNull(change.toVersion()),
-            (first, second) -> first.rank() > second.rank() ? first : second);
-        addArrival(change);
-      }
-      case Item.Location _ -> addArrival(change);
-      case Item.Symlink _, Item.ModifiedTime _ -> {}
+    }
+    ModeCounts modes = change.record().chain().link().modes();
+    if (modes.ownerOnlyCount() > 0) {
+      modesByNode.merge(id, modes, ModeCounts::mergeCounts);
     }
   }
 
+  private static boolean isCreation(PathChange change) {
+    return change.record().change() instanceof Change.Save save
+        && (save.lineage() == null ? save.editCount() == 0 : save.lineage().creationDot() == null);
+  }
+
   private void addArrival(PathChange change) {
+    if (change.sourcePath() != null) {
+      sourcePathsByDirectory
+          .computeIfAbsent(change.getNode(), _ -> new TreeSet<>())
+          .add(change.sourcePath());
+    }
     arrivalsByPath
         .computeIfAbsent(change.getPath(), _ -> new TreeMap<>())
-        .put(change.rank(), change.getFileId());
+        .put(change.getRank(), change.getNode());
   }
 }

@@ -10,10 +10,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import no.flette.core.CheckpointEntry;
-import no.flette.core.Dot;
-import no.flette.core.DotSet;
 import no.flette.core.FileId;
-import no.flette.core.Item;
+import no.flette.core.LiveRecord;
 import no.flette.core.LogRecord;
 import no.flette.core.PathKeys;
 import no.flette.core.Segment;
@@ -33,8 +31,8 @@ public final class FileScope {
 
   private final Set<FileId> rootFiles = new LinkedHashSet<>();
   private final List<String> searchRoots = new ArrayList<>();
-  private DotSet movedCreationDots = DotSet.EMPTY;
-  private final Set<Dot> unmergedCreationDots = new HashSet<>();
+  private final Set<FileId> movedFiles = new HashSet<>();
+  private final Set<String> guardHomes = new HashSet<>();
   private final LegacyPredecessors legacyPredecessors = new LegacyPredecessors();
   private final Map<FileId, FileId> legacySuccessors = new HashMap<>();
   private long revision;
@@ -51,7 +49,7 @@ public final class FileScope {
 
   /** Returns whether {@code change} belongs to a file that is or was at exactly the root. */
   public boolean isAtRoot(PathChange change) {
-    return change.getPath().equals(root) || rootFiles.contains(change.getFileId());
+    return change.getPath().equals(root) || containsNode(rootFiles, change.getNode());
   }
 
   /** Returns the files that moved to exactly the root, in the order of their addition. */
@@ -73,12 +71,7 @@ public final class FileScope {
     }
     revision++;
     legacyPredecessors.addMovedFile(id);
-    unmergedCreationDots.add(id.creationDot());
-    // A union copies the set, so its cost is amortized over as many additions.
-    if (unmergedCreationDots.size() > movedCreationDots.countIntervals()) {
-      movedCreationDots = movedCreationDots.computeUnion(DotSet.ofDots(unmergedCreationDots));
-      unmergedCreationDots.clear();
-    }
+    movedFiles.add(id);
     String suffix = path.substring(enclosingRoot.length());
     String home = id.homePath();
     addSearchRoot(
@@ -96,26 +89,36 @@ public final class FileScope {
   void addMovedFiles(Segment segment) {
     for (int index = 0; index < segment.records().size(); index++) {
       LogRecord record = segment.records().get(index);
-      if (record.lineage().writtenPath() != null || record.item() instanceof Item.Location) {
-        addMovedFile(
-            record.lineage().getFileId(record.path(), segment.getDot(index)),
-            record.getWrittenPath());
+      FileId node = record.getNode();
+      String path = record.getWrittenPath();
+      if (record.sourcePath() != null || !path.equals(node.homePath())) {
+        addMovedFile(node, path);
       }
-      Dot dot = segment.getDot(index);
-      legacyPredecessors.addRecord(dot, record, segment.context(), isCreationOfMovedFile(dot));
+      legacyPredecessors.addRecord(
+          segment.getDot(index), record, segment.context(), movedFiles.contains(node));
       // The move into the root may be in a base, where only the home path leads to it.
-      if (record.item() instanceof Item.Location move && !containsPath(record.path())) {
-        addMovedFile(
-            record.lineage().getFileId(record.path(), segment.getDot(index)), move.sourcePath());
+      if (record.sourcePath() != null && !containsPath(node.homePath())) {
+        addMovedFile(node, record.sourcePath());
       }
     }
   }
 
+  /** Adds the home path of a directory whose delete would enable a KEEP in this scope. */
+  void addGuardHome(String homePath) {
+    if (guardHomes.add(homePath)) {
+      revision++;
+      addSearchRoot(homePath);
+    }
+  }
+
+  boolean isGuardHome(String homePath) {
+    return guardHomes.contains(homePath);
+  }
+
   void addBaseEntry(CheckpointEntry entry) {
-    entry
-        .state()
-        .live()
-        .forEach(version -> legacyPredecessors.addBaseVersion(entry.path(), version));
+    for (LiveRecord record : entry.state().live()) {
+      legacyPredecessors.addBaseRecord(record);
+    }
   }
 
   /** Adds the {@link LegacyPredecessors} that a pass over the history has found. */
@@ -138,11 +141,13 @@ public final class FileScope {
   }
 
   boolean containsMovedFile(FileId id) {
-    return isCreationOfMovedFile(id.creationDot()) || legacySuccessors.containsKey(id);
+    return containsNode(movedFiles, id) || legacySuccessors.containsKey(id);
   }
 
-  private boolean isCreationOfMovedFile(Dot dot) {
-    return movedCreationDots.containsDot(dot) || unmergedCreationDots.contains(dot);
+  /** The old records of a directory have their own ID, and the later ones that of its path. */
+  private static boolean containsNode(Set<FileId> nodes, FileId id) {
+    return nodes.contains(id)
+        || (id.hasCreationDot() && nodes.contains(FileId.ofLegacyDirectory(id.homePath())));
   }
 
   boolean containsPath(String path) {

@@ -5,48 +5,51 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import no.flette.core.Change;
 import no.flette.core.Dot;
 import no.flette.core.DotSet;
 import no.flette.core.FileId;
 import no.flette.core.Item;
+import no.flette.core.LiveRecord;
 import no.flette.core.LogRecord;
-import no.flette.core.Version;
 
 /**
  * Finds the earlier versions of moved files that release 0.1.0 saved. Each of its edits counts as
  * the creation of a file, which replaces the previous one without a delete.
  */
 final class LegacyPredecessors {
-  private record Change(Dot dot, long rank, boolean isDelete) {}
+  private record Event(Dot dot, long rank, boolean isDelete) {}
 
   private record Creation(long rank, DotSet context, DotSet survivors) {
-    boolean followsChange(Change change) {
+    boolean followsEvent(Event change) {
       return context.containsDot(change.dot()) && !survivors.containsDot(change.dot());
     }
   }
 
-  private final Map<String, List<Change>> changesByHome = new HashMap<>();
+  private final Map<String, List<Event>> changesByHome = new HashMap<>();
   private final Map<FileId, Creation> creationsByFile = new LinkedHashMap<>();
 
   void addMovedFile(FileId id) {
     changesByHome.computeIfAbsent(id.homePath(), _ -> new ArrayList<>(1));
   }
 
-  void addBaseVersion(String homePath, Version version) {
-    if (version.item() instanceof Item.File && version.lineage().creationDot() == null) {
-      addChange(homePath, new Change(version.dot(), version.rank(), false));
+  void addBaseRecord(LiveRecord record) {
+    if (record.change() instanceof Change.Save save
+        && isCreation(record.getNode(), record.dot(), save)) {
+      addChange(record.getNode().homePath(), new Event(record.dot(), save.rank(), false));
     }
   }
 
   void addRecord(Dot dot, LogRecord record, DotSet context, boolean isMoved) {
-    boolean isCreation =
-        record.item() instanceof Item.File && record.lineage().creationDot() == null;
-    if (isCreation || record.isDelete()) {
-      addChange(record.path(), new Change(dot, record.rank(), record.isDelete()));
-    }
-    if (isCreation && isMoved) {
-      creationsByFile.put(
-          new FileId(record.path(), dot), new Creation(record.rank(), context, record.survivors()));
+    if (record.change() instanceof Change.Remove remove) {
+      addChange(record.getHomePath(), new Event(dot, remove.rank(), true));
+    } else if (record.change() instanceof Change.Save save
+        && isCreation(record.getNode(), dot, save)) {
+      addChange(record.getHomePath(), new Event(dot, save.rank(), false));
+      if (isMoved) {
+        creationsByFile.put(
+            record.getNode(), new Creation(save.rank(), context, record.survivors()));
+      }
     }
   }
 
@@ -54,16 +57,16 @@ final class LegacyPredecessors {
   Map<FileId, FileId> takeSuccessors() {
     Map<FileId, FileId> successors = new LinkedHashMap<>();
     creationsByFile.forEach((id, creation) -> {
-      List<Change> changes = changesByHome.getOrDefault(id.homePath(), List.of());
+      List<Event> changes = changesByHome.getOrDefault(id.homePath(), List.of());
       long deleteRank =
           changes.stream()
-              .filter(Change::isDelete)
-              .filter(delete -> creation.followsChange(delete) || delete.rank() <= creation.rank())
-              .mapToLong(Change::rank)
+              .filter(Event::isDelete)
+              .filter(delete -> creation.followsEvent(delete) || delete.rank() <= creation.rank())
+              .mapToLong(Event::rank)
               .max()
               .orElse(Long.MIN_VALUE);
       changes.stream()
-          .filter(change -> change.rank() > deleteRank && creation.followsChange(change))
+          .filter(change -> change.rank() > deleteRank && creation.followsEvent(change))
           .forEach(change -> successors.put(new FileId(id.homePath(), change.dot()), id));
     });
     creationsByFile.clear();
@@ -71,8 +74,12 @@ final class LegacyPredecessors {
     return successors;
   }
 
-  private void addChange(String homePath, Change change) {
-    List<Change> changes = changesByHome.get(homePath);
+  private static boolean isCreation(FileId node, Dot dot, Change.Save save) {
+    return save.item() instanceof Item.File && node.nonce().equals(dot);
+  }
+
+  private void addChange(String homePath, Event change) {
+    List<Event> changes = changesByHome.get(homePath);
     if (changes != null) {
       changes.add(change);
     }

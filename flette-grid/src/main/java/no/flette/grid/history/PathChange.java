@@ -1,78 +1,118 @@
 package no.flette.grid.history;
 
+import java.util.List;
+import java.util.Objects;
+import no.flette.core.Chain;
+import no.flette.core.Change;
+import no.flette.core.CheckpointEntry;
 import no.flette.core.CommittedSegment;
 import no.flette.core.Dot;
 import no.flette.core.FileId;
 import no.flette.core.Item;
-import no.flette.core.Lineage;
+import no.flette.core.LegacyRecords;
+import no.flette.core.LiveRecord;
 import no.flette.core.LogRecord;
-import no.flette.core.ServerSet;
 import no.flette.core.Version;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A version, an attribute or a delete in the history of a file.
+ * A record in the history of a node.
  *
- * @param item null for a delete
+ * @param record may be a REMOVE or COLLECT
+ * @param sourcePath the node's previous path, if the record moves it
  */
-public record PathChange(
-    String homePath,
-    Lineage lineage,
-    Dot dot,
-    String author,
-    long timeMillis,
-    long rank,
-    @Nullable Item item,
-    ServerSet holders) {
-
+public record PathChange(LiveRecord record, @Nullable String sourcePath) {
   static PathChange ofRecord(CommittedSegment committed, int index) {
     LogRecord record = committed.segment().records().get(index);
     return new PathChange(
-        record.path(),
-        record.lineage(),
-        committed.segment().getDot(index),
-        committed.author(),
-        record.timeMillis(),
-        record.rank(),
-        record.item(),
-        committed.holders());
+        new LiveRecord(
+            committed.segment().getDot(index),
+            committed.author(),
+            record.timeMillis(),
+            committed.holders(),
+            record.chain(),
+            record.change()),
+        record.sourcePath());
   }
 
-  static PathChange ofVersion(String homePath, Version version) {
-    return new PathChange(
-        homePath,
-        version.lineage(),
-        version.dot(),
-        version.author(),
-        version.timeMillis(),
-        version.rank(),
-        version.item(),
-        version.holders());
+  /** A checkpoint has no source path of a KEEP, so the path of the version's SAVE replaces it. */
+  static List<PathChange> listBaseChanges(CheckpointEntry entry) {
+    return entry.state().live().stream()
+        .map(record -> new PathChange(record, findSourcePath(record, entry)))
+        .toList();
   }
 
-  /** Returns the path that the file had on the writer. */
+  public Dot getDot() {
+    return record.dot();
+  }
+
+  public FileId getNode() {
+    return record.getNode();
+  }
+
+  public String getHomePath() {
+    return getNode().homePath();
+  }
+
+  /** Returns the path that the node had on the writer. */
   public String getPath() {
-    return lineage.getWrittenPath(homePath);
+    return record.chain().getPath();
   }
 
+  /** Returns the writer's time, raised above the ranks of the versions that the record follows. */
+  public long getRank() {
+    return switch (record.change()) {
+      case Change.Save save -> save.rank();
+      case Change.Remove remove -> remove.rank();
+      case Change.Location location -> location.rank();
+      case Change.Keep keep -> Math.max(record.timeMillis(), keep.version().rank() + 1);
+      case Change.Attribute _, Change.Collect _ -> record.timeMillis();
+    };
+  }
+
+  public boolean isDelete() {
+    return record.change() instanceof Change.Remove;
+  }
+
+  /** Returns the item of a SAVE or KEEP. */
+  public @Nullable Item findItem() {
+    Version version = record.findVersion();
+    return version == null ? null : version.item();
+  }
+
+  /** Returns the SAVE of {@code kept}, which this KEEP carries. */
+  PathChange toSave(Version kept) {
+    Change save = new Change.Save(kept.item(), kept.rank());
+    return new PathChange(
+            new LiveRecord(
+                kept.dot(),
+                kept.author(),
+                kept.timeMillis(),
+                record.holders(),
+                record.chain(),
+                save),
+            null)
+        .withPath(Objects.requireNonNullElseGet(sourcePath, this::getPath));
+  }
+
+  /** Returns this change at {@code path}, whose ancestors are known only by their names. */
   PathChange withPath(String path) {
-    Lineage moved =
-        Lineage.of(
-            lineage.creationDot(),
-            path.equals(homePath) ? null : path,
-            lineage.originalDot(),
-            lineage.keptSave());
-    return new PathChange(homePath, moved, dot, author, timeMillis, rank, item, holders);
+    Chain chain = LegacyRecords.createChain(getNode(), path);
+    return new PathChange(
+        record.withChain(chain.withLink(chain.link().withModes(record.chain().link().modes()))),
+        sourcePath);
   }
 
-  public FileId getFileId() {
-    return lineage.getFileId(homePath, dot);
-  }
-
-  /** Returns null for a delete. */
-  public @Nullable Version toVersion() {
-    return item == null
-        ? null
-        : new Version(dot, author, timeMillis, rank, item, holders, lineage, null);
+  private static @Nullable String findSourcePath(LiveRecord record, CheckpointEntry entry) {
+    if (!(record.change() instanceof Change.Keep keep)) {
+      return record.change() instanceof Change.Location location ? location.sourcePath() : null;
+    }
+    String savedPath =
+        entry.state().live().stream()
+            .filter(save -> save.dot().equals(keep.version().dot()))
+            .map(save -> save.chain().getPath())
+            .findAny()
+            .orElse(entry.path());
+    return savedPath.equals(record.chain().getPath()) ? null : savedPath;
   }
 }

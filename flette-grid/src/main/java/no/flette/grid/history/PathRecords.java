@@ -4,22 +4,23 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.function.BiPredicate;
+import no.flette.core.Change;
 import no.flette.core.CommittedSegment;
 import no.flette.core.DotSet;
-import no.flette.core.Item;
 import no.flette.core.LogRecord;
 
 /**
  * The records of one home path, of which a query merges some and omits the others.
  *
- * <p>An offline change has the time of its save, but the context and path of its publication. So a
- * merged record can repeat the effect of an omitted one, which this class removes.
+ * <p>An offline change has the time of its save, but the context of its publication, and in log
+ * format 2 also that path. So a merged record can repeat the effect of an omitted one, which this
+ * class removes.
  */
 final class PathRecords {
   private record Entry(PathChange change, LogRecord record, DotSet context) {
     boolean followsEntry(Entry other) {
-      return context.containsDot(other.change.dot())
-          || record.extraContext().containsDot(other.change.dot());
+      return context.containsDot(other.change.getDot())
+          || record.extraContext().containsDot(other.change.getDot());
     }
 
     DotSet selectReplacedDots(DotSet dots) {
@@ -45,8 +46,8 @@ final class PathRecords {
   List<PathChange> listMergedChanges() {
     List<Entry> moves =
         omittedEntries.stream()
-            .filter(omitted -> omitted.change.item() instanceof Item.Location)
-            .sorted(Comparator.comparingLong(omitted -> omitted.change.rank()))
+            .filter(omitted -> omitted.record.change() instanceof Change.Location)
+            .sorted(Comparator.comparingLong(omitted -> omitted.change.getRank()))
             .toList();
     return mergedEntries.stream().map(merged -> revertMoves(merged, moves)).toList();
   }
@@ -77,9 +78,9 @@ final class PathRecords {
   private static PathChange revertMoves(Entry merged, List<Entry> moves) {
     PathChange change = merged.change;
     for (Entry move : moves) {
-      if (move.change.item() instanceof Item.Location location
-          && !(change.item() instanceof Item.Location)
-          && move.change.getFileId().equals(change.getFileId())
+      if (move.record.change() instanceof Change.Location location
+          && change.sourcePath() == null
+          && move.change.getNode().equals(change.getNode())
           && merged.followsEntry(move)) {
         return change.withPath(location.sourcePath());
       }

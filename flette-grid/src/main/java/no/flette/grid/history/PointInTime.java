@@ -15,22 +15,27 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
+import no.flette.core.Chain;
+import no.flette.core.Change;
 import no.flette.core.CheckpointEntry;
 import no.flette.core.CommittedSegment;
 import no.flette.core.Dot;
 import no.flette.core.DotSet;
 import no.flette.core.FileId;
-import no.flette.core.FileState;
-import no.flette.core.Item;
+import no.flette.core.LegacyRecords;
+import no.flette.core.LiveRecord;
 import no.flette.core.LogRecord;
+import no.flette.core.NodeState;
 import no.flette.core.PathKeys;
+import no.flette.core.RecordId;
 import no.flette.core.SegmentMerge;
+import no.flette.core.TreeProjection;
 import no.flette.core.Version;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Computes the versions that were live at or below a path at one time: the merge of the base and
- * the records whose writers' clocks showed at most that time.
+ * Computes the versions that were shown at or below a path at one time: the projected merge of the
+ * base and the records whose writers' clocks showed at most that time.
  *
  * <p>Segments arrive in any order, and keeping a context per path would take too much memory. So
  * the first pass keeps each record that no later arrival replaces. A path that keeps one record is
@@ -81,7 +86,11 @@ public final class PointInTime implements LogSearch.Visitor {
   private final Set<FileId> undeletedFiles = new HashSet<>();
   private final Map<String, List<Dot>> omittedDotsByPath = new HashMap<>();
   private final Map<String, PathRecords> recordsByPath = new HashMap<>();
-  private final Map<FileId, PathChange> firstOmittedMoves = new HashMap<>();
+  private final PartialTree partialTree = new PartialTree();
+
+  /** In an undo, the dots that the omitted COLLECTs replace. */
+  private final Map<String, DotSet> collectedByPath = new HashMap<>();
+
   private DotSet burstContext = DotSet.EMPTY;
   private @Nullable String nextPath;
 
@@ -168,41 +177,42 @@ public final class PointInTime implements LogSearch.Visitor {
     List<LogRecord> records = committed.segment().records();
     for (int index = 0; index < records.size(); index++) {
       LogRecord record = records.get(index);
-      if (!isRead(record.path())) {
+      if (!isRead(record.getHomePath())) {
         continue;
       }
       if (!isMerged(committed, index)) {
         PathChange change = PathChange.ofRecord(committed, index);
-        if (undecidedDots.isEmpty() && isInScope(change)) {
-          addOmittedChange(change);
+        if (undecidedDots.isEmpty() && isInScope(change.getNode())) {
+          addOmittedChange(change, record);
         }
         continue;
       }
-      List<PathChange> candidates = candidatesByPath.get(record.path());
-      if (candidates != null) {
-        candidates.removeIf(candidate -> merge.isReplacedBy(candidate.dot(), record));
+      List<PathChange> candidates = candidatesByPath.get(record.getHomePath());
+      if (candidates != null && record.usesContext()) {
+        candidates.removeIf(candidate -> merge.isReplacedBy(candidate.getDot(), record));
       }
       if (undecidedDots.isEmpty()) {
         addCandidate(PathChange.ofRecord(committed, index));
       }
-      if (!record.usesContext() && candidatesByPath.containsKey(record.path())) {
+      if (!record.usesContext() && candidatesByPath.containsKey(record.getHomePath())) {
         // Such a replacement is not transitive.
-        addPendingDots(record.path(), record.extraContext());
+        addPendingDots(record.getHomePath(), record.extraContext());
       }
     }
   }
 
   private boolean isMerged(CommittedSegment committed, int index) {
     LogRecord record = committed.segment().records().get(index);
-    if (undoneBurst != null && record.isDelete()) {
+    if (undoneBurst != null && record.change() instanceof Change.Remove remove) {
       PathChange delete = PathChange.ofRecord(committed, index);
       boolean isEarlierChoice =
-          !record.survivors().isEmpty()
+          (remove.isResolution() || !record.survivors().isEmpty())
               && record.timeMillis() <= timeMillis
-              && burstContext.containsDot(delete.dot());
-      return isEarlierChoice || !undeletedFiles.contains(delete.getFileId());
+              && burstContext.containsDot(delete.getDot());
+      return isEarlierChoice || !undeletedFiles.contains(delete.getNode());
     }
-    return record.timeMillis() <= timeMillis || (undoneBurst != null && !record.isCollection());
+    return record.timeMillis() <= timeMillis
+        || (undoneBurst != null && record.change().canBeLive());
   }
 
   /** An undo also skips other devices' deletes of the burst's files, which arrive in any order. */
@@ -212,7 +222,7 @@ public final class PointInTime implements LogSearch.Visitor {
       for (int index = 0; index < committed.segment().records().size(); index++) {
         PathChange change = PathChange.ofRecord(committed, index);
         if (committed.segment().records().get(index).isDelete() && burst.isUndone().test(change)) {
-          undeletedFiles.add(change.getFileId());
+          undeletedFiles.add(change.getNode());
         }
       }
       if (undeletedFiles.size() > previousCount) {
@@ -230,7 +240,7 @@ public final class PointInTime implements LogSearch.Visitor {
   }
 
   private boolean isRead(String homePath) {
-    return isInPage(homePath) || rootHomes.contains(homePath);
+    return isInPage(homePath) || rootHomes.contains(homePath) || scope.isGuardHome(homePath);
   }
 
   private boolean isInPage(String homePath) {
@@ -244,30 +254,36 @@ public final class PointInTime implements LogSearch.Visitor {
     }
   }
 
-  private void addOmittedChange(PathChange change) {
-    omittedDotsByPath.computeIfAbsent(change.homePath(), _ -> new ArrayList<>(1)).add(change.dot());
-    if (change.item() instanceof Item.Location) {
-      firstOmittedMoves.merge(
-          change.getFileId(),
-          change,
-          (first, second) -> first.rank() < second.rank() ? first : second);
+  private void addOmittedChange(PathChange change, LogRecord record) {
+    omittedDotsByPath
+        .computeIfAbsent(change.getHomePath(), _ -> new ArrayList<>(1))
+        .add(change.getDot());
+    if (undoneBurst != null && record.change() instanceof Change.Collect) {
+      collectedByPath.merge(change.getHomePath(), record.extraContext(), DotSet::computeUnion);
     }
   }
 
-  private boolean isInScope(PathChange change) {
-    return scope.containsPath(change.homePath()) || scope.containsMovedFile(change.getFileId());
+  private boolean isInScope(FileId node) {
+    return scope.containsPath(node.homePath())
+        || scope.containsMovedFile(node)
+        || scope.isGuardHome(node.homePath());
+  }
+
+  private boolean hasReadRecords(FileId node) {
+    return isRead(node.homePath()) && isInScope(node);
   }
 
   private void addCandidate(PathChange change) {
-    if (!isInScope(change)) {
+    if (!isInScope(change.getNode())) {
       return;
     }
-    candidatesByPath.computeIfAbsent(change.homePath(), _ -> new ArrayList<>(1)).add(change);
-    if (isInPage(change.homePath())
-        && pagePaths.add(change.homePath())
+    partialTree.addAncestors(change.record().chain());
+    candidatesByPath.computeIfAbsent(change.getHomePath(), _ -> new ArrayList<>(1)).add(change);
+    if (isInPage(change.getHomePath())
+        && pagePaths.add(change.getHomePath())
         && pagePaths.size() > maxPathCount) {
       nextPath = pagePaths.removeLast();
-      if (!rootHomes.contains(nextPath)) {
+      if (!isRead(nextPath)) {
         candidatesByPath.remove(nextPath);
       }
     }
@@ -291,7 +307,7 @@ public final class PointInTime implements LogSearch.Visitor {
         .thenApply(_ -> createPage());
   }
 
-  /** A version is live if every base that knows it lists it. */
+  /** A record is live if every base that knows it lists it. */
   private void addBaseEntry(CheckpointEntry entry) {
     if (lifetimes != null) {
       lifetimes.addBaseEntry(entry);
@@ -300,15 +316,15 @@ public final class PointInTime implements LogSearch.Visitor {
       return;
     }
     addPendingDots(entry.path(), entry.state().pending());
-    for (Version version : entry.state().live()) {
+    for (LiveRecord record : entry.state().live()) {
       long expectedCount =
           history.getBases().stream()
-              .filter(base -> base.vector().containsDot(version.dot()))
+              .filter(base -> base.vector().containsDot(record.dot()))
               .count();
-      if (listingCountByDot.merge(version.dot(), 1, Integer::sum) == expectedCount) {
-        listingCountByDot.remove(version.dot());
-        if (isBurstRetained() || timeMillis >= Math.min(version.timeMillis(), baseTimeMillis)) {
-          addCandidate(PathChange.ofVersion(entry.path(), version));
+      if (listingCountByDot.merge(record.dot(), 1, Integer::sum) == expectedCount) {
+        listingCountByDot.remove(record.dot());
+        if (isBurstRetained() || timeMillis >= Math.min(record.timeMillis(), baseTimeMillis)) {
+          addCandidate(new PathChange(record, null));
         }
       }
     }
@@ -317,7 +333,7 @@ public final class PointInTime implements LogSearch.Visitor {
   private CompletableFuture<Void> runSecondPass() {
     for (List<PathChange> candidates : candidatesByPath.values()) {
       if (candidates.size() > 1) {
-        candidates.forEach(candidate -> undecidedDots.add(candidate.dot()));
+        candidates.forEach(candidate -> undecidedDots.add(candidate.getDot()));
       }
     }
     return undecidedDots.isEmpty()
@@ -331,12 +347,12 @@ public final class PointInTime implements LogSearch.Visitor {
     List<LogRecord> records = committed.segment().records();
     for (int index = 0; index < records.size(); index++) {
       LogRecord record = records.get(index);
-      if (isRead(record.path())
+      if (isRead(record.getHomePath())
           && isMerged(committed, index)
-          && omittedDotsByPath.getOrDefault(record.path(), List.of()).stream()
+          && omittedDotsByPath.getOrDefault(record.getHomePath(), List.of()).stream()
               .anyMatch(
                   dot -> context.containsDot(dot) || record.extraContext().containsDot(dot))) {
-        recordsByPath.computeIfAbsent(record.path(), _ -> new PathRecords());
+        recordsByPath.computeIfAbsent(record.getHomePath(), _ -> new PathRecords());
       }
     }
   }
@@ -360,7 +376,8 @@ public final class PointInTime implements LogSearch.Visitor {
 
   private void addDependentRecords(CommittedSegment committed) {
     for (int index = 0; index < committed.segment().records().size(); index++) {
-      PathRecords records = recordsByPath.get(committed.segment().records().get(index).path());
+      PathRecords records =
+          recordsByPath.get(committed.segment().records().get(index).getHomePath());
       if (records != null) {
         records.addRecord(committed, index, isMerged(committed, index));
       }
@@ -372,7 +389,7 @@ public final class PointInTime implements LogSearch.Visitor {
     DotSet dots =
         DotSet.ofDots(
             candidatesByPath.getOrDefault(homePath, List.of()).stream()
-                .map(PathChange::dot)
+                .map(PathChange::getDot)
                 .toList());
     addPendingDots(homePath, records.selectReplacedDots(dots, this::isReverted));
   }
@@ -380,25 +397,27 @@ public final class PointInTime implements LogSearch.Visitor {
   /** An undo leaves a delete in effect if the file has returned, or another one took its name. */
   private boolean isReverted(PathChange omitted, PathChange merged) {
     return undoneBurst == null
-        || !(omitted.getFileId().equals(merged.getFileId())
+        || !(omitted.getNode().equals(merged.getNode())
             || omitted.getPath().equals(merged.getPath()));
   }
 
   private Page createPage() {
     NavigableMap<String, List<Version>> versionsByPath = new TreeMap<>();
     Map<FileId, String> outsidePathsByFile = new HashMap<>();
-    String formerRoot = findFormerRoot();
+    TreeProjection tree = projectTree();
+    String formerRoot = findFormerRoot(tree);
     scope.addFormerRoot(formerRoot);
-    for (String homePath : pagePaths) {
-      for (FileState file : listFiles(homePath)) {
-        String formerPath = findFormerPath(file, formerRoot);
+    for (String formerPath : tree.listPaths()) {
+      for (Version version : tree.getView(formerPath, DotSet.EMPTY).listVersions()) {
+        FileId node = version.node();
+        if (version.dot().isProvisional() || !pagePaths.contains(node.homePath())) {
+          continue;
+        }
         if (PathKeys.isWithin(formerPath, formerRoot)) {
           String path = PathKeys.replacePrefix(formerPath, formerRoot, scope.getRoot());
-          List<Version> versions = versionsByPath.computeIfAbsent(path, _ -> new ArrayList<>(1));
-          file.listContentVersions()
-              .forEach(version -> versions.add(version.changePath(file.getPath(), path)));
+          versionsByPath.computeIfAbsent(path, _ -> new ArrayList<>(1)).add(version);
         } else {
-          outsidePathsByFile.put(file.id(), file.getPath());
+          outsidePathsByFile.put(node, formerPath);
         }
       }
     }
@@ -409,53 +428,58 @@ public final class PointInTime implements LogSearch.Visitor {
     return new Page(versionsByPath, outsidePathsByFile, nextPath, problems);
   }
 
-  /**
-   * A file that had yet to follow the rename of the root, or of an ancestor, belongs in the root.
-   */
-  private String findFormerPath(FileState file, String formerRoot) {
-    PathChange move = firstOmittedMoves.get(file.id());
-    return move != null
-            && move.item() instanceof Item.Location location
-            && location.shownDots().isEmpty()
-            && location.sourcePath().equals(file.getPath())
-            && PathKeys.isWithin(move.getPath(), formerRoot)
-            && !PathKeys.isWithin(file.getPath(), formerRoot)
-            && wasRootBelow(PathKeys.getAncestor(file.getPath(), location.depth()), formerRoot)
-        ? move.getPath()
-        : file.getPath();
-  }
-
-  /** Returns whether the entry at {@code formerRoot} had moved there from within {@code path}. */
-  private boolean wasRootBelow(String path, String formerRoot) {
-    return rootHomes.stream()
-        .flatMap(home -> listFiles(home).stream())
-        .filter(root -> root.getPath().equals(formerRoot))
-        .flatMap(root -> root.listLocations().stream())
-        .anyMatch(location -> PathKeys.isWithin(FileState.getMove(location).sourcePath(), path));
-  }
-
-  private String findFormerRoot() {
-    Map<FileId, String> pathsById = new HashMap<>();
-    rootHomes.forEach(
-        home -> listFiles(home).forEach(file -> pathsById.put(file.id(), file.getPath())));
-    return pathsById.containsValue(scope.getRoot())
-        ? scope.getRoot()
+  private String findFormerRoot(TreeProjection tree) {
+    String root = scope.getRoot();
+    return tree.listNodes(root).stream().anyMatch(node -> node.state().hasEnabledRecord())
+        ? root
         : scope.getRootFiles().stream()
-            .map(pathsById::get)
+            .map(id -> findFormerChain(tree, id))
             .filter(Objects::nonNull)
+            .map(Chain::getPath)
             .findFirst()
-            .orElse(scope.getRoot());
+            .orElse(root);
   }
 
-  private List<FileState> listFiles(String homePath) {
+  /** Until its first move, a directory of log format 2 has the ID of its path. */
+  private @Nullable Chain findFormerChain(TreeProjection tree, FileId id) {
+    return tree.findChain(LegacyRecords.translateNode(id, listLiveRecords(id.homePath())));
+  }
+
+  private TreeProjection projectTree() {
+    List<NodeState> nodes = new ArrayList<>();
+    for (String homePath : candidatesByPath.keySet()) {
+      nodes.addAll(NodeState.listNodes(listLiveRecords(homePath), this::isDead));
+    }
+    nodes.forEach(this::addGuardHomes);
+    return partialTree.projectNodes(nodes, this::hasReadRecords);
+  }
+
+  /** Only the guard tells whether a deleted file has survived in a renamed directory. */
+  private void addGuardHomes(NodeState node) {
+    if (node.records().stream().noneMatch(record -> record.change() instanceof Change.Save)) {
+      node.records().stream()
+          .flatMap(record -> record.getGuard().stream())
+          .filter(guard -> !hasReadRecords(guard.node()))
+          .forEach(guard -> scope.addGuardHome(guard.node().homePath()));
+    }
+  }
+
+  private boolean isDead(RecordId id) {
+    String homePath = id.node().homePath();
+    return hasReadRecords(id.node())
+        && !omittedDotsByPath.getOrDefault(homePath, List.of()).contains(id.dot())
+        && listLiveRecords(homePath).stream().noneMatch(record -> record.dot().equals(id.dot()));
+  }
+
+  /** An undo reverts the COLLECT of a deleted file's name and modes, but not that of a KEEP. */
+  private List<LiveRecord> listLiveRecords(String homePath) {
     DotSet replaced = pendingByPath.getOrDefault(homePath, DotSet.EMPTY);
-    List<Version> live =
-        candidatesByPath.getOrDefault(homePath, List.of()).stream()
-            .filter(candidate -> !replaced.containsDot(candidate.dot()))
-            .map(PathChange::toVersion)
-            .filter(Objects::nonNull)
-            .sorted(Comparator.comparing(Version::dot))
-            .toList();
-    return FileState.listFiles(homePath, live).stream().filter(file -> !file.isOrphan()).toList();
+    DotSet collected = collectedByPath.getOrDefault(homePath, DotSet.EMPTY);
+    return candidatesByPath.getOrDefault(homePath, List.of()).stream()
+        .map(PathChange::record)
+        .filter(record -> record.change().canBeLive() && !replaced.containsDot(record.dot()))
+        .filter(record -> record.getGuard().isEmpty() || !collected.containsDot(record.dot()))
+        .sorted(Comparator.comparing(LiveRecord::dot))
+        .toList();
   }
 }

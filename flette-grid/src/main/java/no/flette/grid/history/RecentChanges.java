@@ -1,24 +1,26 @@
 package no.flette.grid.history;
 
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
 import java.util.NavigableSet;
+import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
-import java.util.function.Predicate;
+import no.flette.core.Change;
 import no.flette.core.CheckpointEntry;
 import no.flette.core.CommittedSegment;
 import no.flette.core.Dot;
 import no.flette.core.DotSet;
-import no.flette.core.Item;
 import no.flette.core.LogRecord;
+import org.jspecify.annotations.Nullable;
 
 /** Collects the newest changes at or below a path, and those of the files that moved there. */
 public final class RecentChanges implements LogSearch.Visitor {
   /** The rank is the writer's time, raised above the versions that the writer knew. */
   private static final Comparator<PathChange> NEWEST_FIRST =
-      Comparator.comparingLong(PathChange::rank).thenComparing(PathChange::dot).reversed();
+      Comparator.comparingLong(PathChange::getRank).thenComparing(PathChange::getDot).reversed();
 
   /**
    * The changes, newest first.
@@ -28,12 +30,14 @@ public final class RecentChanges implements LogSearch.Visitor {
    */
   public record Result(List<PathChange> changes, long omittedCount, List<String> problems) {}
 
+  /** With a {@code selectedDot}, the query is for that change only. */
   private record Query(
-      FileScope scope, int limit, Predicate<DotSet> isSelected, BooleanSupplier isCancelled) {}
+      FileScope scope, int limit, @Nullable Dot selectedDot, BooleanSupplier isCancelled) {}
 
   private final RetainedHistory history;
   private final Query query;
   private final NavigableSet<PathChange> changes = new TreeSet<>(NEWEST_FIRST);
+  private final Set<Dot> listedBaseDots = new HashSet<>();
   private long omittedCount;
 
   private RecentChanges(RetainedHistory history, Query query) {
@@ -44,12 +48,12 @@ public final class RecentChanges implements LogSearch.Visitor {
   /** Reads the newest {@code limit} changes. Fails soon after {@code isCancelled} becomes true. */
   public static CompletableFuture<Result> readChanges(
       LogSearch search, FileScope scope, int limit, BooleanSupplier isCancelled) {
-    return runQuery(search, new Query(scope, limit, _ -> true, isCancelled));
+    return runQuery(search, new Query(scope, limit, null, isCancelled));
   }
 
   /** Reads the one change {@code dot}, if it is in {@code scope}. */
   public static CompletableFuture<Result> findChange(LogSearch search, FileScope scope, Dot dot) {
-    Query query = new Query(scope, 1, dots -> dots.containsDot(dot), () -> false);
+    Query query = new Query(scope, 1, dot, () -> false);
     // Only the other segments tell that a deleted file had moved to the root.
     return runQuery(search, query)
         .thenCompose(result ->
@@ -61,8 +65,7 @@ public final class RecentChanges implements LogSearch.Visitor {
 
   /** Reads the one change {@code dot}, whatever its path. */
   public static CompletableFuture<Result> findChangeInFolder(LogSearch search, Dot dot) {
-    return runQuery(
-        search, new Query(new FileScope(""), 1, dots -> dots.containsDot(dot), () -> false));
+    return runQuery(search, new Query(new FileScope(""), 1, dot, () -> false));
   }
 
   @Override
@@ -72,16 +75,17 @@ public final class RecentChanges implements LogSearch.Visitor {
 
   @Override
   public boolean needsSegment(DotSet dots) {
-    return query.isSelected().test(dots) && !history.isInBase(dots);
+    Dot dot = query.selectedDot();
+    // Any segment can have a KEEP of a version that the base no longer lists.
+    return !history.isInBase(dots)
+        && (dot == null || dots.containsDot(dot) || (changes.isEmpty() && isInBase(dot)));
   }
 
   @Override
   public void onSegment(CommittedSegment committed) {
     List<LogRecord> records = committed.segment().records();
     for (int index = 0; index < records.size(); index++) {
-      if (!records.get(index).isCollection()) {
-        addChange(PathChange.ofRecord(committed, index));
-      }
+      addChange(PathChange.ofRecord(committed, index));
     }
   }
 
@@ -98,12 +102,28 @@ public final class RecentChanges implements LogSearch.Visitor {
   }
 
   private void addBaseEntry(CheckpointEntry entry) {
-    entry.state().live().forEach(version -> addChange(PathChange.ofVersion(entry.path(), version)));
+    List<PathChange> baseChanges = PathChange.listBaseChanges(entry);
+    baseChanges.forEach(this::listChange);
+    baseChanges.forEach(this::listKeptVersion);
   }
 
   private void addChange(PathChange change) {
-    if (isListed(change)
-        && query.isSelected().test(DotSet.of(change.dot()))
+    listChange(change);
+    listKeptVersion(change);
+  }
+
+  /** A KEEP retains a version whose SAVE has expired. */
+  private void listKeptVersion(PathChange change) {
+    if (change.record().change() instanceof Change.Keep keep && isInBase(keep.version().dot())) {
+      listChange(change.toSave(keep.version()));
+    }
+  }
+
+  private void listChange(PathChange change) {
+    Dot dot = change.getDot();
+    if ((query.selectedDot() == null || dot.equals(query.selectedDot()))
+        && isListed(change)
+        && (!isInBase(dot) || listedBaseDots.add(dot))
         && changes.add(change)
         && changes.size() > query.limit()) {
       changes.pollLast();
@@ -111,12 +131,16 @@ public final class RecentChanges implements LogSearch.Visitor {
     }
   }
 
+  private boolean isInBase(Dot dot) {
+    return history.isInBase(DotSet.of(dot));
+  }
+
   private boolean isListed(PathChange change) {
     FileScope scope = query.scope();
-    return !(change.item() instanceof Item.ModifiedTime)
+    Change kind = change.record().change();
+    return !(kind instanceof Change.Attribute || kind instanceof Change.Collect)
         && (scope.containsPath(change.getPath())
-            || scope.containsMovedFile(change.getFileId())
-            || (change.item() instanceof Item.Location move
-                && scope.containsPath(move.sourcePath())));
+            || scope.containsMovedFile(change.getNode())
+            || (change.sourcePath() != null && scope.containsPath(change.sourcePath())));
   }
 }

@@ -5,7 +5,7 @@ import no.flette.grid.proto.Failure;
 
 /** The version of the wire protocol, and the refusals between nodes of different versions. */
 public final class ProtocolVersion {
-  public static final int CURRENT = 3;
+  public static final int CURRENT = 4;
 
   /** The protocol of release 0.1.0, whose nodes do not act on {@code UNSUPPORTED_VERSION}. */
   static final int FIRST = 1;

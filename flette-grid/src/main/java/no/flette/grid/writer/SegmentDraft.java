@@ -9,6 +9,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.random.RandomGenerator;
+import no.flette.core.Change;
 import no.flette.core.ChunkRef;
 import no.flette.core.DotSet;
 import no.flette.core.Hash;
@@ -69,7 +70,8 @@ record SegmentDraft(
     // The delete of a renamed file waits for its move.
     boolean isForReclamation =
         segment.records().stream()
-            .allMatch(record -> record.item() == null || record.item() instanceof Item.Location);
+            .allMatch(
+                record -> !record.change().canBeLive() || record.change() instanceof Change.Keep);
     PackBuilder builder =
         isForReclamation
             ? PackBuilder.createForReclamation(random, keys)
@@ -85,7 +87,7 @@ record SegmentDraft(
     List<PackRange> ranges = new ArrayList<>(List.of(bodyPack.getRange()));
     ranges.addAll(base.listRanges());
     for (LogRecord record : segment.records()) {
-      if (record.item() instanceof Item.File file) {
+      if (record.findItem() instanceof Item.File file) {
         ranges.addAll(file.content().listRanges());
       }
     }

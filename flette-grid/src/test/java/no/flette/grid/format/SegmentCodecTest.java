@@ -36,7 +36,7 @@ class SegmentCodecTest {
         new Item.File(
             Content.EMPTY, 1, Permissions.of(Permissions.PARTIAL | Permissions.EXECUTABLE));
 
-    assertThat(VersionCodec.fromProto(VersionCodec.toProto(item))).isEqualTo(item);
+    assertThat(ItemCodec.fromProto(ItemCodec.toProto(item))).isEqualTo(item);
     assertThat(item.permissions().isExecutable()).isTrue();
   }
 
@@ -157,12 +157,9 @@ class SegmentCodecTest {
   @ValueSource(strings = {"../a", "/a", ".Flette/a"})
   void rejectsInvalidPathsOfAMove(String path) {
     assertRejected(
-        () -> VersionCodec.fromProto(VersionCodec.toProto(new Lineage(null, path))),
-        "written path");
+        () -> ItemCodec.fromProto(ItemCodec.toProto(new Lineage(null, path))), "written path");
     assertRejected(
-        () ->
-            VersionCodec.fromProto(
-                VersionCodec.toProto(new Item.Location(path, 0, 0, DotSet.EMPTY))),
+        () -> ItemCodec.fromProto(ItemCodec.toProto(new Item.Location(path, 0, 0, DotSet.EMPTY))),
         "source path");
   }
 

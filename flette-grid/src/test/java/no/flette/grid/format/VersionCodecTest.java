@@ -23,14 +23,14 @@ class VersionCodecTest {
   @MethodSource("no.flette.grid.format.Samples#listItems")
   void roundTripsVersion(Item item) throws IOException {
     Version version = new Version(new Dot(-9, 1), "Åse", -5, Long.MAX_VALUE, item, Samples.HOLDERS);
-    byte[] bytes = VersionCodec.toProto(version).toByteArray();
-    assertThat(VersionCodec.fromProto(VersionProto.parseFrom(bytes))).isEqualTo(version);
+    byte[] bytes = ItemCodec.toProto(version).toByteArray();
+    assertThat(ItemCodec.fromProto(VersionProto.parseFrom(bytes))).isEqualTo(version);
   }
 
   @Test
   void storesSizeAndHashOfSingleChunkFileOnce() {
     VersionProto proto =
-        VersionCodec.toProto(
+        ItemCodec.toProto(
             new Version(
                 new Dot(-9, 50_000),
                 "d002",
@@ -66,8 +66,8 @@ class VersionCodecTest {
 
   @Test
   void rejectsMissingFields() {
-    assertRejected(() -> VersionCodec.fromProto(ItemProto.getDefaultInstance()), "no known kind");
-    assertRejected(() -> VersionCodec.fromProto(VersionProto.getDefaultInstance()), "dot counter");
+    assertRejected(() -> ItemCodec.fromProto(ItemProto.getDefaultInstance()), "no known kind");
+    assertRejected(() -> ItemCodec.fromProto(VersionProto.getDefaultInstance()), "dot counter");
   }
 
   private static void assertContentRejected(Content content, String expectedCause) {
@@ -75,6 +75,6 @@ class VersionCodecTest {
   }
 
   private static void assertItemRejected(Item item, String expectedCause) {
-    assertRejected(() -> VersionCodec.fromProto(VersionCodec.toProto(item)), expectedCause);
+    assertRejected(() -> ItemCodec.fromProto(ItemCodec.toProto(item)), expectedCause);
   }
 }

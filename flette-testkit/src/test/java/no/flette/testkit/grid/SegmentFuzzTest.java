@@ -12,7 +12,7 @@ import no.flette.core.Content;
 import no.flette.core.DotSet;
 import no.flette.core.Item;
 import no.flette.grid.format.Envelope;
-import no.flette.grid.format.VersionCodec;
+import no.flette.grid.format.ItemCodec;
 import no.flette.grid.format.WireTypes;
 import no.flette.grid.proto.RecordProto;
 import no.flette.grid.proto.SegmentProto;
@@ -148,7 +148,7 @@ class SegmentFuzzTest {
     RecordProto.Builder record =
         RecordProto.newBuilder()
             .setPath(path)
-            .setItem(VersionCodec.toProto(item))
+            .setItem(ItemCodec.toProto(item))
             .setTimeDeltaMillis(1)
             .setRankDelta(1);
     return SegmentProto.newBuilder()

@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
-import no.flette.grid.format.VersionCodec;
+import no.flette.grid.format.ItemCodec;
 import org.junit.jupiter.api.Test;
 
 /** Any number of paths that are only listed must not hide a failure that ends a wait. */
@@ -13,7 +13,7 @@ class FailureCapacityScenarioTest extends BaseScenarioTest {
 
   @Test
   void unsyncablePathsDoNotHideABlockedSave() throws IOException {
-    String oversizedTarget = "t".repeat(VersionCodec.MAX_SYMLINK_TARGET_BYTES + 1);
+    String oversizedTarget = "t".repeat(ItemCodec.MAX_SYMLINK_TARGET_BYTES + 1);
     for (int index = 0; index < LISTED_PATH_COUNT; index++) {
       beta.getDisk().createSymlink("link" + index, oversizedTarget);
     }
