@@ -284,6 +284,7 @@ final class TreeDevice implements WorkingTree {
   private Link findAppliedLink(FileId node) {
     return applied.values().stream()
         .filter(record -> record.getNode().equals(node) && record.getGuard().isEmpty())
+        .filter(record -> record.findVersion() != null)
         .map(record -> record.chain().link())
         .max(Link.MOVE_ORDER)
         .orElse(null);
