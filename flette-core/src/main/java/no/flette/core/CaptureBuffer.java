@@ -55,10 +55,11 @@ final class CaptureBuffer {
   /** Returns the chain of {@code node}, which stays at {@code path}. */
   Chain getChain(String path, NodeView node) {
     FileId parentId = node.parent();
-    if (parentId == null) {
-      return new Chain(null, node.link());
-    }
     String parentPath = PathKeys.getParent(path);
+    if (parentId == null) {
+      // A row that was matched by its content alone names no parent, at any depth.
+      return new Chain(getDirectoryChain(parentPath), node.link());
+    }
     NodeView parent = parentPath.isEmpty() ? null : getView(parentPath).findNode(parentId);
     Chain parentChain = parent == null ? tree.findChain(parentId) : getChain(parentPath, parent);
     if (parentChain != null && parentChain.findPrefix(node.getId()) == null) {

@@ -24,7 +24,6 @@ import no.flette.device.index.FolderIndex;
 import no.flette.device.index.IndexCursor;
 import no.flette.device.index.LocalFile;
 import no.flette.device.index.Snapshot;
-import no.flette.device.publish.Spool;
 import no.flette.device.work.FolderContext;
 import no.flette.grid.history.LogSearch;
 import no.flette.platform.Errors;
@@ -42,7 +41,6 @@ public final class DisplacedFileRecovery {
   private static final int PAGE_ENTRY_COUNT = 1024;
 
   private final FolderContext context;
-  private final Spool spool;
   private final EngineState state;
   private final LogSearch search;
 
@@ -57,9 +55,8 @@ public final class DisplacedFileRecovery {
   DisplacedFileRecovery(EngineState state, LogSearch search) {
     this.search = search;
     this.context = state.context();
-    this.spool = state.spool();
     this.state = state;
-    queuedPaths.addAll(spool.listDisplacedFiles());
+    queuedPaths.addAll(state.queue().listDisplacedFiles());
     examinedPaths.addAll(queuedPaths);
   }
 
@@ -187,7 +184,7 @@ public final class DisplacedFileRecovery {
   }
 
   private void finishPass(List<String> paths) {
-    Set<String> spooledPaths = spool.listDisplacedFiles();
+    Set<String> spooledPaths = state.queue().listDisplacedFiles();
     List<String> published =
         paths.stream()
             .filter(path -> queuedPaths.contains(path) && !spooledPaths.contains(path))

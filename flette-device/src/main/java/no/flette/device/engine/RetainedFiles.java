@@ -8,20 +8,17 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
-import no.flette.core.DotSet;
 import no.flette.core.PathKeys;
-import no.flette.core.Version;
+import no.flette.core.PathView;
 import no.flette.device.disk.DiscardedFiles;
 import no.flette.device.disk.Orphans;
 import no.flette.device.index.RetainedFile;
 import no.flette.device.index.Snapshot;
 import no.flette.device.install.SwapExecutor;
-import no.flette.device.publish.Draft;
-import no.flette.device.publish.Spool;
 import no.flette.device.reconcile.RetentionBudget;
 import no.flette.device.work.FolderContext;
-import no.flette.device.work.Generations;
 import no.flette.platform.Errors;
 import no.flette.platform.Lane;
 import no.flette.platform.Workers;
@@ -43,8 +40,7 @@ final class RetainedFiles {
   private record Poll(List<Observation> observations, long usableBytes) {}
 
   private final FolderContext context;
-  private final PathTable table;
-  private final Spool spool;
+  private final Supplier<EngineState> state;
   private final RetainedFileTable rows;
 
   /** The private paths that have a row, and whose orphan is yet to be moved there. */
@@ -54,11 +50,10 @@ final class RetainedFiles {
   private boolean isPollScheduled;
   private boolean isBackingUp;
 
-  RetainedFiles(FolderContext context, PathTable table, Spool spool, AutomaticBackups backups) {
+  RetainedFiles(FolderContext context, Supplier<EngineState> state, AutomaticBackups backups) {
     this.backups = backups;
     this.context = context;
-    this.table = table;
-    this.spool = spool;
+    this.state = state;
     this.rows =
         new RetainedFileTable(
             context.index().getJournal(), context.environment().clock().getWallMillis());
@@ -69,7 +64,7 @@ final class RetainedFiles {
   }
 
   void retainFile(
-      PathTask task, SwapExecutor.Displaced displaced, DotSet base, boolean isLastCopy) {
+      PathTask task, SwapExecutor.Displaced displaced, PathView base, boolean isLastCopy) {
     addFile(
         new RetainedFile(
             task.path,
@@ -93,7 +88,7 @@ final class RetainedFiles {
             path,
             privatePath,
             orphan.snapshot(),
-            DotSet.EMPTY,
+            PathView.EMPTY,
             context.environment().clock().getWallMillis(),
             true,
             isLastCopy);
@@ -130,10 +125,10 @@ final class RetainedFiles {
     context
         .getScheduler()
         .execute(() -> {
-          Set<String> spooledPaths = spool.listDisplacedFiles();
+          Set<String> queuedPaths = listQueuedPaths();
           List<RetainedFile> files =
               rows.listActiveFiles().stream()
-                  .filter(file -> file.isLastCopy() && !spooledPaths.contains(file.privatePath()))
+                  .filter(file -> file.isLastCopy() && !queuedPaths.contains(file.privatePath()))
                   .toList();
           if (files.isEmpty()) {
             isBackingUp = false;
@@ -177,23 +172,6 @@ final class RetainedFiles {
         });
   }
 
-  /** Makes the merged version of {@code draft} the base of its retained file's next save. */
-  void recordPublication(Draft draft) {
-    Snapshot published = draft.snapshot();
-    RetainedFile file = draft.spooled() == null ? null : rows.findFile(draft.spooled().spoolPath());
-    if (file != null && published != null) {
-      rows.putFile(
-          file.withState(
-              published,
-              DotSet.ofDots(
-                  context.index().getEntry(draft.path()).getLive().stream()
-                      .filter(version -> published.hasContentOf(version.item()))
-                      .filter(version -> version.author().equals(context.deviceName()))
-                      .map(Version::dot)
-                      .toList())));
-    }
-  }
-
   /**
    * Lets later saves follow a rename of {@code root}. {@code mapPath} returns unaffected paths
    * unchanged.
@@ -211,10 +189,9 @@ final class RetainedFiles {
     List<RetainedFile> page = context.index().getJournal().listRetained(privatePath);
     return page.isEmpty()
         ? CompletableFuture.completedFuture(null)
-        : pollFiles(page, Set.of()).thenCompose(_ -> queueSavesAfter(page.getLast().privatePath()));
+        : pollFiles(page).thenCompose(_ -> queueSavesAfter(page.getLast().privatePath()));
   }
 
-  /** Skips the spooled files, because the spool reads their newest state when it publishes them. */
   private void schedulePoll() {
     if (isPollScheduled || rows.getUsage().fileCount() == 0) {
       return;
@@ -228,8 +205,7 @@ final class RetainedFiles {
                 context
                     .getScheduler()
                     .observeFuture(
-                        pollFiles(rows.selectFilesToPoll(), spool.listDisplacedFiles())
-                            .thenAccept(this::applyBudget),
+                        pollFiles(rows.selectFilesToPoll()).thenAccept(this::applyBudget),
                         _ -> {
                           isPollScheduled = false;
                           schedulePoll();
@@ -240,13 +216,10 @@ final class RetainedFiles {
    * Queues the saves to {@code candidates}, and completes with the observations of the expendable
    * ones.
    */
-  private CompletableFuture<Poll> pollFiles(
-      List<RetainedFile> candidates, Set<String> skippedPaths) {
+  private CompletableFuture<Poll> pollFiles(List<RetainedFile> candidates) {
     List<RetainedFile> files =
         candidates.stream()
-            .filter(file ->
-                !skippedPaths.contains(file.privatePath())
-                    && !pendingOrphanPaths.contains(file.privatePath()))
+            .filter(file -> !pendingOrphanPaths.contains(file.privatePath()))
             .toList();
     return files.isEmpty()
         ? CompletableFuture.completedFuture(new Poll(List.of(), 0))
@@ -279,7 +252,7 @@ final class RetainedFiles {
 
   private Poll applyPoll(Poll poll) {
     List<Observation> unchanged = new ArrayList<>();
-    Set<String> spooledPaths = spool.listDisplacedFiles();
+    Set<String> queuedPaths = listQueuedPaths();
     for (Observation observation : poll.observations()) {
       // A concurrent poll or a seal may have updated the row since the read began.
       RetainedFile file = rows.findFile(observation.file().privatePath());
@@ -293,7 +266,7 @@ final class RetainedFiles {
         recordState(file, current);
       } else if (file.isLastCopy()) {
         backUpLastCopies();
-      } else if (!spooledPaths.contains(file.privatePath())) {
+      } else if (!queuedPaths.contains(file.privatePath())) {
         unchanged.add(new Observation(file, current));
       }
     }
@@ -315,13 +288,17 @@ final class RetainedFiles {
   }
 
   private void recordState(RetainedFile file, Snapshot current) {
-    RetainedFile updated = file.withState(current, file.base());
     if (current.hasContentOf(file.snapshot())) {
-      rows.putFile(updated);
+      rows.putFile(file.withState(current, file.base()));
     } else {
-      rows.putFile(updated.markSaved(context.environment().clock().getWallMillis()));
-      spool.addDisplaced(file.path(), file.privatePath(), current, file.base());
-      table.requestRead(file.path(), Lane.INTERACTIVE, Generations.OLDEST);
+      PathView saved =
+          state.get().addDisplacedSave(file.path(), file.privatePath(), current, file.base());
+      rows.putFile(
+          file.withState(current, saved).markSaved(context.environment().clock().getWallMillis()));
     }
+  }
+
+  private Set<String> listQueuedPaths() {
+    return state.get().queue().listDisplacedFiles();
   }
 }

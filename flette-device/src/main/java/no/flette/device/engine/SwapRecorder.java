@@ -148,7 +148,7 @@ final class SwapRecorder {
     PathView base = previous.copy() == null ? previous.view() : PathView.EMPTY;
     boolean isSave = !displaced.snapshot().hasContentOf(previous.snapshot());
     if (isSave) {
-      state.addDisplacedSave(task.path, displaced.path(), displaced.snapshot(), base);
+      base = state.addDisplacedSave(task.path, displaced.path(), displaced.snapshot(), base);
     }
     boolean isLastCopy = !isSave && state.retentionTracker().mayBeLastCopy(task.path, previous);
     if (displaced.mayBeOpen() || isLastCopy) {

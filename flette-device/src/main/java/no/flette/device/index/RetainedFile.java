@@ -1,13 +1,13 @@
 package no.flette.device.index;
 
-import no.flette.core.DotSet;
+import no.flette.core.PathView;
 
 /**
  * A file that an install has displaced from {@code path}, and that a process may still have open or
  * the grid may lack.
  *
  * @param snapshot its last state that is published or spooled
- * @param base the dots that a later state replaces
+ * @param base the view whose versions a later state replaces
  * @param isBulk whether it was displaced in the bulk lane
  * @param isLastCopy whether it has yet to be saved to the discarded files
  */
@@ -15,11 +15,11 @@ public record RetainedFile(
     String path,
     String privatePath,
     Snapshot snapshot,
-    DotSet base,
+    PathView base,
     long displacedMillis,
     boolean isBulk,
     boolean isLastCopy) {
-  public RetainedFile withState(Snapshot newSnapshot, DotSet newBase) {
+  public RetainedFile withState(Snapshot newSnapshot, PathView newBase) {
     return new RetainedFile(
         path, privatePath, newSnapshot, newBase, displacedMillis, isBulk, isLastCopy);
   }

@@ -5,9 +5,11 @@ import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import no.flette.core.Dot;
 import no.flette.core.DotSet;
 import no.flette.core.FileState;
 import no.flette.core.PathState;
+import no.flette.core.PathView;
 import no.flette.core.Version;
 import no.flette.grid.format.WireTypes;
 import no.flette.grid.proto.DotSetProto;
@@ -32,6 +34,7 @@ final class RowCodec {
   // The flags of a retained file.
   private static final int IS_BULK = 1;
   private static final int IS_LAST_COPY = 1 << 1;
+  private static final int HAS_VIEW = 4;
 
   // The optional flags of a spooled file.
   private static final int IS_IMPORT = 1;
@@ -176,9 +179,11 @@ final class RowCodec {
     row.writeText(file.path());
     row.writeText(file.privatePath());
     LocalFileRows.writeSnapshot(row, file.snapshot(), null);
-    row.writeBytes(WireTypes.toProto(file.base()).toByteArray());
+    row.writeBytes(new byte[0]);
     row.writeNumber(file.displacedMillis());
-    row.writeNumber((file.isBulk() ? IS_BULK : 0) | (file.isLastCopy() ? IS_LAST_COPY : 0));
+    row.writeNumber(
+        (file.isBulk() ? IS_BULK : 0) | (file.isLastCopy() ? IS_LAST_COPY : 0) | HAS_VIEW);
+    ViewRows.writeView(row, file.base());
     return row.toBytes();
   }
 
@@ -187,9 +192,14 @@ final class RowCodec {
     String path = row.readText();
     String privatePath = row.readText();
     Snapshot snapshot = LocalFileRows.readSnapshot(row, null);
-    DotSet base = WireTypes.fromProto(DotSetProto.parseFrom(row.readBytes()));
+    // Before format 10, the base was a set of dots.
+    List<Dot> dots = WireTypes.fromProto(DotSetProto.parseFrom(row.readBytes())).listDots();
     long displacedMillis = row.readNumber();
     int flags = row.readInt();
+    PathView base = (flags & HAS_VIEW) != 0 ? ViewRows.readView(row) : PathView.EMPTY;
+    for (Dot dot : dots) {
+      base = base.mergeView(LocalFile.ofReplacedDot(path, dot, snapshot, null).view());
+    }
     return new RetainedFile(
         path,
         privatePath,

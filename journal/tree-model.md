@@ -1,0 +1,54 @@
+# The tree as a function of the live records
+
+## Problem
+
+A move was a record without content, at a whole path. So a device had to react to merges: publish a renamed file again after a concurrent delete, move
+an entry after its directory, and publish a chosen version or a `chmod` as new content. These reactions raced with each other and with users.
+
+Of 361 recorded bugs, 47 came from publishing content again and 19 from whole paths (model-labelled classes). Of the last 88, they were 20 and 7.
+Fixing them one by one grew `flette-device` from 32,074 to 47,077 lines, and about 1 in 1,000 simulator seeds still failed. Some could not be fixed
+locally, because the reaction needed records that a checkpoint does not contain.
+
+## Options
+
+| Option | Removes | Estimate | Result |
+|---|---|---:|---|
+| Content in moves, whole paths | Republication | 2,500 lines | Follow-up moves remain. Not built. |
+| Also parent links | All reactions | 3,500 lines | Chosen |
+| An index keyed by node | Nothing more | Over 15,000 lines | Discards the tested scanner and installer. Not built. |
+
+[renames.md](renames.md) had rejected parent links because they rekey the index and need tombstones and a coordinator for cycles. None of that held: a link is
+a field of a record that still merges at its home path, each record names all its ancestors, and the projection breaks cycles. The real cost
+is that a rename pins content, and that a directory's rename is still one record per version below it. Without those guarded KEEPs, a concurrent `rm -r` would
+empty the renamed directory.
+
+The rules are in [architecture.md](../docs/architecture.md#the-tree).
+
+## Rules that random histories broke
+
+The rules were first run as a Python model. `TreeModelTest` runs its scenarios and its oracle on the production code.
+
+| Draft | Failure |
+|---|---|
+| A guard requires the directory's KEEP to be live | Deleting the directory removed a file that had moved out |
+| Disabled KEEPs supply permissions | A delete made another file readable |
+| Every chain supplies implied directories | A delete changed another directory's mode |
+| A SAVE supersedes a KEEP whose version is not known to be dead | A file had no path during a gap |
+| A KEEP of a dead version uses the context | The same |
+| A save leaves the other nodes of its conflict alone | It removed the SAVE that superseded their KEEPs, and two deleted versions returned. 1 of 8,000 histories of the Java code; 20,000 of the Python model had missed it. |
+| A directory's delete collects the KEEPs that its applied records guard | During a gap, its base also has a version whose SAVE is missing. The deleted tree returned. |
+| No SAVE for an implied directory that only repeats an explicit one of an old log | Its children's chains were the only record of a `chmod`. |
+
+## Choices in the code
+
+- **One value for the projection, the local row and the capture's input** (`PathView`). It has a parent ID and no chain, so an ancestor's rename or `chmod` changes no
+  row below it. A row is up to date if it equals its part of the projection.
+- **Per-node and per-path functions.** The index cannot hold the tree in memory, and two implementations of the rules would drift. Breaking a cycle leaves other cycles intact, so
+  `ParentResolver` can start at any node and read only its ancestors.
+- **Provisional dots.** The model gives an operation its dot at capture. The product cannot, because a save overtakes an import and a log has no holes.
+- **The later of two concurrent renames wins.** A random move ID would do. The clock only selects a name, so I6 holds.
+- **A KEEP leaves a version's modification time live.** Its SAVE stays live too, and would otherwise bring the old time back.
+- **Records merge by home path, and not by node** as in the model. Two concurrent creations share a home. If one of them is renamed, an edit of the other can
+  remove its old version on a reader that lacks the successor, until that arrives. About 1 in 300 of the dense random histories has this, and the oracle accepts
+  exactly that case. Pending dots per node would remove it, at the price of another key in the index and in checkpoints. Replacing only the live records of the own node is no
+  fix: the result would depend on the order of arrival, and checkpoint verification compares states.
