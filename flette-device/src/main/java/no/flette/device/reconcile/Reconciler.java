@@ -1,52 +1,83 @@
 package no.flette.device.reconcile;
 
-import java.time.Duration;
-import no.flette.device.filter.PathFilter;
-import no.flette.device.work.Backoff;
-
 /**
  * Decides the next step of one path. Pure. docs/device.md describes the states.
  *
- * <p>A path's base comes first, then its local changes in the order in which they were made, and
- * then the grid's versions.
+ * <p>A path's base comes first, then its local change, and then the grid's versions.
  */
 public final class Reconciler {
+  private static final Duration MIN_WRITER_POLL_INTERVAL = Duration.ofMillis(2);
+  private static final Duration MAX_WRITER_POLL_INTERVAL = Duration.ofSeconds(1);
+
+  /** Read failures are reported, and no longer awaited, after this many attempts. */
+  private static final int BLOCKED_FAILURE_COUNT = 4;
+
   private Reconciler() {}
 
-  public static Step decideStep(PublishFacts local, InstallFacts remote) {
-    if (local.isSuspended()) {
+  public static Step decideStep(PathFacts local, InstallFacts remote) {
+    return Objects.requireNonNullElseGet(
+        decideLocalStep(local), () -> InstallRules.decideStep(remote));
+  }
+
+  /** Returns null if the path has no local change. */
+  static @Nullable Step decideLocalStep(PathFacts facts) {
+    if (facts.isSuspended()) {
       return new Step.Wait(WaitCondition.SUSPENSION);
+    } else if (facts.match() != null) {
+      return facts.match();
     }
-    LocalState state = local.getLocalState();
-    Step.Match match = state instanceof LocalState.Unmatched ? local.findMatch() : null;
-    if (match != null) {
-      return match;
-    }
-    return switch (local.getDiskState()) {
-      case DiskState.Unchanged _ ->
-          hasRecordedChange(state) && local.getVerdict() != PathFilter.Verdict.IGNORED
-              ? new Step.Observe()
-              : InstallRules.decideStep(remote);
-      case DiskState.Suspected _ -> PublishRules.decideSuspected(local);
-      case DiskState.Queued _ -> PublishRules.decideQueued(local);
-      case DiskState.Stored _ -> PublishRules.decideStored(local);
-      case DiskState.Absent _ when local.hasObstructingSave() ->
-          PublishRules.decideWithdrawal(local);
-      case DiskState.Absent _ -> DeleteRules.decideStep(local);
-      case DiskState _ when !local.isFresh() -> new Step.Observe();
-      case DiskState.Unsettled(Duration delay) -> new Step.Wait(WaitCondition.SETTLING, delay);
-      case DiskState.OpenForWriting _ -> PublishRules.decideOpen(local);
-      case DiskState.Unreadable unreadable -> PublishRules.decideUnreadable(local, unreadable);
-      case DiskState.RootMissing _ ->
-          new Step.Wait(WaitCondition.READ_RETRY, Backoff.getDelay(local.getFailureCount() - 1));
-      case DiskState.Rejected _ ->
-          new Step.Wait(WaitCondition.UPLOAD_RETRY, Backoff.getDelay(local.getFailureCount() - 1));
-      case DiskState.Spooled spooled -> PublishRules.decideSpooled(local, spooled.file());
-      case DiskState.Present present -> PublishRules.decidePresent(local, present);
+    return switch (facts.change()) {
+      case ChangeFacts.None _ -> hasRecordedChange(facts) ? new Step.Observe() : null;
+      case ChangeFacts.Unread(boolean awaitsRenameSearch) ->
+          awaitsRenameSearch
+              ? new Step.Wait(WaitCondition.DETECTION_BARRIER, DeleteRules.SCAN_POLL_INTERVAL)
+              : new Step.Observe();
+      case ChangeFacts.Retry retry -> new Step.Wait(retry.condition(), retry.delay());
+      case ChangeFacts.Open open -> decideOpen(facts.path(), open);
+      case ChangeFacts.Unreadable unreadable -> decideUnreadable(facts.path(), unreadable);
+      case ChangeFacts.Unstored unstored -> decideUnstored(unstored);
+      case ChangeFacts.Present present -> SaveRules.decideStep(facts, present);
+      case ChangeFacts.Absent absent -> DeleteRules.decideStep(facts, absent);
     };
   }
 
-  private static boolean hasRecordedChange(LocalState state) {
-    return state instanceof LocalState.Unpublished || state instanceof LocalState.Removed;
+  private static boolean hasRecordedChange(PathFacts facts) {
+    return facts.verdict() != PathFilter.Verdict.IGNORED
+        && (facts.localState() instanceof LocalState.Unpublished
+            || facts.localState() instanceof LocalState.Removed);
+  }
+
+  /** Polls, because Linux reports a close slightly before the file stops counting as open. */
+  private static Step decideOpen(String path, ChangeFacts.Open open) {
+    if (open.restoreDelay().isHold()) {
+      return Objects.requireNonNull(open.restoreDelay().decideWait(path, MAX_WRITER_POLL_INTERVAL));
+    }
+    return new Step.Wait(
+        WaitCondition.SETTLING,
+        Duration.ofNanos(
+            Math.clamp(
+                open.age().toNanos(),
+                MIN_WRITER_POLL_INTERVAL.toNanos(),
+                MAX_WRITER_POLL_INTERVAL.toNanos())));
+  }
+
+  private static Step decideUnreadable(String path, ChangeFacts.Unreadable unreadable) {
+    Step.Wait retry = new Step.Wait(WaitCondition.READ_RETRY, unreadable.retryDelay());
+    return unreadable.failureCount() < BLOCKED_FAILURE_COUNT
+        ? retry
+        : retry.withBlockage(
+            path,
+            unreadable.error().reason(),
+            unreadable.error().isReadError() ? BlockedPath.Kind.UNSAVED : BlockedPath.Kind.NOTICE);
+  }
+
+  private static Step decideUnstored(ChangeFacts.Unstored unstored) {
+    if (!unstored.canWrite()) {
+      return new Step.Wait(WaitCondition.WRITABLE_FOLDER);
+    }
+    // A file that keeps changing must not shorten its own backoff.
+    return unstored.retryDelay().isPositive()
+        ? new Step.Wait(WaitCondition.UPLOAD_RETRY, unstored.retryDelay())
+        : new Step.Observe();
   }
 }

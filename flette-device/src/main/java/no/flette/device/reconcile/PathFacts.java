@@ -1,0 +1,15 @@
+package no.flette.device.reconcile;
+
+/**
+ * The values that the decision on a path's local change depends on.
+ *
+ * @param isSuspended whether the path or an ancestor is part of a rename that is being examined
+ * @param match the row that the rebuild proposes for an unmatched file
+ */
+public record PathFacts(
+    String path,
+    LocalState localState,
+    PathFilter.Verdict verdict,
+    boolean isSuspended,
+    Step.@Nullable Match match,
+    ChangeFacts change) {}

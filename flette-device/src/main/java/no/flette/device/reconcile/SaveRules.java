@@ -1,0 +1,111 @@
+package no.flette.device.reconcile;
+
+/** The {@link Reconciler}'s rules for an entry that has just been read. */
+final class SaveRules {
+  /** A save that has waited this long for another path is copied, in case it is overwritten. */
+  private static final Duration COPY_DELAY = Duration.ofMillis(500);
+
+  private SaveRules() {}
+
+  static Step decideStep(PathFacts facts, ChangeFacts.Present present) {
+    LocalFile file = facts.localState().file();
+    DiskState.Present content = present.content();
+    Step children = DeleteRules.decideChildren(facts.path(), present.children(), true);
+    if (file != null && children != null) {
+      return DeleteRules.needsRemovalMark(file, facts.verdict())
+          ? new Step.MarkRemoved()
+          : copyBefore(children, facts, present);
+    } else if (facts.verdict() == PathFilter.Verdict.IGNORED) {
+      return new Step.UpdateRow(file == null ? null : getIgnoredRow(file));
+    } else if (file != null && content.isUnchanged(file) && !isReplacedByEqual(file, present)) {
+      return content.changesCopyRestriction(file)
+          ? new Step.CaptureSave(content)
+          : new Step.UpdateRow(
+              file.withSnapshot(content.toSnapshot())
+                  .withDiskName(present.diskName())
+                  .markPresent());
+    }
+    Step indexing = decideIndexing(facts, present);
+    return indexing != null ? indexing : decideCapture(facts, present);
+  }
+
+  /** The source is deleted, so a concurrent delete of {@code file} would remove the last copy. */
+  private static boolean isReplacedByEqual(LocalFile file, ChangeFacts.Present present) {
+    return present.origin().isRenamed()
+        && file.isPublished()
+        && file.copy() == null
+        && !file.snapshot().isSameFile(present.content().stat());
+  }
+
+  /** Decides for an entry that needs a row, or the result of the rebuild, before its capture. */
+  private static @Nullable Step decideIndexing(PathFacts facts, ChangeFacts.Present present) {
+    LocalFile file = facts.localState().file();
+    DiskState.Present content = present.content();
+    boolean isUnmatched = facts.localState() instanceof LocalState.Unmatched;
+    if (isUnmatched && present.recovery().postdatesRebuild() && present.needsCopy()) {
+      return new Step.CopyDelayedSave(content);
+    } else if (present.recovery().phase() == RebuildPhase.HASHING
+        && (file == null || file.view().isEmpty())) {
+      return content.hash() == null ? new Step.Observe() : new Step.UpdateRow(createRow(present));
+    } else if (file != null && isUnmatched) {
+      // New bytes keep the old row, which may yet give their edit a base.
+      return file.snapshot().hash().equals(content.hash())
+          ? new Step.UpdateRow(createRow(present))
+          : new Step.Wait(WaitCondition.HISTORY_SEARCH);
+    } else if (content.isDirectory()
+        && (file == null || (!file.isDirectory() && file.copy() == null))) {
+      // Only an indexed directory is scanned, and it may contain the new name of a deleted file.
+      LocalFile directory = createRow(present);
+      return new Step.UpdateRow(
+          file == null ? directory : directory.withView(file.view(), file.version()));
+    }
+    return null;
+  }
+
+  private static Step decideCapture(PathFacts facts, ChangeFacts.Present present) {
+    LocalFile file = facts.localState().file();
+    if (present.ignoreFileProblem() != null
+        && (file == null || file.hasUnknownBase())
+        && !facts.path().equals(PathFilter.IGNORE_FILE_PATH)) {
+      // The invalid rule may be meant to cover the new path.
+      Step wait =
+          new Step.Wait(WaitCondition.IGNORE_RULES)
+              .withBlockage(facts.path(), present.ignoreFileProblem(), BlockedPath.Kind.UNSAVED);
+      return copyBefore(wait, facts, present);
+    }
+    ChangeFacts.Recovery recovery = present.recovery();
+    Step delay = recovery.restoreDelay().decideWait(facts.path(), HeuristicDelay.MAX_DELAY);
+    if (delay != null) {
+      return copyBefore(delay, facts, present);
+    } else if (recovery.restoredFile() != null) {
+      return new Step.UpdateRow(recovery.restoredFile());
+    }
+    ChangeFacts.Origin origin = present.origin();
+    // Other devices would have a version under neither name (P1), or a false conflict (P2).
+    if (origin.precedingPath() != null && present.age().compareTo(HeuristicDelay.MAX_DELAY) < 0) {
+      Step wait = DeleteRules.pollPath(WaitCondition.NEW_NAME, origin.precedingPath());
+      return present.age().compareTo(COPY_DELAY) < 0 ? wait : copyBefore(wait, facts, present);
+    } else if (origin.unsettledSourcePath() != null) {
+      return new Step.Wait(WaitCondition.RENAME_PARTNER, List.of(origin.unsettledSourcePath()));
+    }
+    return present.hasNewBytes() ? new Step.Upload() : new Step.CaptureSave(present.content());
+  }
+
+  /** Returns {@code wait} once a later save can no longer destroy the bytes of this one. */
+  private static Step copyBefore(Step wait, PathFacts facts, ChangeFacts.Present present) {
+    return present.needsCopy()
+            && present.hasNewBytes()
+            && facts.verdict() != PathFilter.Verdict.IGNORED
+        ? new Step.CopyDelayedSave(present.content())
+        : wait;
+  }
+
+  private static LocalFile createRow(ChangeFacts.Present present) {
+    return LocalFile.ofUnpublished(present.content().toSnapshot(), present.diskName());
+  }
+
+  /** What was never captured is forgotten. */
+  private static @Nullable LocalFile getIgnoredRow(LocalFile file) {
+    return file.hasUnknownBase() ? null : file.markPresent();
+  }
+}
