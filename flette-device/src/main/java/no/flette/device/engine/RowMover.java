@@ -1,33 +1,6 @@
 package no.flette.device.engine;
 
-import java.util.List;
-import java.util.Objects;
-import java.util.Set;
-import no.flette.core.DotSet;
-import no.flette.core.FileId;
-import no.flette.core.FileMove;
-import no.flette.core.FileState;
-import no.flette.core.PathKeys;
-import no.flette.core.RecordSealer;
-import no.flette.core.Version;
-import no.flette.device.filter.PathFilter;
-import no.flette.device.index.Entry;
-import no.flette.device.index.FolderIndex;
-import no.flette.device.index.LocalFile;
-import no.flette.device.index.MergedMoves;
-import no.flette.device.index.MoveJournal;
-import no.flette.device.index.Snapshot;
-import no.flette.device.index.SpooledFile;
-import no.flette.device.reconcile.LocalState;
-import no.flette.device.recovery.ForgottenMoves;
-import no.flette.device.work.Generations;
-import no.flette.platform.Lane;
-import org.jspecify.annotations.Nullable;
-
-/**
- * Makes the index follow a rename on disk, without reading the disk. Each local row gets its new
- * path, and each file an unpublished location, also if it is outside the selection.
- */
+/** Captures a rename without reading the disk, and gives each local row its new path. */
 final class RowMover {
   private static final int SLICE_ENTRY_COUNT = 128;
 
@@ -35,42 +8,40 @@ final class RowMover {
    * A rename that has happened on disk.
    *
    * @param diskName the new name on disk, if it is not in NFC
-   * @param earlierDots includes the conflict copies and unselected versions that the source had
-   *     when the rename was found. The move protects no later one from a delete.
-   * @param spoolSequence the spool's next sequence number at that time
+   * @param knowledge that of the index when the rename was found. The rename protects no later
+   *     unselected version from a delete.
    */
   record Request(
       MoveJournal.Move move,
       @Nullable String diskName,
       boolean isDirectory,
       @Nullable SuccessorRows successor,
-      DotSet earlierDots,
-      long spoolSequence,
+      DotSet knowledge,
       long generation) {
     /**
      * Returns the new path of a row. One in the successor was written after the rename, and stays.
      */
     String mapPath(String path) {
-      String source = move.sourcePath();
-      return PathKeys.isWithin(path, source) && (successor == null || !successor.containsPath(path))
-          ? PathKeys.replacePrefix(path, source, move.targetPath())
+      return PathKeys.isWithin(path, move.sourcePath())
+              && (successor == null || !successor.containsPath(path))
+          ? getTargetPath(path)
           : path;
+    }
+
+    private String getTargetPath(String path) {
+      return PathKeys.replacePrefix(path, move.sourcePath(), move.targetPath());
     }
   }
 
   private final EngineState state;
   private final FolderIndex index;
-  private final MovePublisher publisher;
+  private final IndexSweep sweep;
   private boolean isBusy;
 
-  RowMover(EngineState state, MovePublisher publisher) {
+  RowMover(EngineState state, IndexSweep sweep) {
     this.state = state;
     this.index = state.context().index();
-    this.publisher = publisher;
-  }
-
-  ForgottenMoves getForgottenMoves() {
-    return publisher.getForgottenMoves();
+    this.sweep = sweep;
   }
 
   boolean isBusy() {
@@ -79,211 +50,181 @@ final class RowMover {
 
   /** Moves the rows at and below the source. After a crash it may be repeated for the remainder. */
   void moveRows(Request request, Runnable onDone) {
-    MoveJournal.Move move = request.move();
-    if (index.getEntry(move.targetPath()).local() == null) {
-      moveRoot(request, move.sourcePath(), move.targetPath());
-    }
-    if (request.isDirectory()) {
-      isBusy = true;
-      index.getMoves().rowMoves().addMove(move);
-      moveDescendants(request, "", onDone);
-    } else {
+    String sourcePath = request.move().sourcePath();
+    String targetPath = request.move().targetPath();
+    if (!request.isDirectory()) {
+      followRename(request);
+      state.loadedDocuments().followRename(sourcePath, targetPath, true, getRow(sourcePath));
+      RowCapture action = beginAction(sourcePath::equals);
+      action.addFileMove(sourcePath, targetPath, request.diskName());
+      commitAction(action, Lane.INTERACTIVE, request);
       // A rename changes the only metadata that would reveal some edits.
-      index.markRacy(move.targetPath());
+      index.markRacy(targetPath);
       onDone.run();
-    }
-  }
-
-  private void moveRoot(Request request, String sourcePath, String targetPath) {
-    Entry root = index.getEntry(sourcePath);
-    state.rebuild().matcher().addMove(sourcePath, targetPath);
-    // A save at the path of a directory belongs to the file that has taken its name.
-    state
-        .spool()
-        .movePaths(
-            path -> request.isDirectory() && path.equals(sourcePath) ? path : request.mapPath(path),
-            findFirstLaterSequence(request));
-    // No scan reports a spooled save whose file has been removed.
-    state.spool().listPaths().stream()
-        .filter(path -> PathKeys.isWithin(path, targetPath))
-        .forEach(path -> state.table().requestRead(path, Lane.INTERACTIVE, Generations.OLDEST));
-    state.retainedFiles().movePaths(sourcePath, request::mapPath);
-    state.outbox().addMovedPaths(request::mapPath);
-    state.context().filterLoader().followRename(sourcePath, request::mapPath);
-    // The copies beside a file follow it. Those of a directory are unrelated files, which stay.
-    DotSet shownDots = Objects.requireNonNull(root.local()).base();
-    for (String path : request.isDirectory() ? List.<String>of() : root.copyPaths()) {
-      LocalFile copy = Objects.requireNonNull(index.getEntry(path).local());
-      if (copy.isConflictCopy() && !copy.isRemoved()) {
-        shownDots = shownDots.computeUnion(copy.base().intersect(request.earlierDots()));
-      }
-    }
-    moveEntry(
-        root,
-        new FileMove(sourcePath, targetPath, 0, shownDots),
-        request.isDirectory() ? shownDots : getShownDots(sourcePath, targetPath),
-        request);
-    LocalFile moved =
-        Objects.requireNonNull(index.getEntry(targetPath).local())
-            .withDiskName(request.diskName())
-            .markPresent();
-    // A directory that its descendants only imply has no version that could move.
-    index.setLocal(
-        targetPath, moved.base().isEmpty() ? moved.markUnpublished(DotSet.EMPTY) : moved);
-    if (request.successor() != null) {
-      Snapshot snapshot = Snapshot.ofDirectory(request.successor().getPermissions());
-      index.setLocal(
-          sourcePath,
-          LocalFile.ofUnpublished(snapshot, Objects.requireNonNull(root.local()).diskName()));
-    }
-  }
-
-  /** Returns the sequence number from which spooled saves were made after the rename. */
-  private long findFirstLaterSequence(Request request) {
-    SuccessorRows successor = request.successor();
-    return successor == null
-        ? request.spoolSequence()
-        : state.spool().listPaths().stream()
-            .flatMap(path -> state.spool().listPredecessors(path).stream())
-            .filter(successor::containsSave)
-            .mapToLong(SpooledFile::sequence)
-            .reduce(request.spoolSequence(), Math::min);
-  }
-
-  /**
-   * If an entry has stayed at {@code path}, publishes those of its ancestors that the successor
-   * has, without delay. Other devices would otherwise move their files as left behind by the
-   * rename.
-   */
-  private void keepAncestors(String path, SuccessorRows successor, long generation) {
-    Entry entry = index.getEntry(path);
-    if (entry.local() == null && !entry.hasLiveFile()) {
       return;
     }
-    for (String parent = PathKeys.getParent(path);
-        index.getEntry(parent).local() == null && !parent.isEmpty();
-        parent = PathKeys.getParent(parent)) {
-      state
-          .table()
-          .setRow(
-              state.table().requestRead(parent, Lane.INTERACTIVE, generation),
-              LocalFile.ofUnpublished(Snapshot.ofDirectory(successor.getPermissions()), null));
+    if (index.getEntry(targetPath).local() == null) {
+      followRename(request);
+      moveRoot(request);
     }
-    state.restoreDetector().addUsedDirectories(path);
+    isBusy = true;
+    index.getMoves().rowMoves().addMove(request.move());
+    RowCapture action = beginAction(_ -> true);
+    action.getTree().overrideView(sourcePath, getRow(targetPath).view());
+    DirectoryMove move = action.getCapture().beginDirectoryMove(sourcePath, targetPath);
+    commitAction(action, Lane.INTERACTIVE, request);
+    moveDescendants(request, move, "", onDone);
   }
 
-  private void moveDescendants(Request request, String afterPath, Runnable onDone) {
-    MoveJournal.Move move = request.move();
+  private void followRename(Request request) {
+    String sourcePath = request.move().sourcePath();
+    state.rebuild().matcher().addMove(sourcePath, request.move().targetPath());
+    state.delayedSaves().movePaths(request::mapPath);
+    state.retainedFiles().movePaths(sourcePath, request::mapPath);
+    state.context().filterLoader().followRename(sourcePath, request::mapPath);
+  }
+
+  private void moveRoot(Request request) {
+    Entry root = index.getEntry(request.move().sourcePath());
+    LocalFile row = getRow(root.path());
+    PathView directories = root.view().selectDirectories();
+    boolean isUnmatched = state.isUnmatched(root.path()) && !directories.isEmpty();
+    moveRow(root.path(), request);
+    LocalFile moved = row.withDiskName(request.diskName()).markPresent();
+    if (isUnmatched) {
+      moved = moved.withView(directories, null).markPublished();
+    }
+    index.setLocal(
+        request.move().targetPath(),
+        moved.view().isEmpty() ? moved.markUnpublished(PathView.EMPTY) : moved);
+    if (request.successor() != null) {
+      Snapshot snapshot = Snapshot.ofDirectory(request.successor().getPermissions());
+      index.setLocal(root.path(), LocalFile.ofUnpublished(snapshot, row.diskName()));
+    }
+  }
+
+  private void moveDescendants(
+      Request request, DirectoryMove begun, String afterPath, Runnable onDone) {
+    DirectoryMove move = begun.mapDots(state.queue()::resolveDot);
     List<Entry> entries = index.listDescendants(move.sourcePath(), afterPath, SLICE_ENTRY_COUNT);
     index.cacheEntries(entries);
-    SuccessorRows successor = request.successor();
-    int rootLevel =
-        PathKeys.countLevels(move.sourcePath())
-            + (index.listFiles(move.targetPath()).isEmpty() ? 1 : 0);
+    RowCapture action = beginAction(_ -> true);
+    List<String> movedPaths = new ArrayList<>();
     for (Entry entry : entries) {
-      if (successor != null) {
-        successor.examineEntry(entry);
-      }
-      String targetPath = request.mapPath(entry.path());
-      if (PathKeys.findProblem(targetPath).isPresent()) {
-        // The file stays at its old path on the grid, and is downloaded there again.
-        index.setLocal(entry.path(), null);
-        publisher.requestInstall(entry.path(), request.generation());
-      } else if (!targetPath.equals(entry.path())) {
-        int depth = PathKeys.countLevels(entry.path()) - rootLevel;
-        DotSet shownDots =
-            getShownDots(entry.path(), targetPath)
-                .computeUnion(getUnselectedDots(entry).intersect(request.earlierDots()));
-        moveEntry(
-            index.getEntry(entry.path()),
-            new FileMove(entry.path(), targetPath, depth, shownDots),
-            shownDots,
-            request);
-      }
-      if (successor != null) {
-        keepAncestors(entry.path(), successor, request.generation());
+      if (tryMoveEntry(index.getEntry(entry.path()), request, action.getTree())) {
+        movedPaths.add(request.mapPath(entry.path()));
       }
     }
+    movedPaths.forEach(path -> action.getCapture().keepDescendant(move, move.targetPath(), path));
     if (entries.size() == SLICE_ENTRY_COUNT) {
+      commitAction(action, Lane.BULK, request);
       state
           .context()
           .getScheduler()
-          .executeDeferred(() -> moveDescendants(request, entries.getLast().path(), onDone));
-    } else {
-      index.getMoves().rowMoves().removeMove(move);
-      isBusy = false;
-      onDone.run();
+          .executeDeferred(() -> moveDescendants(request, move, entries.getLast().path(), onDone));
+      return;
+    }
+    action.getCapture().finishDirectoryMove(move, move.targetPath());
+    commitAction(action, Lane.INTERACTIVE, request);
+    if (request.successor() != null) {
+      request.successor().listRootPaths().forEach(path -> captureReturn(path, request));
+    }
+    index.getMoves().rowMoves().removeMove(request.move());
+    isBusy = false;
+    onDone.run();
+  }
+
+  /** Moves the main row and the copies of {@code entry}. Returns false if it stays at its path. */
+  private boolean tryMoveEntry(Entry entry, Request request, RowTree tree) {
+    String path = entry.path();
+    if (request.successor() != null) {
+      request.successor().examineEntry(entry);
+    }
+    if (request.mapPath(path).equals(path)) {
+      return false;
+    } else if (entry.local() == null && entry.copyPaths().isEmpty()) {
+      overrideUnselectedViews(entry, request, tree);
+    }
+    entry.copyPaths().forEach(copyPath -> moveRow(copyPath, request));
+    if (entry.local() != null) {
+      moveRow(path, request);
+    }
+    return PathKeys.findProblem(request.mapPath(path)).isEmpty();
+  }
+
+  /** The user has moved these versions too, so they survive a concurrent delete of the directory. */
+  private void overrideUnselectedViews(Entry entry, Request request, RowTree tree) {
+    if (state.context().filter().classifyEntry(entry) != PathFilter.Verdict.UNSELECTED) {
+      return;
+    }
+    PathView view = entry.view();
+    List<Version> earlier =
+        view.listVersions().stream()
+            .filter(shown -> shown.dot().isProvisional() || request.knowledge().containsDot(shown.dot()))
+            .toList();
+    tree.overrideView(
+        request.getTargetPath(entry.path()),
+        view.selectDirectories().mergeView(view.selectVersions(Version.collectDots(earlier))));
+    String parent = PathKeys.getParent(entry.path());
+    if (index.getEntry(request.getTargetPath(parent)).local() == null) {
+      overrideUnselectedViews(index.getEntry(parent), request, tree);
     }
   }
 
-  /** Moves the row of {@code entry}, and the files of the versions {@code movedDots}. */
-  private void moveEntry(Entry entry, FileMove move, DotSet movedDots, Request request) {
-    long generation = request.generation();
-    String targetPath = move.targetPath();
-    LocalFile file = entry.local();
-
-    // A file that the rebuild has yet to match is matched at its new path.
-    boolean isSynced =
-        state.context().filter().classifyEntry(entry) == PathFilter.Verdict.SYNCED
-            && !(state.getLocalState(entry) instanceof LocalState.Unscanned
-                || state.getLocalState(entry) instanceof LocalState.Unmatched);
-
-    Version shown = file == null || file.copy() != null ? null : file.version();
-    Set<FileId> ids = new RecordSealer(index).listBaseIds(entry.path(), movedDots, shown);
-    for (FileState other : index.listFiles(entry.path())) {
-      // A synced file that the user has not seen is concurrent with the rename: see FollowUps.
-      // A deleted one that the user's earlier rename protects must be published again at the
-      // target.
-      boolean isMoved =
-          other.isOrphan()
-              ? other.findUnpublishedLocation() != null
-              : !isSynced || (other.isDirectory() && entry.isLocalDirectory());
-      if (isMoved && state.getQueuedDeletes().findRemovedFile(entry.path(), other) == null) {
-        ids.add(other.id());
-      }
+  private void moveRow(String path, Request request) {
+    LocalFile row = getRow(path);
+    String targetPath = request.mapPath(path);
+    index.setLocal(path, null);
+    if (PathKeys.findProblem(targetPath).isPresent()) {
+      return; // The scan reports the new path as blocked.
     }
-    if (entry.isLocalDirectory()) {
+    if (row.isDirectory()) {
       // A recorded inode may be the successor's, which would then look like a rename back.
       if (request.successor() == null) {
-        index.getMoves().inodes().movePath(entry.path(), targetPath);
+        index.getMoves().inodes().movePath(path, targetPath);
       }
-      state.scans().scanMissingTree(entry.path(), generation);
+      state.scans().scanMissingTree(path, request.generation());
     }
-    if (file != null) {
-      index.setLocal(entry.path(), null);
-      // A file that was absent only from its old path is no settled delete at the new one.
-      index.setLocal(
-          targetPath,
-          (file.deletedLevels() == 1 ? file.withDeletedLevels(0) : file)
-              .changePath(entry.path(), targetPath));
-      state.loadedDocuments().followRename(move, file);
-    }
-    ids.forEach(id -> publisher.addMove(id, move, generation));
-    if (ids.isEmpty()) {
-      // An implied directory or a copy may have existed only for files that have not moved.
-      LocalFile moved = index.getEntry(targetPath).local();
-      publisher.requestInstall(
-          moved == null || moved.copy() == null ? targetPath : moved.copy().ownerPath(),
-          generation);
+    LocalFile.Copy copy = row.copy();
+    if (copy == null) {
+      index.setLocal(targetPath, row);
+      state.loadedDocuments().followRename(path, targetPath, false, row);
+    } else {
+      String ownerPath = request.mapPath(copy.ownerPath());
+      index.setLocal(targetPath, row.withCopy(new LocalFile.Copy(ownerPath, copy.isIncoming())));
+      sweep.requestInstall(ownerPath, Lane.BULK, request.generation());
     }
   }
 
   /**
-   * The user has moved these versions too, so they survive a concurrent delete of the directory.
+   * Moves the nodes at {@code path} into the successor. They were captured before the rename was
+   * found, so they name the renamed directory as their ancestor.
    */
-  private DotSet getUnselectedDots(Entry entry) {
-    return entry.local() == null
-            && state.context().filter().classifyEntry(entry) == PathFilter.Verdict.UNSELECTED
-        ? DotSet.ofDots(
-            state.getQueuedDeletes().hideVersions(entry).getLive().stream()
-                .map(Version::dot)
-                .toList())
-        : DotSet.EMPTY;
+  private void captureReturn(String path, Request request) {
+    String movedPath = request.getTargetPath(path);
+    RowCapture action = beginAction(_ -> true);
+    PathView view = action.getView(path);
+    action.getTree().moveView(path, movedPath);
+    Capture capture = action.getCapture();
+    if (!view.listFiles().isEmpty()) {
+      capture.moveFile(movedPath, path);
+    }
+    if (!view.listDirectories().isEmpty()) {
+      capture.finishDirectoryMove(capture.beginDirectoryMove(movedPath, path), movedPath);
+    }
+    commitAction(action, Lane.INTERACTIVE, request);
+    state.restoreDetector().addUsedDirectories(path);
   }
 
-  /** Includes the copies, whose rows may already belong to {@code targetPath}. */
-  private DotSet getShownDots(String sourcePath, String targetPath) {
-    MergedMoves moves = new MergedMoves(index);
-    return moves.getShownDots(sourcePath).computeUnion(moves.getShownDots(targetPath));
+  private RowCapture beginAction(Predicate<String> isActedOn) {
+    return state.captures().beginAction(state.context().environment().clock().getWallMillis(), isActedOn);
+  }
+
+  private void commitAction(RowCapture action, Lane lane, Request request) {
+    state.captures().commitAction(action, lane, request.generation());
+  }
+
+  private LocalFile getRow(String path) {
+    return Objects.requireNonNull(index.getEntry(path).local());
   }
 }

@@ -1,0 +1,229 @@
+package no.flette.device.capture;
+
+/**
+ * Translates the detected changes of one action for {@link Capture}, and its result into rows.
+ * Changes nothing itself. docs/device.md has the table.
+ */
+public final class RowCapture {
+  private final FolderIndex index;
+  private final RowTree tree;
+  private final Capture capture;
+
+  /** The rows of the paths that the user changed. They override those that the views imply. */
+  private final Map<String, @Nullable LocalFile> ownRowsByPath = new LinkedHashMap<>();
+
+  /** {@code capture} must read {@code tree}. */
+  public RowCapture(RowTree tree, Capture capture) {
+    this.index = tree.getIndex();
+    this.tree = tree;
+    this.capture = capture;
+  }
+
+  public RowTree getTree() {
+    return tree;
+  }
+
+  public Capture getCapture() {
+    return capture;
+  }
+
+  /** Returns the view of {@code path} after the changes so far. */
+  public PathView getView(String path) {
+    return Objects.requireNonNullElseGet(
+        capture.getChangedViews().get(path), () -> tree.getView(path));
+  }
+
+  /** Returns the dot of the action's new version of a file, or an empty set if it has none. */
+  public DotSet getSavedDots() {
+    return DotSet.ofDots(
+        capture.listOperations().stream()
+            .filter(operation ->
+                operation.change() instanceof Change.Save save
+                    && !(save.item() instanceof Item.Directory))
+            .map(NodeOperation::getProvisionalDot)
+            .toList());
+  }
+
+  /** Returns, by path, the rows to store together with the operations; null deletes a row. */
+  public Map<String, @Nullable LocalFile> computeRows() {
+    Map<String, @Nullable LocalFile> rowsByPath = new LinkedHashMap<>();
+    capture.getChangedViews().forEach((path, view) -> tree.applyView(path, view, rowsByPath));
+    rowsByPath.putAll(ownRowsByPath);
+    return rowsByPath;
+  }
+
+  /** Adds the creation, the edit or the new attributes of a file, link or directory. */
+  public void addSave(Save save) {
+    String path = save.path();
+    LocalFile row = index.getEntry(path).local();
+    if (row != null && changesOnlyAttributes(row, save)) {
+      addAttributes(row, save);
+      return;
+    }
+    LocalFile main = index.getEntry(path).getMain();
+    PathView view =
+        save.item() instanceof Item.Directory ? saveDirectory(main, save) : saveFile(main, save);
+    if (row != null && row.isConflictCopy()) {
+      removeVersions(path, row);
+    }
+    Version version = view.listVersions().stream().findFirst().orElse(null);
+    ownRowsByPath.put(
+        path,
+        main != null && !save.snapshot().isDirectory() && hasChildRows(path, main)
+            ? main.markUnpublished(view.mergeView(getView(path).selectDirectories()))
+            : LocalFile.ofView(null, view, version, save.snapshot(), save.diskName()));
+  }
+
+  /** Adds the delete of the entry at {@code path}. A directory must have no child rows. */
+  public void addDelete(String path) {
+    LocalFile row = Objects.requireNonNull(index.getEntry(path).local());
+    if ((row.copy() == null || row.isConflictCopy()) && !isDuplicate(path, row)) {
+      removeVersions(path, row);
+      if (row.isDirectory()) {
+        removeDirectory(path);
+      }
+    }
+    ownRowsByPath.put(path, null);
+  }
+
+  /** Adds the delete of the directory at {@code path}, and the creation of the one there now. */
+  public void addRecreation(String path) {
+    removeDirectory(path);
+    capture.createNode(path, new Item.Directory(tree.getDirectoryPermissions(path)), null);
+  }
+
+  /** Adds the rename of a file. Its copies keep their names until the installer replaces them. */
+  public void addFileMove(String sourcePath, String targetPath, @Nullable String diskName) {
+    Entry source = index.getEntry(sourcePath);
+    // The target has no main row. Versions that only its copies show were not overwritten.
+    tree.overrideView(targetPath, PathView.EMPTY);
+    capture.moveFile(sourcePath, targetPath);
+    PathView view = getView(targetPath);
+    LocalFile main = RowTree.applyView(Objects.requireNonNull(source.getMain()), view);
+    ownRowsByPath.put(sourcePath, null);
+    ownRowsByPath.put(targetPath, main.withDiskName(diskName).markPresent());
+    for (String copyPath : source.copyPaths()) {
+      LocalFile copy = Objects.requireNonNull(index.getEntry(copyPath).local());
+      if (copy.isConflictCopy()) {
+        LocalFile moved = copy.withCopy(new LocalFile.Copy(targetPath, false));
+        ownRowsByPath.put(copyPath, copy.isRemoved() ? moved : RowTree.applyView(moved, view));
+      }
+    }
+  }
+
+  private static boolean changesOnlyAttributes(LocalFile row, Save save) {
+    return !row.isUnpublished()
+        && !row.view().isEmpty()
+        && row.snapshot().hasContentOf(save.snapshot())
+        && (save.source() == null || row.copy() != null);
+  }
+
+  private void addAttributes(LocalFile row, Save save) {
+    String ownerPath = row.getOwnerPath(save.path());
+    Permissions shown =
+        Link.combinePermissions(row.view().nodes().stream().map(NodeView::link).toList());
+    Permissions before = row.snapshot().stat().permissions();
+    Permissions after = save.snapshot().stat().permissions();
+    Permissions permissions =
+        row.copy() == null
+            ? shown.applyChange(before, after)
+            : shown.applyChange(selectOwnerOnly(before), selectOwnerOnly(after));
+    if (!permissions.equals(shown) && !(save.item() instanceof Item.Symlink)) {
+      capture.changePermissions(ownerPath, row.isDirectory(), permissions);
+    }
+    if (row.copy() == null
+        && save.item() instanceof Item.File file
+        && !row.snapshot().withPermissions(after).hasAttributesOf(save.snapshot().stat())) {
+      capture.changeModifiedTime(ownerPath, row.base(), file.modifiedNanos());
+    }
+    ownRowsByPath.put(
+        save.path(),
+        RowTree.applyView(row, getView(ownerPath))
+            .withSnapshot(save.snapshot())
+            .withDiskName(save.diskName())
+            .markPresent());
+  }
+
+  /** The other permissions of a conflict copy stay local. */
+  private static Permissions selectOwnerOnly(Permissions permissions) {
+    return Permissions.of(permissions.bits() & Permissions.OWNER_ONLY);
+  }
+
+  /** Returns the view of the directory, which replaces the files that {@code main} has applied. */
+  private PathView saveDirectory(@Nullable LocalFile main, Save save) {
+    String path = save.path();
+    if (main != null) {
+      removeVersions(path, main);
+    }
+    if (getView(path).listDirectories().isEmpty()) {
+      capture.createNode(path, save.item(), null);
+    }
+    return getView(path).selectDirectories();
+  }
+
+  /** Returns the view of the new version. */
+  private PathView saveFile(@Nullable LocalFile main, Save save) {
+    String path = save.path();
+    if (main != null && main.isDirectory() && !hasChildRows(path, main) && !isDuplicate(path, main)) {
+      removeDirectory(path);
+    }
+    LocalFile source = save.source();
+    DotSet replaced = main == null ? DotSet.EMPTY : main.base();
+    if (source != null && source.isConflictCopy() && source.getOwnerPath("").equals(path)) {
+      replaced = replaced.computeUnion(source.base());
+    } else if (main != null && save.isReplacement()) {
+      if (!isDuplicate(path, main)) {
+        removeVersions(path, main);
+      }
+      replaced = DotSet.EMPTY;
+    }
+    if (replaced.isEmpty()) {
+      capture.createNode(path, save.item(), findNode(source));
+    } else {
+      capture.saveFile(path, save.item(), replaced, findNode(main));
+    }
+    return getView(path).selectVersions(getSavedDots());
+  }
+
+  /** Removes the versions of files that {@code row}, and no other row of its owner, shows. */
+  private void removeVersions(String path, LocalFile row) {
+    String ownerPath = row.getOwnerPath(path);
+    DotSet removed = getView(ownerPath).selectVersions(row.base()).getVersionDots();
+    LocalFile main = index.getEntry(ownerPath).getMain();
+    if (row.copy() != null && main != null) {
+      removed = removed.computeDifference(main.base());
+    }
+    if (!removed.isEmpty()) {
+      capture.removeVersions(ownerPath, removed);
+    }
+  }
+
+  private void removeDirectory(String path) {
+    if (getView(path).listDirectories().stream().anyMatch(node -> !node.getBase().isEmpty())) {
+      capture.removeDirectory(path);
+    }
+  }
+
+  /**
+   * Returns whether a merged move has left {@code row} behind, and another row shows its nodes at
+   * their new path. Its removal is then no delete.
+   */
+  private boolean isDuplicate(String path, LocalFile row) {
+    return row.listNodes().stream()
+        .map(index::findNode)
+        .allMatch(node ->
+            node != null
+                && !node.isHidden()
+                && !node.path().equals(row.getOwnerPath(path))
+                && tree.getView(node.path()).findNode(node.id()) != null);
+  }
+
+  private boolean hasChildRows(String path, LocalFile row) {
+    return row.isDirectory()
+        && index.listChildren(path).stream().anyMatch(child -> child.local() != null);
+  }
+
+  private static @Nullable FileId findNode(@Nullable LocalFile row) {
+    return row == null || row.version() == null ? null : row.version().node();
+  }
+}

@@ -1,0 +1,116 @@
+package no.flette.device.capture;
+
+/** The local rows as the {@link WorkingTree} of one action. */
+public final class RowTree implements WorkingTree {
+  private final FolderIndex index;
+  private final Predicate<String> isActedOn;
+  private final Map<String, PathView> overridesByPath = new HashMap<>();
+
+  /**
+   * Creates a tree without the vanished files, because their user has not chosen to keep them.
+   *
+   * @param isActedOn selects the paths whose rows count even if they have vanished
+   */
+  public RowTree(FolderIndex index, Predicate<String> isActedOn) {
+    this.index = index;
+    this.isActedOn = isActedOn;
+  }
+
+  /** Makes the action see {@code view} at {@code path}, and leave the rows there unchanged. */
+  public void overrideView(String path, PathView view) {
+    overridesByPath.put(path, view);
+  }
+
+  @Override
+  public PathView getView(String path) {
+    PathView override = overridesByPath.get(path);
+    return override != null
+        ? override
+        : listRows(path).values().stream()
+            .map(LocalFile::view)
+            .reduce(PathView::mergeView)
+            .orElse(PathView.EMPTY);
+  }
+
+  @Override
+  public Permissions getDirectoryPermissions(String path) {
+    LocalFile row = index.getEntry(path).getMain();
+    return row != null && row.isDirectory()
+        ? row.snapshot().stat().permissions().withoutPartialMark()
+        : Permissions.DEFAULT;
+  }
+
+  @Override
+  public boolean isHomeOfAbsentNode(String path) {
+    return index.isHomeOfAbsentNode(path);
+  }
+
+  @Override
+  public @Nullable Chain findChain(FileId directory) {
+    return index.findChain(directory);
+  }
+
+  @Override
+  public List<LiveRecord> listDisabledKeeps(RecordId guard) {
+    return index.listDisabledKeeps(guard);
+  }
+
+  FolderIndex getIndex() {
+    return index;
+  }
+
+  /** Adds to {@code rowsByPath} the rows of {@code path} after they have applied {@code view}. */
+  void applyView(String path, PathView view, Map<String, @Nullable LocalFile> rowsByPath) {
+    if (overridesByPath.containsKey(path)) {
+      return;
+    }
+    listRows(path).forEach((rowPath, row) -> rowsByPath.put(rowPath, applyView(row, view)));
+    if (index.getEntry(path).local() == null && !view.listDirectories().isEmpty()) {
+      // A save can be captured after its directory was removed, whose delete must then follow.
+      LocalFile row = LocalFile.ofUnpublished(Snapshot.ofDirectory(Permissions.DEFAULT), null);
+      rowsByPath.put(path, applyView(row, view));
+    }
+  }
+
+  /** Returns {@code row} with its part of {@code view}. */
+  static LocalFile applyView(LocalFile row, PathView view) {
+    PathView files =
+        row.view().listFiles().isEmpty() ? PathView.EMPTY : view.selectVersions(row.base());
+    if (row.copy() != null && files.getVersionDots().isEmpty()) {
+      // Until the installer removes it, no action may keep or delete its replaced version.
+      return row.withCopy(new LocalFile.Copy(row.copy().ownerPath(), /* isIncoming= */ true));
+    }
+    PathView own = row.isDirectory() ? view.selectDirectories().mergeView(files) : files;
+    if (row.isUnpublished() && !row.view().isEmpty()) {
+      return row.withView(own, row.version());
+    }
+    Dot dot = row.version() == null ? null : row.version().dot();
+    Version version =
+        own.listVersions().stream()
+            .min(Comparator.comparing(shown -> !shown.dot().equals(dot)))
+            .orElse(null);
+    return own.isEmpty()
+        ? row.markUnpublished(own)
+        : row.withView(own, version).markPublished();
+  }
+
+  private Map<String, LocalFile> listRows(String path) {
+    Entry entry = index.getEntry(path);
+    Map<String, LocalFile> rowsByPath = new LinkedHashMap<>();
+    LocalFile main = entry.getMain();
+    if (main != null && (main.isDirectory() || isShown(path, main))) {
+      rowsByPath.put(path, main);
+    }
+    for (String copyPath : entry.copyPaths()) {
+      LocalFile copy = Objects.requireNonNull(index.getEntry(copyPath).local());
+      if (copy.isConflictCopy() && isShown(copyPath, copy)) {
+        rowsByPath.put(copyPath, copy);
+      }
+    }
+    return rowsByPath;
+  }
+
+  private boolean isShown(String path, LocalFile row) {
+    return !row.isRemoved() || isActedOn.test(path);
+  }
+}

@@ -1,0 +1,16 @@
+package no.flette.device.capture;
+
+/**
+ * A new state of the entry at {@code path}.
+ *
+ * @param diskName the name on disk, if it is not in NFC
+ * @param source the row that the same inode had at another path
+ * @param isReplacement whether it is another file than the indexed one, and so no edit of that
+ */
+public record Save(
+    String path,
+    Item item,
+    Snapshot snapshot,
+    @Nullable String diskName,
+    @Nullable LocalFile source,
+    boolean isReplacement) {}

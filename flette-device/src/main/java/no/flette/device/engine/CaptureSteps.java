@@ -1,0 +1,218 @@
+package no.flette.device.engine;
+
+/**
+ * Turns detected changes into queued operations. The operations and the rows that have applied them
+ * are written in one task of the event loop, and so in one transaction.
+ */
+record CaptureSteps(EngineState state) {
+
+  /** Runs {@link Step.CaptureSave}. */
+  void captureKnownContent(PathTask task, DiskState.Present present) {
+    LocalChange change = task.getChange();
+    LocalFile row = getRow(task.path);
+    LocalFile origin = change.renamedFrom == null ? row : change.renamedFrom.file();
+    FileStat stat = present.stat();
+    Permissions permissions =
+        origin == null
+            ? stat.permissions()
+            : origin.snapshot().derivePermissions(origin.version(), stat);
+    Version stored = change.findStoredVersion(row, present);
+    Item item =
+        switch (stat.type()) {
+          case FILE ->
+              new Item.File(
+                  stored == null ? Content.EMPTY : ((Item.File) stored.item()).content(),
+                  stat.modifiedNanos(),
+                  permissions);
+          case SYMLINK ->
+              new Item.Symlink(
+                  new String(Objects.requireNonNull(present.bytes()), StandardCharsets.UTF_8));
+          case DIRECTORY, OTHER -> new Item.Directory(permissions);
+        };
+    SavedContent content = stored == null ? null : SavedContent.ofStored(stored);
+    long saveMillis = SaveTimes.estimateSaveMillis(state, task, row, stat);
+    captureSave(
+        task, new Draft(item, present.toSnapshot(), change.diskName, content, saveMillis, false));
+  }
+
+  /** Ends the task's change with {@code draft}, and that of the file's old name if it has settled. */
+  void captureSave(PathTask task, Draft draft) {
+    long generation = task.getChange().generation;
+    PathTask source = state.getRenamePairs().findSettledSource(task);
+    state.scanIndexedState(task, getRow(task.path), draft.snapshot());
+    captureDraft(task, draft, source);
+    if (source != null) {
+      endChange(source);
+    }
+    endChange(task);
+    LocalFile row = getRow(task.path);
+    if (draft.isOutdated() || (row != null && row.isUnpublished())) {
+      state.table().requireChange(task, generation);
+    }
+  }
+
+  /** Captures {@code draft} although the disk has a later state, so the task's change goes on. */
+  void captureOverwrittenSave(PathTask task, Draft draft) {
+    LocalFile row = getRow(task.path);
+    if (row != null && row.isPublished() && row.snapshot().hasContentOf(draft.snapshot())) {
+      // A rebuild has matched the file since it was copied.
+      releaseContent(draft.content());
+    } else {
+      captureDraft(task, draft, null);
+    }
+  }
+
+  /** Runs {@link Step.CaptureDelete}. */
+  void captureDelete(PathTask task) {
+    long timeMillis = SaveTimes.estimateSaveMillis(state, task, getRow(task.path), null);
+    RowCapture action = beginAction(timeMillis, task.path::equals);
+    action.addDelete(task.path);
+    new RecreatedDirectories(state.context()).takeAncestors(task.path).forEach(action::addRecreation);
+    commitAction(action, task.lane, task.getChange().generation, null, listNewNames(task));
+    endChange(task);
+  }
+
+  /** Runs {@link Step.UpdateRow}. */
+  void updateRow(PathTask task, @Nullable LocalFile file) {
+    LocalFile previous = getRow(task.path);
+    DiskState diskState = task.getChange().getState();
+    long generation = task.getChange().generation;
+    if (diskState instanceof DiskState.Present present
+        && state.context().filter().classifyPath(task.path, present.isDirectory())
+            == PathFilter.Verdict.IGNORED) {
+      state.rebuild().scope().addIgnoredPath(task.path);
+    } else if (file != null) {
+      state.scanIndexedState(task, previous, file.snapshot());
+    }
+    state.table().setRow(task, file);
+    if (previous != null
+        && diskState instanceof DiskState.Absent
+        && !state.context().writeAccess().isContinuousSince(generation)) {
+      // No delete follows the queued edits of the file, so they would replace it everywhere.
+      for (FileId node : previous.listNodes()) {
+        state.context().getScheduler().observeFuture(state.queue().withdrawSaves(node), _ -> {});
+      }
+    }
+    state.endChange(task);
+    if (previous == null
+        && file != null
+        && state.isUnmatched(task.path)
+        && FactReader.postdatesRebuild(state.context(), file.snapshot().stat())) {
+      // The next read copies the save, in case it is overwritten before the rebuild ends.
+      state.table().requireChange(task, generation);
+    }
+    state.table().wakeTask(task);
+  }
+
+  /** Queues {@code draft} as an edit of {@code base} that no row shows, and returns its view. */
+  PathView captureDetachedSave(String path, PathView base, Draft draft) {
+    RowCapture action = beginAction(draft.saveMillis(), _ -> false);
+    action.getTree().overrideView(path, base);
+    action.getCapture().saveFile(path, draft.item(), base.getVersionDots(), null);
+    // The save may be older than a wait that is in progress.
+    commitAction(action, Lane.INTERACTIVE, Generations.OLDEST, draft.content(), List.of());
+    return action.getView(path).selectVersions(action.getSavedDots());
+  }
+
+  /** See {@link RowTree} for {@code isActedOn}. No other action may begin before the commit. */
+  RowCapture beginAction(long timeMillis, Predicate<String> isActedOn) {
+    FolderContext context = state.context();
+    RowTree tree = new RowTree(context.index(), isActedOn);
+    return new RowCapture(
+        tree,
+        new Capture(
+            tree,
+            context.deviceName(),
+            state.queue().getNextSequence(),
+            timeMillis,
+            context.environment().random()::nextLong));
+  }
+
+  /** Stores the rows and the operations of an action that has no new content. */
+  void commitAction(RowCapture action, Lane lane, long generation) {
+    commitAction(action, lane, generation, null, List.of());
+  }
+
+  private void commitAction(
+      RowCapture action,
+      Lane lane,
+      long generation,
+      @Nullable SavedContent content,
+      List<Long> dependencies) {
+    List<NodeOperation> operations = action.getCapture().listOperations();
+    Map<String, @Nullable LocalFile> rowsByPath = action.computeRows();
+    rowsByPath.forEach((path, row) -> storeRow(path, row, lane, generation));
+    UserAction queued = UserAction.of(operations, lane, generation).withDependencies(dependencies);
+    if (action.getSavedDots().isEmpty()) {
+      releaseContent(content);
+    } else if (content != null) {
+      queued = queued.withContent(content);
+    }
+    if (!operations.isEmpty()) {
+      state.queue().addAction(queued);
+    }
+    rowsByPath.keySet().forEach(path -> state.requestIfUnsettled(path, lane));
+  }
+
+  private void storeRow(String path, @Nullable LocalFile row, Lane lane, long generation) {
+    LocalFile previous = getRow(path);
+    PathTask task = state.table().findTask(path);
+    if (task != null) {
+      state.table().setRow(task, row);
+      state.table().wakeTask(task);
+    } else if (previous == null || previous.copy() != null) {
+      state.table().setRow(path, row);
+    } else {
+      state.context().index().setLocal(path, row);
+    }
+    if (previous == null && row != null && row.isDirectory()) {
+      state.scans().scanPath(path, lane, generation);
+    }
+  }
+
+  private void captureDraft(PathTask task, Draft draft, @Nullable PathTask source) {
+    SaveTrace.CAPTURED.recordStage(state.context(), task.path);
+    List<Long> dependencies = listNewNames(task);
+    Save save =
+        state
+            .renameCandidates()
+            .describeSave(task, draft.item(), draft.snapshot(), draft.diskName());
+    RowCapture action =
+        beginAction(
+            draft.saveMillis(),
+            path -> path.equals(task.path) || (source != null && path.equals(source.path)));
+    action.addSave(save);
+    if (source != null) {
+      action.addDelete(source.path);
+    }
+    commitAction(action, task.lane, task.getChange().generation, draft.content(), dependencies);
+    if (!action.getSavedDots().isEmpty()
+        && (save.source() != null || task.getChange().mayBeRenamed)) {
+      state
+          .renameCandidates()
+          .addCapturedTarget(task.path, draft.snapshot().stat(), state.queue().getNextSequence() - 1);
+    }
+  }
+
+  /** Returns the operations that have given the task's former file another name. */
+  private List<Long> listNewNames(PathTask task) {
+    return state.renameCandidates().listCapturedTargets(state.context().index().getEntry(task.path));
+  }
+
+  private void endChange(PathTask task) {
+    task.sealedLane = task.lane;
+    state.restoreDetector().observeEdit(task.path);
+    state.endChange(task);
+    state.table().finishStep(task);
+  }
+
+  private void releaseContent(@Nullable SavedContent content) {
+    if (content != null) {
+      state.queue().releaseContent(content);
+    }
+  }
+
+  private @Nullable LocalFile getRow(String path) {
+    return state.context().index().getEntry(path).local();
+  }
+}
