@@ -1,5 +1,24 @@
 package no.flette.device.capture;
 
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.Objects;
+import no.flette.core.Capture;
+import no.flette.core.Change;
+import no.flette.core.DotSet;
+import no.flette.core.FileId;
+import no.flette.core.Item;
+import no.flette.core.Link;
+import no.flette.core.NodeOperation;
+import no.flette.core.NodeView;
+import no.flette.core.PathView;
+import no.flette.core.Permissions;
+import no.flette.core.Version;
+import no.flette.device.index.Entry;
+import no.flette.device.index.FolderIndex;
+import no.flette.device.index.LocalFile;
+import org.jspecify.annotations.Nullable;
+
 /**
  * Translates the detected changes of one action for {@link Capture}, and its result into rows.
  * Changes nothing itself. docs/device.md has the table.
@@ -77,7 +96,7 @@ public final class RowCapture {
   /** Adds the delete of the entry at {@code path}. A directory must have no child rows. */
   public void addDelete(String path) {
     LocalFile row = Objects.requireNonNull(index.getEntry(path).local());
-    if ((row.copy() == null || row.isConflictCopy()) && !isDuplicate(path, row)) {
+    if ((row.copy() == null || row.isConflictCopy()) && !isDuplicate(index, path, row)) {
       removeVersions(path, row);
       if (row.isDirectory()) {
         removeDirectory(path);
@@ -164,7 +183,7 @@ public final class RowCapture {
   /** Returns the view of the new version. */
   private PathView saveFile(@Nullable LocalFile main, Save save) {
     String path = save.path();
-    if (main != null && main.isDirectory() && !hasChildRows(path, main) && !isDuplicate(path, main)) {
+    if (main != null && main.isDirectory() && !hasChildRows(path, main) && !isDuplicate(index, path, main)) {
       removeDirectory(path);
     }
     LocalFile source = save.source();
@@ -172,7 +191,7 @@ public final class RowCapture {
     if (source != null && source.isConflictCopy() && source.getOwnerPath("").equals(path)) {
       replaced = replaced.computeUnion(source.base());
     } else if (main != null && save.isReplacement()) {
-      if (!isDuplicate(path, main)) {
+      if (!isDuplicate(index, path, main)) {
         removeVersions(path, main);
       }
       replaced = DotSet.EMPTY;
@@ -208,14 +227,16 @@ public final class RowCapture {
    * Returns whether a merged move has left {@code row} behind, and another row shows its nodes at
    * their new path. Its removal is then no delete.
    */
-  private boolean isDuplicate(String path, LocalFile row) {
-    return row.listNodes().stream()
-        .map(index::findNode)
-        .allMatch(node ->
-            node != null
-                && !node.isHidden()
-                && !node.path().equals(row.getOwnerPath(path))
-                && tree.getView(node.path()).findNode(node.id()) != null);
+  public static boolean isDuplicate(FolderIndex index, String path, LocalFile row) {
+    RowTree tree = new RowTree(index, _ -> true);
+    return !row.view().isEmpty()
+        && row.listNodes().stream()
+            .map(index::findNode)
+            .allMatch(node ->
+                node != null
+                    && !node.isHidden()
+                    && !node.path().equals(row.getOwnerPath(path))
+                    && tree.getView(node.path()).findNode(node.id()) != null);
   }
 
   private boolean hasChildRows(String path, LocalFile row) {

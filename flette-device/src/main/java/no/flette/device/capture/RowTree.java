@@ -1,10 +1,35 @@
 package no.flette.device.capture;
 
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.function.Predicate;
+import no.flette.core.Chain;
+import no.flette.core.Dot;
+import no.flette.core.FileId;
+import no.flette.core.LiveRecord;
+import no.flette.core.PathView;
+import no.flette.core.Permissions;
+import no.flette.core.RecordId;
+import no.flette.core.Version;
+import no.flette.core.WorkingTree;
+import no.flette.device.index.Entry;
+import no.flette.device.index.FolderIndex;
+import no.flette.device.index.LocalFile;
+import no.flette.device.index.Snapshot;
+import org.jspecify.annotations.Nullable;
+
 /** The local rows as the {@link WorkingTree} of one action. */
 public final class RowTree implements WorkingTree {
   private final FolderIndex index;
   private final Predicate<String> isActedOn;
   private final Map<String, PathView> overridesByPath = new HashMap<>();
+  private final Set<String> vacatedPaths = new HashSet<>();
 
   /**
    * Creates a tree without the vanished files, because their user has not chosen to keep them.
@@ -21,9 +46,15 @@ public final class RowTree implements WorkingTree {
     overridesByPath.put(path, view);
   }
 
+  /** Makes the action see the rows of {@code path} at {@code otherPath}, from which it moves them. */
+  public void moveView(String path, String otherPath) {
+    overrideView(otherPath, getView(path));
+    vacatedPaths.add(path);
+  }
+
   @Override
   public PathView getView(String path) {
-    PathView override = overridesByPath.get(path);
+    PathView override = vacatedPaths.contains(path) ? PathView.EMPTY : overridesByPath.get(path);
     return override != null
         ? override
         : listRows(path).values().stream()

@@ -1,5 +1,10 @@
 package no.flette.device.capture;
 
+import no.flette.core.Item;
+import no.flette.device.index.LocalFile;
+import no.flette.device.index.Snapshot;
+import org.jspecify.annotations.Nullable;
+
 /**
  * A new state of the entry at {@code path}.
  *

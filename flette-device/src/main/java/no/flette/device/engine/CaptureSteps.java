@@ -1,5 +1,34 @@
 package no.flette.device.engine;
 
+import java.nio.charset.StandardCharsets;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.Predicate;
+import no.flette.core.Capture;
+import no.flette.core.Content;
+import no.flette.core.FileId;
+import no.flette.core.Item;
+import no.flette.core.NodeOperation;
+import no.flette.core.PathView;
+import no.flette.core.Permissions;
+import no.flette.core.Version;
+import no.flette.device.capture.RowCapture;
+import no.flette.device.capture.RowTree;
+import no.flette.device.capture.Save;
+import no.flette.device.filter.PathFilter;
+import no.flette.device.index.Entry;
+import no.flette.device.index.LocalFile;
+import no.flette.device.publish.Draft;
+import no.flette.device.reconcile.DiskState;
+import no.flette.device.reconcile.Step;
+import no.flette.device.work.FolderContext;
+import no.flette.device.work.Generations;
+import no.flette.device.work.SaveTrace;
+import no.flette.platform.Lane;
+import no.flette.platform.fs.FileStat;
+import org.jspecify.annotations.Nullable;
+
 /**
  * Turns detected changes into queued operations. The operations and the rows that have applied them
  * are written in one task of the event loop, and so in one transaction.
@@ -112,6 +141,25 @@ record CaptureSteps(EngineState state) {
     // The save may be older than a wait that is in progress.
     commitAction(action, Lane.INTERACTIVE, Generations.OLDEST, draft.content(), List.of());
     return action.getView(path).selectVersions(action.getSavedDots());
+  }
+
+  /**
+   * Resolves the conflict at {@code entry}, which has no rows.
+   *
+   * @param kept null for an implied directory
+   */
+  void captureUnsyncedChoice(Entry entry, @Nullable Version kept) {
+    FolderContext context = state.context();
+    RowCapture action = beginAction(context.environment().clock().getWallMillis(), _ -> false);
+    action.getTree().overrideView(entry.path(), entry.view());
+    if (kept == null || kept.item() instanceof Item.Directory) {
+      action.getCapture().removeFile(entry.path());
+    } else {
+      action.getCapture().saveFile(entry.path(), kept.item(), entry.view().getVersionDots(), kept.node());
+    }
+    SavedContent content =
+        kept == null || kept.item().getFileSize() == 0 ? null : SavedContent.ofStored(kept);
+    commitAction(action, Lane.INTERACTIVE, context.getGeneration(), content, List.of());
   }
 
   /** See {@link RowTree} for {@code isActedOn}. No other action may begin before the commit. */

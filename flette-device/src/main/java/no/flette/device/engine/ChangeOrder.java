@@ -1,5 +1,19 @@
 package no.flette.device.engine;
 
+import java.util.HashSet;
+import java.util.Objects;
+import java.util.Set;
+import java.util.stream.Stream;
+import no.flette.core.PathKeys;
+import no.flette.device.index.DirectoryInodes;
+import no.flette.device.index.Entry;
+import no.flette.device.index.LocalFile;
+import no.flette.device.reconcile.ChangeFacts;
+import no.flette.device.reconcile.DiskState;
+import no.flette.device.reconcile.WaitCondition;
+import no.flette.platform.fs.FileStat;
+import org.jspecify.annotations.Nullable;
+
 /** Finds the changes of other paths that must be captured before that of {@code task}. */
 record ChangeOrder(EngineState state, PathTask task, Entry entry) {
 

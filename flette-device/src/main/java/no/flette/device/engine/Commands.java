@@ -9,6 +9,7 @@ import java.util.concurrent.CompletableFuture;
 import no.flette.core.CopyNames;
 import no.flette.core.DotSet;
 import no.flette.core.PathKeys;
+import no.flette.core.PathView;
 import no.flette.core.Projection;
 import no.flette.core.Version;
 import no.flette.device.filter.OsMetadata;
@@ -32,12 +33,8 @@ public final class Commands {
   private final EngineState state;
   private final FolderContext context;
   private final PathTable table;
-  private final MovePublisher movePublisher;
-  private final VersionPublisher publisher;
-
-  Commands(EngineState state, MovePublisher movePublisher) {
-    this.movePublisher = movePublisher;
-    this.publisher = movePublisher.getVersionPublisher();
+  
+  Commands(EngineState state) {
     this.state = state;
     this.context = state.context();
     this.table = state.table();
@@ -49,7 +46,7 @@ public final class Commands {
 
   /** See {@code DeviceApi.discardChanges}. */
   public CompletableFuture<ChangeDiscarder.Result> discardChanges(String root) {
-    return new ChangeDiscarder(state).discardChanges(root, movePublisher);
+    return new ChangeDiscarder(state).discardChanges(root);
   }
 
   /**
@@ -60,9 +57,9 @@ public final class Commands {
   public CompletableFuture<Void> resolveConflict(
       String path, String keepPath, @Nullable String versionId) throws IOException {
     Entry entry = context.index().getEntry(path);
-    boolean isQueuedSave = versionId != null && QueuedConflicts.isQueuedId(versionId);
+    
     Version expected =
-        versionId == null || isQueuedSave
+        versionId == null
             ? null
             : entry.getLive().stream()
                 .filter(version -> version.dot().toString().equals(versionId))
@@ -85,7 +82,7 @@ public final class Commands {
     if (versionId != null
         && !entry.getLive().stream()
             .map(Version::dot)
-            .allMatch(resolution.shownDots()::containsDot)) {
+            .allMatch(resolution.shown().getVersionDots()::containsDot)) {
       throw new IOException(
           "a version of " + path + " is not downloaded yet; try again when it is");
     }
@@ -98,10 +95,8 @@ public final class Commands {
         .thenCompose(current -> {
           try {
             Resolution latest = Resolution.createResolution(context.index(), path, keepPath);
-            if (!resolution.shownDots().equals(latest.shownDots())
-                || (isQueuedSave
-                    && current.isPresent()
-                    && !QueuedConflicts.formatId(current.get().stat()).equals(versionId))) {
+            PathView shown = resolution.shown().mapDots(state.queue()::resolveDot);
+            if (!shown.getVersionDots().equals(latest.shown().getVersionDots())) {
               throw new IOException(path + " changed; list the conflict again");
             }
             latest.verifyKeptFile(path, keepPath, current.orElse(null), expected);
@@ -139,7 +134,7 @@ public final class Commands {
     } else if (resolution.kept().copy() == null && !table.isSwapping(path)) {
       table.setRow(
           table.requestRead(path, Lane.INTERACTIVE, context.getGeneration()),
-          main.markUnpublished(resolution.shownDots()));
+          main.markUnpublished(resolution.shown()));
       outcome = CompletableFuture.completedFuture(Outcome.of(Outcome.Kind.APPLIED));
     } else if (main.isUnpublished() || isModified(state, path)) {
       throw new IOException(
@@ -152,7 +147,7 @@ public final class Commands {
                   path,
                   main,
                   new Operation.Target(
-                      null, resolution.shownDots(), resolution.kept().version(), true)),
+                      null, resolution.shown(), resolution.kept().version(), true)),
               Lane.INTERACTIVE);
     }
     return outcome.thenCompose(result ->
@@ -265,16 +260,13 @@ public final class Commands {
                       "%s is not a version of %s; 'flette conflicts' lists them"
                           .formatted(keepPath, path)));
     }
-    return publisher
-        .publishVersion(
-            path, kept, DotSet.ofDots(entry.getLive().stream().map(Version::dot).toList()))
-        .thenCompose(_ -> context.index().getTransactions().syncStore(Lane.INTERACTIVE));
+    state.captures().captureUnsyncedChoice(entry, kept);
+    return state.queue().awaitSeal(state.queue().getNextSequence() - 1);
   }
 
   private static boolean isModified(EngineState state, String path) {
     PathTask task = state.table().findTask(path);
-    return state.spool().findOldest(path) != null
-        || (task != null && task.change != null && task.change.isModified);
+    return task != null && task.change != null && task.change.isModified;
   }
 
   private static CompletableFuture<Void> createFailure(String reason) {

@@ -1,21 +1,17 @@
 package no.flette.device.engine;
 
 import java.util.Objects;
-import no.flette.core.DotSet;
 import no.flette.core.PathKeys;
+import no.flette.core.PathView;
 import no.flette.device.index.Entry;
 import no.flette.device.index.LocalFile;
-import no.flette.device.index.MergedMoves;
 import no.flette.device.index.Snapshot;
 import no.flette.device.publish.Draft;
-import no.flette.device.publish.Spool;
 import no.flette.device.rebuild.Rebuild;
 import no.flette.device.reconcile.DeleteBurst;
-import no.flette.device.reconcile.DiskState;
 import no.flette.device.reconcile.InstallFacts;
 import no.flette.device.reconcile.LocalState;
 import no.flette.device.work.FolderContext;
-import no.flette.device.work.Generations;
 import no.flette.device.work.ScanQueue;
 import no.flette.platform.Lane;
 import no.flette.platform.fs.FileStat;
@@ -27,8 +23,8 @@ record EngineState(
     PathTable table,
     ScanQueue scans,
     PathPlans plans,
-    Spool spool,
-    Outbox outbox,
+    OperationQueue queue,
+    DelayedSaves delayedSaves,
     RenameCandidates renameCandidates,
     Suspensions suspensions,
     CatchUp catchUp,
@@ -40,46 +36,38 @@ record EngineState(
     RetainedFiles retainedFiles,
     RetentionTracker retentionTracker,
     AutomaticBackups automaticBackups,
-    QueuedConflicts queuedConflicts,
+    
     LoadedDocuments loadedDocuments,
-    InheritedChmods inheritedChmods,
+    
     Rebuild rebuild) {
   RenamePairs getRenamePairs() {
     return new RenamePairs(table, context.index(), renameCandidates);
   }
 
-  QueuedDeletes getQueuedDeletes() {
-    return new QueuedDeletes(context, table, spool);
+  CaptureSteps captures() {
+    return new CaptureSteps(this);
   }
 
   LocalState getLocalState(Entry entry) {
     LocalFile file = entry.local();
-    String versionPath =
-        file == null || file.copy() == null ? entry.path() : file.copy().ownerPath();
     return LocalState.of(
-        file,
-        rebuild.scope().getPhase(entry.path()),
-        outbox.containsPath(versionPath) || entry.hasUnpublishedMove());
+        file, rebuild.scope().getPhase(entry.path()), file != null && queue.isUnacknowledged(file));
+  }
+
+  boolean isUnmatched(String path) {
+    return getLocalState(context.index().getEntry(path)) instanceof LocalState.Unmatched;
   }
 
   /** Ends the task's local change, once the index describes what was read. */
   void endChange(PathTask task) {
     getRenamePairs().splitPair(task);
-    long generation = task.getChange().generation;
     renameCandidates.removeTask(task);
-    Draft draft = task.getChange().draft;
-    if (draft == null || draft.spooled() == null) {
-      spool.discardDelayedSave(task.path);
-      task.saveReadNanos = null;
-      task.absentSinceNanos = null;
+    if (!isUnmatched(task.path)) {
+      delayedSaves.discardSave(task.path);
     }
+    task.saveReadNanos = null;
+    task.absentSinceNanos = null;
     task.change = null;
-    spool.setProblem(task.path, null);
-    if (spool.findOldest(task.path) != null) {
-      table
-          .requireChange(task, generation)
-          .setHint(new DiskState.Queued(), context.getMonotonicNanos());
-    }
     task.changeEndNanos = context.getMonotonicNanos();
     task.install.name = InstallFacts.Name.FREE;
     context.transfers().getUploader().forgetUpload(task.path);
@@ -89,21 +77,9 @@ record EngineState(
     requestIfUnsettled(task.path, task.lane);
   }
 
-  /**
-   * Returns {@code file} as removed now. The removal of a copy chooses its owner's current base,
-   * unless it is known to precede that.
-   */
-  LocalFile markRemoved(String path, LocalFile file) {
-    long wallMillis = context.environment().clock().getWallMillis();
-    if (file.copy() != null && file.hasChosenBase()) {
-      return file.markRemoved(wallMillis, file.chosenBase());
-    }
-    if (file.copy() == null) {
-      return file.markRemoved(
-          wallMillis, new MergedMoves(context.index()).getKnownDots(path, file));
-    }
-    LocalFile main = context.index().getEntry(new CopyOwners(this).findOwnerPath(file)).getMain();
-    return file.markRemoved(wallMillis, main == null ? DotSet.EMPTY : main.getOwnBase());
+  /** Returns {@code file} as removed now. */
+  LocalFile markRemoved(LocalFile file) {
+    return file.markRemoved(context.environment().clock().getWallMillis());
   }
 
   void requestIfUnsettled(String path, Lane lane) {
@@ -137,11 +113,10 @@ record EngineState(
     scans.scanNewTree(task.path, task.lane, generation);
   }
 
-  /** Publishes the private file {@code privatePath} at {@code path}, as an edit of {@code base}. */
-  void addDisplacedSave(String path, String privatePath, Snapshot snapshot, DotSet base) {
-    spool.addDisplaced(path, privatePath, snapshot, base);
-    // The save may be older than a wait that is in progress.
-    table.requestRead(path, Lane.INTERACTIVE, Generations.OLDEST);
+  /** Queues the private file {@code privatePath} as an edit of {@code base}, and returns its view. */
+  PathView addDisplacedSave(String path, String privatePath, Snapshot snapshot, PathView base) {
+    Draft draft = Draft.ofPrivateFile(context, privatePath, snapshot, snapshot.stat().permissions());
+    return captures().captureDetachedSave(path, base, draft);
   }
 
   /** Makes the unchanged file at {@code path} the successor of its own base. */
@@ -149,6 +124,6 @@ record EngineState(
     LocalFile file = Objects.requireNonNull(context.index().getEntry(path).local());
     table.setRow(
         table.requestRead(path, lane, Math.min(generation, context.getGeneration())),
-        file.markUnpublished(file.base()));
+        file.markUnpublished(file.view()));
   }
 }

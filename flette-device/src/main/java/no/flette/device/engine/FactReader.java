@@ -1,5 +1,28 @@
 package no.flette.device.engine;
 
+import java.time.Duration;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.TimeUnit;
+import no.flette.core.IgnoreRules;
+import no.flette.core.PathKeys;
+import no.flette.device.filter.PathFilter;
+import no.flette.device.index.Entry;
+import no.flette.device.index.LocalFile;
+import no.flette.device.index.Snapshot;
+import no.flette.device.reconcile.ChangeFacts;
+import no.flette.device.reconcile.DiskState;
+import no.flette.device.reconcile.HeuristicDelay;
+import no.flette.device.reconcile.LocalState;
+import no.flette.device.reconcile.PathFacts;
+import no.flette.device.reconcile.RebuildPhase;
+import no.flette.device.reconcile.Step;
+import no.flette.device.reconcile.WaitCondition;
+import no.flette.device.work.FolderContext;
+import no.flette.device.work.ScanQueue;
+import no.flette.platform.fs.FileStat;
+import org.jspecify.annotations.Nullable;
+
 /** Reads the {@link PathFacts} of one task. No method has a side effect. */
 record FactReader(EngineState state, PathTask task, Entry entry) {
   private static final Duration DIRECTORY_RENAME_TIMEOUT = Duration.ofSeconds(5);

@@ -1,17 +1,12 @@
 package no.flette.device.engine;
 
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
-import no.flette.core.CommittedSegment;
 import no.flette.core.DotSet;
-import no.flette.core.FileId;
-import no.flette.core.FileMove;
 import no.flette.core.Segment;
-import no.flette.device.filter.PathFilter;
 import no.flette.device.index.Counter;
 import no.flette.device.index.Entry;
 import no.flette.device.index.FolderIndex;
@@ -21,11 +16,10 @@ import no.flette.device.rebuild.Rebuild;
 import no.flette.device.reconcile.DeleteRules;
 import no.flette.device.reconcile.DiskState;
 import no.flette.device.reconcile.LocalState;
+import no.flette.device.reconcile.Reconciler;
 import no.flette.device.reconcile.Step;
 import no.flette.device.reconcile.WaitCondition;
-import no.flette.device.recovery.ForgottenMoves;
 import no.flette.device.transfer.TransferSlots;
-import no.flette.device.work.BlockedPath;
 import no.flette.device.work.FolderContext;
 import no.flette.device.work.Generations;
 import no.flette.device.work.SaveTrace;
@@ -48,16 +42,12 @@ public final class FolderEngine {
   private final EngineState state;
   private final PathTable table;
   private final RenameDetector renames;
-  private final FollowUps followUps;
-  private final Republisher republisher;
-  private final ObsoleteSubstitutes obsoleteSubstitutes;
   private final IgnoredTrees ignoredTrees;
 
   public FolderEngine(
       FolderContext context,
       ScanQueue scans,
       Rebuild rebuild,
-      LogSearch search,
       TransferSlots uploadSlots,
       TransferSlots downloadSlots) {
     this.context = context;
@@ -68,13 +58,8 @@ public final class FolderEngine {
     this.ignoredTrees = new IgnoredTrees(context, state.deleteBurst());
     this.renames =
         new RenameDetector(
-            state, new RowMover(state, runner.getMovePublisher()), runner::interruptTransfers);
-    this.republisher =
-        new Republisher(context, search, runner.getMovePublisher().getVersionPublisher());
-    this.obsoleteSubstitutes =
-        new ObsoleteSubstitutes(context, search, runner.getMovePublisher().getVersionPublisher());
-    this.followUps = new FollowUps(context, runner.getMovePublisher(), republisher);
-  }
+            state, new RowMover(state, runner.getSweep()), runner::interruptTransfers);
+    }
 
   /** Resumes the intents, commits, spooled saves and installs of earlier runs. */
   public void resumeWork() {
@@ -82,13 +67,9 @@ public final class FolderEngine {
     state.retentionTracker().startChecks();
     state.retainedFiles().startPolling();
     runner.recoverIntents();
-    state.outbox().resendCommits();
     renames.resumeMoves();
-    runner.getMovePublisher().resumePublishing(Generations.OLDEST);
-    index.setKnowledgeObserver(this::requestMergeChecks);
-    requestMergeChecks();
     state
-        .spool()
+        .delayedSaves()
         .listPaths()
         .forEach(path -> table.requestRead(path, Lane.INTERACTIVE, Generations.OLDEST));
     index.listConflictPaths("", Integer.MAX_VALUE).forEach(path -> requestInstall(path, Lane.BULK));
@@ -109,9 +90,7 @@ public final class FolderEngine {
     return renames.getPreexistingFiles();
   }
 
-  public ForgottenMoves getForgottenMoves() {
-    return runner.getMovePublisher().getForgottenMoves();
-  }
+
 
   public RestoreDetector getRestoreDetector() {
     return state.restoreDetector();
@@ -126,12 +105,10 @@ public final class FolderEngine {
   }
 
   public Commands getCommands() {
-    return new Commands(state, runner.getMovePublisher());
+    return new Commands(state);
   }
 
-  public SpoolVerifier createSpoolVerifier() {
-    return new SpoolVerifier(state);
-  }
+
 
   public DisplacedFileRecovery createDisplacedFileRecovery(LogSearch search) {
     return new DisplacedFileRecovery(state, search);
@@ -142,13 +119,7 @@ public final class FolderEngine {
     return state.retainedFiles().queueSaves();
   }
 
-  /**
-   * Completes when the obsolete substitutes are deleted and the merged moves have their versions,
-   * or else with the paths that lack one.
-   */
-  public CompletableFuture<List<BlockedPath>> republishMovedVersions() {
-    return obsoleteSubstitutes.runCheck().thenCompose(_ -> republisher.awaitRepublication());
-  }
+
 
   /** Completes when the files that show {@code dots} are uploaded and acknowledged again. */
   public CompletableFuture<Void> republishLostContent(DotSet dots) {
@@ -185,8 +156,8 @@ public final class FolderEngine {
       } else if (task.change != null
           && entry.local() != null
           && DeleteRules.needsRemovalMark(entry.local(), context.filter().classifyEntry(entry))) {
-        // After a long upload, a merged move could make this look like the removal of a duplicate.
-        table.setRow(task, state.markRemoved(task.path, entry.local()));
+        
+        table.setRow(task, state.markRemoved(entry.local()));
       }
       return;
     }
@@ -199,18 +170,12 @@ public final class FolderEngine {
     task.absentSinceNanos =
         stat != null ? null : Objects.requireNonNullElse(task.absentSinceNanos, nowNanos);
     if (stat == null) {
-      change.isRemovedWhileGridFull = change.isGridFull;
+      
       change.setHint(new DiskState.Absent(), nowNanos);
     } else {
-      if (state.getQueuedDeletes().separateEntry(task, stat, diskName)) {
-        entry = index.getEntry(task.path);
-        if (entry.isLocalDirectory()) {
-          state.scans().scanNewTree(task.path, task.lane, generation);
-        }
-      }
       change.size = stat.size();
       change.diskName = diskName;
-      change.hasUnreadSave |= task.wait != null;
+      
       // The next read tells whether an open file is still quiet.
       change.setHint(
           change.getState() instanceof DiskState.OpenForWriting open
@@ -337,14 +302,6 @@ public final class FolderEngine {
 
   /** Reports the watch event of a removal, whose scan a full queue may defer. */
   public void reportRemoval(Entry entry) {
-    LocalFile lostRow = state.rebuild().matcher().findLostRow(entry);
-    if (lostRow != null
-        && !table.isSwapping(entry.path())
-        && context.filter().classifyEntry(entry) == PathFilter.Verdict.SYNCED) {
-      // The rebuild had yet to hash the file, and would download it again.
-      table.setRow(entry.path(), lostRow);
-      entry = index.getEntry(entry.path());
-    }
     LocalFile file = entry.local();
     if (isFull() && file != null && !file.isRemoved() && !table.isSwapping(entry.path())) {
       recordRemoval(file);
@@ -389,16 +346,7 @@ public final class FolderEngine {
     return countInteractiveInstalls() < MAX_INTERACTIVE_INSTALL_COUNT / 2;
   }
 
-  /**
-   * Reports a segment before it is merged, while the index still has the versions that it replaces.
-   */
-  public void observeSuccessors(CommittedSegment committed) {
-    if (!index.getKnowledge().containsAll(committed.segment().getDots())) {
-      new ConcurrentChoices(state, table, index).observeSegment(committed);
-      state.inheritedChmods().observeSegment(committed);
-      runner.getMovePublisher().followLegacyEdits(committed.segment());
-    }
-  }
+
 
   /** Reports what the servers have truncated, before the merge of a checkpoint. */
   public void reportTruncation(DotSet baseDots, boolean hasMissedChanges) {
@@ -408,8 +356,7 @@ public final class FolderEngine {
   /** Reports a merged segment, after the installs of its paths were requested. */
   public void linkRenames(Segment segment) {
     state.contentLinks().linkTasks(segment);
-    followUps.observeSegment(segment);
-    republisher.observeSegment(segment);
+    
   }
 
   /** Completes once the unmatched file at {@code path} has taken or refused {@code match}. */
@@ -422,57 +369,13 @@ public final class FolderEngine {
     return Objects.requireNonNull(task.install.proposal).result();
   }
 
-  /** Publishes a move that the user made before the index was lost. */
-  public void addMove(FileId id, FileMove move) {
-    runner.getMovePublisher().addMove(id, move, Generations.OLDEST);
-  }
 
-  /**
-   * The same for a delete, which the next scan finds, unless the file may be at a blocked path.
-   *
-   * @param newPath a new file with the same content, which must be published first
-   */
-  public void addRemoval(Entry entry, LocalFile removed, @Nullable String newPath) {
-    if (!state.blockedTargets().isEmpty()) {
-      return;
-    }
-    if (getLocalState(entry) instanceof LocalState.Unmatched) {
-      // The read finds the file that replaces the removed directory.
-      table.setRow(table.requestRead(entry.path(), Lane.BULK, Generations.OLDEST), removed);
-    } else if (getLocalState(entry) instanceof LocalState.Absent) {
-      index.setLocal(entry.path(), removed);
-      if (newPath != null) {
-        state.renameCandidates().addRecoveredTarget(entry.path(), newPath);
-      }
-    }
-  }
 
-  /** The same for deletes whose paths have other files, unless the adopted spool has them. */
-  public void spoolRemovals(Map<String, LocalFile> rowsByPath) {
-    DotSet spooledDots =
-        state.spool().listRemovalPaths().stream()
-            .flatMap(path -> state.spool().listRemovals(path).stream())
-            .map(spooled -> spooled.getRemovedFile().base())
-            .reduce(DotSet.EMPTY, DotSet::computeUnion);
-    rowsByPath.forEach((path, removed) -> {
-      if (state.blockedTargets().isEmpty()
-          && state.spool().findOldestRemoval(path) == null
-          && !spooledDots.containsAll(removed.base())) {
-        state.spool().addRemoval(path, removed.withDeletedLevels(1), List.of());
-        table.requestRead(path, Lane.BULK, Generations.OLDEST);
-      }
-    });
-  }
 
-  /** The same for a resolution, by which the main file of {@code entry} replaces {@code dots}. */
-  public void addResolution(Entry entry, DotSet dots) {
-    LocalFile main = entry.getMain();
-    if (main != null && !dots.isEmpty() && !table.isSwapping(entry.path())) {
-      table.setRow(
-          table.requestRead(entry.path(), Lane.BULK, Generations.OLDEST),
-          main.markUnpublished(main.base().computeUnion(dots)));
-    }
-  }
+
+
+
+
 
   /** Decides again for the paths that wait for one of {@code conditions}. */
   public void endWaits(WaitCondition... conditions) {
@@ -491,24 +394,12 @@ public final class FolderEngine {
   /** Retries the local changes that have failed or wait for the servers or for write access. */
   public void retryChanges() {
     state.retentionTracker().reportConnectivityChange();
-    state
-        .catchUp()
-        .observeConnectivity(() -> {
-          endWaits(WaitCondition.CATCH_UP);
-          runner.getMovePublisher().resumePublishing(context.getGeneration());
-        });
-    runner.getMovePublisher().resumePublishing(context.getGeneration());
-    requestMergeChecks();
+    state.catchUp().observeConnectivity(() -> endWaits(WaitCondition.CATCH_UP));
     boolean canWrite = context.log().findWriteProblem().isEmpty();
     retryTasks(task ->
         task.change != null
             && (canWrite || task.change.getState() instanceof DiskState.Absent)
-            && (task.isStalled()
-                || task.isWaitingFor(WaitCondition.READ_RETRY)
-                || (canWrite
-                    && task.isWaitingFor(WaitCondition.CHILD_CHANGES)
-                    && state.spool().findOldest(task.path) != null)
-                || (!canWrite && task.change.partner != null)));
+            && (task.isStalled() || task.isWaitingFor(WaitCondition.READ_RETRY)));
   }
 
   /** Retries the installs that have failed or are held. */
@@ -523,10 +414,7 @@ public final class FolderEngine {
     }
   }
 
-  private void requestMergeChecks() {
-    followUps.requestCheck();
-    obsoleteSubstitutes.requestCheck();
-  }
+
 
   private void countChange(PathTask task, @Nullable LocalFile file, @Nullable FileStat stat) {
     boolean wasPresent =

@@ -1,10 +1,15 @@
 package no.flette.device.engine;
 
+import java.time.Duration;
 import java.util.List;
+import java.util.stream.Stream;
 import no.flette.core.Hash;
+import no.flette.core.Version;
 import no.flette.device.index.LocalFile;
-import no.flette.device.publish.Draft;
+import no.flette.device.index.Snapshot;
+import no.flette.device.reconcile.DeleteRules;
 import no.flette.device.reconcile.DiskState;
+import no.flette.device.reconcile.HeuristicDelay;
 import no.flette.device.recovery.RestoreBurst;
 import no.flette.device.work.Backoff;
 import no.flette.platform.fs.FileStat;
@@ -49,9 +54,6 @@ final class LocalChange {
   /** What the last scan found, if that is a directory. */
   @Nullable FileStat directoryStat;
 
-  /** The new file that a conflict copy of this path has become, and that must arrive first. */
-  @Nullable String copyTargetPath;
-
   /** The other half of a rename. */
   @Nullable PathTask partner;
 
@@ -80,11 +82,6 @@ final class LocalChange {
 
   /** When the next upload may start, if the servers have rejected one. */
   @Nullable Long retryNanos;
-
-  /**
-   * Whether the working copy must be read before the path's spooled saves, as it may have another.
-   */
-  boolean hasUnreadSave;
 
   /** The last save that was offered to the spool, without its bytes. */
   DiskState.@Nullable Present spooledState;
@@ -117,10 +114,11 @@ final class LocalChange {
   /** The round of the {@link DetectionBarrier} that the present state awaits; 0 if none yet. */
   long barrierRound;
 
-  @Nullable Draft draft;
+  
   boolean isFresh;
   private DiskState state = new DiskState.Suspected();
   private long stateStartNanos;
+  private long resultNanos;
 
   LocalChange(long generation, @Nullable LocalFile file, long nowNanos) {
     this.generation = generation;
@@ -128,6 +126,7 @@ final class LocalChange {
     this.size = file == null ? 0 : file.snapshot().stat().size();
     this.startNanos = nowNanos;
     this.stateStartNanos = nowNanos;
+    this.resultNanos = nowNanos;
   }
 
   DiskState getState() {
@@ -154,14 +153,14 @@ final class LocalChange {
       modifiedHash = null;
       modifiedStat = null;
     }
-    isUploading &= newState instanceof DiskState.Stored;
-    draft = null;
+    isUploading = false;
     isFresh = false;
   }
 
   void setResult(DiskState newState, long nowNanos) {
     setHint(newState, nowNanos);
     isFresh = true;
+    resultNanos = nowNanos;
     if (unsettledSinceNanos == null
         && (newState instanceof DiskState.Unsettled
             || newState instanceof DiskState.OpenForWriting)) {
@@ -178,11 +177,7 @@ final class LocalChange {
       isReuseDisabled |= hasReusedContent;
       retryNanos = nowNanos + Backoff.getDelay(failureCount - 1).toNanos();
     }
-    hasUnreadSave &=
-        !(newState instanceof DiskState.Absent
-            || newState instanceof DiskState.Unreadable
-            || (newState instanceof DiskState.Present present && !needsSpoolCopy(present)));
-  }
+    }
 
   void startUpload() {
     uploadCount++;
@@ -218,6 +213,29 @@ final class LocalChange {
     return renamedFrom != null
         && renamedFrom.matchesFile(present.stat(), present.hash())
         && (present.hash() == null || present.hash().equals(renamedFrom.file().snapshot().hash()));
+  }
+
+  /** Returns the version of {@code row} or of the former name that has the bytes of {@code present}. */
+  @Nullable Version findStoredVersion(@Nullable LocalFile row, DiskState.Present present) {
+    return Stream.of(renamedFrom == null ? null : renamedFrom.file(), row)
+        .flatMap(file -> Stream.ofNullable(file == null ? null : file.version()))
+        .filter(version ->
+            !isReuseDisabled
+                && present.stat().type() == FileStat.Type.FILE
+                && version.item().getFileSize() > 0
+                && Snapshot.getHash(version.item()).equals(present.hash()))
+        .findFirst()
+        .orElse(null);
+  }
+
+  /** Returns whether a read has confirmed an absence that has lasted long enough for a delete. */
+  boolean isAbsenceSettled() {
+    return state instanceof DiskState.Absent
+        && resultNanos - stateStartNanos >= DeleteRules.SETTLE_DELAY.toNanos();
+  }
+
+  Duration getBackoff() {
+    return Backoff.getDelay(failureCount - 1);
   }
 
   /** Drops the bytes that were read, and remembers that they are new. */

@@ -2,7 +2,9 @@ package no.flette.device.engine;
 
 import java.time.Duration;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import no.flette.core.PathKeys;
 import no.flette.device.index.Entry;
 import no.flette.device.index.FormerFiles;
@@ -27,7 +29,7 @@ record RecreatedDirectories(FolderContext context) {
   void sampleFiles(String directory) {
     FormerFiles formerFiles = getFormerFiles();
     LocalFile row = context.index().getEntry(directory).getMain();
-    if (row == null || !row.isDirectory() || row.isDeleteSettled() || formerFiles.isFull()) {
+    if (row == null || !row.isDirectory()  || formerFiles.isFull()) {
       return;
     }
     Map<String, Snapshot> snapshotsByPath = new LinkedHashMap<>();
@@ -66,8 +68,24 @@ record RecreatedDirectories(FolderContext context) {
         .scheduleTask(SAMPLE_RETENTION, () -> getFormerFiles().removeSample(directory, sample));
   }
 
+  /** Returns and forgets the outermost such directory above {@code path} and those in it, children first. */
+  List<String> takeAncestors(String path) {
+    String root = findAncestor(path);
+    if (root == null) {
+      return List.of();
+    }
+    FormerFiles formerFiles = getFormerFiles();
+    List<String> directories =
+        Stream.concat(formerFiles.listSubdirectories(root).stream(), Stream.of(root))
+            .filter(this::isPresent)
+            .toList();
+    directories.forEach(
+        directory -> formerFiles.removeSample(directory, formerFiles.getSample(directory)));
+    return directories;
+  }
+
   /** Returns the outermost such directory above {@code path}. */
-  @Nullable String findAncestor(String path) {
+  private @Nullable String findAncestor(String path) {
     String outermost = null;
     for (String ancestor = PathKeys.getParent(path);
         !ancestor.isEmpty();
@@ -79,12 +97,12 @@ record RecreatedDirectories(FolderContext context) {
     return outermost;
   }
 
-  boolean isPresent(String directory) {
+  private boolean isPresent(String directory) {
     LocalFile row = context.index().getEntry(directory).getMain();
     return row != null && row.isDirectory() && !row.isRemoved();
   }
 
-  FormerFiles getFormerFiles() {
+  private FormerFiles getFormerFiles() {
     return context.index().getMoves().inodes().getFormerFiles();
   }
 

@@ -3,6 +3,7 @@ package no.flette.device.engine;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -16,21 +17,19 @@ import java.util.SequencedMap;
 import java.util.SequencedSet;
 import java.util.TreeMap;
 import java.util.stream.Stream;
-import no.flette.core.FileId;
+import no.flette.core.BackupNames;
 import no.flette.core.Hash;
 import no.flette.core.Item;
-import no.flette.core.MoveRules;
 import no.flette.core.PathKeys;
+import no.flette.device.capture.RowCapture;
+import no.flette.device.capture.Save;
 import no.flette.device.filter.PathFilter;
 import no.flette.device.index.DirectoryInodes;
 import no.flette.device.index.Entry;
 import no.flette.device.index.FolderIndex;
 import no.flette.device.index.LocalFile;
-import no.flette.device.index.MergedMoves;
 import no.flette.device.index.Snapshot;
-import no.flette.device.index.SpooledFile;
 import no.flette.device.publish.RenameProbe;
-import no.flette.device.publish.Spool;
 import no.flette.device.reconcile.DiskState;
 import no.flette.platform.fs.FileStat;
 import org.jspecify.annotations.Nullable;
@@ -42,6 +41,7 @@ import org.jspecify.annotations.Nullable;
 final class RenameCandidates {
   private static final int MAX_CANDIDATE_COUNT = 16;
   private static final int MAX_SOURCE_COUNT = 200_000;
+  private static final int MAX_CAPTURED_TARGET_COUNT = 4096;
   private static final Duration MAX_VANISHED_AGE = Duration.ofSeconds(5);
   private static final int SAMPLED_CHILD_COUNT = 32;
 
@@ -83,9 +83,11 @@ final class RenameCandidates {
     }
   }
 
+  private record CapturedTarget(String path, FileStat stat, long sequence) {}
+
   private final FolderIndex index;
   private final PathTable table;
-  private final Spool spool;
+  
 
   /** A source outlives its task, because a scan may reach the new name after the delete. */
   private final NavigableMap<Key, Source> sources = new TreeMap<>(Key.ORDER);
@@ -96,16 +98,15 @@ final class RenameCandidates {
   /** The keys in {@link #sources} of each unfinished path. */
   private final Map<String, List<Key>> sourceKeysByPath = new HashMap<>();
 
-  /** The paths of the files that a rebuild has left unpublished, by their content. */
-  private final Map<Hash, String> recoveredTargetsByHash = new HashMap<>();
+  /** The last operations of the recently captured files that may have had another name. */
+  private final SequencedMap<Key, CapturedTarget> capturedTargets = new LinkedHashMap<>();
 
   /** The other keys, oldest first. */
   private final SequencedSet<Key> finishedSourceKeys = new LinkedHashSet<>();
 
   private final SequencedMap<String, Long> vanishedDirectories = new LinkedHashMap<>();
 
-  RenameCandidates(FolderIndex index, PathTable table, Spool spool) {
-    this.spool = spool;
+  RenameCandidates(FolderIndex index, PathTable table) {
     this.index = index;
     this.table = table;
   }
@@ -117,7 +118,7 @@ final class RenameCandidates {
     FileStat lastStat =
         task.change != null && task.change.scannedStat != null && !entry.isLocalDirectory()
             ? task.change.scannedStat
-            : findSavedStat(task, entry);
+            : findFormerStat(entry);
     removeTask(task);
     task.vanishedStat = stat == null ? lastStat : null;
     if (file != null && file.isDirectory()) {
@@ -157,14 +158,6 @@ final class RenameCandidates {
       return;
     }
     task.getChange().scannedStat = stat;
-    if (file != null
-        && file.isUnpublished()
-        && !file.isDirectory()
-        && !index.getMetadata().isRebuilding()
-        && recoveredTargetsByHash.size() < MAX_SOURCE_COUNT) {
-      // A restart has lost the result of addRecoveredTarget.
-      recoveredTargetsByHash.putIfAbsent(file.snapshot().hash(), task.path);
-    }
     if (file == null || !Key.of(stat, "").equals(Key.of(file.snapshot().stat(), ""))) {
       task.getChange().newFileStat = stat;
       targets.put(Key.of(stat, task.path), task);
@@ -191,48 +184,39 @@ final class RenameCandidates {
         Objects.requireNonNullElse(sourceKeysByPath.remove(task.path), List.of()));
   }
 
-  void addRecoveredTarget(String removedPath, String targetPath) {
-    recoveredTargetsByHash.put(
-        Objects.requireNonNull(index.getEntry(removedPath).local()).snapshot().hash(), targetPath);
+  /** Records that the operation {@code sequence} saves the file with {@code stat} at {@code path}. */
+  void addCapturedTarget(String path, FileStat stat, long sequence) {
+    capturedTargets.putLast(Key.of(stat, ""), new CapturedTarget(path, stat, sequence));
+    if (capturedTargets.size() > MAX_CAPTURED_TARGET_COUNT) {
+      capturedTargets.pollFirstEntry();
+    }
   }
 
-  /** Returns the uncommitted new file that a delete which outlived its index must follow. */
-  @Nullable String findRecoveredTarget(String removedPath) {
-    LocalFile removed = index.getEntry(removedPath).local();
-    // A directory has the hash of an empty file.
-    String targetPath =
-        removed == null || removed.isDirectory()
-            ? null
-            : recoveredTargetsByHash.get(removed.snapshot().hash());
-    // The row of such a delete describes its version, and no file that the disk had.
-    return targetPath != null
-            && !targetPath.equals(removedPath)
-            && isUncommitted(targetPath)
-            && removed != null
-            && removed.version() != null
-            && removed.snapshot().equals(Snapshot.ofItem(removed.version().item()))
-        ? targetPath
-        : null;
+  /** Returns the operations that have saved a former file of {@code entry} under another name. */
+  List<Long> listCapturedTargets(Entry entry) {
+    return Stream.concat(Stream.ofNullable(findFormerStat(entry)), streamSourceStats(entry.path()))
+        .flatMap(stat ->
+            Stream.ofNullable(capturedTargets.get(Key.of(stat, "")))
+                .filter(target ->
+                    !target.path().equals(entry.path()) && !isReusedInode(stat, target.stat())))
+        .map(CapturedTarget::sequence)
+        .distinct()
+        .toList();
   }
 
-  /**
-   * The commit of a spooled predecessor leaves a published row. A file that replaces a directory
-   * has that one's removed row.
-   */
-  private boolean isUncommitted(String path) {
-    LocalFile file = index.getEntry(path).local();
-    PathTask task = table.findTask(path);
-    return file != null
-        && (file.isUnpublished()
-            || (task != null
-                && task.change != null
-                && (!file.isRemoved()
-                    || (file.isDirectory()
-                        && !(task.change.getState() instanceof DiskState.Absent)))));
+  private Stream<FileStat> streamSourceStats(String path) {
+    return sourceKeysByPath.getOrDefault(path, List.of()).stream()
+        .map(sources::get)
+        .filter(Objects::nonNull)
+        .map(source -> source.file().snapshot().stat());
   }
+
+
+
+
 
   void removeFinishedSources() {
-    recoveredTargetsByHash.values().removeIf(path -> !isUncommitted(path));
+    
     while (!finishedSourceKeys.isEmpty()) {
       sources.remove(finishedSourceKeys.removeFirst());
     }
@@ -259,16 +243,11 @@ final class RenameCandidates {
   /** The same for a file whose row a new directory has taken over. Omits the files inside it. */
   List<PathTask> listReplacedFileTargets(Entry entry) {
     LocalFile row = entry.local();
-    if (row == null
-        || !row.isDirectory()
-        || row.version() == null
-        || row.version().item() instanceof Item.Directory) {
+    if (row == null || !row.isDirectory() || row.view().listFiles().isEmpty()) {
       return List.of();
     }
-    return sourceKeysByPath.getOrDefault(entry.path(), List.of()).stream()
-        .map(sources::get)
-        .filter(Objects::nonNull)
-        .flatMap(source -> listTargets(entry.path(), source.file().snapshot().stat()).stream())
+    return streamSourceStats(entry.path())
+        .flatMap(stat -> listTargets(entry.path(), stat).stream())
         .filter(target -> !PathKeys.isWithin(target.path, entry.path()))
         .toList();
   }
@@ -300,31 +279,41 @@ final class RenameCandidates {
         .toList();
   }
 
-  /**
-   * Returns whether the file with {@code stat} and {@code hash} is another published file that was
-   * renamed over {@code row} at {@code path}, and so no save of it.
-   */
-  boolean isReplacement(String path, LocalFile row, FileStat stat, @Nullable Hash hash) {
-    FileId replacedId = findFileId(path, row);
-    return replacedId != null
-        && stat.type() == FileStat.Type.FILE
-        && !row.snapshot().isSameFile(stat)
-        && streamSources(path, stat)
-            .filter(source -> source.matchesFile(stat, hash) || source.hasInodeOf(stat))
-            .filter(source -> keepsIdentity(source.path(), path))
-            .map(source -> findFileId(source.path(), source.file()))
-            .anyMatch(id -> id != null && !id.equals(replacedId));
+  /** Returns the save of {@code item} at the task's path, with its relation to other paths. */
+  Save describeSave(PathTask task, Item item, Snapshot snapshot, @Nullable String diskName) {
+    FileStat stat = snapshot.stat();
+    LocalFile row = index.getEntry(task.path).getMain();
+    Source source =
+        !snapshot.isFile() || (row != null && row.snapshot().isSameFile(stat))
+            ? null
+            : streamSources(task.path, stat)
+                .filter(other -> other.file().version() != null)
+                .filter(other -> other.matchesFile(stat, snapshot.hash()) || other.hasInodeOf(stat))
+                .findFirst()
+                .orElse(task.getChange().renamedFrom);
+    return new Save(
+        task.path,
+        item,
+        snapshot,
+        diskName,
+        source == null ? null : source.file(),
+        row != null && source != null && isReplacement(source, task.path, row));
   }
 
-  /** Returns null for a copy, and for a file without a version. */
-  private static @Nullable FileId findFileId(String path, LocalFile row) {
-    return row.copy() != null || row.version() == null ? null : row.version().getFileId(path);
+  /** Returns whether {@code source} is another file that was renamed over {@code row}, not its save. */
+  private static boolean isReplacement(Source source, String path, LocalFile row) {
+    String ownerPath = source.file().getOwnerPath(source.path());
+    return !ownerPath.equals(path)
+        && keepsIdentity(ownerPath, path)
+        && Collections.disjoint(source.file().listNodes(), row.listNodes());
   }
+
+
 
   private static boolean keepsIdentity(String sourcePath, String targetPath) {
     return !sourcePath.equals(PathFilter.IGNORE_FILE_PATH)
         && !targetPath.equals(PathFilter.IGNORE_FILE_PATH)
-        && !MoveRules.isBackupName(sourcePath, targetPath);
+        && !BackupNames.isBackupName(sourcePath, targetPath);
   }
 
   /** Returns the directories that the new directory with {@code stat} may be. */
@@ -362,7 +351,7 @@ final class RenameCandidates {
    */
   private Optional<RenameProbe.Source> findSource(String path, @Nullable FileStat stat) {
     LocalFile main = index.getEntry(path).getMain();
-    MergedMoves moves = new MergedMoves(index);
+    
     if (main == null) {
       return Optional.empty();
     }
@@ -370,14 +359,14 @@ final class RenameCandidates {
     for (Entry child :
         main.isDirectory() ? index.listChildren(path, "", SAMPLED_CHILD_COUNT) : List.<Entry>of()) {
       LocalFile file = child.getMain();
-      if (file != null && !file.hasUnknownBase() && !moves.isShownAtTarget(child.path())) {
+      if (file != null && !file.hasUnknownBase() && !RowCapture.isDuplicate(index, child.path(), file)) {
         children.put(
             Objects.requireNonNullElse(file.diskName(), PathKeys.getName(child.path())),
             file.snapshot());
       }
     }
     // What a merged move has left behind is only a duplicate.
-    return children.isEmpty() && moves.isShownAtTarget(path)
+    return children.isEmpty() && RowCapture.isDuplicate(index, path, main)
         ? Optional.empty()
         : Optional.of(
             new RenameProbe.Source(
@@ -388,13 +377,7 @@ final class RenameCandidates {
                 children));
   }
 
-  /** After a restart, only the spool knows the file of an unpublished save. */
-  private @Nullable FileStat findSavedStat(PathTask task, Entry entry) {
-    List<SpooledFile> saves = spool.listPredecessors(task.path);
-    return task.vanishedStat != null || entry.isLocalDirectory() || saves.isEmpty()
-        ? findFormerStat(entry)
-        : saves.getLast().snapshot().stat();
-  }
+
 
   private @Nullable FileStat findFormerStat(Entry entry) {
     PathTask task = table.findTask(entry.path());

@@ -24,10 +24,8 @@ import no.flette.device.index.DirectoryInodes;
 import no.flette.device.index.Entry;
 import no.flette.device.index.FolderIndex;
 import no.flette.device.index.LocalFile;
-import no.flette.device.index.MergedMoves;
 import no.flette.device.index.MoveJournal;
 import no.flette.device.index.Snapshot;
-import no.flette.device.index.SpooledFile;
 import no.flette.device.install.OpenDocuments;
 import no.flette.device.publish.RenameProbe;
 import no.flette.device.reconcile.DeleteRules;
@@ -71,12 +69,8 @@ final class RenameDetector {
     final @Nullable String diskName;
     final boolean isDirectory;
     final Suspensions.Suspension suspension;
-    final DotSet earlierDots;
-    final long spoolSequence = state.spool().getNextSequence();
+    final DotSet knowledge = index.getKnowledge();
     List<RenameProbe.Source> sources;
-
-    /** What the scan found at the target; null for a move of the previous run. */
-    @Nullable FileStat targetStat;
 
     boolean hasSettled;
     boolean isTargetAbsent;
@@ -93,12 +87,6 @@ final class RenameDetector {
       this.diskName = diskName;
       this.isDirectory = sources.getFirst().stat().type() == FileStat.Type.DIRECTORY;
       this.sources = sources;
-      this.earlierDots =
-          isDirectory
-              ? index.getKnowledge()
-              : sources.stream()
-                  .map(source -> new MergedMoves(index).getShownDots(source.path()))
-                  .reduce(DotSet.EMPTY, DotSet::computeUnion);
       List<String> roots =
           Stream.concat(sources.stream().map(RenameProbe.Source::path), Stream.of(targetPath))
               .toList();
@@ -305,7 +293,7 @@ final class RenameDetector {
   boolean claimDirectory(String path, FileStat stat, @Nullable String diskName, long generation) {
     LocalFile row = index.getEntry(path).local();
     return (row == null
-            || (row.isDirectory() && row.isFinallyRemoved())
+            || (row.isDirectory() && row.isRemoved() && row.view().isEmpty())
             || isPostponedTarget(path, stat))
         && !rejectedDirectories.remove(path)
         && startRename(
@@ -337,7 +325,7 @@ final class RenameDetector {
       return false;
     }
     Rename rename = new Rename(targetPath, diskName, sources, generation);
-    rename.targetStat = targetStat;
+    
     RenameProbe.Source first = sources.getFirst();
     if (rename.isDirectory
         && (first.stat().inode() == 0
@@ -470,28 +458,22 @@ final class RenameDetector {
     if (index.getEntry(sourcePath).getMain() == null
         || index.isLocalDirectory(sourcePath) != rename.isDirectory
         || !index.isLocalDirectory(PathKeys.getParent(rename.targetPath))
-        || replacesSpooledFile(rename.sources.getFirst(), rename.targetPath)
         || (index.getEntry(rename.targetPath).local() != null
-            && !(rename.isDirectory
-                && (state.getQueuedDeletes().vacateDirectory(rename.targetPath)
-                    || tryRemoveNewDirectoryRows(rename.targetPath))))) {
+            && !(rename.isDirectory && tryRemoveNewDirectoryRows(rename.targetPath)))) {
       rejectRename(rename);
-    } else if (rename.targetStat == null
-        || new ReusedDirectories(state, index)
-            .tryClaimAncestors(
-                rename.targetPath, rename.targetStat, rename.suspension.generation)) {
-      moveRows(rename);
     } else {
-      context
-          .getScheduler()
-          .scheduleTask(
-              BUSY_POLL_INTERVAL, () -> awaitIdlePaths(rename, () -> acceptRename(rename)));
+      moveRows(rename);
     }
   }
 
   /** Returns false, and changes nothing, if another kind of row is at or below {@code root}. */
   private boolean tryRemoveNewDirectoryRows(String root) {
-    List<Entry> entries = state.getQueuedDeletes().listLocalTree(root);
+    List<Entry> entries =
+        Stream.concat(
+                Stream.of(index.getEntry(root)),
+                index.listDescendants(root, "", Integer.MAX_VALUE).stream())
+            .filter(entry -> entry.local() != null)
+            .toList();
     if (!entries.stream().allMatch(RenameDetector::isNewDirectory)) {
       return false;
     }
@@ -499,17 +481,7 @@ final class RenameDetector {
     return true;
   }
 
-  /**
-   * A name that an unpublished file had is not new. The renamed file itself may be spooled already.
-   */
-  private boolean replacesSpooledFile(RenameProbe.Source source, String targetPath) {
-    return state.spool().listPredecessors(targetPath).stream()
-        .limit(1)
-        .map(SpooledFile::snapshot)
-        .anyMatch(save ->
-            save.stat().inode() != source.stat().inode()
-                || (save.stat().inode() == 0 && !save.hasSizeAndTimeOf(source.stat())));
-  }
+
 
   /**
    * The next scan must index the target as a new entry, or it would propose the rename forever. If
@@ -522,7 +494,7 @@ final class RenameDetector {
         && !rename.isTargetAbsent
         && rename.sources.stream()
             .allMatch(source -> index.getEntry(source.path()).getMain() != null)
-        && (target == null || target.isFinallyRemoved() || target.hasUnknownBase())) {
+        && (target == null || target.view().isEmpty())) {
       rejectedDirectories.add(rename.targetPath);
     }
     resumePaths(rename);
@@ -548,9 +520,6 @@ final class RenameDetector {
   }
 
   private void moveRows(Rename rename) {
-    if (rename.targetStat != null) {
-      rowMover.getForgottenMoves().observeTarget(rename.targetStat);
-    }
     MoveJournal.Move move =
         new MoveJournal.Move(rename.sources.getFirst().path(), rename.targetPath);
     RenameProbe.Successor successor = rename.successor;
@@ -561,10 +530,9 @@ final class RenameDetector {
             rename.diskName,
             rename.isDirectory,
             successor != null && successorOrigin == null
-                ? new SuccessorRows(state, move.sourcePath(), successor)
+                ? new SuccessorRows(context, move.sourcePath(), successor)
                 : null,
-            rename.earlierDots,
-            rename.spoolSequence,
+            rename.knowledge,
             rename.suspension.generation),
         () -> {
           for (PathTask task : streamTasks(rename).filter(task -> task.change != null).toList()) {
@@ -604,7 +572,7 @@ final class RenameDetector {
       return null;
     }
     long inode = successor.stat().inode();
-    SuccessorRows rows = new SuccessorRows(state, directory, successor);
+    SuccessorRows rows = new SuccessorRows(context, directory, successor);
     DirectoryInodes.Directory origin = index.getMoves().inodes().findDirectory(inode);
     if (origin != null && origin.path().equals(directory)) {
       origin = formerDirectoriesByInode.remove(inode);
@@ -618,7 +586,7 @@ final class RenameDetector {
                 .map(name -> PathKeys.joinPath(directory, name))
                 .filter(rows::containsPath)
                 .allMatch(path ->
-                    index.getEntry(path).local() == null && state.spool().findOldest(path) == null)
+                    index.getEntry(path).local() == null )
         ? origin
         : null;
   }

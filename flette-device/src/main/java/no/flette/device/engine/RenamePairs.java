@@ -6,12 +6,13 @@ import no.flette.core.Hash;
 import no.flette.device.index.Entry;
 import no.flette.device.index.FolderIndex;
 import no.flette.device.reconcile.DiskState;
+import no.flette.device.reconcile.WaitCondition;
 import no.flette.platform.fs.FileStat;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Pairs the two local changes of a rename that is no move. They are sealed into one segment, and
- * the delete is not published while the new name cannot be.
+ * Pairs the two local changes of a rename that is no move. They are captured as one action, so the
+ * delete is not published without the new name.
  */
 record RenamePairs(PathTable table, FolderIndex index, RenameCandidates candidates) {
   /** Pairs or splits after a scan, whose result the candidates have. */
@@ -28,8 +29,7 @@ record RenamePairs(PathTable table, FolderIndex index, RenameCandidates candidat
   void observeState(PathTask task, DiskState state) {
     LocalChange change = task.getChange();
     RenameCandidates.Source source = change.renamedFrom;
-    if (state instanceof DiskState.Spooled
-        || (source != null) == (state instanceof DiskState.Absent)) {
+    if ( (source != null) == (state instanceof DiskState.Absent)) {
       splitPair(task);
     }
     if (state instanceof DiskState.Present present) {
@@ -45,10 +45,25 @@ record RenamePairs(PathTable table, FolderIndex index, RenameCandidates candidat
     }
   }
 
-  /** Returns the task and its partner, if it has one. They stay paired until their commit. */
-  List<PathTask> takePair(PathTask task) {
-    PathTask partner = task.getChange().partner;
-    return partner == null ? List.of(task) : List.of(task, partner);
+  /** Returns the old name of the file of {@code target}, if its delete can be captured now. */
+  @Nullable PathTask findSettledSource(PathTask target) {
+    PathTask source = target.getChange().partner;
+    return source != null
+            && source.status == PathTask.Status.IDLE
+            && source.getChange().isAbsenceSettled()
+            && index.getEntry(source.path).local() != null
+        ? source
+        : null;
+  }
+
+  /** Reports that {@code source} waits for its partner, which may have waited for it to settle. */
+  void releaseTarget(PathTask source) {
+    PathTask target = source.getChange().partner;
+    if (target != null
+        && target.isWaitingFor(WaitCondition.RENAME_PARTNER)
+        && source.getChange().isAbsenceSettled()) {
+      table.wakeTask(target);
+    }
   }
 
   /** Lets the halves of a rename proceed independently. */
@@ -71,8 +86,7 @@ record RenamePairs(PathTable table, FolderIndex index, RenameCandidates candidat
   private void claimSource(PathTask target, FileStat stat, @Nullable Hash hash) {
     LocalChange change = target.getChange();
     RenameCandidates.Source claimed = change.renamedFrom;
-    if (change.draft != null
-        || change.newFileStat == null
+    if ( change.newFileStat == null
         || stat.type() != FileStat.Type.FILE
         || (claimed != null && change.partner != null && claimed.matchesFile(stat, hash))) {
       return;

@@ -4,7 +4,7 @@ import java.io.IOException;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Objects;
-import no.flette.core.DotSet;
+import no.flette.core.PathView;
 import no.flette.core.Version;
 import no.flette.device.index.Entry;
 import no.flette.device.index.FolderIndex;
@@ -16,9 +16,9 @@ import org.jspecify.annotations.Nullable;
  * A user's choice among the versions of a conflict.
  *
  * @param kept the chosen file as it was at the time of the choice
- * @param shownDots all dots that the working copy showed then
+ * @param shown all that the working copy showed then
  */
-record Resolution(LocalFile kept, DotSet shownDots) {
+record Resolution(LocalFile kept, PathView shown) {
 
   /**
    * Validates the choice of {@code keepPath} against what is on the disk.
@@ -78,6 +78,6 @@ record Resolution(LocalFile kept, DotSet shownDots) {
     }
     return new Resolution(
         kept,
-        shown.values().stream().map(LocalFile::base).reduce(DotSet.EMPTY, DotSet::computeUnion));
+        shown.values().stream().map(LocalFile::view).reduce(PathView.EMPTY, PathView::mergeView));
   }
 }

@@ -5,8 +5,8 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
-import no.flette.core.DotSet;
 import no.flette.core.PathKeys;
+import no.flette.core.PathView;
 import no.flette.core.Version;
 import no.flette.device.filter.OsMetadata;
 import no.flette.device.filter.PathFilter;
@@ -70,7 +70,7 @@ public final class Restorations {
     Entry entry = index.getEntry(path);
     LocalFile local = entry.local();
     Operation.Target target =
-        new Operation.Target(null, local == null ? DotSet.EMPTY : local.base(), version, true);
+        new Operation.Target(null, local == null ? PathView.EMPTY : local.view(), version, true);
     try {
       if (local != null && local.isDirectory() && target.isDirectory()) {
         return CompletableFuture.completedFuture(false);

@@ -1,5 +1,26 @@
 package no.flette.device.engine;
 
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Predicate;
+import no.flette.core.Capture;
+import no.flette.core.DirectoryMove;
+import no.flette.core.DotSet;
+import no.flette.core.PathKeys;
+import no.flette.core.PathView;
+import no.flette.core.Version;
+import no.flette.device.capture.RowCapture;
+import no.flette.device.capture.RowTree;
+import no.flette.device.filter.PathFilter;
+import no.flette.device.index.Entry;
+import no.flette.device.index.FolderIndex;
+import no.flette.device.index.LocalFile;
+import no.flette.device.index.MoveJournal;
+import no.flette.device.index.Snapshot;
+import no.flette.platform.Lane;
+import org.jspecify.annotations.Nullable;
+
 /** Captures a rename without reading the disk, and gives each local row its new path. */
 final class RowMover {
   private static final int SLICE_ENTRY_COUNT = 128;
@@ -54,10 +75,11 @@ final class RowMover {
     String targetPath = request.move().targetPath();
     if (!request.isDirectory()) {
       followRename(request);
-      state.loadedDocuments().followRename(sourcePath, targetPath, true, getRow(sourcePath));
+      LocalFile row = getRow(sourcePath);
       RowCapture action = beginAction(sourcePath::equals);
       action.addFileMove(sourcePath, targetPath, request.diskName());
       commitAction(action, Lane.INTERACTIVE, request);
+      state.loadedDocuments().followRename(sourcePath, targetPath, /* isOwnRename= */ true, row);
       // A rename changes the only metadata that would reveal some edits.
       index.markRacy(targetPath);
       onDone.run();
@@ -188,7 +210,7 @@ final class RowMover {
     LocalFile.Copy copy = row.copy();
     if (copy == null) {
       index.setLocal(targetPath, row);
-      state.loadedDocuments().followRename(path, targetPath, false, row);
+      state.loadedDocuments().followRename(path, targetPath, /* isOwnRename= */ false, row);
     } else {
       String ownerPath = request.mapPath(copy.ownerPath());
       index.setLocal(targetPath, row.withCopy(new LocalFile.Copy(ownerPath, copy.isIncoming())));

@@ -2,13 +2,12 @@ package no.flette.device.engine;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.stream.Collectors;
 import no.flette.core.PathKeys;
 import no.flette.device.index.Entry;
 import no.flette.device.index.LocalFile;
-import no.flette.device.publish.Spool;
 import no.flette.device.rebuild.Rebuild;
 import no.flette.device.reconcile.DeleteBurst;
 import no.flette.device.reconcile.DiskState;
@@ -45,12 +44,12 @@ final class StepRunner {
   private final IndexSweep sweep;
   private final ReadSteps reads;
   private final PublishSteps publications;
-  private final SealSteps seals;
+  
   private final ProbeSteps probes;
   private final FetchSteps fetches;
   private final SwapSteps swaps;
   private final MoveSteps moves;
-  private final MovePublisher movePublisher;
+  
   private final TransferQueue<PathTask> readQueue;
   private final SaveMonitor saveMonitor;
 
@@ -62,40 +61,40 @@ final class StepRunner {
       TransferSlots downloadSlots) {
     this.context = context;
     this.table = new PathTable(context, scans, this::reconcileTask);
-    Spool spool = new Spool(context);
+    
     AutomaticBackups automaticBackups = new AutomaticBackups(context);
     this.state =
         new EngineState(
             context,
             table,
             scans,
-            new PathPlans(context, table, spool, rebuild),
-            spool,
-            new Outbox(context, table, spool, automaticBackups, this::getMovePublisher),
-            new RenameCandidates(context.index(), table, spool),
+            new PathPlans(context, table, rebuild),
+            new OperationQueue(context),
+            new DelayedSaves(context),
+            new RenameCandidates(context.index(), table),
             new Suspensions(scans),
             new CatchUp(context),
             new DetectionBarrier(context, table, scans),
             new ContentLinks(context, table),
             new DeleteBurst(),
-            new RestoreDetector(context, rebuild, spool),
+            new RestoreDetector(context, rebuild),
             new BlockedTargets(context),
-            new RetainedFiles(context, table, spool, automaticBackups),
+            new RetainedFiles(context, this::getState, automaticBackups),
             new RetentionTracker(context),
             automaticBackups,
-            new QueuedConflicts(context, table),
+            
             new LoadedDocuments(context, table),
-            new InheritedChmods(context.index()),
+            
             rebuild);
     this.sweep = new IndexSweep(state);
     this.reads = new ReadSteps(state);
-    this.seals = new SealSteps(state);
+    
     this.publications = new PublishSteps(state);
     this.probes = new ProbeSteps(state);
     this.fetches = new FetchSteps(state, downloadSlots);
     this.swaps = new SwapSteps(state);
     this.moves = new MoveSteps(state);
-    this.movePublisher = new MovePublisher(state, seals, sweep);
+    
     this.readQueue =
         uploadSlots.createQueue(
             (priority, tasks) -> readBatch(priority, tasks, /* hasTransferSlot= */ true));
@@ -110,9 +109,7 @@ final class StepRunner {
     return sweep;
   }
 
-  MovePublisher getMovePublisher() {
-    return movePublisher;
-  }
+
 
   SaveMonitor getSaveMonitor() {
     return saveMonitor;
@@ -121,8 +118,7 @@ final class StepRunner {
   /** Ends the steps of {@code tasks} that wait for the servers. */
   void interruptTransfers(List<PathTask> tasks) {
     tasks.forEach(publications::interruptUpload);
-    seals.interruptSeals(tasks.stream().map(task -> task.path).collect(Collectors.toSet()));
-  }
+    }
 
   void recoverIntents() {
     moves.recoverMoves();
@@ -194,7 +190,7 @@ final class StepRunner {
         && task.install.ownerPath == null
         && !task.install.hasSkippedChildren
         && !table.hasDependents(task.path)
-        && state.spool().findOldest(task.path) == null
+        
         && state.rebuild().hashing().predatesRebuild(stat)
         && state.rebuild().hashing().tryPostpone(context.index().getEntry(task.path), stat);
   }
@@ -204,7 +200,7 @@ final class StepRunner {
     task.isReady = false;
     Entry entry = context.index().getEntry(task.path);
     Commands.endIfObsolete(state, task, entry);
-    state.queuedConflicts().observeTask(task, entry);
+    
     InstallView install = new InstallView(state, task, entry);
     Outcome failure = task.install.failure;
     if (failure != null && failure.isHold() && !failure.isHoldOf(install.getPlan())) {
@@ -215,7 +211,7 @@ final class StepRunner {
     if (task.status == PathTask.Status.QUEUED) {
       queueRead(task);
     } else if (task.status == PathTask.Status.IDLE) {
-      Step step = Reconciler.decideStep(new PublishView(state, task, entry), install);
+      Step step = Reconciler.decideStep(new FactReader(state, task, entry).readFacts(), install);
       SaveTrace.recordStep(context, task.path, step);
 
       if (!(step instanceof Step.Match)) {
@@ -279,38 +275,22 @@ final class StepRunner {
             new Step.Wait(
                 WaitCondition.CHILD_CHANGES, Backoff.getDelay(task.getChange().failureCount++)));
       }
-      case Step.UpdateRow(LocalFile file) -> {
-        if (!seals.getPermissionSubstitutes().tryDeferRowUpdate(task)) {
-          publications.updateRow(task, file);
-        }
-      }
+      case Step.UpdateRow(LocalFile file) -> state.captures().updateRow(task, file);
       case Step.MarkRemoved _ -> {
-        publications.markRemoved(task);
+        LocalFile row = Objects.requireNonNull(context.index().getEntry(task.path).local());
+        table.setRow(task, state.markRemoved(row));
+        table.wakeTask(task);
         // The deletes below a directory rely on its mark, which a stale scan may have caused.
         if (context.index().isLocalDirectory(task.path)) {
           queueRead(task);
         }
       }
-      case Step.Resolve _ -> publications.resolveForCopy(task);
-      case Step.Spool(DiskState.Present content) -> publications.spoolSave(task, content);
-      case Step.DiscardSpooled _, Step.WithdrawSpooled _ ->
-          new ChangeDiscarder(state).discardOldestSave(task);
+      case Step.CaptureSave(DiskState.Present content) ->
+          state.captures().captureKnownContent(task, content);
+      case Step.CaptureDelete _ -> state.captures().captureDelete(task);
       case Step.CopyDelayedSave(DiskState.Present content) ->
           publications.copyDelayedSave(task, content);
-      case Step.SettleDelete _ -> state.getQueuedDeletes().settleDelete(task);
       case Step.Upload _ -> startUpload(task);
-      case Step.Seal _ -> {
-        Step.Wait wait = new ReusedDirectories(state, context.index()).prepareSeal(task);
-        wait =
-            wait != null
-                ? wait
-                : new SurvivingDirectories(state, context.index()).prepareSeal(task);
-        if (wait == null) {
-          seals.addChange(task);
-        } else {
-          startWait(task, wait);
-        }
-      }
       case Step.Match match -> probes.verifyMatch(task, match);
       case Step.DetachDirectory _ -> moves.detachDirectory(task);
       case Step.ProbeName _ -> probes.probeName(task);
@@ -318,7 +298,6 @@ final class StepRunner {
       case Step.Fetch(Operation operation) -> fetches.fetchContent(task, operation, install);
       case Step.Swap(Operation operation) -> swaps.startSwap(task, operation);
       case Step.Move(String sourcePath) -> moves.startMove(task, sourcePath);
-      case Step.Republish _ -> state.republishFile(task.path, task.lane, task.installGeneration);
       case Step.Fail(Outcome outcome) -> {
         task.install.isRequestedAgain = false;
         task.install.recordOutcome(outcome, context.getScheduler());
@@ -375,6 +354,8 @@ final class StepRunner {
       moves.wakeAfterProjection(task);
     } else if (wait.condition() == WaitCondition.SUSPENSION) {
       state.suspensions().addWaitingTask(task);
+    } else if (wait.condition() == WaitCondition.RENAME_PARTNER) {
+      state.getRenamePairs().releaseTarget(task);
     } else if (wait.condition() == WaitCondition.CHILD_CHANGES) {
       // The other half of the rename may be one of the children.
       state.getRenamePairs().splitPair(task);
@@ -382,14 +363,6 @@ final class StepRunner {
 
     if (task.change != null && wait.condition() != WaitCondition.SETTLING) {
       task.change.unsettledSinceNanos = null;
-    }
-    if (task.change != null
-        && task.change.getState() instanceof DiskState.Present
-        && wait.condition() == WaitCondition.SETTLING
-        && state.spool().findOldestRemoval(task.path) != null) {
-      // The rules have decided not to spool this save, so it must not keep the delete from its
-      // read.
-      task.change.hasUnreadSave = false;
     }
     boolean isRetry = task.change == null && wait.timeout() != null && wait.paths().isEmpty();
     task.install.isFailureFresh &= !isRetry;

@@ -1,28 +1,28 @@
 package no.flette.device.engine;
 
-import java.util.HashSet;
+import java.util.List;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.concurrent.TimeUnit;
 import no.flette.core.PathKeys;
 import no.flette.core.Permissions;
 import no.flette.device.index.Entry;
 import no.flette.device.index.LocalFile;
-import no.flette.device.index.SpooledFile;
 import no.flette.device.publish.RenameProbe;
 import no.flette.device.work.FolderContext;
 
 /**
- * Selects the rows and saves that belong to the new directory at the old name of a renamed one.
+ * Selects the rows that belong to the new directory at the old name of a renamed one.
  * They were indexed before the rename was found, and must not move with it.
  */
 final class SuccessorRows {
   private final FolderContext context;
   private final String directory;
   private final RenameProbe.Successor successor;
-  private final Set<String> rootPaths = new HashSet<>();
+  private final Set<String> rootPaths = new TreeSet<>();
 
-  SuccessorRows(EngineState state, String directory, RenameProbe.Successor successor) {
-    this.context = state.context();
+  SuccessorRows(FolderContext context, String directory, RenameProbe.Successor successor) {
+    this.context = context;
     this.directory = directory;
     this.successor = successor;
     for (String name : successor.childNames()) {
@@ -30,7 +30,7 @@ final class SuccessorRows {
       boolean hasOnlyCopies =
           child.local() == null
               && !child.copyPaths().isEmpty()
-              && state.spool().findOldest(child.path()) == null;
+              ;
       // A late successor can have the names of indexed children, whose rows must move. So must
       // the versions that only a conflict copy shows.
       if ((!successor.isLate() && !hasOnlyCopies)
@@ -64,12 +64,9 @@ final class SuccessorRows {
     }
   }
 
-  /** Returns whether {@code save} was copied from the successor, even if its path's row moves. */
-  boolean containsSave(SpooledFile save) {
-    return successor.isLate()
-        && PathKeys.isWithin(save.path(), directory)
-        && TimeUnit.NANOSECONDS.toMillis(save.snapshot().stat().changeNanos())
-            >= successor.birthMillis();
+  /** Returns the paths of the successor's entries whose parents are not among them. */
+  List<String> listRootPaths() {
+    return List.copyOf(rootPaths);
   }
 
   /** Returns whether the row was written, installed or moved to its path after the birth. */
@@ -78,8 +75,7 @@ final class SuccessorRows {
     long birthMillis = successor.birthMillis();
     return row != null
         && (TimeUnit.NANOSECONDS.toMillis(row.snapshot().stat().changeNanos()) >= birthMillis
-            || entry.listFiles().stream()
-                .flatMap(file -> file.versions().stream())
+            || entry.getLive().stream()
                 .filter(version ->
                     version.author().equals(context.deviceName())
                         || (row.isDirectory() && row.base().containsDot(version.dot())))

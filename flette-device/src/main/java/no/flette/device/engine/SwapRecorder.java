@@ -83,7 +83,7 @@ final class SwapRecorder {
   private @Nullable LocalFile getRowAfterRemoval(PathTask task, Intent intent) {
     LocalFile previous = Objects.requireNonNull(intent.previous());
     return isRequestedRemoval(task, intent) && previous.isPublished()
-        ? state.markRemoved(task.path, previous)
+        ? state.markRemoved(previous)
         : null;
   }
 

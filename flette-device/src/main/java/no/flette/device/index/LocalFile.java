@@ -216,6 +216,10 @@ public record LocalFile(
         null, replaced, version, snapshot, diskName, true, presence, removedMillis);
   }
 
+  public LocalFile markPublished() {
+    return new LocalFile(copy, view, version, snapshot, diskName, false, presence, removedMillis);
+  }
+
   public LocalFile markRemoved(long wallMillis) {
     return new LocalFile(
         copy, view, version, snapshot, diskName, isUnpublished, presence, Math.max(1, wallMillis));

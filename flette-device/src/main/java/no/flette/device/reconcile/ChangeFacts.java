@@ -1,5 +1,10 @@
 package no.flette.device.reconcile;
 
+import java.time.Duration;
+import java.util.List;
+import no.flette.device.index.LocalFile;
+import org.jspecify.annotations.Nullable;
+
 /** The {@link DiskState} of a path, with the values that the decision in that state needs. */
 public sealed interface ChangeFacts {
   /** The path has no local change. */

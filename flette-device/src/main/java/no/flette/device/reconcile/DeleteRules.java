@@ -1,5 +1,12 @@
 package no.flette.device.reconcile;
 
+import java.time.Duration;
+import java.util.List;
+import no.flette.device.filter.PathFilter;
+import no.flette.device.index.LocalFile;
+import no.flette.device.work.BlockedPath;
+import org.jspecify.annotations.Nullable;
+
 /**
  * The {@link Reconciler}'s rules for a path that is absent from the disk. A delete is captured only
  * for a file that its user removed from the folder (I10). No rule depends on the servers.

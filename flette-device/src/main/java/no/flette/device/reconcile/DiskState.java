@@ -3,19 +3,18 @@ package no.flette.device.reconcile;
 import java.time.Duration;
 import java.util.Objects;
 import no.flette.core.Hash;
+import no.flette.core.Permissions;
 import no.flette.device.index.LocalFile;
 import no.flette.device.index.Snapshot;
-import no.flette.device.index.SpooledFile;
 import no.flette.platform.fs.FileStat;
 import org.jspecify.annotations.Nullable;
 
 /**
- * What is known about the disk at one path, beyond its {@link LocalState}. Any state but {@link
- * Unchanged} keeps installs away, so the base of an edit stays what it was when the edit was made.
+ * What is known about a path's local change, beyond its {@link LocalState}. A change keeps installs
+ * away, so the base of an edit stays what it was when the edit was made.
  */
 public sealed interface DiskState {
-  /** Nothing suggests that the disk differs from the index. */
-  record Unchanged() implements DiskState {}
+
 
   /** The disk may differ from the index, and must be read. */
   record Suspected() implements DiskState {}
@@ -50,6 +49,14 @@ public sealed interface DiskState {
           : new Snapshot(stat, Objects.requireNonNull(hash), isRacy);
     }
 
+    /** Returns whether the conflict copy {@code file} was made owner-only, or is no longer. */
+    boolean changesCopyRestriction(LocalFile file) {
+      Permissions before = file.snapshot().stat().permissions();
+      return file.isConflictCopy()
+          && !before.isPartial()
+          && before.isOwnerOnly() != stat.permissions().isOwnerOnly();
+    }
+
     /** Returns whether there is nothing to publish relative to {@code file}. */
     public boolean isUnchanged(LocalFile file) {
       if (file.isUnpublished() || hash == null || !file.snapshot().hasContentOf(toSnapshot())) {
@@ -61,13 +68,9 @@ public sealed interface DiskState {
     }
   }
 
-  /**
-   * The oldest spooled save of the path, which is published before the working copy's file. A
-   * delete has no content.
-   */
-  record Spooled(SpooledFile file, @Nullable Present content) implements DiskState {}
 
-  /** The save that was read is in the spool, as far as the spool's budget allows. */
+
+  /** The save that was read could be neither uploaded nor spooled. */
   record Queued() implements DiskState {}
 
   record RootMissing() implements DiskState {}
@@ -75,6 +78,5 @@ public sealed interface DiskState {
   /** The servers did not store the content or the segment. */
   record Rejected() implements DiskState {}
 
-  /** The servers have the content, and the change can be sealed. */
-  record Stored() implements DiskState {}
+
 }

@@ -1,5 +1,8 @@
 package no.flette.device.reconcile;
 
+import no.flette.device.filter.PathFilter;
+import org.jspecify.annotations.Nullable;
+
 /**
  * The values that the decision on a path's local change depends on.
  *

@@ -1,5 +1,11 @@
 package no.flette.device.reconcile;
 
+import java.time.Duration;
+import java.util.Objects;
+import no.flette.device.filter.PathFilter;
+import no.flette.device.work.BlockedPath;
+import org.jspecify.annotations.Nullable;
+
 /**
  * Decides the next step of one path. Pure. docs/device.md describes the states.
  *

@@ -1,5 +1,12 @@
 package no.flette.device.reconcile;
 
+import java.time.Duration;
+import java.util.List;
+import no.flette.device.filter.PathFilter;
+import no.flette.device.index.LocalFile;
+import no.flette.device.work.BlockedPath;
+import org.jspecify.annotations.Nullable;
+
 /** The {@link Reconciler}'s rules for an entry that has just been read. */
 final class SaveRules {
   /** A save that has waited this long for another path is copied, in case it is overwritten. */
@@ -11,12 +18,12 @@ final class SaveRules {
     LocalFile file = facts.localState().file();
     DiskState.Present content = present.content();
     Step children = DeleteRules.decideChildren(facts.path(), present.children(), true);
-    if (file != null && children != null) {
+    if (file != null && children != null && !content.isDirectory()) {
       return DeleteRules.needsRemovalMark(file, facts.verdict())
           ? new Step.MarkRemoved()
           : copyBefore(children, facts, present);
     } else if (facts.verdict() == PathFilter.Verdict.IGNORED) {
-      return new Step.UpdateRow(file == null ? null : getIgnoredRow(file));
+      return new Step.UpdateRow(file == null ? null : getIgnoredRow(file, present));
     } else if (file != null && content.isUnchanged(file) && !isReplacedByEqual(file, present)) {
       return content.changesCopyRestriction(file)
           ? new Step.CaptureSave(content)
@@ -104,8 +111,11 @@ final class SaveRules {
     return LocalFile.ofUnpublished(present.content().toSnapshot(), present.diskName());
   }
 
-  /** What was never captured is forgotten. */
-  private static @Nullable LocalFile getIgnoredRow(LocalFile file) {
-    return file.hasUnknownBase() ? null : file.markPresent();
+  /** What was never captured is forgotten. The rows of children need one for their directory. */
+  private static @Nullable LocalFile getIgnoredRow(LocalFile file, ChangeFacts.Present present) {
+    if (!file.hasUnknownBase()) {
+      return file.markPresent();
+    }
+    return present.children() == ChangeFacts.Children.NONE ? null : file.withoutVersion();
   }
 }

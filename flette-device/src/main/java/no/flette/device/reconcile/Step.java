@@ -3,7 +3,6 @@ package no.flette.device.reconcile;
 import java.time.Duration;
 import java.util.List;
 import no.flette.device.index.LocalFile;
-import no.flette.device.index.SpooledFile;
 import no.flette.device.work.BlockedPath;
 import org.jspecify.annotations.Nullable;
 
@@ -57,29 +56,27 @@ public sealed interface Step {
   /** Records that the file vanished, so that the delete survives a change of the selection. */
   record MarkRemoved() implements Step {}
 
-  /** Records that a queued delete is final, so that a later entry at its path is a new file. */
-  record SettleDelete() implements Step {}
 
-  /** Makes the main file of a removed conflict copy the successor of both their versions. */
-  record Resolve() implements Step {}
 
-  /** Copies a save that cannot be published now. */
-  record Spool(DiskState.Present content) implements Step {}
 
-  /** Copies a save that a suspected restore delays, in case it is overwritten meanwhile. */
+
+
+
+  /** Copies a save whose capture is delayed, in case it is overwritten meanwhile. */
   record CopyDelayedSave(DiskState.Present content) implements Step {}
 
-  /** Drops the copy of a new file that a rule has ignored since. */
-  record DiscardSpooled(SpooledFile file) implements Step {}
 
-  /** Moves the oldest spooled save to the discarded files. */
-  record WithdrawSpooled() implements Step {}
 
-  /** Makes what was just read durable on disk, and stores its content on the servers. */
+
+
+  /** Uploads or spools the file that was just read, and then captures it. */
   record Upload() implements Step {}
 
-  /** Commits the stored change, in one segment with the other half of its rename. */
-  record Seal() implements Step {}
+  /** Captures a directory, a link, new attributes, or a file whose bytes need no upload. */
+  record CaptureSave(DiskState.Present content) implements Step {}
+
+  /** Captures the settled absence of the entry, and deletes its row. */
+  record CaptureDelete() implements Step {}
 
   /**
    * Gives an unmatched file the row {@code file}.
@@ -105,8 +102,7 @@ public sealed interface Step {
   /** Renames the file at {@code sourcePath}, which a merged move has given this path. */
   record Move(String sourcePath) implements Step {}
 
-  /** Publishes the file again, because a merged delete loses to this device's move of it. */
-  record Republish() implements Step {}
+
 
   /** Takes the moved nodes from the row of a directory, so that later entries in it stay there. */
   record DetachDirectory() implements Step {}
