@@ -183,7 +183,10 @@ public final class RowCapture {
   /** Returns the view of the new version. */
   private PathView saveFile(@Nullable LocalFile main, Save save) {
     String path = save.path();
-    if (main != null && main.isDirectory() && !hasChildRows(path, main) && !isDuplicate(index, path, main)) {
+    if (main != null
+        && main.isDirectory()
+        && !hasChildRows(path, main)
+        && !isDuplicate(index, path, main)) {
       removeDirectory(path);
     }
     LocalFile source = save.source();

@@ -46,7 +46,9 @@ public final class RowTree implements WorkingTree {
     overridesByPath.put(path, view);
   }
 
-  /** Makes the action see the rows of {@code path} at {@code otherPath}, from which it moves them. */
+  /**
+   * Makes the action see the rows of {@code path} at {@code otherPath}, from which it moves them.
+   */
   public void moveView(String path, String otherPath) {
     overrideView(otherPath, getView(path));
     vacatedPaths.add(path);
@@ -120,9 +122,7 @@ public final class RowTree implements WorkingTree {
         own.listVersions().stream()
             .min(Comparator.comparing(shown -> !shown.dot().equals(dot)))
             .orElse(null);
-    return own.isEmpty()
-        ? row.markUnpublished(own)
-        : row.withView(own, version).markPublished();
+    return own.isEmpty() ? row.markUnpublished(own) : row.withView(own, version).markPublished();
   }
 
   private Map<String, LocalFile> listRows(String path) {

@@ -64,7 +64,9 @@ record CaptureSteps(EngineState state) {
         task, new Draft(item, present.toSnapshot(), change.diskName, content, saveMillis, false));
   }
 
-  /** Ends the task's change with {@code draft}, and that of the file's old name if it has settled. */
+  /**
+   * Ends the task's change with {@code draft}, and that of the file's old name if it has settled.
+   */
   void captureSave(PathTask task, Draft draft) {
     long generation = task.getChange().generation;
     PathTask source = state.getRenamePairs().findSettledSource(task);
@@ -96,7 +98,9 @@ record CaptureSteps(EngineState state) {
     long timeMillis = SaveTimes.estimateSaveMillis(state, task, getRow(task.path), null);
     RowCapture action = beginAction(timeMillis, task.path::equals);
     action.addDelete(task.path);
-    new RecreatedDirectories(state.context()).takeAncestors(task.path).forEach(action::addRecreation);
+    new RecreatedDirectories(state.context())
+        .takeAncestors(task.path)
+        .forEach(action::addRecreation);
     commitAction(action, task.lane, task.getChange().generation, null, listNewNames(task));
     endChange(task);
   }
@@ -155,7 +159,9 @@ record CaptureSteps(EngineState state) {
     if (kept == null || kept.item() instanceof Item.Directory) {
       action.getCapture().removeFile(entry.path());
     } else {
-      action.getCapture().saveFile(entry.path(), kept.item(), entry.view().getVersionDots(), kept.node());
+      action
+          .getCapture()
+          .saveFile(entry.path(), kept.item(), entry.view().getVersionDots(), kept.node());
     }
     SavedContent content =
         kept == null || kept.item().getFileSize() == 0 ? null : SavedContent.ofStored(kept);
@@ -238,13 +244,16 @@ record CaptureSteps(EngineState state) {
         && (save.source() != null || task.getChange().mayBeRenamed)) {
       state
           .renameCandidates()
-          .addCapturedTarget(task.path, draft.snapshot().stat(), state.queue().getNextSequence() - 1);
+          .addCapturedTarget(
+              task.path, draft.snapshot().stat(), state.queue().getNextSequence() - 1);
     }
   }
 
   /** Returns the operations that have given the task's former file another name. */
   private List<Long> listNewNames(PathTask task) {
-    return state.renameCandidates().listCapturedTargets(state.context().index().getEntry(task.path));
+    return state
+        .renameCandidates()
+        .listCapturedTargets(state.context().index().getEntry(task.path));
   }
 
   private void endChange(PathTask task) {

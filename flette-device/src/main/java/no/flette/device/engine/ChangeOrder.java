@@ -82,7 +82,10 @@ record ChangeOrder(EngineState state, PathTask task, Entry entry) {
                   || ancestor.isWaitingFor(WaitCondition.CHILD_CHANGES)
               ? null
               : state.context().index().getEntry(path).local();
-      if (row != null && row.isDirectory() && !row.isRemoved() && !row.view().listFiles().isEmpty()) {
+      if (row != null
+          && row.isDirectory()
+          && !row.isRemoved()
+          && !row.view().listFiles().isEmpty()) {
         return ancestor;
       }
     }

@@ -33,7 +33,7 @@ public final class Commands {
   private final EngineState state;
   private final FolderContext context;
   private final PathTable table;
-  
+
   Commands(EngineState state) {
     this.state = state;
     this.context = state.context();
@@ -57,7 +57,7 @@ public final class Commands {
   public CompletableFuture<Void> resolveConflict(
       String path, String keepPath, @Nullable String versionId) throws IOException {
     Entry entry = context.index().getEntry(path);
-    
+
     Version expected =
         versionId == null
             ? null

@@ -24,7 +24,6 @@ record EngineState(
     ScanQueue scans,
     PathPlans plans,
     OperationQueue queue,
-    DelayedSaves delayedSaves,
     RenameCandidates renameCandidates,
     Suspensions suspensions,
     CatchUp catchUp,
@@ -36,12 +35,14 @@ record EngineState(
     RetainedFiles retainedFiles,
     RetentionTracker retentionTracker,
     AutomaticBackups automaticBackups,
-    
     LoadedDocuments loadedDocuments,
-    
     Rebuild rebuild) {
   RenamePairs getRenamePairs() {
     return new RenamePairs(table, context.index(), renameCandidates);
+  }
+
+  DelayedSaves delayedSaves() {
+    return queue.getDelayedSaves();
   }
 
   CaptureSteps captures() {
@@ -63,14 +64,13 @@ record EngineState(
     getRenamePairs().splitPair(task);
     renameCandidates.removeTask(task);
     if (!isUnmatched(task.path)) {
-      delayedSaves.discardSave(task.path);
+      queue.endChange(task.path);
     }
     task.saveReadNanos = null;
     task.absentSinceNanos = null;
     task.change = null;
     task.changeEndNanos = context.getMonotonicNanos();
     task.install.name = InstallFacts.Name.FREE;
-    context.transfers().getUploader().forgetUpload(task.path);
 
     table.repeatScan(task);
     table.wakeDependents(task.path);
@@ -113,9 +113,12 @@ record EngineState(
     scans.scanNewTree(task.path, task.lane, generation);
   }
 
-  /** Queues the private file {@code privatePath} as an edit of {@code base}, and returns its view. */
+  /**
+   * Queues the private file {@code privatePath} as an edit of {@code base}, and returns its view.
+   */
   PathView addDisplacedSave(String path, String privatePath, Snapshot snapshot, PathView base) {
-    Draft draft = Draft.ofPrivateFile(context, privatePath, snapshot, snapshot.stat().permissions());
+    Draft draft =
+        Draft.ofPrivateFile(context, privatePath, snapshot, snapshot.stat().permissions());
     return captures().captureDetachedSave(path, base, draft);
   }
 

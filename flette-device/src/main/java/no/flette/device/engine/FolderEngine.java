@@ -59,11 +59,12 @@ public final class FolderEngine {
     this.renames =
         new RenameDetector(
             state, new RowMover(state, runner.getSweep()), runner::interruptTransfers);
-    }
+  }
 
   /** Resumes the intents, commits, spooled saves and installs of earlier runs. */
   public void resumeWork() {
 
+    state.queue().startPublishing(new QueueEvents(state, runner.getSweep()));
     state.retentionTracker().startChecks();
     state.retainedFiles().startPolling();
     runner.recoverIntents();
@@ -90,8 +91,6 @@ public final class FolderEngine {
     return renames.getPreexistingFiles();
   }
 
-
-
   public RestoreDetector getRestoreDetector() {
     return state.restoreDetector();
   }
@@ -108,8 +107,6 @@ public final class FolderEngine {
     return new Commands(state);
   }
 
-
-
   public DisplacedFileRecovery createDisplacedFileRecovery(LogSearch search) {
     return new DisplacedFileRecovery(state, search);
   }
@@ -118,8 +115,6 @@ public final class FolderEngine {
   public CompletableFuture<Void> queueDisplacedSaves() {
     return state.retainedFiles().queueSaves();
   }
-
-
 
   /** Completes when the files that show {@code dots} are uploaded and acknowledged again. */
   public CompletableFuture<Void> republishLostContent(DotSet dots) {
@@ -156,7 +151,7 @@ public final class FolderEngine {
       } else if (task.change != null
           && entry.local() != null
           && DeleteRules.needsRemovalMark(entry.local(), context.filter().classifyEntry(entry))) {
-        
+
         table.setRow(task, state.markRemoved(entry.local()));
       }
       return;
@@ -170,12 +165,12 @@ public final class FolderEngine {
     task.absentSinceNanos =
         stat != null ? null : Objects.requireNonNullElse(task.absentSinceNanos, nowNanos);
     if (stat == null) {
-      
+
       change.setHint(new DiskState.Absent(), nowNanos);
     } else {
       change.size = stat.size();
       change.diskName = diskName;
-      
+
       // The next read tells whether an open file is still quiet.
       change.setHint(
           change.getState() instanceof DiskState.OpenForWriting open
@@ -346,8 +341,6 @@ public final class FolderEngine {
     return countInteractiveInstalls() < MAX_INTERACTIVE_INSTALL_COUNT / 2;
   }
 
-
-
   /** Reports what the servers have truncated, before the merge of a checkpoint. */
   public void reportTruncation(DotSet baseDots, boolean hasMissedChanges) {
     state.retentionTracker().reportTruncation(baseDots, hasMissedChanges);
@@ -356,7 +349,6 @@ public final class FolderEngine {
   /** Reports a merged segment, after the installs of its paths were requested. */
   public void linkRenames(Segment segment) {
     state.contentLinks().linkTasks(segment);
-    
   }
 
   /** Completes once the unmatched file at {@code path} has taken or refused {@code match}. */
@@ -369,14 +361,6 @@ public final class FolderEngine {
     return Objects.requireNonNull(task.install.proposal).result();
   }
 
-
-
-
-
-
-
-
-
   /** Decides again for the paths that wait for one of {@code conditions}. */
   public void endWaits(WaitCondition... conditions) {
     List<WaitCondition> ended = List.of(conditions);
@@ -387,6 +371,7 @@ public final class FolderEngine {
           .filter(task -> task.change != null && task.isWaitingFor(WaitCondition.IGNORE_RULES))
           .toList()
           .forEach(renames::repeatProposal);
+      state.queue().resumePublishing();
     }
     retryTasks(task -> task.wait != null && ended.contains(task.wait.condition()));
   }
@@ -394,7 +379,8 @@ public final class FolderEngine {
   /** Retries the local changes that have failed or wait for the servers or for write access. */
   public void retryChanges() {
     state.retentionTracker().reportConnectivityChange();
-    state.catchUp().observeConnectivity(() -> endWaits(WaitCondition.CATCH_UP));
+    state.catchUp().observeConnectivity(state.queue()::resumePublishing);
+    state.queue().resumePublishing();
     boolean canWrite = context.log().findWriteProblem().isEmpty();
     retryTasks(task ->
         task.change != null
@@ -413,8 +399,6 @@ public final class FolderEngine {
       table.requestInstall(task.path, task.lane, task.installGeneration);
     }
   }
-
-
 
   private void countChange(PathTask task, @Nullable LocalFile file, @Nullable FileStat stat) {
     boolean wasPresent =

@@ -114,7 +114,6 @@ final class LocalChange {
   /** The round of the {@link DetectionBarrier} that the present state awaits; 0 if none yet. */
   long barrierRound;
 
-  
   boolean isFresh;
   private DiskState state = new DiskState.Suspected();
   private long stateStartNanos;
@@ -177,7 +176,7 @@ final class LocalChange {
       isReuseDisabled |= hasReusedContent;
       retryNanos = nowNanos + Backoff.getDelay(failureCount - 1).toNanos();
     }
-    }
+  }
 
   void startUpload() {
     uploadCount++;
@@ -215,7 +214,9 @@ final class LocalChange {
         && (present.hash() == null || present.hash().equals(renamedFrom.file().snapshot().hash()));
   }
 
-  /** Returns the version of {@code row} or of the former name that has the bytes of {@code present}. */
+  /**
+   * Returns the version of {@code row} or of the former name that has the bytes of {@code present}.
+   */
   @Nullable Version findStoredVersion(@Nullable LocalFile row, DiskState.Present present) {
     return Stream.of(renamedFrom == null ? null : renamedFrom.file(), row)
         .flatMap(file -> Stream.ofNullable(file == null ? null : file.version()))

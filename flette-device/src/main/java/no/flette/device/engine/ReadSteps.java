@@ -33,8 +33,7 @@ final class ReadSteps {
    */
   private static final Duration QUIET_PERIOD = Duration.ofSeconds(10);
 
-  private record Read(
-      PathTask task, CaptureReader.Request request) {}
+  private record Read(PathTask task, CaptureReader.Request request) {}
 
   private final EngineState state;
   private final FolderContext context;
@@ -139,8 +138,6 @@ final class ReadSteps {
     state.getRenamePairs().observeState(task, checked);
   }
 
-
-
   /** Returns {@code result}, or a state that repeats the read. */
   private DiskState checkResult(Read read, DiskState result) {
     LocalChange change = read.task().getChange();
@@ -156,8 +153,4 @@ final class ReadSteps {
         ? result
         : new DiskState.Suspected();
   }
-
-
-
-
 }

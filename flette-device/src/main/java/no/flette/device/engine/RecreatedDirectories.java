@@ -29,7 +29,7 @@ record RecreatedDirectories(FolderContext context) {
   void sampleFiles(String directory) {
     FormerFiles formerFiles = getFormerFiles();
     LocalFile row = context.index().getEntry(directory).getMain();
-    if (row == null || !row.isDirectory()  || formerFiles.isFull()) {
+    if (row == null || !row.isDirectory() || formerFiles.isFull()) {
       return;
     }
     Map<String, Snapshot> snapshotsByPath = new LinkedHashMap<>();
@@ -68,7 +68,10 @@ record RecreatedDirectories(FolderContext context) {
         .scheduleTask(SAMPLE_RETENTION, () -> getFormerFiles().removeSample(directory, sample));
   }
 
-  /** Returns and forgets the outermost such directory above {@code path} and those in it, children first. */
+  /**
+   * Returns and forgets the outermost such directory above {@code path} and those in it, children
+   * first.
+   */
   List<String> takeAncestors(String path) {
     String root = findAncestor(path);
     if (root == null) {

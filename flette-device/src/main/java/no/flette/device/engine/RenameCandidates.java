@@ -87,7 +87,6 @@ final class RenameCandidates {
 
   private final FolderIndex index;
   private final PathTable table;
-  
 
   /** A source outlives its task, because a scan may reach the new name after the delete. */
   private final NavigableMap<Key, Source> sources = new TreeMap<>(Key.ORDER);
@@ -184,7 +183,9 @@ final class RenameCandidates {
         Objects.requireNonNullElse(sourceKeysByPath.remove(task.path), List.of()));
   }
 
-  /** Records that the operation {@code sequence} saves the file with {@code stat} at {@code path}. */
+  /**
+   * Records that the operation {@code sequence} saves the file with {@code stat} at {@code path}.
+   */
   void addCapturedTarget(String path, FileStat stat, long sequence) {
     capturedTargets.putLast(Key.of(stat, ""), new CapturedTarget(path, stat, sequence));
     if (capturedTargets.size() > MAX_CAPTURED_TARGET_COUNT) {
@@ -211,12 +212,8 @@ final class RenameCandidates {
         .map(source -> source.file().snapshot().stat());
   }
 
-
-
-
-
   void removeFinishedSources() {
-    
+
     while (!finishedSourceKeys.isEmpty()) {
       sources.remove(finishedSourceKeys.removeFirst());
     }
@@ -300,15 +297,15 @@ final class RenameCandidates {
         row != null && source != null && isReplacement(source, task.path, row));
   }
 
-  /** Returns whether {@code source} is another file that was renamed over {@code row}, not its save. */
+  /**
+   * Returns whether {@code source} is another file that was renamed over {@code row}, not its save.
+   */
   private static boolean isReplacement(Source source, String path, LocalFile row) {
     String ownerPath = source.file().getOwnerPath(source.path());
     return !ownerPath.equals(path)
         && keepsIdentity(ownerPath, path)
         && Collections.disjoint(source.file().listNodes(), row.listNodes());
   }
-
-
 
   private static boolean keepsIdentity(String sourcePath, String targetPath) {
     return !sourcePath.equals(PathFilter.IGNORE_FILE_PATH)
@@ -351,7 +348,7 @@ final class RenameCandidates {
    */
   private Optional<RenameProbe.Source> findSource(String path, @Nullable FileStat stat) {
     LocalFile main = index.getEntry(path).getMain();
-    
+
     if (main == null) {
       return Optional.empty();
     }
@@ -359,7 +356,9 @@ final class RenameCandidates {
     for (Entry child :
         main.isDirectory() ? index.listChildren(path, "", SAMPLED_CHILD_COUNT) : List.<Entry>of()) {
       LocalFile file = child.getMain();
-      if (file != null && !file.hasUnknownBase() && !RowCapture.isDuplicate(index, child.path(), file)) {
+      if (file != null
+          && !file.hasUnknownBase()
+          && !RowCapture.isDuplicate(index, child.path(), file)) {
         children.put(
             Objects.requireNonNullElse(file.diskName(), PathKeys.getName(child.path())),
             file.snapshot());
@@ -376,8 +375,6 @@ final class RenameCandidates {
                 main.snapshot().hash(),
                 children));
   }
-
-
 
   private @Nullable FileStat findFormerStat(Entry entry) {
     PathTask task = table.findTask(entry.path());

@@ -325,7 +325,7 @@ final class RenameDetector {
       return false;
     }
     Rename rename = new Rename(targetPath, diskName, sources, generation);
-    
+
     RenameProbe.Source first = sources.getFirst();
     if (rename.isDirectory
         && (first.stat().inode() == 0
@@ -481,8 +481,6 @@ final class RenameDetector {
     return true;
   }
 
-
-
   /**
    * The next scan must index the target as a new entry, or it would propose the rename forever. If
    * the rename of an ancestor has moved the source's rows, that scan proposes their new path.
@@ -585,8 +583,7 @@ final class RenameDetector {
             && successor.childNames().stream()
                 .map(name -> PathKeys.joinPath(directory, name))
                 .filter(rows::containsPath)
-                .allMatch(path ->
-                    index.getEntry(path).local() == null )
+                .allMatch(path -> index.getEntry(path).local() == null)
         ? origin
         : null;
   }

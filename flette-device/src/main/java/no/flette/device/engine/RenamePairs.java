@@ -29,7 +29,7 @@ record RenamePairs(PathTable table, FolderIndex index, RenameCandidates candidat
   void observeState(PathTask task, DiskState state) {
     LocalChange change = task.getChange();
     RenameCandidates.Source source = change.renamedFrom;
-    if ( (source != null) == (state instanceof DiskState.Absent)) {
+    if ((source != null) == (state instanceof DiskState.Absent)) {
       splitPair(task);
     }
     if (state instanceof DiskState.Present present) {
@@ -86,7 +86,7 @@ record RenamePairs(PathTable table, FolderIndex index, RenameCandidates candidat
   private void claimSource(PathTask target, FileStat stat, @Nullable Hash hash) {
     LocalChange change = target.getChange();
     RenameCandidates.Source claimed = change.renamedFrom;
-    if ( change.newFileStat == null
+    if (change.newFileStat == null
         || stat.type() != FileStat.Type.FILE
         || (claimed != null && change.partner != null && claimed.matchesFile(stat, hash))) {
       return;

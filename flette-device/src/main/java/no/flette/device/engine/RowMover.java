@@ -174,7 +174,9 @@ final class RowMover {
     return PathKeys.findProblem(request.mapPath(path)).isEmpty();
   }
 
-  /** The user has moved these versions too, so they survive a concurrent delete of the directory. */
+  /**
+   * The user has moved these versions too, so they survive a concurrent delete of the directory.
+   */
   private void overrideUnselectedViews(Entry entry, Request request, RowTree tree) {
     if (state.context().filter().classifyEntry(entry) != PathFilter.Verdict.UNSELECTED) {
       return;
@@ -182,7 +184,8 @@ final class RowMover {
     PathView view = entry.view();
     List<Version> earlier =
         view.listVersions().stream()
-            .filter(shown -> shown.dot().isProvisional() || request.knowledge().containsDot(shown.dot()))
+            .filter(shown ->
+                shown.dot().isProvisional() || request.knowledge().containsDot(shown.dot()))
             .toList();
     tree.overrideView(
         request.getTargetPath(entry.path()),
@@ -239,7 +242,9 @@ final class RowMover {
   }
 
   private RowCapture beginAction(Predicate<String> isActedOn) {
-    return state.captures().beginAction(state.context().environment().clock().getWallMillis(), isActedOn);
+    return state
+        .captures()
+        .beginAction(state.context().environment().clock().getWallMillis(), isActedOn);
   }
 
   private void commitAction(RowCapture action, Lane lane, Request request) {

@@ -44,12 +44,12 @@ final class StepRunner {
   private final IndexSweep sweep;
   private final ReadSteps reads;
   private final PublishSteps publications;
-  
+
   private final ProbeSteps probes;
   private final FetchSteps fetches;
   private final SwapSteps swaps;
   private final MoveSteps moves;
-  
+
   private final TransferQueue<PathTask> readQueue;
   private final SaveMonitor saveMonitor;
 
@@ -61,7 +61,7 @@ final class StepRunner {
       TransferSlots downloadSlots) {
     this.context = context;
     this.table = new PathTable(context, scans, this::reconcileTask);
-    
+
     AutomaticBackups automaticBackups = new AutomaticBackups(context);
     this.state =
         new EngineState(
@@ -69,8 +69,7 @@ final class StepRunner {
             table,
             scans,
             new PathPlans(context, table, rebuild),
-            new OperationQueue(context),
-            new DelayedSaves(context),
+            new OperationQueue(context, uploadSlots, automaticBackups),
             new RenameCandidates(context.index(), table),
             new Suspensions(scans),
             new CatchUp(context),
@@ -82,19 +81,17 @@ final class StepRunner {
             new RetainedFiles(context, this::getState, automaticBackups),
             new RetentionTracker(context),
             automaticBackups,
-            
             new LoadedDocuments(context, table),
-            
             rebuild);
     this.sweep = new IndexSweep(state);
     this.reads = new ReadSteps(state);
-    
+
     this.publications = new PublishSteps(state);
     this.probes = new ProbeSteps(state);
     this.fetches = new FetchSteps(state, downloadSlots);
     this.swaps = new SwapSteps(state);
     this.moves = new MoveSteps(state);
-    
+
     this.readQueue =
         uploadSlots.createQueue(
             (priority, tasks) -> readBatch(priority, tasks, /* hasTransferSlot= */ true));
@@ -109,8 +106,6 @@ final class StepRunner {
     return sweep;
   }
 
-
-
   SaveMonitor getSaveMonitor() {
     return saveMonitor;
   }
@@ -118,7 +113,7 @@ final class StepRunner {
   /** Ends the steps of {@code tasks} that wait for the servers. */
   void interruptTransfers(List<PathTask> tasks) {
     tasks.forEach(publications::interruptUpload);
-    }
+  }
 
   void recoverIntents() {
     moves.recoverMoves();
@@ -190,7 +185,6 @@ final class StepRunner {
         && task.install.ownerPath == null
         && !task.install.hasSkippedChildren
         && !table.hasDependents(task.path)
-        
         && state.rebuild().hashing().predatesRebuild(stat)
         && state.rebuild().hashing().tryPostpone(context.index().getEntry(task.path), stat);
   }
@@ -200,7 +194,7 @@ final class StepRunner {
     task.isReady = false;
     Entry entry = context.index().getEntry(task.path);
     Commands.endIfObsolete(state, task, entry);
-    
+
     InstallView install = new InstallView(state, task, entry);
     Outcome failure = task.install.failure;
     if (failure != null && failure.isHold() && !failure.isHoldOf(install.getPlan())) {

@@ -12,8 +12,8 @@ import no.flette.device.publish.RenameProbe;
 import no.flette.device.work.FolderContext;
 
 /**
- * Selects the rows that belong to the new directory at the old name of a renamed one.
- * They were indexed before the rename was found, and must not move with it.
+ * Selects the rows that belong to the new directory at the old name of a renamed one. They were
+ * indexed before the rename was found, and must not move with it.
  */
 final class SuccessorRows {
   private final FolderContext context;
@@ -27,10 +27,7 @@ final class SuccessorRows {
     this.successor = successor;
     for (String name : successor.childNames()) {
       Entry child = context.index().getEntry(PathKeys.joinPath(directory, name));
-      boolean hasOnlyCopies =
-          child.local() == null
-              && !child.copyPaths().isEmpty()
-              ;
+      boolean hasOnlyCopies = child.local() == null && !child.copyPaths().isEmpty();
       // A late successor can have the names of indexed children, whose rows must move. So must
       // the versions that only a conflict copy shows.
       if ((!successor.isLate() && !hasOnlyCopies)

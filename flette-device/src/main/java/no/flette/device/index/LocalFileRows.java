@@ -3,15 +3,12 @@ package no.flette.device.index;
 import java.io.IOException;
 import java.util.List;
 import no.flette.core.Content;
-import no.flette.core.DotSet;
 import no.flette.core.Item;
 import no.flette.core.PathView;
 import no.flette.core.Permissions;
 import no.flette.core.Version;
 import no.flette.device.index.LocalFile.Presence;
 import no.flette.grid.format.FormatException;
-import no.flette.grid.format.WireTypes;
-import no.flette.grid.proto.DotSetProto;
 import no.flette.platform.fs.FileStat;
 import org.jspecify.annotations.Nullable;
 
@@ -94,7 +91,8 @@ final class LocalFileRows {
     Version version = null;
     if ((flags & HAS_FIRST_VERSION) != 0) {
       List<Version> versions = view.listVersions();
-      FormatException.checkRange("version count of the view", versions.size(), 1, Integer.MAX_VALUE);
+      FormatException.checkRange(
+          "version count of the view", versions.size(), 1, Integer.MAX_VALUE);
       version = versions.getFirst();
     } else if ((flags & HAS_OWN_VERSION) != 0) {
       version = VersionRows.readVersion(row);

@@ -15,7 +15,6 @@ import org.jspecify.annotations.Nullable;
  */
 public sealed interface DiskState {
 
-
   /** The disk may differ from the index, and must be read. */
   record Suspected() implements DiskState {}
 
@@ -68,8 +67,6 @@ public sealed interface DiskState {
     }
   }
 
-
-
   /** The save that was read could be neither uploaded nor spooled. */
   record Queued() implements DiskState {}
 
@@ -77,6 +74,4 @@ public sealed interface DiskState {
 
   /** The servers did not store the content or the segment. */
   record Rejected() implements DiskState {}
-
-
 }

@@ -56,18 +56,8 @@ public sealed interface Step {
   /** Records that the file vanished, so that the delete survives a change of the selection. */
   record MarkRemoved() implements Step {}
 
-
-
-
-
-
-
   /** Copies a save whose capture is delayed, in case it is overwritten meanwhile. */
   record CopyDelayedSave(DiskState.Present content) implements Step {}
-
-
-
-
 
   /** Uploads or spools the file that was just read, and then captures it. */
   record Upload() implements Step {}
@@ -101,8 +91,6 @@ public sealed interface Step {
 
   /** Renames the file at {@code sourcePath}, which a merged move has given this path. */
   record Move(String sourcePath) implements Step {}
-
-
 
   /** Takes the moved nodes from the row of a directory, so that later entries in it stay there. */
   record DetachDirectory() implements Step {}
