@@ -239,7 +239,9 @@ public final class RowCapture {
                 node != null
                     && !node.isHidden()
                     && !node.path().equals(row.getOwnerPath(path))
-                    && tree.getView(node.path()).findNode(node.id()) != null);
+                    && tree.getView(node.path()).findNode(node.id()) != null
+                    && (row.copy() == null
+                        || tree.getView(node.path()).getVersionDots().containsAll(row.base())));
   }
 
   private boolean hasChildRows(String path, LocalFile row) {
