@@ -108,7 +108,8 @@ public final class RowCapture {
   /** Adds the delete of the directory at {@code path}, and the creation of the one there now. */
   public void addRecreation(String path) {
     removeDirectory(path);
-    capture.createNode(path, new Item.Directory(tree.getDirectoryPermissions(path)), null);
+    capture.createNode(
+        path, new Item.Directory(tree.getDirectoryPermissions(path)), PathView.EMPTY);
   }
 
   /** Adds the rename of a file. Its copies keep their names until the installer replaces them. */
@@ -175,7 +176,7 @@ public final class RowCapture {
       removeVersions(path, main);
     }
     if (getView(path).listDirectories().isEmpty()) {
-      capture.createNode(path, save.item(), null);
+      capture.createNode(path, save.item(), PathView.EMPTY);
     }
     return getView(path).selectDirectories();
   }
@@ -200,7 +201,8 @@ public final class RowCapture {
       replaced = DotSet.EMPTY;
     }
     if (replaced.isEmpty()) {
-      capture.createNode(path, save.item(), findNode(source));
+      LocalFile origin = source == null && main == null ? index.getEntry(path).local() : source;
+      capture.createNode(path, save.item(), origin == null ? PathView.EMPTY : origin.view());
     } else {
       capture.saveFile(path, save.item(), replaced, findNode(main));
     }

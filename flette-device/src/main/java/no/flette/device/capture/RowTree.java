@@ -13,6 +13,7 @@ import no.flette.core.Chain;
 import no.flette.core.Dot;
 import no.flette.core.FileId;
 import no.flette.core.LiveRecord;
+import no.flette.core.NodeState;
 import no.flette.core.PathView;
 import no.flette.core.Permissions;
 import no.flette.core.RecordId;
@@ -86,6 +87,26 @@ public final class RowTree implements WorkingTree {
   @Override
   public List<LiveRecord> listDisabledKeeps(RecordId guard) {
     return index.listDisabledKeeps(guard);
+  }
+
+  @Override
+  public NodeState getState(FileId node) {
+    StoredNode stored = index.findNode(node);
+    return stored == null ? NodeState.ofEmpty(node) : stored.state();
+  }
+
+  @Override
+  public List<String> listPaths(FileId node) {
+    return index.listLocalPaths(node).stream()
+        .map(path -> Objects.requireNonNull(index.getEntry(path).local()).getOwnerPath(path))
+        .distinct()
+        .filter(path -> getView(path).findNode(node) != null)
+        .toList();
+  }
+
+  @Override
+  public List<FileId> listDependents(FileId source) {
+    return index.listDependents(source);
   }
 
   FolderIndex getIndex() {

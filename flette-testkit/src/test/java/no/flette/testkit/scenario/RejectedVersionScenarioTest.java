@@ -20,7 +20,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 class RejectedVersionScenarioTest extends BaseScenarioTest {
   private static final String PATH = "Draft/plan.dwg";
   private static final String MOVED_PATH = "Final/plan.dwg";
-  private static final Duration RETENTION = Duration.ofMinutes(2);
+  private static final Duration RETENTION = Duration.ofSeconds(8);
 
   @ParameterizedTest
   @ValueSource(ints = {0, 20, 100, 500})
@@ -73,7 +73,7 @@ class RejectedVersionScenarioTest extends BaseScenarioTest {
 
     gamma.getDisk().renamePath("plan.dwg", "site.dwg");
     author.getDisk().deleteFile(findCopyPath(author));
-    cluster.getWorld().runFor(RETENTION.multipliedBy(20));
+    cluster.getWorld().runFor(RETENTION.multipliedBy(25));
     setPaused(gamma, false);
     syncAfterDelay();
 
