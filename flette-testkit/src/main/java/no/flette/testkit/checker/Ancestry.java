@@ -143,17 +143,6 @@ final class Ancestry {
     return renames.stream().filter(rename -> canAffect(rename, origin)).toList();
   }
 
-  /** Returns whether a rename of {@code version} may have met a delete of it or its successor. */
-  boolean isRenamedAgainstDelete(Version version) {
-    return version.writers.getFirst().isMove()
-        && listAliases(version).stream()
-            .filter(alias -> !alias.equals(version))
-            .flatMap(alias -> alias.displacers.stream())
-            .filter(displacer -> !displacer.isMove())
-            .anyMatch(displacer ->
-                !displacer.getKind().isSave() || isDeletedElsewhere(displacer, version));
-  }
-
   /** Returns the operations that may have written {@code version} again, under any name. */
   List<Operation> listRepeatedWriters(Version version) {
     return listAliases(version).stream()
@@ -272,20 +261,6 @@ final class Ancestry {
    * Returns whether what {@code edit} or a successor wrote was deleted under another name, together
    * with the entry whose rename led to {@code renamed}. That version then survives.
    */
-  private boolean isDeletedElsewhere(Operation edit, Version renamed) {
-    boolean isFileRenamed =
-        listAliases(renamed).stream()
-            .anyMatch(alias -> alias.writers.getFirst().getKind() == OperationKind.RENAME);
-    return versionsByContentId.getOrDefault(edit.start().id(), List.of()).stream()
-        .filter(alias -> !alias.key.file().equals(renamed.key.file()))
-        .flatMap(alias -> alias.displacers.stream())
-        .filter(displacer -> !displacer.isMove())
-        .anyMatch(displacer ->
-            displacer.getKind().isSave()
-                ? isDeletedElsewhere(displacer, renamed)
-                : isFileRenamed || displacer.getKind() == OperationKind.DELETE_DIRECTORY);
-  }
-
   /**
    * A renamed file needs no protection from {@code delete} if an edit of {@code oldName} that the
    * delete had not seen has followed to its new name.
