@@ -49,6 +49,6 @@ The rules were first run as a Python model. `TreeModelTest` runs its scenarios a
 - **The later of two concurrent renames wins.** A random move ID would do. The clock only selects a name, so I6 holds.
 - **A KEEP leaves a version's modification time live.** Its SAVE stays live too, and would otherwise bring the old time back.
 - **Records merge by home path, and not by node** as in the model. Two concurrent creations share a home. If one of them is renamed, an edit of the other can
-  remove its old version on a reader that lacks the successor, until that arrives. About 1 in 300 of the dense random histories has this, and the oracle accepts
+  remove its old version on a reader that lacks the successor, until that arrives. At least 6 of 2,000 of the dense random histories had this, and the oracle accepts
   exactly that case. Pending dots per node would remove it, at the price of another key in the index and in checkpoints. Replacing only the live records of the own node is no
   fix: the result would depend on the order of arrival, and checkpoint verification compares states.
