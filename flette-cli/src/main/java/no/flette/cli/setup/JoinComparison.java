@@ -22,6 +22,7 @@ import no.flette.device.index.Snapshot;
 import no.flette.device.recovery.ShownVersionFile;
 import no.flette.device.recovery.ShownVersionTable;
 import no.flette.grid.coding.ContentHasher;
+import no.flette.grid.history.PathChange;
 import no.flette.platform.fs.DirectoryEntry;
 import no.flette.platform.fs.FileHandle;
 import no.flette.platform.fs.FileStat;
@@ -120,25 +121,26 @@ public final class JoinComparison {
     addVersion(path, version, Verdict.SAME);
   }
 
-  /** Call for every retained version, before {@link #addFormerVersion}. */
-  void addMove(String homePath, Version version) {
-    if (version.item() instanceof Item.Location move) {
-      for (String path : List.of(move.sourcePath(), version.lineage().getWrittenPath(homePath))) {
+  /** Call for every retained change, before {@link #addFormerVersion}. */
+  void addMove(PathChange change) {
+    if (change.sourcePath() != null) {
+      for (String path : List.of(change.sourcePath(), change.getPath())) {
         if (candidatesByPath.containsKey(path)
             || copyDirectories.contains(PathKeys.getParent(path))) {
-          movedPathsByFile
-              .computeIfAbsent(version.getFileId(homePath), _ -> new HashSet<>())
-              .add(path);
+          movedPathsByFile.computeIfAbsent(change.getNode(), _ -> new HashSet<>()).add(path);
         }
       }
     }
   }
 
-  void addFormerVersion(String homePath, Version version) {
-    addVersion(version.lineage().getWrittenPath(homePath), version, Verdict.OUTDATED);
-    movedPathsByFile
-        .getOrDefault(version.getFileId(homePath), Set.of())
-        .forEach(path -> addVersion(path, version, Verdict.OUTDATED));
+  void addFormerVersion(PathChange change) {
+    Version version = change.record().findVersion();
+    if (version != null) {
+      addVersion(change.getPath(), version, Verdict.OUTDATED);
+      movedPathsByFile
+          .getOrDefault(change.getNode(), Set.of())
+          .forEach(path -> addVersion(path, version, Verdict.OUTDATED));
+    }
   }
 
   /** Reports every path. Blocks, but reads only the files that can match some version. */
@@ -157,9 +159,6 @@ public final class JoinComparison {
   }
 
   private void addVersion(String path, Version version, Verdict verdict) {
-    if (version.isAttribute()) {
-      return;
-    }
     addMatch(path, version, verdict);
     if (copyDirectories.contains(PathKeys.getParent(path))) {
       LocalFile.Copy.listCopies(path, version)

@@ -6,13 +6,12 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 import no.flette.core.CheckpointEntry;
 import no.flette.core.CommittedSegment;
 import no.flette.core.Content;
 import no.flette.core.DotSet;
 import no.flette.core.Item;
-import no.flette.core.LogRecord;
-import no.flette.core.SegmentMerge;
 import no.flette.core.Version;
 import no.flette.device.disk.RootMarker;
 import no.flette.device.filter.PathFilter;
@@ -24,6 +23,7 @@ import no.flette.grid.content.FolderContent;
 import no.flette.grid.format.ParsedCheckpoint;
 import no.flette.grid.history.FileScope;
 import no.flette.grid.history.LogSearch;
+import no.flette.grid.history.PathChange;
 import no.flette.grid.history.PointInTime;
 import no.flette.platform.fs.FileOperations;
 import no.flette.platform.fs.FileSystem;
@@ -105,7 +105,7 @@ final class JoinPreview {
     }
   }
 
-  private void readLog(BiConsumer<String, Version> consumer) throws IOException {
+  private void readLog(Consumer<PathChange> consumer) throws IOException {
     LogSearch.Visitor visitor =
         new LogSearch.Visitor() {
           @Override
@@ -115,13 +115,8 @@ final class JoinPreview {
 
           @Override
           public void onSegment(CommittedSegment committed) {
-            SegmentMerge merge = new SegmentMerge(committed, DotSet.EMPTY);
-            List<LogRecord> records = committed.segment().records();
-            for (int index = 0; index < records.size(); index++) {
-              Version version = merge.getVersion(index);
-              if (version != null) {
-                consumer.accept(records.get(index).path(), version);
-              }
+            for (int index = 0; index < committed.segment().records().size(); index++) {
+              consumer.accept(PathChange.ofRecord(committed, index));
             }
           }
         };
@@ -129,7 +124,7 @@ final class JoinPreview {
   }
 
   /** Returns the time before which versions may have been collected; the minimum if none was. */
-  private long readBases(BiConsumer<String, Version> consumer) throws IOException {
+  private long readBases(Consumer<PathChange> consumer) throws IOException {
     long startMillis = Long.MIN_VALUE;
     for (ParsedCheckpoint base : connection.runOperation(search::listBases)) {
       startMillis = Math.max(startMillis, base.checkpoint().timeMillis());
@@ -137,7 +132,7 @@ final class JoinPreview {
         int pageIndex = index;
         for (CheckpointEntry entry :
             connection.runOperation(() -> search.readEntryPage(base, pageIndex))) {
-          entry.state().live().forEach(version -> consumer.accept(entry.path(), version));
+          PathChange.listBaseChanges(entry).forEach(consumer);
         }
       }
     }

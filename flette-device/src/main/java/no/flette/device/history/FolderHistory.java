@@ -6,8 +6,6 @@ import static java.util.concurrent.CompletableFuture.failedFuture;
 import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;
-import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -17,16 +15,12 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import no.flette.core.Dot;
 import no.flette.core.FileId;
-import no.flette.core.Hash;
 import no.flette.core.Item;
 import no.flette.core.PathKeys;
-import no.flette.core.PathState;
-import no.flette.core.ServerSet;
 import no.flette.core.Version;
 import no.flette.device.engine.Restorations;
 import no.flette.device.index.LocalFile;
@@ -38,6 +32,7 @@ import no.flette.grid.history.PathChange;
 import no.flette.grid.history.PointInTime;
 import no.flette.grid.history.RecentChanges;
 import no.flette.platform.Scheduler;
+import no.flette.testkit.simulator.History;
 import org.bouncycastle.asn1.x509.Time;
 import org.jspecify.annotations.Nullable;
 
@@ -59,6 +54,7 @@ public final class FolderHistory implements HistoryApi {
   private final String folderName;
   private final Supplier<Optional<String>> findWriteProblem;
   private final LogSearch search;
+  private final IndexTree tree;
   private final MovedFiles movedFiles;
   private final Restorations restorations;
   private final MassDeletes massDeletes;
@@ -78,6 +74,7 @@ public final class FolderHistory implements HistoryApi {
     this.folderName = folderName;
     this.findWriteProblem = findWriteProblem;
     this.search = search;
+    this.tree = new IndexTree(context.index());
     this.movedFiles = new MovedFiles(context.getScheduler(), context.index());
     this.restorations = restorations;
     this.massDeletes = massDeletes;
@@ -341,37 +338,32 @@ public final class FolderHistory implements HistoryApi {
                             problems.isEmpty() ? "" : ", but " + describePartialView(problems))));
           }
           PathChange change = changes.changes().getFirst();
-          Version version = change.toVersion();
+          Version version = change.record().findVersion();
 
-          if (version == null || version.isAttribute()) {
+          if (version == null || change.sourcePath() != null) {
             return failedFuture(
                 new IOException(
                     "version %s is a %s; choose an earlier version"
-                        .formatted(
-                            dot,
-                            describeChange(
-                                    change, listServers(change, null), null, change.getPath())
-                                .kind())));
+                        .formatted(dot, HistoryEntries.getKind(change))));
           }
           if (version.item() instanceof Item.Directory) {
             run.addWarning("a directory's version has no files; restore to a time to get them");
           }
           NavigableMap<String, List<Version>> former =
-              new TreeMap<>(Map.of(path, List.of(version.changePath(change.homePath(), path))));
+              new TreeMap<>(Map.of(path, List.of(version)));
           boolean isAtRoot = scope.isAtRoot(change);
-          FileId id = change.getFileId();
-          FileLifetimes lifetimes = new FileLifetimes(context.index(), change.rank());
+          FileId id = change.getNode();
+          FileLifetimes lifetimes = new FileLifetimes(tree, change.getRank());
           guard.setLifetimes(lifetimes);
           CompletableFuture<Void> isRead =
-              FileLifetimes.findLivePath(context.index(), id) == null
+              tree.findPath(id) == null
                   ? lifetimes.readChanges(
-                      search, isAtRoot ? scope : new FileScope(change.homePath()))
+                      search, isAtRoot ? scope : new FileScope(change.getHomePath()))
                   : completedFuture(null);
           return isRead.thenCompose(_ ->
               isAtRoot
-                      || movedFiles
-                          .findCurrentPath(id, lifetimes.getLastPath(id, change.getPath()))
-                          .equals(path)
+                      || lifetimes.findCurrentPath(change).equals(path)
+                      || tree.resolveChain(change.record().chain()).equals(path)
                   ? run.restorePaths(former)
                   : failedFuture(
                       new IOException(
@@ -389,8 +381,7 @@ public final class FolderHistory implements HistoryApi {
       boolean followsMoves,
       String firstPath) {
     String path = scope.getRoot();
-    FileLifetimes lifetimes =
-        followsMoves ? new FileLifetimes(context.index(), time.timeMillis()) : null;
+    FileLifetimes lifetimes = followsMoves ? new FileLifetimes(tree, time.timeMillis()) : null;
     guard.setLifetimes(lifetimes);
     return PointInTime.readPage(
             search,
@@ -434,92 +425,12 @@ public final class FolderHistory implements HistoryApi {
 
   private History describeHistory(
       FileScope scope, RecentChanges.Result changes, Map<FileId, String> deletedPaths) {
-    record FileContent(String homePath, Hash hash) {}
-    Map<FileContent, String> firstAuthors = new HashMap<>();
-    Map<FileId, String> lastPathsByFile = new HashMap<>(deletedPaths);
-    scope
-        .getLegacySuccessors()
-        .forEach((id, successor) ->
-            lastPathsByFile.put(id, movedFiles.findCurrentPath(successor, id.homePath())));
-    changes
-        .changes()
-        .forEach(change -> lastPathsByFile.putIfAbsent(change.getFileId(), change.getPath()));
-    List<HistoryEntry> entries = new ArrayList<>();
-    Map<FileId, ServerSet> contentHoldersByFile = new HashMap<>();
-    for (PathChange change : RepeatedDeletes.removeRepetitions(changes.changes().reversed())) {
-      if (change.item() instanceof Item.File) {
-        contentHoldersByFile.put(change.getFileId(), change.holders());
-      }
-      entries.add(
-          describeChange(
-              change,
-              listServers(change, contentHoldersByFile.get(change.getFileId())),
-              change.item() instanceof Item.File file
-                  ? firstAuthors.putIfAbsent(
-                      new FileContent(change.homePath(), file.content().hash()), change.author())
-                  : null,
-              lastPathsByFile.getOrDefault(change.getFileId(), change.getPath())));
-    }
     return new History(
         folderName,
         scope.getRoot(),
-        List.copyOf(entries.reversed()),
+        new HistoryEntries(tree, scope, deletedPaths).describeChanges(changes.changes()),
         changes.omittedCount(),
         !changes.problems().isEmpty(),
         changes.problems());
-  }
-
-  /**
-   * Returns the servers of which any 3 serve {@code change}. A moved file needs its move and its
-   * content, whose holders are {@code contentHolders} if the listed history includes them.
-   */
-  private List<Integer> listServers(PathChange change, @Nullable ServerSet contentHolders) {
-    List<Integer> servers = change.holders().numbers();
-    if (!(change.item() instanceof Item.Location move)) {
-      return servers;
-    }
-    List<Integer> contentServers =
-        contentHolders != null
-            ? contentHolders.numbers()
-            : context.index().getHomeState(change.homePath()).live().stream()
-                .filter(version ->
-                    version.item() instanceof Item.File
-                        && move.shownDots().containsDot(version.dot()))
-                .map(version -> version.holders().numbers())
-                .findFirst()
-                .orElse(servers);
-    return servers.stream().filter(contentServers::contains).toList();
-  }
-
-  private HistoryEntry describeChange(
-      PathChange change, List<Integer> servers, @Nullable String originalDevice, String lastPath) {
-    Item.File file = change.item() instanceof Item.File item ? item : null;
-    return new HistoryEntry(
-        change.dot().toString(),
-        change.getPath(),
-        change.item() instanceof Item.Location move ? move.sourcePath() : null,
-        movedFiles.findCurrentPath(change.getFileId(), lastPath),
-        change.author(),
-        originalDevice,
-        change.timeMillis(),
-        switch (change.item()) {
-          case Item.File _ -> "file";
-          case Item.Directory _ -> "directory";
-          case Item.Symlink _ -> "symlink";
-          case Item.Attribute _ -> "move";
-          case null -> "delete";
-        },
-        file == null ? 0 : file.content().size(),
-        file == null ? null : TimeUnit.NANOSECONDS.toMillis(file.modifiedNanos()),
-        change.item() != null && !(change.item() instanceof Item.Attribute) && isLive(change),
-        servers);
-  }
-
-  /** A version that the device has not merged is live unless it is known to be replaced. */
-  private boolean isLive(PathChange change) {
-    PathState state = context.index().getHomeState(change.homePath());
-    return context.index().getKnowledge().containsDot(change.dot())
-        ? state.live().stream().anyMatch(version -> version.dot().equals(change.dot()))
-        : !state.pending().containsDot(change.dot());
   }
 }

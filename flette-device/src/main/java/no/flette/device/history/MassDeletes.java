@@ -253,7 +253,7 @@ public final class MassDeletes {
   }
 
   private CompletableFuture<Void> visitMissingFiles(DeleteGroup group, Predicate<String> visitor) {
-    MovedFiles movedFiles = new MovedFiles(environment.scheduler(), index);
+    IndexTree tree = new IndexTree(index);
     return index
         .getDeleteTable()
         .visitDeletes(
@@ -262,7 +262,7 @@ public final class MassDeletes {
                 !delete.isFile()
                     || !group.containsDelete(delete.device(), delete.dot(), delete.timeMillis())
                     || index.getEntry(delete.path()).isLive()
-                    || index.getEntry(movedFiles.followDirectory(delete.path())).isLive()
+                    || index.getEntry(tree.followDirectory(delete.path())).isLive()
                     || visitor.test(delete.path()));
   }
 

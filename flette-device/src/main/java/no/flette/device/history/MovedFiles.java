@@ -1,30 +1,26 @@
 package no.flette.device.history;
 
-import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Deque;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.stream.Stream;
 import no.flette.core.FileId;
-import no.flette.core.FileMove;
-import no.flette.core.FileState;
 import no.flette.core.Item;
-import no.flette.core.MoveRules;
+import no.flette.core.NodeView;
 import no.flette.core.PathKeys;
 import no.flette.core.Version;
 import no.flette.device.index.Entry;
 import no.flette.device.index.FolderIndex;
-import no.flette.device.index.VacatedPaths;
 import no.flette.grid.history.FileLifetimes;
 import no.flette.grid.history.FileScope;
 import no.flette.grid.history.LogSearch;
-import no.flette.platform.AsyncLoop;
 import no.flette.platform.Futures;
 import no.flette.platform.Scheduler;
 
@@ -64,19 +60,29 @@ record MovedFiles(Scheduler scheduler, FolderIndex index) {
         directory == null || index.getEntry(scope.getRoot()).hasLiveFile()
             ? List.of()
             : listDirectories(directory).stream()
-                .filter(file -> file.findLocation() != null)
-                .map(FileState::id)
+                .filter(node ->
+                    node.link().moveCount() > 0 || !node.getId().homePath().equals(directory))
+                .map(NodeView::getId)
                 .toList();
     if (movedIds.isEmpty()) {
       return CompletableFuture.completedFuture(Map.of());
     }
-    FileLifetimes lifetimes = new FileLifetimes(index, Long.MAX_VALUE);
-    return listFormerPaths(movedIds)
-        .thenCompose(paths ->
+    FileLifetimes lifetimes = new FileLifetimes(new IndexTree(index), Long.MAX_VALUE);
+    Set<String> readPaths = new HashSet<>();
+    Function<Stream<String>, CompletableFuture<?>> readChanges =
+        paths ->
             Futures.awaitAll(
-                paths.stream()
+                paths
+                    .filter(readPaths::add)
                     .map(path -> lifetimes.readChanges(search, new FileScope(path)))
-                    .toList()))
+                    .toList());
+    // Each move of a directory is found at its home path.
+    return readChanges
+        .apply(movedIds.stream().map(FileId::homePath))
+        .thenCompose(_ ->
+            readChanges.apply(
+                movedIds.stream()
+                    .flatMap(id -> List.copyOf(lifetimes.getSourcePaths(id)).stream())))
         .thenApply(_ -> {
           Map<FileId, String> pathsByFile = lifetimes.getDeletedPaths();
           pathsByFile.forEach(scope::addMovedFile);
@@ -84,26 +90,8 @@ record MovedFiles(Scheduler scheduler, FolderIndex index) {
         });
   }
 
-  private List<FileState> listDirectories(String path) {
-    return index.listFiles(path).stream().filter(FileState::isDirectory).toList();
-  }
-
-  private CompletableFuture<Set<String>> listFormerPaths(List<FileId> directoryIds) {
-    Set<String> formerPaths = new TreeSet<>();
-    directoryIds.forEach(id -> formerPaths.add(id.homePath()));
-    Deque<String> cursor = new ArrayDeque<>(List.of(""));
-    VacatedPaths vacated = index.getMoves().vacatedPaths();
-    return AsyncLoop.repeatStep(
-            scheduler,
-            () -> {
-              List<String> paths = vacated.listPaths(cursor.pop(), SLICE_ENTRY_COUNT);
-              paths.stream()
-                  .filter(path -> directoryIds.contains(vacated.findDirectory(path)))
-                  .forEach(formerPaths::add);
-              return CompletableFuture.completedFuture(
-                  paths.size() == SLICE_ENTRY_COUNT && cursor.add(paths.getLast()));
-            })
-        .thenApply(_ -> formerPaths);
+  private List<NodeView> listDirectories(String path) {
+    return index.getEntry(path).view().listDirectories();
   }
 
   /**
@@ -128,7 +116,7 @@ record MovedFiles(Scheduler scheduler, FolderIndex index) {
                 : path;
         versionsByTarget
             .computeIfAbsent(target, _ -> new ArrayList<>(1))
-            .add(new FormerVersion(path, version.changePath(path, target)));
+            .add(new FormerVersion(path, version));
       }
     });
     NavigableMap<String, List<Version>> mapped = new TreeMap<>();
@@ -147,25 +135,11 @@ record MovedFiles(Scheduler scheduler, FolderIndex index) {
         versions.stream()
             .filter(former ->
                 !former.isDirectory()
-                    && target.equals(
-                        FileLifetimes.findLivePath(index, former.version().getFileId(target))))
+                    && target.equals(new IndexTree(index).findPath(former.version().node())))
             .map(FormerVersion::path)
             .toList();
     return !keptPaths.isEmpty()
         && versions.removeIf(former -> !former.isDirectory() && !keptPaths.contains(former.path()));
-  }
-
-  /** Returns where the file {@code id} is, or would be after its delete at {@code lastPath}. */
-  String findCurrentPath(FileId id, String lastPath) {
-    String livePath = FileLifetimes.findLivePath(index, id);
-    return livePath == null ? followDirectory(lastPath) : livePath;
-  }
-
-  /** Returns {@code path} below the directory that last moved away from one of its ancestors. */
-  String followDirectory(String path) {
-    FileMove move =
-        MoveRules.planFollowUp(index, path, index.getMoves().vacatedPaths()::findDirectory);
-    return move == null ? path : move.targetPath();
   }
 
   private void addDescendants(
@@ -180,6 +154,10 @@ record MovedFiles(Scheduler scheduler, FolderIndex index) {
   }
 
   private static void addEntry(FileScope scope, Entry entry) {
-    entry.placement().files().forEach(file -> scope.addMovedFile(file.id(), entry.path()));
+    for (NodeView node : entry.view().nodes()) {
+      if (node.link().moveCount() > 0 || !node.getId().homePath().equals(entry.path())) {
+        scope.addMovedFile(node.getId(), entry.path());
+      }
+    }
   }
 }

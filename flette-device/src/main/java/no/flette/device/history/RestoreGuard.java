@@ -9,8 +9,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import no.flette.core.DotSet;
 import no.flette.core.FileId;
-import no.flette.core.FileState;
-import no.flette.core.MoveRules;
+import no.flette.core.LiveRecord;
 import no.flette.core.PathKeys;
 import no.flette.core.Version;
 import no.flette.device.index.Entry;
@@ -38,7 +37,7 @@ final class RestoreGuard {
   RestoreGuard(FolderContext context, boolean removesNewPaths) {
     this.context = context;
     this.removesNewPaths = removesNewPaths;
-    ancestors = new FileLifetimes(context.index(), Long.MAX_VALUE);
+    ancestors = new FileLifetimes(new IndexTree(context.index()), Long.MAX_VALUE);
     requestKnowledge = context.index().getKnowledge();
     requestMillis = context.environment().clock().getWallMillis();
   }
@@ -51,8 +50,8 @@ final class RestoreGuard {
   /** Reads the history of the deleted directories above {@code path}, if there are any. */
   CompletableFuture<Void> readDeletedAncestors(LogSearch search, String path) {
     String deletedRoot = path;
-    while (!deletedRoot.isEmpty()
-        && !MoveRules.hasDirectory(context.index(), PathKeys.getParent(deletedRoot))) {
+    while (!PathKeys.getParent(deletedRoot).isEmpty()
+        && !context.index().getEntry(PathKeys.getParent(deletedRoot)).isLive()) {
       deletedRoot = PathKeys.getParent(deletedRoot);
     }
     return deletedRoot.equals(path)
@@ -88,20 +87,24 @@ final class RestoreGuard {
 
   /** Fails if the file of {@code version} has moved since the request, and not to {@code path}. */
   void checkLocation(String path, Version version) throws IOException {
-    FileState file = context.index().findFile(version.getFileId(path));
-    Version location = file == null || file.isOrphan() ? null : file.findLocation();
-    if (file == null || location == null || file.getPath().equals(path)) {
+    StoredNode node = new IndexTree(context.index()).findShownNode(version.node());
+    if (node == null || node.path().equals(path)) {
       return;
     }
-    // An own move that was queued at the request gets its dot later.
-    boolean isNew =
-        !requestKnowledge.containsDot(location.dot())
-            && (!location.author().equals(context.deviceName())
-                || location.timeMillis() > requestMillis);
-    if (isNew) {
+    List<LiveRecord> records =
+        node.state().records().stream()
+            .filter(record -> record.chain().getPath().equals(node.path()))
+            .toList();
+    if (!records.isEmpty() && records.stream().allMatch(this::isLaterThanRequest)) {
       throw new IOException(
-          "it was renamed to '%s' after the restore was requested".formatted(file.getPath()));
+          "it was renamed to '%s' after the restore was requested".formatted(node.path()));
     }
+  }
+
+  /** An own operation that was queued at the request gets its dot later. */
+  private boolean isLaterThanRequest(LiveRecord record) {
+    return !requestKnowledge.containsDot(record.dot())
+        && (!record.author().equals(context.deviceName()) || record.timeMillis() > requestMillis);
   }
 
   /** Fails if {@code entry} shows neither the file nor the content of one of {@code versions}. */
@@ -109,9 +112,8 @@ final class RestoreGuard {
     if (entry.hasLiveFile()
         && hasOtherContent(entry, versions)
         && entry.getLive().stream()
-            .map(live -> live.getFileId(entry.path()))
-            .noneMatch(id ->
-                versions.stream().anyMatch(version -> isSameFile(id, version, entry.path())))) {
+            .map(Version::node)
+            .noneMatch(id -> versions.stream().anyMatch(version -> isSameFile(id, version)))) {
       throw createTakenNameError();
     }
   }
@@ -131,7 +133,7 @@ final class RestoreGuard {
       throw new IOException("the file changed after the restore was requested");
     }
     for (Version live : entry.getLive()) {
-      String formerPath = formerPathsByKeptFile.get(live.getFileId(entry.path()));
+      String formerPath = formerPathsByKeptFile.get(live.node());
       if (formerPath != null) {
         throw new IOException(
             "the file was '%s' at that time, which this restore does not write"
@@ -147,8 +149,8 @@ final class RestoreGuard {
         && versions.stream().noneMatch(version -> main.snapshot().hasContentOf(version.item()));
   }
 
-  private boolean isSameFile(FileId present, Version version, String path) {
-    FileId former = version.getFileId(path);
+  private boolean isSameFile(FileId present, Version version) {
+    FileId former = version.node();
     return present.equals(former)
         || (lifetimes != null && lifetimes.isSuccessor(present, former, version));
   }

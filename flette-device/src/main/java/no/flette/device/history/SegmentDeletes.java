@@ -5,15 +5,18 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
+import no.flette.core.BackupNames;
+import no.flette.core.Change;
 import no.flette.core.CommittedSegment;
-import no.flette.core.Dot;
 import no.flette.core.DotSet;
+import no.flette.core.FileId;
 import no.flette.core.FolderState;
 import no.flette.core.Hash;
 import no.flette.core.Item;
+import no.flette.core.LiveRecord;
 import no.flette.core.LogRecord;
-import no.flette.core.MoveRules;
 import no.flette.core.PathKeys;
 import no.flette.core.Segment;
 import no.flette.core.Version;
@@ -37,7 +40,7 @@ public final class SegmentDeletes {
     Map<Hash, List<LogRecord>> newFilesByHash = new HashMap<>();
     for (LogRecord record : segment.records()) {
       parents.add(PathKeys.getParent(record.getWrittenPath()));
-      if (record.item() instanceof Item.File file) {
+      if (record.findItem() instanceof Item.File file) {
         newStems.add(removeExtension(record.getWrittenPath()));
         newFilesByHash.computeIfAbsent(file.content().hash(), _ -> new ArrayList<>(1)).add(record);
       }
@@ -47,21 +50,21 @@ public final class SegmentDeletes {
     List<DeletedPath> deletes = new ArrayList<>();
     for (int index = 0; index < segment.records().size(); index++) {
       LogRecord record = segment.records().get(index);
-      if (!record.isDelete()) {
+      if (!(record.change() instanceof Change.Remove remove)) {
         continue;
       }
       String path = record.getWrittenPath();
       List<Version> live =
-          isMerged
-              ? List.of()
-              : folder.getHomeState(record.path()).live().stream()
-                  .filter(version -> !version.isAttribute())
-                  .toList();
+          isMerged ? List.of() : listNodeVersions(record, folder, segment.isLegacy());
       boolean isRename;
       boolean isFile;
       if (live.isEmpty()) {
-        Dot creationDot = record.lineage().creationDot();
-        boolean isRepeated = !isMerged && creationDot != null && knowledge.containsDot(creationDot);
+        FileId node = record.getNode();
+        DotSet saves =
+            node.hasCreationDot() && record.predecessors().isEmpty()
+                ? DotSet.of(node.nonce())
+                : record.predecessors();
+        boolean isRepeated = !isMerged && knowledge.containsAll(saves);
         isRename = newStems.contains(removeExtension(path));
         isFile = !isRepeated && !parents.contains(path);
       } else {
@@ -78,16 +81,30 @@ public final class SegmentDeletes {
       if (!isRename) {
         deletes.add(
             new DeletedPath(
-                path, segment.getDot(index), committed.author(), record.timeMillis(), isFile));
+                path,
+                segment.getDot(index),
+                committed.author(),
+                record.timeMillis(),
+                isFile && !remove.isResolution()));
       }
     }
     return deletes;
   }
 
+  /** A delete of log format 1 names no node. */
+  private static List<Version> listNodeVersions(
+      LogRecord delete, FolderState folder, boolean isLegacy) {
+    return folder.getHomeState(delete.getHomePath()).live().stream()
+        .filter(record -> isLegacy || record.getNode().equals(delete.getNode()))
+        .map(LiveRecord::findVersion)
+        .filter(Objects::nonNull)
+        .toList();
+  }
+
   /** Any other rename is a move, and keeps the time. Any other file with equal bytes is a copy. */
   private static boolean isChangeOfExtension(String path, Item.File deleted, LogRecord created) {
-    return MoveRules.isBackupName(path, created.getWrittenPath())
-        && created.item() instanceof Item.File file
+    return BackupNames.isBackupName(path, created.getWrittenPath())
+        && created.findItem() instanceof Item.File file
         && file.modifiedNanos() == deleted.modifiedNanos();
   }
 

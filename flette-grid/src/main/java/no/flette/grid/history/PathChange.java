@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
  * @param sourcePath the node's previous path, if the record moves it
  */
 public record PathChange(LiveRecord record, @Nullable String sourcePath) {
-  static PathChange ofRecord(CommittedSegment committed, int index) {
+  public static PathChange ofRecord(CommittedSegment committed, int index) {
     LogRecord record = committed.segment().records().get(index);
     return new PathChange(
         new LiveRecord(
@@ -36,7 +36,7 @@ public record PathChange(LiveRecord record, @Nullable String sourcePath) {
   }
 
   /** A checkpoint has no source path of a KEEP, so the path of the version's SAVE replaces it. */
-  static List<PathChange> listBaseChanges(CheckpointEntry entry) {
+  public static List<PathChange> listBaseChanges(CheckpointEntry entry) {
     return entry.state().live().stream()
         .map(record -> new PathChange(record, findSourcePath(record, entry)))
         .toList();

@@ -1,0 +1,86 @@
+package no.flette.device.history;
+
+import java.util.List;
+import java.util.Objects;
+import java.util.stream.Stream;
+import no.flette.core.Chain;
+import no.flette.core.FileId;
+import no.flette.core.LegacyRecords;
+import no.flette.core.LiveRecord;
+import no.flette.core.PathKeys;
+import no.flette.core.Version;
+import no.flette.device.index.FolderIndex;
+import no.flette.grid.history.CurrentTree;
+import org.jspecify.annotations.Nullable;
+
+/** Finds the nodes of a history query in the index. */
+record IndexTree(FolderIndex index) implements CurrentTree {
+  @Override
+  public @Nullable String findPath(FileId id) {
+    StoredNode node = findShownNode(id);
+    return node == null ? null : node.path();
+  }
+
+  @Override
+  public List<Version> listVersions(String path) {
+    return index.getEntry(path).getLive();
+  }
+
+  @Override
+  public List<FileId> listHomeFiles(String homePath) {
+    return streamHomeNodes(homePath)
+        .filter(node -> !node.state().isDirectory())
+        .map(StoredNode::id)
+        .toList();
+  }
+
+  /** Returns the node that a record names {@code id}, unless no path shows it. */
+  @Nullable StoredNode findShownNode(FileId id) {
+    StoredNode node = index.findNode(id);
+    if (node == null && id.hasCreationDot()) {
+      node =
+          index.findNode(LegacyRecords.translateNode(id, index.getHomeState(id.homePath()).live()));
+    }
+    return node == null || node.isHidden() ? null : node;
+  }
+
+  /** Returns where the node of {@code chain} is, or would be below its nearest shown ancestor. */
+  String resolveChain(Chain chain) {
+    FileId id = chain.getNode();
+    String path = findPath(id);
+    if (path == null && id.isLegacyDirectory()) {
+      path = findCreatedDirectory(id.homePath());
+    }
+    Chain parent = chain.parent();
+    return path != null
+        ? path
+        : PathKeys.joinPath(parent == null ? "" : resolveChain(parent), chain.link().name());
+  }
+
+  /** Returns {@code path} below the present paths of the directories that were created above it. */
+  String followDirectory(String path) {
+    String parent = PathKeys.getParent(path);
+    if (parent.isEmpty() || index.getEntry(parent).hasLiveDirectory()) {
+      return path;
+    }
+    return PathKeys.joinPath(
+        Objects.requireNonNullElseGet(findCreatedDirectory(parent), () -> followDirectory(parent)),
+        PathKeys.getName(path));
+  }
+
+  private @Nullable String findCreatedDirectory(String homePath) {
+    return streamHomeNodes(homePath)
+        .filter(node -> node.state().isDirectory())
+        .map(StoredNode::path)
+        .findFirst()
+        .orElse(null);
+  }
+
+  private Stream<StoredNode> streamHomeNodes(String homePath) {
+    return LegacyRecords.translateLive(index.getHomeState(homePath).live()).stream()
+        .map(LiveRecord::getNode)
+        .distinct()
+        .map(this::findShownNode)
+        .filter(Objects::nonNull);
+  }
+}
