@@ -2,6 +2,7 @@ package no.flette.device;
 
 import java.io.Closeable;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
@@ -29,6 +30,8 @@ import no.flette.device.index.FolderIndex;
 import no.flette.device.index.IndexCursor;
 import no.flette.device.index.Journal;
 import no.flette.device.index.LocalFile;
+import no.flette.device.journal.IndexRecovery;
+import no.flette.device.journal.RecoveryJournal;
 import no.flette.device.transfer.FolderTransfers;
 import no.flette.device.transfer.TransferProgress;
 import no.flette.device.transfer.TransferSlots;
@@ -45,6 +48,7 @@ import no.flette.platform.Scheduler;
 import no.flette.platform.fs.FileSystem;
 import no.flette.platform.os.MacPrivacy;
 import no.flette.platform.os.OperatingSystem;
+import no.flette.platform.store.KeyValueStore;
 import org.jspecify.annotations.Nullable;
 
 /** One folder of a device. It starts syncing once its root is available. */
@@ -62,15 +66,23 @@ final class Folder implements Closeable {
       TransferSlots downloadSlots,
       QueueBudgets budgets) {}
 
+  /** Creates the observer of the deletes that an index merges. */
+  interface MassDeletesFactory {
+    MassDeletes createMassDeletes(FolderIndex index) throws IOException;
+  }
+
   private final Shared shared;
   private final FolderAccess access;
   private final FileSystem root;
   private final SelectionSetting selection;
-  private final MassDeletes massDeletes;
+  private final MassDeletesFactory massDeletesFactory;
   private final Supplier<Optional<String>> findWriteProblem;
   private final WriteAccess writeAccess;
-  private final FolderIndex index;
+
   private final CompletableFuture<FolderWaits> started = new CompletableFuture<>();
+  private FolderIndex index;
+  private MassDeletes massDeletes;
+  private @Nullable RecoveryJournal journal;
   private @Nullable FolderSync sync;
   private @Nullable FolderHistory history;
   private DeviceApi.@Nullable FolderStatus stoppedStatus;
@@ -81,28 +93,57 @@ final class Folder implements Closeable {
       FolderAccess access,
       FileSystem root,
       SelectionSetting selection,
-      MassDeletes massDeletes,
+      MassDeletesFactory massDeletesFactory,
       Supplier<Optional<String>> findWriteProblem,
       WriteAccess writeAccess,
-      FolderIndex index) {
+      FolderIndex index)
+      throws IOException {
     this.writeAccess = writeAccess;
     this.findWriteProblem = findWriteProblem;
-    this.massDeletes = massDeletes;
+    this.massDeletesFactory = massDeletesFactory;
     this.selection = selection;
     this.shared = shared;
     this.access = access;
     this.root = root;
     this.index = index;
-    index.setSegmentObserver(massDeletes::observeSegment);
+    this.massDeletes = massDeletesFactory.createMassDeletes(index);
   }
 
   void openFolder() {
+    shared
+        .environment()
+        .scheduler()
+        .observeFuture(
+            new IndexRecovery(shared.environment(), root, access)
+                .replayIfLost(index, this::replaceIndex),
+            _ -> openWorkingCopy(),
+            error -> retryLater(error, this::openFolder));
+  }
+
+  private void replaceIndex(KeyValueStore store) {
+    try {
+      index =
+          new FolderIndex(
+              shared.environment().scheduler(), store, shared.budgets().cachedEntries());
+      massDeletes = massDeletesFactory.createMassDeletes(index);
+      stoppedStatus = null;
+    } catch (IOException e) {
+      throw new UncheckedIOException("cannot open the index of folder " + access.name(), e);
+    }
+  }
+
+  private void openWorkingCopy() {
     Scheduler scheduler = shared.environment().scheduler();
+    RecoveryJournal opened = new RecoveryJournal(scheduler, root, access.name(), index.getMirror());
+    journal = opened;
     scheduler.observeFuture(
-        new FolderOpener(shared.environment(), root, access, index)
+        new FolderOpener(shared.environment(), root, access, index, opened)
             .openWorkingCopy(reason -> problem = reason),
         this::applyFormerSelections,
-        error -> retryLater(error, this::openFolder));
+        error -> {
+          opened.stopMirroring();
+          retryLater(error, this::openFolder);
+        });
   }
 
   private void applyFormerSelections(WorkingCopy workingCopy) {
@@ -205,10 +246,13 @@ final class Folder implements Closeable {
 
   @Override
   public void close() throws IOException {
-    try (index) {
+    try (FolderIndex _ = index) {
       if (sync != null) {
         sync.close();
       }
+    }
+    if (journal != null) {
+      journal.writeAfterClose();
     }
   }
 

@@ -1,6 +1,5 @@
 package no.flette.device;
 
-import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.Collections;
 import java.util.HashSet;
@@ -21,19 +20,21 @@ import no.flette.device.disk.RootEvidence;
 import no.flette.device.disk.RootMarker;
 import no.flette.device.disk.SharedFileSystem;
 import no.flette.device.disk.WorkingCopy;
-import no.flette.device.filter.IgnoreStateFile;
 import no.flette.device.index.FolderIndex;
-import no.flette.device.index.IgnoreTable;
 import no.flette.device.index.IndexMetadata;
 import no.flette.device.index.SpooledFile;
+import no.flette.device.journal.RecoveryJournal;
+import no.flette.device.journal.StoredJournal;
+import no.flette.device.recovery.LegacyLogs;
 import no.flette.device.recovery.MarkerRotation;
+import no.flette.device.recovery.PreviousState;
 import no.flette.device.recovery.RestoreCompletion;
-import no.flette.device.recovery.SpoolLog;
 import no.flette.grid.trust.FolderAccess;
 import no.flette.platform.Environment;
 import no.flette.platform.Lane;
 import no.flette.platform.Scheduler;
 import no.flette.platform.fs.FileSystem;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
 
 /** Ties a folder's index to its root before anything is scanned or installed. */
@@ -44,8 +45,15 @@ final class FolderOpener {
   private final FolderAccess folder;
   private final FolderIndex index;
   private final IndexMetadata metadata;
+  private final RecoveryJournal journal;
 
-  FolderOpener(Environment environment, FileSystem root, FolderAccess folder, FolderIndex index) {
+  FolderOpener(
+      Environment environment,
+      FileSystem root,
+      FolderAccess folder,
+      FolderIndex index,
+      RecoveryJournal journal) {
+    this.journal = journal;
     this.environment = environment;
     this.scheduler = environment.scheduler();
     this.root = root;
@@ -70,7 +78,7 @@ final class FolderOpener {
           LoggerFactory.getLogger(FolderOpener.class)
               .warn(
                   "folder {}: rebuilding the index after a restore: {}", folder.name(), sign.get());
-          if (evidence.isNewerThan(metadata)) {
+          if (evidence.isNewerThan(metadata.getRootBinding())) {
             return attachRoot(evidence, true);
           }
           onDelay.accept("a backup was restored; syncing resumes when its files stop changing");
@@ -105,54 +113,113 @@ final class FolderOpener {
         && !index.listEntriesAfter("", 1).isEmpty()) {
       return CompletableFuture.failedFuture(RootMarker.createMissingError());
     }
-    if (!isRestored && !evidence.markerNames().isEmpty()) {
-      return rotateMarker(evidence, true, List.of());
-    }
+    boolean isKnown = !isRestored && !evidence.markerNames().isEmpty() && !metadata.isRejected();
     return scheduler
-        .offloadWork(Lane.INTERACTIVE, () -> SpoolLog.readFiles(root))
-        .thenCompose(loggedFiles -> rotateMarker(evidence, false, loggedFiles));
+        .offloadWork(Lane.INTERACTIVE, () -> StoredJournal.readJournal(root))
+        .thenCompose(
+            stored -> isKnown ? resumeIndex(evidence, stored) : rebuildIndex(evidence, stored));
   }
 
-  /** Resets the index unless {@code isKnown}, and then gives the root a new marker. */
-  private CompletableFuture<WorkingCopy> rotateMarker(
-      RootEvidence evidence, boolean isKnown, List<SpooledFile> loggedFiles) {
-    String newName =
-        MarkerNames.createName(
-            folder.id(),
-            Stream.concat(evidence.markerNames().stream(), metadata.getRootMarkers().stream())
-                .toList(),
-            environment.random());
-    List<String> delayedPaths =
-        index.getJournal().listDelayed().stream().map(SpooledFile::spoolPath).toList();
-    if (!isKnown) {
+  /** The journal must have the marker's next name before the rename, like the index. */
+  private CompletableFuture<WorkingCopy> resumeIndex(
+      RootEvidence evidence, @Nullable StoredJournal stored) {
+    return importLegacyRecords()
+        .thenCompose(_ -> journal.startMirroring(stored))
+        .thenCompose(
+            _ -> rotateMarker(evidence, true, createMarkerName(evidence), listDelayedPaths()))
+        .thenApply(this::startMaintenance);
+  }
 
-      boolean isCurrentCopy = index.hasOriginalStore() && evidence.isCurrentCopyOf(metadata);
-      boolean isRootIntact =
-          metadata.getRootMarkers().isEmpty()
-              ? evidence.markerNames().size() == 1
-              : evidence.isNewerThan(metadata);
-      // A file that was saved during the failed attempts does not predate the rebuild.
-      boolean isRetry =
-          metadata.isRebuilding()
-              && metadata.getRootIdentity() == null
-              && !metadata.getRootMarkers().isEmpty();
-      long startMillis =
-          isRetry ? metadata.getRebuildStartMillis() : environment.clock().getWallMillis();
-      boolean isJoin =
-          isRetry
-              ? metadata.isJoin()
-              : metadata.getRootMarkers().isEmpty() && evidence.markerNames().isEmpty();
-      List<SpooledFile> saves =
-          isRetry || isCurrentCopy
-              ? index.getJournal().listSpooled()
-              : listUnpublishedSaves(evidence);
-      if (saves.isEmpty() && isRootIntact) {
-        saves = renumberFiles(loggedFiles);
-      }
-      index.resetIndex();
-      metadata.startRebuild(isRootIntact, isCurrentCopy, isJoin, startMillis);
-      adoptFiles(saves);
+  /** The previous journal stays until the index durably has what the rebuild needs from it. */
+  private CompletableFuture<WorkingCopy> rebuildIndex(
+      RootEvidence evidence, @Nullable StoredJournal stored) {
+    return scheduler
+        .offloadWork(
+            Lane.INTERACTIVE, () -> PreviousState.readState(root, stored).removeMissingSaves(root))
+        .thenCompose(previous -> {
+          String newName = createMarkerName(evidence);
+          List<String> delayedPaths = listDelayedPaths();
+          resetIndex(
+              evidence,
+              stored != null && stored.hasLostTransactions(evidence)
+                  ? previous.keepIgnoreRows()
+                  : previous);
+          return rotateMarker(evidence, false, newName, delayedPaths);
+        })
+        .thenCompose(workingCopy ->
+            journal.startMirroring(null).thenApply(_ -> startMaintenance(workingCopy)));
+  }
+
+  /** An earlier release kept the records of an unfinished rebuild only in the working copy. */
+  private CompletableFuture<Void> importLegacyRecords() {
+    if (!metadata.isRebuilding()) {
+      return CompletableFuture.completedFuture(null);
     }
+    return scheduler
+        .offloadWork(Lane.INTERACTIVE, () -> LegacyLogs.readState(root).index())
+        .thenAccept(previous -> {
+          if (previous.shownRecords().length > 0) {
+            index.getJournal().setPreviousIndex(previous);
+          }
+        });
+  }
+
+  private WorkingCopy startMaintenance(WorkingCopy workingCopy) {
+    new MarkerRotation(scheduler, index, workingCopy.marker()).startRotations();
+    journal.startMaintenance(workingCopy);
+    return workingCopy;
+  }
+
+  private String createMarkerName(RootEvidence evidence) {
+    return MarkerNames.createName(
+        folder.id(),
+        Stream.concat(evidence.markerNames().stream(), metadata.getRootMarkers().stream()).toList(),
+        environment.random());
+  }
+
+  private List<String> listDelayedPaths() {
+    return index.getJournal().listDelayed().stream().map(SpooledFile::spoolPath).toList();
+  }
+
+  private void resetIndex(RootEvidence evidence, PreviousState previous) {
+    boolean isRejected = metadata.isRejected() && evidence.findRestoreSign(metadata).isEmpty();
+    boolean isCurrentCopy = index.hasOriginalStore() && evidence.isCurrentCopyOf(metadata);
+    boolean isRootIntact =
+        metadata.getRootMarkers().isEmpty()
+            ? evidence.markerNames().size() == 1
+            : isRejected || evidence.isNewerThan(metadata.getRootBinding());
+    // A file that was saved during the failed attempts does not predate the rebuild.
+    boolean isRetry =
+        metadata.isRebuilding()
+            && metadata.getRootIdentity() == null
+            && !metadata.getRootMarkers().isEmpty();
+    long startMillis =
+        isRetry ? metadata.getRebuildStartMillis() : environment.clock().getWallMillis();
+    boolean isJoin =
+        isRetry
+            ? metadata.isJoin()
+            : metadata.getRootMarkers().isEmpty() && evidence.markerNames().isEmpty();
+    List<SpooledFile> saves =
+        isRetry || isRejected || isCurrentCopy
+            ? index.getJournal().listSpooled()
+            : listUnpublishedSaves(evidence);
+    if (saves.isEmpty() && isRootIntact) {
+      saves = renumberFiles(previous.spooledFiles());
+    }
+    index.resetIndex();
+    metadata.startRebuild(isRootIntact, isCurrentCopy, isJoin, startMillis);
+    adoptFiles(saves);
+    index.getJournal().setPreviousIndex(previous.index());
+    if (index.getIgnoreTable().isEmpty()) {
+      index.getIgnoreTable().importRows(previous.ignoreRows());
+    }
+  }
+
+  /**
+   * Gives the root the marker {@code newName}. {@code isKnown} tells whether the index was kept.
+   */
+  private CompletableFuture<WorkingCopy> rotateMarker(
+      RootEvidence evidence, boolean isKnown, String newName, List<String> delayedPaths) {
     // A crash may leave either name on disk, so the index accepts both until the rename is durable.
     metadata.setRootMarkers(
         isKnown ? List.of(evidence.markerNames().getFirst(), newName) : List.of(newName));
@@ -171,7 +238,6 @@ final class FolderOpener {
     return index
         .getTransactions()
         .syncStore(Lane.INTERACTIVE)
-        .thenCompose(_ -> restoreIgnoreState())
         .thenCompose(_ ->
             scheduler.offloadWork(
                 Lane.INTERACTIVE,
@@ -186,6 +252,7 @@ final class FolderOpener {
                       new RootMarker(
                           root, folder.id(), evidence, isKnown, newName, this::stopDevice);
                   PrivateArea.prepareDirectories(root, isKnown ? knownPaths : usedPaths);
+                  LegacyLogs.deleteLogs(root);
                   return SharedFileSystem.wrapWorkingCopy(
                       new WorkingCopy(root, environment.clock(), marker));
                 }))
@@ -194,27 +261,10 @@ final class FolderOpener {
           metadata.setRootMarkers(List.of(newName));
           metadata.setChangeCount(marker.getDurableChangeCount());
           metadata.setRootIdentity(marker.getIdentity());
+          metadata.setShownLogSize(IndexMetadata.UNKNOWN_SIZE);
           metadata.setMarkerBirthNanos(marker.getBirthNanos());
-          new MarkerRotation(scheduler, index, marker).startRotations();
-          return workingCopy;
-        });
-  }
 
-  /** An index that was lost has neither the withheld paths nor the rules that were in force. */
-  private CompletableFuture<Void> restoreIgnoreState() {
-    IgnoreTable table = index.getIgnoreTable();
-    if (!table.isEmpty() || !metadata.isRebuilding()) {
-      return CompletableFuture.completedFuture(null);
-    }
-    return scheduler
-        .offloadWork(Lane.INTERACTIVE, () -> IgnoreStateFile.readRows(root))
-        .thenCompose(rows -> {
-          try {
-            table.importRows(rows);
-            return CompletableFuture.<Void>completedFuture(null);
-          } catch (IOException e) {
-            return CompletableFuture.failedFuture(e);
-          }
+          return workingCopy;
         });
   }
 
@@ -224,12 +274,9 @@ final class FolderOpener {
    */
   private List<SpooledFile> listUnpublishedSaves(RootEvidence evidence) {
     List<SpooledFile> files = index.getJournal().listSpooled();
-    if (metadata.getRootMarkers().isEmpty()) {
-      // They were salvaged from a damaged index, and precede the files in the working copy.
-      return files;
-    }
+
     // A restored file is no successor of a spooled save, so each becomes a concurrent version.
-    return evidence.isOlderThan(metadata)
+    return !files.isEmpty() && evidence.isOlderThan(metadata)
         ? files.stream()
             .map(file -> file.removal() != null ? file : file.withDisplacedBase(DotSet.EMPTY))
             .toList()

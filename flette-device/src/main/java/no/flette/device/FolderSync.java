@@ -171,7 +171,7 @@ final class FolderSync implements Closeable {
   public void close() throws IOException {
     engine.getLoadedDocuments().close();
     engine.getRestoreDetector().close();
-    rebuild.syncBeforeClose();
+
     monitor.close();
   }
 

@@ -226,6 +226,24 @@ final class FolderTable {
   private void openFolder(FolderAccess access, PendingFolder pending) throws IOException {
     saveFolderId(access);
     FolderIndex index = openIndex(access.id());
+
+    Folder folder =
+        new Folder(
+            shared,
+            access,
+            pending.root(),
+            pending.selection(),
+            openedIndex -> createMassDeletes(access, openedIndex),
+            () -> findWriteProblem(access.name()),
+            Objects.requireNonNull(writeAccessByName.get(access.name())),
+            index);
+    openFolders.put(access.name(), folder);
+    openIdsByName.put(access.name(), access.id());
+    folder.openFolder();
+    pending.opened().complete(folder);
+  }
+
+  private MassDeletes createMassDeletes(FolderAccess access, FolderIndex index) throws IOException {
     DeleteLog deleteLog =
         new DeleteLog(
             shared.environment(),
@@ -237,19 +255,7 @@ final class FolderTable {
                     .getRetention(access.id(), shared.environment().clock().getWallMillis()));
     MassDeletes massDeletes =
         new MassDeletes(access, shared.environment(), index, deleteLog, settings);
-    Folder folder =
-        new Folder(
-            shared,
-            access,
-            pending.root(),
-            pending.selection(),
-            massDeletes,
-            () -> findWriteProblem(access.name()),
-            Objects.requireNonNull(writeAccessByName.get(access.name())),
-            index);
-    openFolders.put(access.name(), folder);
-    openIdsByName.put(access.name(), access.id());
-    folder.openFolder();
-    pending.opened().complete(folder);
+    index.setSegmentObserver(massDeletes::observeSegment);
+    return massDeletes;
   }
 }

@@ -9,9 +9,7 @@ import no.flette.device.index.Counter;
 import no.flette.device.index.FolderIndex;
 import no.flette.device.rebuild.Rebuild;
 import no.flette.device.reconcile.WaitCondition;
-import no.flette.device.recovery.ShownVersionLog;
 import no.flette.device.recovery.ShownVersionTable;
-import no.flette.device.recovery.SpoolLog;
 import no.flette.device.work.BlockedPath;
 import no.flette.device.work.FolderContext;
 import no.flette.device.work.Generations;
@@ -41,7 +39,7 @@ final class IndexRebuild {
   private final ScanQueue scans;
   private final MatchProposer proposer;
   private final Supplier<List<BlockedPath>> listUnsaved;
-  private final ShownVersionLog shownLog;
+
   private final CompletableFuture<Void> rebuilt = new CompletableFuture<>();
 
   private CompletableFuture<Void> postponedFilesFound = CompletableFuture.completedFuture(null);
@@ -61,35 +59,28 @@ final class IndexRebuild {
     this.engine = engine;
     this.scans = scans;
     this.listUnsaved = listUnsaved;
-    this.shownLog = new ShownVersionLog(context);
-    this.proposer = new MatchProposer(context, rebuild, engine, search, shownLog);
+
+    this.proposer = new MatchProposer(context, rebuild, engine, search);
   }
 
   /** Starts after the subscription, and after the first scan was requested. */
   void startRebuild() {
-    new SpoolLog(context).startRecording();
-    CompletableFuture<Void> loaded =
-        shownLog
-            .openLog()
-            .thenAccept(table -> {
-              rebuild.matcher().setShownVersions(table);
-              if (index.getMetadata().isRebuilding()
-                  && !index.getMetadata().isRootIntact()
-                  && !index.getMetadata().isJoin()) {
-                engine.getRestoreDetector().expectFiles(table);
-              }
-            });
-    lastRound = loaded;
+    if (index.getMetadata().isRebuilding()
+        && !index.getMetadata().isRootIntact()
+        && !index.getMetadata().isJoin()) {
+      engine.getRestoreDetector().expectFiles(rebuild.records().getTable());
+    }
+    lastRound.complete(null);
     if (index.getMetadata().isRebuilding() || index.getMetadata().isAwaitingLog()) {
       scheduler.observeFuture(
-          loaded.thenCompose(_ -> context.log().awaitBarrier()),
+          context.log().awaitBarrier(),
           _ -> {
             index.getMetadata().finishLogMerge();
             finishReplay();
           });
     }
     if (index.getMetadata().isRebuilding()) {
-      scheduler.observeFuture(loaded, _ -> schedulePartialView());
+      schedulePartialView();
       scans.setPauseCondition(rebuild.hashing()::pollPause);
       pollHashing();
     } else {
@@ -100,10 +91,6 @@ final class IndexRebuild {
 
   void reportNewRules() {
     rebuild.scope().clearIgnoredPaths();
-  }
-
-  void syncBeforeClose() {
-    shownLog.syncBeforeClose();
   }
 
   /** Completes once every readable file that predates the index is matched or queued. */
@@ -187,10 +174,7 @@ final class IndexRebuild {
     index.getMoves().rebuildLookups().clearTables();
     rebuild.createdDirectories().clearPaths();
     // An ignored path is matched when its rule ends.
-    if (rebuild.scope().isEmpty()) {
-      rebuild.matcher().setShownVersions(ShownVersionTable.EMPTY);
-    }
-    shownLog.finishRebuild(!rebuild.scope().isEmpty());
+    rebuild.records().finishRebuild(!rebuild.scope().isEmpty());
     finishReplay();
     engine.endWaits(WaitCondition.HISTORY_SEARCH);
 

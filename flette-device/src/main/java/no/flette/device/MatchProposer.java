@@ -25,7 +25,6 @@ import no.flette.device.reconcile.LocalState;
 import no.flette.device.reconcile.RebuildPhase;
 import no.flette.device.reconcile.Step;
 import no.flette.device.recovery.LostChanges;
-import no.flette.device.recovery.ShownVersionLog;
 import no.flette.device.work.FolderContext;
 import no.flette.grid.history.LogSearch;
 import no.flette.platform.Futures;
@@ -42,17 +41,12 @@ final class MatchProposer {
   private final Rebuild rebuild;
   private final FolderEngine engine;
   private final LogSearch search;
-  private final ShownVersionLog shownLog;
+
   private final List<CompletableFuture<Void>> proposals = new ArrayList<>();
   private boolean hasUnverifiedSaves;
 
-  MatchProposer(
-      FolderContext context,
-      Rebuild rebuild,
-      FolderEngine engine,
-      LogSearch search,
-      ShownVersionLog shownLog) {
-    this.shownLog = shownLog;
+  MatchProposer(FolderContext context, Rebuild rebuild, FolderEngine engine, LogSearch search) {
+
     this.context = context;
     this.scheduler = context.getScheduler();
     this.index = context.index();
@@ -67,10 +61,8 @@ final class MatchProposer {
   CompletableFuture<Void> matchFiles() {
     LostChanges lostChanges =
         new LostChanges(index, context.deviceName(), rebuild.replay().getChangeRecords());
-    UnrecordedRenames renames = new UnrecordedRenames(context, rebuild, shownLog::isRecordReplaced);
-    EditMatcher edits =
-        new EditMatcher(
-            context, rebuild.matcher(), lostChanges, renames, shownLog::isRecordReplaced);
+    UnrecordedRenames renames = new UnrecordedRenames(context, rebuild);
+    EditMatcher edits = new EditMatcher(context, rebuild, lostChanges, renames);
     SpoolVerifier spooled = engine.createSpoolVerifier();
     // A file that was moved back to a former path would match as one that has yet to leave it.
     List<Runnable> deferredMatches = new ArrayList<>();

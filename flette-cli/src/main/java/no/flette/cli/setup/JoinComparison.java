@@ -19,7 +19,7 @@ import no.flette.device.filter.PathFilter;
 import no.flette.device.filter.Selection;
 import no.flette.device.index.LocalFile;
 import no.flette.device.index.Snapshot;
-import no.flette.device.recovery.ShownVersionFile;
+import no.flette.device.recovery.PreviousState;
 import no.flette.device.recovery.ShownVersionTable;
 import no.flette.grid.coding.ContentHasher;
 import no.flette.grid.history.PathChange;
@@ -72,7 +72,7 @@ public final class JoinComparison {
   JoinComparison(FileSystem directory, Selection selection) throws IOException {
     this.directory = directory;
     this.selection = selection;
-    this.shownVersions = ShownVersionFile.readTable(directory);
+    this.shownVersions = PreviousState.readShownVersions(directory);
   }
 
   /** Lists the tree at {@code parentDiskPath}. Blocks. */

@@ -18,6 +18,13 @@ public final class ChecksummedRecords {
         .array();
   }
 
+  /** Returns the size that the next record declares, with its header; 0 if the header is cut. */
+  public static long peekRecordSize(ByteBuffer input) {
+    return input.remaining() < HEADER_BYTES
+        ? 0
+        : (long) HEADER_BYTES + input.getInt(input.position());
+  }
+
   /** Returns null at the end of {@code input}, and at a torn or damaged record. */
   public static byte @Nullable [] readPayload(ByteBuffer input) {
     if (input.remaining() < HEADER_BYTES) {

@@ -4,6 +4,7 @@ import java.util.List;
 import java.util.Optional;
 import no.flette.core.PathKeys;
 import no.flette.device.index.IndexMetadata;
+import no.flette.device.index.RootBinding;
 import no.flette.device.index.RootIdentity;
 import org.jspecify.annotations.Nullable;
 
@@ -27,15 +28,20 @@ public record RootEvidence(
 
   /** Returns why this working copy and an index are from different moments, if they are. */
   public Optional<String> findRestoreSign(IndexMetadata index) {
-    return findRestoreSign(index.getRootMarkers(), index.getRootIdentity(), index.getChangeCount())
-        .or(() ->
-            // A tool that restores in place skips the unchanged identity file, but not the marker.
-            index.getMarkerBirthNanos() != 0 && markerBirthNanos > index.getMarkerBirthNanos()
-                ? Optional.of("the root marker is a copy")
-                : Optional.empty())
+    return findRestoreSign(index.getRootBinding())
         .or(() ->
             Optional.of("the log of shown versions is older than the index")
                 .filter(_ -> hasOlderShownLog(index)));
+  }
+
+  /** The same for the {@code binding} of an index or a recovery journal. */
+  public Optional<String> findRestoreSign(RootBinding binding) {
+    return findRestoreSign(binding.markerNames(), binding.identity(), binding.changeCount())
+        .or(() ->
+            // A tool that restores in place skips the unchanged identity file, but not the marker.
+            binding.markerBirthNanos() != 0 && markerBirthNanos > binding.markerBirthNanos()
+                ? Optional.of("the root marker is a copy")
+                : Optional.empty());
   }
 
   /** An index of 0.1.0 has neither an identity nor a change count. */
@@ -89,16 +95,25 @@ public record RootEvidence(
             .allMatch(name -> name.compareTo(index.getRootMarkers().getLast()) <= 0);
   }
 
-  /** Returns whether only the index was set back, so that no restore is writing to the root. */
-  public boolean isNewerThan(IndexMetadata index) {
-    RootIdentity expectedIdentity = index.getRootIdentity();
+  /**
+   * Returns whether only {@code binding} was set back, so that no restore is writing to the root.
+   */
+  public boolean isNewerThan(RootBinding binding) {
+    RootIdentity expectedIdentity = binding.identity();
     return markerNames.size() == 1
-        && (markerNames.getFirst().compareTo(index.getRootMarkers().getLast()) > 0
-            || hasLaterChange(index.getRootMarkers()))
-        && changeCount >= index.getChangeCount()
+        && hasChangedSince(binding)
+        && changeCount >= binding.changeCount()
         && identity != null
         && expectedIdentity != null
         && !identity.isCopyOf(expectedIdentity);
+  }
+
+  /** Returns whether a transaction after that of {@code binding} has changed the working copy. */
+  public boolean hasChangedSince(RootBinding binding) {
+    return markerNames.stream()
+            .anyMatch(
+                name -> binding.markerNames().stream().allMatch(bound -> name.compareTo(bound) > 0))
+        || hasLaterChange(binding.markerNames());
   }
 
   private boolean hasLaterChange(List<String> expectedNames) {

@@ -25,7 +25,7 @@ import org.jspecify.annotations.Nullable;
  * and blocking.
  */
 public final class RootMarker {
-  /** The log of shown versions. */
+  /** The log of shown versions, which releases without a recovery journal wrote. */
   public static final String SHOWN_LOG_PATH = PathKeys.METADATA_DIRECTORY + "/shown-v1";
 
   private final FileSystem fileSystem;

@@ -60,7 +60,7 @@ final class EndedRules {
 
   private final FolderIndex index;
   private final IgnoreTable table;
-  private final Runnable onChange;
+
   private final NavigableMap<String, Boolean> isDirectoryByPath;
   private final List<Ended> ended = new ArrayList<>();
   private List<Source> sources = new ArrayList<>();
@@ -83,9 +83,8 @@ final class EndedRules {
   /** How many of {@code ended} precede the running scan. */
   private int scannedCount;
 
-  /** {@code onChange} runs with each write of the {@link IgnoreTable}. */
-  EndedRules(FolderIndex index, Runnable onChange) {
-    this.onChange = onChange;
+  EndedRules(FolderIndex index) {
+
     this.index = index;
     this.table = index.getIgnoreTable();
     this.isDirectoryByPath = new TreeMap<>(table.listPaths());
@@ -271,7 +270,6 @@ final class EndedRules {
     for (String path : paths) {
       isDirectoryByPath.remove(path);
       table.removePath(path);
-      onChange.run();
     }
     pathsByIdentity.values().removeIf(path -> !isDirectoryByPath.containsKey(path));
   }
@@ -279,7 +277,6 @@ final class EndedRules {
   private void putPath(String path, boolean isDirectory) {
     isDirectoryByPath.put(path, isDirectory);
     table.putPath(path, isDirectory);
-    onChange.run();
   }
 
   /** A restore keeps the modification time of its version, and so does a conflict's resolution. */
@@ -329,7 +326,7 @@ final class EndedRules {
   }
 
   private void storeRules() {
-    onChange.run();
+
     Stream<Ended> lostSources =
         sources.stream()
             .filter(_ -> hasLostVersion)

@@ -58,7 +58,6 @@ public final class FilterLoader {
   private final SelectionMoves selectionMoves;
   private final IgnoreFileVersions versions;
   private final EndedRules endedRules;
-  private final IgnoreStateFile stateFile;
 
   private PathFilter filter;
 
@@ -103,8 +102,8 @@ public final class FilterLoader {
     index.getMoves().vacatedPaths().setObserver(this::followMove);
     this.matcher = new SelectionMatcher(index);
     this.selectionMoves = new SelectionMoves(scheduler, index);
-    this.stateFile = new IgnoreStateFile(scheduler, fileSystem, index.getIgnoreTable());
-    this.endedRules = new EndedRules(index, stateFile::scheduleWrite);
+
+    this.endedRules = new EndedRules(index);
     this.versions =
         new IgnoreFileVersions(scheduler, fileSystem, index, content, this::reloadRules);
     this.filter = new PathFilter(setting.getSelection(), false, List.of(), true);
@@ -121,9 +120,6 @@ public final class FilterLoader {
   public void startLoading(Consumer<Boolean> listener) {
     reloadRules();
     onChange = listener;
-    if (!index.getIgnoreTable().isEmpty()) {
-      stateFile.scheduleWrite(); // The previous run may have ended before its write.
-    }
   }
 
   /** {@code listener} runs when ended rules need the scan that {@link #beginScan} announces. */

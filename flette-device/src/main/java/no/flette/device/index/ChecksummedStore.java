@@ -7,6 +7,7 @@ import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.concurrent.Executor;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import no.flette.platform.store.KeyValueStore;
 import no.flette.platform.store.RowChecksums;
@@ -15,7 +16,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Adds a checksum to each row, because a wrong base or hash could replace unseen bytes. A failed
- * read stops the device even if the caller is a future chain that would handle the exception.
+ * read stops the device even if the caller is a future chain that would handle the exception. Also
+ * collects the changes of each transaction for the {@link IndexMirror}.
  */
 final class ChecksummedStore implements KeyValueStore {
   private static final byte[] METADATA_KEY = Table.METADATA.getStartKey();
@@ -23,6 +25,9 @@ final class ChecksummedStore implements KeyValueStore {
   private final KeyValueStore store;
   private final Executor loop;
   private boolean hasNewWrites;
+  private boolean isDetached;
+  private @Nullable Consumer<byte[]> commitListener;
+  private RowChanges changes = new RowChanges();
 
   ChecksummedStore(KeyValueStore store, Executor loop) {
     this.store = store;
@@ -36,9 +41,21 @@ final class ChecksummedStore implements KeyValueStore {
     return result;
   }
 
-  /** Stops the device, whose next start rebuilds the index. Returns the error. */
+  /** Call between two transactions. */
+  void setCommitListener(@Nullable Consumer<byte[]> listener) {
+    commitListener = listener;
+  }
+
+  /** Returns the underlying store, which only {@link #close} affects afterwards. */
+  KeyValueStore detachStore() {
+    isDetached = true;
+    return store;
+  }
+
+  /**
+   * Stops the device in a later task, so that its next start recovers the index. Returns the error.
+   */
   UncheckedIOException reportDamage(String reason) {
-    markDamaged();
     return stopDevice(
         new UncheckedIOException(
             new StoreDamagedException("the folder index is damaged: " + reason)));
@@ -46,12 +63,15 @@ final class ChecksummedStore implements KeyValueStore {
 
   @Override
   public byte @Nullable [] getValue(byte[] key) {
-    byte[] value = readStore(() -> store.getValue(key));
+    byte[] value = isDetached ? null : readStore(() -> store.getValue(key));
     return value == null ? null : readPayload(key, value);
   }
 
   @Override
   public List<Row> scanRows(byte[] fromKey, byte[] toKey, int limit) {
+    if (isDetached) {
+      return List.of();
+    }
     return readStore(() -> store.scanRows(fromKey, toKey, limit)).stream()
         .map(row -> new Row(row.key(), readPayload(row.key(), row.value())))
         .toList();
@@ -59,19 +79,32 @@ final class ChecksummedStore implements KeyValueStore {
 
   @Override
   public void putValue(byte[] key, byte[] value) {
-    store.putValue(key, RowChecksums.appendChecksum(key, value));
+    if (!isDetached) {
+      store.putValue(key, RowChecksums.appendChecksum(key, value));
+      recordChange(key, value);
+    }
     hasNewWrites |= !Arrays.equals(key, METADATA_KEY);
   }
 
   @Override
   public void deleteKey(byte[] key) {
-    store.deleteKey(key);
+    if (!isDetached) {
+      store.deleteKey(key);
+      recordChange(key, null);
+    }
     hasNewWrites = true;
   }
 
   @Override
   public void commitWrites() {
+    if (isDetached) {
+      return;
+    }
     store.commitWrites();
+    if (commitListener != null) {
+      commitListener.accept(changes.toBytes());
+      changes = new RowChanges();
+    }
   }
 
   @Override
@@ -99,6 +132,12 @@ final class ChecksummedStore implements KeyValueStore {
     store.close();
   }
 
+  private void recordChange(byte[] key, byte @Nullable [] value) {
+    if (commitListener != null && !Table.isCacheKey(key)) {
+      changes.addChange(key, value);
+    }
+  }
+
   private <T extends @Nullable Object> T readStore(Supplier<T> read) {
     try {
       return read.get();
@@ -117,6 +156,7 @@ final class ChecksummedStore implements KeyValueStore {
   private byte[] readPayload(byte[] key, byte[] value) {
     int length = RowChecksums.findPayloadLength(key, value);
     if (length < 0) {
+      markDamaged();
       throw reportDamage(
           "the checksum of row " + HexFormat.of().formatHex(key) + " does not match");
     }

@@ -1,10 +1,8 @@
 package no.flette.device.index;
 
 import java.io.IOException;
-import java.util.ArrayList;
 import java.util.List;
 import no.flette.platform.store.KeyValueStore;
-import no.flette.platform.store.RowChecksums;
 import no.flette.platform.store.StoreDamagedException;
 import org.slf4j.LoggerFactory;
 
@@ -19,23 +17,10 @@ public final class DamagedStores {
 
   private DamagedStores() {}
 
-  /**
-   * Keeps the spooled files and unacknowledged commits, which a rebuild could not derive. A spooled
-   * file whose row is lost becomes a reported orphan.
-   */
+  /** Keeps no row of a damaged index, because the recovery journal has them all. */
   public static KeyValueStore openIndexStore(KeyValueStore.Factory stores, String name)
       throws IOException {
-    return openStore(
-        stores,
-        name,
-        () -> {
-          List<KeyValueStore.Row> rows = new ArrayList<>();
-          for (Table table : List.of(Table.SPOOL, Table.OUTBOX)) {
-            rows.addAll(stores.salvageRows(name, table.getStartKey(), table.getEndKey()));
-          }
-          rows.removeIf(row -> RowChecksums.findPayloadLength(row.key(), row.value()) < 0);
-          return rows;
-        });
+    return openStore(stores, name, List::of);
   }
 
   public static KeyValueStore openStore(KeyValueStore.Factory stores, String name, Salvage salvage)

@@ -90,10 +90,12 @@ public final class FolderIndex implements FolderState, Closeable {
     knowledgeObserver = observer;
   }
 
-  /** Returns whether the store is known to be the one that was rebuilt, and no restored copy. */
+  /**
+   * Returns whether the store is known to be the one that was filled here, and no restored copy.
+   */
   public boolean hasOriginalStore() {
     return storeBirthNanos != 0
-        && TimeUnit.NANOSECONDS.toMillis(storeBirthNanos) <= getMetadata().getRebuildStartMillis();
+        && TimeUnit.NANOSECONDS.toMillis(storeBirthNanos) <= metadata.getCreationMillis();
   }
 
   /** Reports each later {@link #setLocal}, as the entries before and after it. */
@@ -116,9 +118,18 @@ public final class FolderIndex implements FolderState, Closeable {
     commitObserver = observer;
   }
 
-  /** Restarts the device in a later task, and rebuilds this index. Queued saves are kept. */
+  /**
+   * Restarts the device in a later task, and rebuilds this index from the grid. The queue is kept.
+   */
   public void reportDamage(String reason) {
-    var _ = store.reportDamage(reason);
+    metadata.markRejected();
+    transactions.syncInNextTask(() -> {
+      var _ = store.reportDamage(reason);
+    });
+  }
+
+  public IndexMirror getMirror() {
+    return new IndexMirror(store, transactions);
   }
 
   public Transactions getTransactions() {
@@ -376,7 +387,7 @@ public final class FolderIndex implements FolderState, Closeable {
     digests.flushDeltas();
     entries.clearCache();
     Stream.of(Table.values())
-        .filter(table -> table != Table.OUTBOX && table != Table.IGNORE_STATE)
+        .filter(table -> table.getRole() != Table.Role.PERMANENT)
         .forEach(table -> table.clearRows(store));
     stagedCheckpoint.endMerge();
     unmatchedCopies.clearCopies();

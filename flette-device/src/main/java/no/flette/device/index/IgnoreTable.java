@@ -85,26 +85,22 @@ public final class IgnoreTable {
         .isEmpty();
   }
 
-  /** Returns the key and the value of each row, with their lengths. */
-  public byte[] exportRows() {
-    RowWriter writer = new RowWriter();
-    for (KeyValueStore.Row row : Table.IGNORE_STATE.scanAll(store)) {
-      writer.writeBytes(row.key());
-      writer.writeBytes(row.value());
-    }
-    return writer.toBytes();
+  public void importRows(List<KeyValueStore.Row> rows) {
+    rows.forEach(row -> store.putValue(row.key(), row.value()));
+    transactions.markDirty();
   }
 
-  public void importRows(byte[] exported) throws FormatException {
-    for (RowReader reader = new RowReader(exported); reader.hasRemaining(); ) {
+  /** Decodes the content of the former file {@code ignored-v1}, without its checksum. */
+  public static List<KeyValueStore.Row> decodeLegacyRows(byte[] bytes) throws FormatException {
+    List<KeyValueStore.Row> rows = new ArrayList<>();
+    for (RowReader reader = new RowReader(bytes); reader.hasRemaining(); ) {
       byte[] key = reader.readBytes();
-      byte[] value = reader.readBytes();
-      if (key.length == 0 || key[0] != Table.IGNORE_STATE.getStartKey()[0]) {
+      if (key.length == 0 || !Table.IGNORE_STATE.containsKey(key)) {
         throw new FormatException("the copy of the ignore state has a row of another table");
       }
-      store.putValue(key, value);
-      transactions.markDirty();
+      rows.add(new KeyValueStore.Row(key, reader.readBytes()));
     }
+    return rows;
   }
 
   private static byte[] getPathKey(String path) {

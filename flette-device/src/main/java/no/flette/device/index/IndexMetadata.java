@@ -32,6 +32,9 @@ public final class IndexMetadata {
   private boolean isRootCurrentCopy;
   private long markerBirthNanos;
   private long rebuildStartMillis;
+  private long replayMillis;
+  private long commitCount;
+  private boolean isRejected;
   private long bootMillis;
   private long uptimeMillis;
   private DotSet unconfirmedLocationDots = DotSet.EMPTY;
@@ -46,12 +49,10 @@ public final class IndexMetadata {
       IndexMigration.migrateIndex(metadata.getFormatVersion(), store, transactions);
       rootMarkers = metadata.getRootMarkersList();
       changeCount = metadata.getChangeCount();
-      if (metadata.hasRootIdentity()) {
-        var identity = metadata.getRootIdentity();
-        rootIdentity =
-            new RootIdentity(
-                identity.getInode(), identity.getChangeNanos(), identity.getBirthNanos());
-      }
+      rootIdentity = RootBinding.fromProto(metadata).identity();
+      commitCount = metadata.getCommitCount();
+      replayMillis = metadata.getReplayMillis();
+      isRejected = metadata.getIsRejected();
       isRebuilding = metadata.getIsRebuilding();
       isHashing = metadata.getIsHashing();
       isRootIntact = metadata.getIsRootIntact();
@@ -69,16 +70,17 @@ public final class IndexMetadata {
     }
   }
 
-  /** Returns the size at which the log of shown versions is complete, or {@link #UNKNOWN_SIZE}. */
+  /**
+   * Returns the size of the log of shown versions that release 0.1.0 recorded, or {@link
+   * #UNKNOWN_SIZE}.
+   */
   public long getShownLogSize() {
     return shownLogSize;
   }
 
   public void setShownLogSize(long size) {
-    if (size != shownLogSize) {
-      shownLogSize = size;
-      transactions.markDirty();
-    }
+    shownLogSize = size;
+    transactions.markDirty();
   }
 
   /** Returns the names of the root markers that this index describes; none if it is new. */
@@ -109,6 +111,25 @@ public final class IndexMetadata {
   public void setRootIdentity(RootIdentity identity) {
     rootIdentity = identity;
     transactions.markDirty();
+  }
+
+  public RootBinding getRootBinding() {
+    return new RootBinding(rootMarkers, rootIdentity, changeCount, markerBirthNanos);
+  }
+
+  /** Returns whether the merged state is wrong, so that the index must be rebuilt from the grid. */
+  public boolean isRejected() {
+    return isRejected;
+  }
+
+  void markRejected() {
+    isRejected = true;
+    transactions.markDirty();
+  }
+
+  /** Returns when the last rebuild began, or the last replay of the recovery journal ended. */
+  long getCreationMillis() {
+    return Math.max(rebuildStartMillis, replayMillis);
   }
 
   /** Returns whether files that predate this index are still being matched against the grid. */
@@ -232,6 +253,7 @@ public final class IndexMetadata {
 
   void resetValues() {
     counts.clear();
+    isRejected = false;
     unconfirmedLocationDots = DotSet.EMPTY;
     rootIdentity = null;
     markerBirthNanos = 0;
@@ -243,6 +265,7 @@ public final class IndexMetadata {
   }
 
   void writeRow() {
+    commitCount++;
     MetadataProto.Builder metadata =
         MetadataProto.newBuilder()
             .setFormatVersion(IndexMigration.FORMAT_VERSION)
@@ -256,6 +279,9 @@ public final class IndexMetadata {
             .setIsRootCurrentCopy(isRootCurrentCopy)
             .setMarkerBirthNanos(markerBirthNanos)
             .setRebuildStartMillis(rebuildStartMillis)
+            .setReplayMillis(replayMillis)
+            .setCommitCount(commitCount)
+            .setIsRejected(isRejected)
             .setBootMillis(bootMillis)
             .setUptimeMillis(uptimeMillis)
             .setShownLogSize(shownLogSize);

@@ -1,9 +1,9 @@
 package no.flette.device.index;
 
+import java.io.IOException;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
-import java.util.function.BiConsumer;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import no.flette.device.proto.OutboxCommitProto;
@@ -19,8 +19,6 @@ public final class Journal {
 
   private final KeyValueStore store;
   private final Transactions transactions;
-  private BiConsumer<SpooledFile, Boolean> spoolObserver = (_, _) -> {};
-  private BiConsumer<String, Boolean> pinObserver = (_, _) -> {};
 
   Journal(KeyValueStore store, Transactions transactions) {
     this.store = store;
@@ -88,19 +86,10 @@ public final class Journal {
 
   public void putSpooled(SpooledFile file) {
     putRow(Table.SPOOL.getKey(file.sequence()), RowCodec.encodeSpooled(file));
-    spoolObserver.accept(file, true);
-  }
-
-  /**
-   * {@code observer} receives each spooled file that is stored or removed, and which of the two.
-   */
-  public void addSpoolObserver(BiConsumer<SpooledFile, Boolean> observer) {
-    spoolObserver = spoolObserver.andThen(observer);
   }
 
   public void removeSpooled(SpooledFile file) {
     removeRow(Table.SPOOL.getKey(file.sequence()));
-    spoolObserver.accept(file, false);
   }
 
   /** Returns the spooled files, oldest first. */
@@ -203,20 +192,10 @@ public final class Journal {
 
   public void putLoaded(LoadedDocument document) {
     putRow(Table.LOADED_DOCUMENTS.getKey(document.path()), RowCodec.encodeLoaded(document));
-    pinObserver.accept(document.path(), document.pinned() != null);
-  }
-
-  /**
-   * {@code observer} receives the path of each stored or removed document, and whether it is
-   * pinned.
-   */
-  public void setPinObserver(BiConsumer<String, Boolean> observer) {
-    pinObserver = observer;
   }
 
   public void removeLoaded(String path) {
     removeRow(Table.LOADED_DOCUMENTS.getKey(path));
-    pinObserver.accept(path, false);
   }
 
   public List<LoadedDocument> listLoaded() {
@@ -241,13 +220,12 @@ public final class Journal {
         .toList();
   }
 
-  /** Returns the records of shown versions that the unread roots may need; no bytes if none. */
-  public byte[] getUnmatchedRecords() {
-    return LargeValues.getValue(store, Table.UNMATCHED_RECORDS.getStartKey());
+  public PreviousIndex readPreviousIndex() throws IOException {
+    return PreviousIndex.readRows(store);
   }
 
-  public void setUnmatchedRecords(byte[] records) {
-    LargeValues.putValue(store, Table.UNMATCHED_RECORDS.getStartKey(), records);
+  public void setPreviousIndex(PreviousIndex previous) {
+    previous.writeRows(store);
     transactions.markDirty();
   }
 

@@ -23,11 +23,15 @@ public final class KnowledgeTable {
   KnowledgeTable(KeyValueStore store, Transactions transactions) throws IOException {
     this.store = store;
     this.transactions = transactions;
+    knowledge = decodeKnowledge(Table.KNOWLEDGE.scanAll(store));
+  }
+
+  static DotSet decodeKnowledge(List<KeyValueStore.Row> rows) throws IOException {
     List<DotSet.Interval> intervals = new ArrayList<>();
-    for (KeyValueStore.Row row : Table.KNOWLEDGE.scanAll(store)) {
+    for (KeyValueStore.Row row : rows) {
       intervals.addAll(WireTypes.fromProto(DotSetProto.parseFrom(row.value())).listIntervals());
     }
-    knowledge = DotSet.ofIntervals(intervals);
+    return DotSet.ofIntervals(intervals);
   }
 
   public ByteString getBaseVector() {

@@ -18,8 +18,12 @@ final class LargeValues {
 
   /** Returns no bytes if there is no value. */
   static byte[] getValue(KeyValueStore store, byte[] key) {
+    return joinFragments(listFragments(store, key));
+  }
+
+  static byte[] joinFragments(List<KeyValueStore.Row> fragments) {
     ByteArrayOutputStream value = new ByteArrayOutputStream();
-    listFragments(store, key).forEach(row -> value.writeBytes(row.value()));
+    fragments.forEach(row -> value.writeBytes(row.value()));
     return value.toByteArray();
   }
 

@@ -3,6 +3,7 @@ package no.flette.device.index;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
+import java.util.stream.Stream;
 import no.flette.core.Dot;
 import no.flette.core.Hash;
 import no.flette.platform.store.KeyValueStore;
@@ -12,7 +13,7 @@ enum Table {
   METADATA('m'),
   ENTRIES('e'),
   DIRECTORY_DIGESTS('d'),
-  CATALOG('C'),
+  CATALOG('C', Role.CACHE),
   DELETES('E'),
   UNREAD_DOTS('N'),
   KNOWLEDGE('k'),
@@ -38,7 +39,7 @@ enum Table {
   MOVED_DOTS('w'),
   UNMATCHED_HASHES('X'),
   INTENTS('i'),
-  OUTBOX('o'),
+  OUTBOX('o', Role.PERMANENT),
   SIGNED_COMMITS('l'),
   VERIFICATION('K'),
   SPOOL('s'),
@@ -50,17 +51,55 @@ enum Table {
   LOADED_DOCUMENTS('L'),
   BLOCKED_ENTRIES('z'),
   RESTORE('B'),
-  IGNORE_STATE('W'),
+  IGNORE_STATE('W', Role.PERMANENT),
   RESTRICTED_DIRECTORIES('G'),
   UNMATCHED_RECORDS('U'),
+  PREVIOUS_INDEX('J'),
   UNREAD_ROOTS('u');
 
+  /** What the recovery journal and a rebuild do with a table. */
+  enum Role {
+    /** Valid when empty, so the journal omits it. A rebuild clears it. */
+    CACHE,
+    /** A rebuild clears it. */
+    STATE,
+    /** A rebuild keeps it unless the index may be that of a backup. */
+    QUEUED,
+    /** Valid in any working copy, so a rebuild keeps it. */
+    PERMANENT
+  }
+
   private static final int DELETE_PAGE_ROW_COUNT = 4096;
+  private static final List<Table> CACHES =
+      Stream.of(values()).filter(table -> table.role == Role.CACHE).toList();
 
   private final byte prefix;
+  private final Role role;
 
   Table(char prefix) {
+    this(prefix, Role.STATE);
+  }
+
+  Table(char prefix, Role role) {
     this.prefix = (byte) prefix;
+    this.role = role;
+  }
+
+  static boolean isCacheKey(byte[] key) {
+    for (Table table : CACHES) {
+      if (table.containsKey(key)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  Role getRole() {
+    return role;
+  }
+
+  boolean containsKey(byte[] key) {
+    return key[0] == prefix;
   }
 
   byte[] getStartKey() {

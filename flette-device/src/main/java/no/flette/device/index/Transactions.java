@@ -2,8 +2,11 @@ package no.flette.device.index;
 
 import java.io.UncheckedIOException;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Supplier;
+import no.flette.platform.Futures;
 import no.flette.platform.Lane;
 import no.flette.platform.Scheduler;
 import no.flette.platform.Workers;
@@ -24,6 +27,7 @@ public final class Transactions {
   private final Runnable beforeCommit;
   private final Runnable onIdle;
   private Supplier<Runnable> syncEpilogues = () -> () -> {};
+  private Runnable syncJournal = () -> {};
   private boolean isDirty;
   private @Nullable UncheckedIOException failure;
   private Scheduler.@Nullable Timer timer;
@@ -35,22 +39,45 @@ public final class Transactions {
     this.onIdle = onIdle;
   }
 
-  /** Makes all writes so far durable. Call it only when the index is consistent. */
+  /**
+   * Makes all writes so far durable, in the store and in the recovery journal. Call it only when
+   * the index is consistent.
+   */
   public CompletableFuture<Void> syncStore(Lane lane) {
     commitTransaction();
     Runnable epilogue = syncEpilogues.get();
-    return Workers.runAction(
-        scheduler,
-        lane,
-        () -> {
-          store.syncCommits();
-          epilogue.run();
-        });
+    List<Workers.Action> syncs = List.of(store::syncCommits, syncJournal::run);
+    AtomicInteger remainingCount = new AtomicInteger(syncs.size());
+    return Futures.awaitAll(
+        syncs.stream()
+            .map(sync ->
+                Workers.runAction(
+                    scheduler,
+                    lane,
+                    () -> {
+                      sync.run();
+                      if (remainingCount.decrementAndGet() == 0) {
+                        epilogue.run();
+                      }
+                    }))
+            .toList());
   }
 
-  /** Each later sync gets a task from {@code supplier}, which its worker runs after the fsync. */
+  /** Each later sync gets a task from {@code supplier}, which a worker runs after both fsyncs. */
   public void setSyncEpilogues(Supplier<Runnable> supplier) {
     syncEpilogues = supplier;
+  }
+
+  /**
+   * Like {@link #syncStore}, for a caller whose task may not have left the index consistent yet.
+   */
+  void syncInNextTask(Runnable onDurable) {
+    scheduler.execute(
+        () -> scheduler.observeFuture(syncStore(Lane.INTERACTIVE), _ -> onDurable.run()));
+  }
+
+  void setJournalSync(Runnable action) {
+    syncJournal = action;
   }
 
   void markDirty() {

@@ -56,18 +56,14 @@ public final class EditMatcher {
   private final Map<Dot, @Nullable Version> versionsByDot = new HashMap<>();
 
   public EditMatcher(
-      FolderContext context,
-      FileMatcher matcher,
-      LostChanges lostChanges,
-      UnrecordedRenames renames,
-      Predicate<String> isRecordReplaced) {
+      FolderContext context, Rebuild rebuild, LostChanges lostChanges, UnrecordedRenames renames) {
     this.context = context;
     this.index = context.index();
-    this.matcher = matcher;
+    this.matcher = rebuild.matcher();
     this.records = matcher.getShownVersions();
     this.lostChanges = lostChanges;
     this.renames = renames;
-    this.isRecordReplaced = isRecordReplaced;
+    this.isRecordReplaced = rebuild.records()::isReplaced;
   }
 
   /** Reports each entry before the search of the history. */

@@ -6,7 +6,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
-import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
 import no.flette.core.CopyNames;
@@ -41,30 +40,27 @@ public final class FileMatcher {
   /** The versions that a conflict copy showed before the rebuild had installed any. */
   private final Set<Dot> conflictCopyDots = new HashSet<>();
 
-  private ShownVersionTable shownVersions = ShownVersionTable.EMPTY;
+  private final PreviousRecords records;
 
   /** Whether the recorded permissions are those of these files. A copy may have lost them. */
-  private boolean isOriginalRoot;
+  private final boolean isOriginalRoot;
 
-  public FileMatcher(FolderIndex index, LogReplay replay, String deviceName) {
+  FileMatcher(FolderIndex index, PreviousRecords records, LogReplay replay, String deviceName) {
     this.deviceName = deviceName;
     this.replay = replay;
     this.index = index;
+    this.records = records;
+    IndexMetadata metadata = index.getMetadata();
+    RootIdentity identity = metadata.getRootIdentity();
+    this.isOriginalRoot =
+        metadata.isRootIntact() && identity != null && records.getTable().hasIdentity(identity);
+    if (metadata.isRootIntact() || metadata.isRootCurrentCopy()) {
+      replay.setChangeRecords(records.getTable());
+    }
   }
 
   public ShownVersionTable getShownVersions() {
-    return shownVersions;
-  }
-
-  public void setShownVersions(ShownVersionTable table) {
-    shownVersions = table;
-    RootIdentity identity = index.getMetadata().getRootIdentity();
-    isOriginalRoot =
-        index.getMetadata().isRootIntact() && identity != null && table.hasIdentity(identity);
-    replay.setChangeRecords(
-        index.getMetadata().isRootIntact() || index.getMetadata().isRootCurrentCopy()
-            ? table
-            : ShownVersionTable.EMPTY);
+    return records.getTable();
   }
 
   /** Returns whether the file that the hashing has yet to reach had the live version. */
@@ -78,7 +74,7 @@ public final class FileMatcher {
         && entry.copyPaths().isEmpty()
         && entry.placement().sourcePaths().isEmpty()
         && !entry.path().equals(PathFilter.IGNORE_FILE_PATH)
-        && shownVersions.wasShowing(entry.path(), entry.getLive().getFirst().dot());
+        && getShownVersions().wasShowing(entry.path(), entry.getLive().getFirst().dot());
   }
 
   /** Returns the row that the lost index had for a file for which {@link #wasCurrent} holds. */
@@ -102,7 +98,7 @@ public final class FileMatcher {
     if (file == null || !file.hasUnknownBase()) {
       return null;
     }
-    if (replay.isHidingVersions() && shownVersions.hasMoveRecord(entry)) {
+    if (replay.isHidingVersions() && getShownVersions().hasMoveRecord(entry)) {
       return null; // The replay may be passing a state that had the file at this path before.
     }
     Map<String, Step.Match> matches = new HashMap<>();
@@ -126,11 +122,11 @@ public final class FileMatcher {
     }
     if (match != null
         && replay.hasHiddenDots()
-        && shownVersions.hasMoveRecord(entry)
+        && getShownVersions().hasMoveRecord(entry)
         && !match
             .file()
             .base()
-            .containsDot(Objects.requireNonNull(shownVersions.findChangedDot(entry.path())))) {
+            .containsDot(Objects.requireNonNull(getShownVersions().findChangedDot(entry.path())))) {
       return null; // The entry has replaced an equal one, as any directory does.
     }
     return match != null
@@ -153,12 +149,12 @@ public final class FileMatcher {
 
   /** Omits a dot that a rename has left live at its old path. */
   private @Nullable Dot findShownDot(String path, LocalFile file) {
-    Dot dot = shownVersions.findDot(path, file.snapshot());
+    Dot dot = getShownVersions().findDot(path, file.snapshot());
     if (dot != null || sourcesByTarget.isEmpty()) {
       return dot;
     }
     String oldPath = getRecordedPath(path);
-    Dot oldDot = shownVersions.findDot(oldPath, file.snapshot());
+    Dot oldDot = getShownVersions().findDot(oldPath, file.snapshot());
     return oldDot == null || findLiveVersion(index.getEntry(oldPath), oldDot) != null
         ? null
         : oldDot;
@@ -177,7 +173,8 @@ public final class FileMatcher {
     if (file == null || !file.hasUnknownBase()) {
       return null;
     }
-    Dot movedDot = shownVersions.findDot(entry.path(), file.snapshot(), ShownVersion.Kind.MOVED);
+    Dot movedDot =
+        getShownVersions().findDot(entry.path(), file.snapshot(), ShownVersion.Kind.MOVED);
     if (CopyNames.hasMarker(PathKeys.getName(entry.path()))
         || (movedDot != null && (isRestore() || hasMovedSuccessor(entry, movedDot)))) {
       return matchReplacedVersion(entry, file, movedDot);
@@ -226,26 +223,26 @@ public final class FileMatcher {
     }
 
     long startMillis = Math.min(historyStartMillis, index.getMetadata().getRebuildStartMillis());
-    return shownVersions.mustWithhold(entry.path(), file.snapshot(), startMillis)
-        || mayBeCollectedSave(entry, file.snapshot(), startMillis);
+    return getShownVersions().mustWithhold(entry.path(), file.snapshot(), startMillis)
+        || isCollectedSave(entry, file.snapshot(), historyStartMillis);
   }
 
   /**
-   * Returns whether {@code snapshot} is a queued save of a backup from before {@code startMillis},
-   * which this device may have published afterwards. It has not if the save's base is still live.
+   * Returns whether {@code snapshot} is a save that a restored backup had queued, and this device
+   * has published segments after that backup which the history may lack. The save was not among
+   * them if its base is still live.
    */
-  private boolean mayBeCollectedSave(Entry entry, Snapshot snapshot, long startMillis) {
-    long saveMillis = TimeUnit.NANOSECONDS.toMillis(snapshot.stat().modifiedNanos());
-    if (!isRestore()
-        || Math.max(saveMillis, shownVersions.getModifiedMillis()) >= startMillis
-        || shownVersions.hasMoveRecord(entry)) {
+  private boolean isCollectedSave(Entry entry, Snapshot snapshot, long historyStartMillis) {
+    if (historyStartMillis == Long.MIN_VALUE
+        || !getShownVersions().hasQueuedSave(entry.path(), snapshot)) {
       return false;
     }
-    Dot baseDot = shownVersions.findUncheckedDot(entry.path());
+    Dot baseDot = getShownVersions().findUncheckedDot(entry.path());
     LatestDot latest = index.getKnowledgeTable().getLatestDots().get(deviceName);
-    return (baseDot == null || findLiveVersion(entry, baseDot) == null)
+    return isRestore()
+        && (baseDot == null || findLiveVersion(entry, baseDot) == null)
         && latest != null
-        && (latest.checkpointMillis() == 0 || latest.checkpointMillis() > saveMillis);
+        && !records.getKnowledge().containsDot(latest.dot());
   }
 
   private void matchFile(
@@ -270,7 +267,7 @@ public final class FileMatcher {
                   false),
               // A directory is indexed from a listing, which can be stale.
               !file.isDirectory()
-                  && version.dot().equals(shownVersions.findDot(path, file.snapshot()))));
+                  && version.dot().equals(getShownVersions().findDot(path, file.snapshot()))));
     }
   }
 
@@ -311,7 +308,7 @@ public final class FileMatcher {
    */
   Snapshot applyRecordedPermissions(String path, Snapshot snapshot, @Nullable Version version) {
     ShownVersion.Flags flags =
-        isOriginalRoot && version != null ? shownVersions.findFlags(path, version) : null;
+        isOriginalRoot && version != null ? getShownVersions().findFlags(path, version) : null;
     return flags == null || flags.permissions().isPartial()
         ? snapshot
         : snapshot.withPermissions(flags.permissions());

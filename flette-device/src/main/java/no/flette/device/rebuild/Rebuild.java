@@ -1,5 +1,6 @@
 package no.flette.device.rebuild;
 
+import java.io.IOException;
 import no.flette.device.index.FolderIndex;
 import no.flette.device.index.VacatedPaths;
 import no.flette.platform.Clock;
@@ -7,13 +8,16 @@ import no.flette.platform.Clock;
 /** The state of the rebuild of one folder's index, which is also how existing files join. */
 public record Rebuild(
     RebuildScope scope,
+    PreviousRecords records,
     LogReplay replay,
     FileMatcher matcher,
     HashingOrder hashing,
     CreatedDirectories createdDirectories) {
-  public static Rebuild loadState(FolderIndex index, Clock clock, String deviceName) {
+  public static Rebuild loadState(FolderIndex index, Clock clock, String deviceName)
+      throws IOException {
+    PreviousRecords records = new PreviousRecords(index);
     LogReplay replay = new LogReplay(index, clock);
-    FileMatcher matcher = new FileMatcher(index, replay, deviceName);
+    FileMatcher matcher = new FileMatcher(index, records, replay, deviceName);
     index
         .getMoves()
         .vacatedPaths()
@@ -27,6 +31,7 @@ public record Rebuild(
                         && matcher.getShownVersions().wasShowing(path, dot)));
     return new Rebuild(
         new RebuildScope(index),
+        records,
         replay,
         matcher,
         new HashingOrder(index, replay, clock),

@@ -7,7 +7,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.BiConsumer;
-import java.util.function.Predicate;
 import java.util.stream.Stream;
 import no.flette.core.DotSet;
 import no.flette.core.FileId;
@@ -47,14 +46,13 @@ public final class UnrecordedRenames {
   private final FolderIndex index;
   private final Rebuild rebuild;
   private final ShownVersionTable records;
-  private final Predicate<String> isRecordReplaced;
+
   private final Map<String, Source> sourcesByPath = new LinkedHashMap<>();
   private final Map<String, Integer> fileCountsByTarget = new HashMap<>();
   private final Map<Rename, Integer> matchCountsByRename = new LinkedHashMap<>();
   private final Map<String, String> recordedPathsByTarget = new HashMap<>();
 
-  public UnrecordedRenames(
-      FolderContext context, Rebuild rebuild, Predicate<String> isRecordReplaced) {
+  public UnrecordedRenames(FolderContext context, Rebuild rebuild) {
     this.context = context;
     this.index = context.index();
     this.rebuild = rebuild;
@@ -62,7 +60,6 @@ public final class UnrecordedRenames {
         index.getMetadata().isRebuilding() && !index.getMetadata().isJoin()
             ? rebuild.matcher().getShownVersions()
             : ShownVersionTable.EMPTY;
-    this.isRecordReplaced = isRecordReplaced;
   }
 
   /** The first pass, parents first: reports each entry after the hashing. */
@@ -167,7 +164,7 @@ public final class UnrecordedRenames {
                   Stream.of(file.id().homePath()))
               .filter(path ->
                   index.getEntry(path).local() == null
-                      && !isRecordReplaced.test(path)
+                      && !rebuild.records().isReplaced(path)
                       && isSynced(path));
       String recordedPath =
           Stream.concat(Stream.of(entry.path()), formerPaths)

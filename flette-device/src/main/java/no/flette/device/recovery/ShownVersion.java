@@ -42,6 +42,9 @@ public record ShownVersion(
   static final ShownVersion WITHHELD_ROOT =
       new ShownVersion("", Kind.WITHHELD, WITHHELD_DOT, Snapshot.ofDirectory(Permissions.DEFAULT));
 
+  /** Withdraws {@link #WITHHELD_ROOT}. */
+  static final ShownVersion COMPLETE_ROOT = new ShownVersion("", Kind.SHOWN, null, null);
+
   public ShownVersion(String path, Kind kind, @Nullable Dot dot, @Nullable Snapshot snapshot) {
     this(path, kind, dot, snapshot, false);
   }
@@ -100,6 +103,11 @@ public record ShownVersion(
     return new ShownVersion("/" + nanos, Kind.SHOWN, null, null);
   }
 
+  /** Returns the record of an unpublished save of {@code hash} at {@code path}. */
+  static ShownVersion fromQueuedSave(String path, Hash hash) {
+    return new ShownVersion("/" + hash.word0() + "/" + path, Kind.SHOWN, null, null);
+  }
+
   static long hashPath(String path) {
     return Hash.computeHash(path.getBytes(UTF_8)).word0();
   }
@@ -133,17 +141,6 @@ public record ShownVersion(
   static @Nullable Dot readUncheckedDot(ByteBuffer records, int offset, boolean isShown) {
     long counter = (isShown ? 1L : -1L) * records.getInt(offset + COUNTER_OFFSET);
     return counter > 0 ? new Dot(records.getLong(offset + REPLICA_OFFSET), counter) : null;
-  }
-
-  /** Returns whether both have the same record, without hashing. */
-  boolean hasSameRecord(ShownVersion other) {
-    if (dot == null || snapshot == null || other.snapshot == null) {
-      return dot == null && other.dot == null;
-    }
-    return kind == other.kind
-        && dot.equals(other.dot)
-        && snapshot.hasContentOf(other.snapshot)
-        && encodeFlags() == other.encodeFlags();
   }
 
   private int encodeFlags() {

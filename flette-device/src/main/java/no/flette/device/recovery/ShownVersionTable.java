@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import java.util.zip.CRC32C;
 import no.flette.core.Dot;
@@ -21,8 +22,8 @@ import no.flette.grid.format.FormatException;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The last record of each path in a {@link ShownVersionLog}, and the format of that file. Only
- * {@link #replaceRecord} changes it. The records stay encoded, because a folder can have millions.
+ * The last {@link ShownVersion} of each path in a sequence of checksummed blocks. Immutable. The
+ * records stay encoded, because a folder can have millions.
  */
 public final class ShownVersionTable {
   public static final ShownVersionTable EMPTY = new ShownVersionTable(new byte[0], Long.MIN_VALUE);
@@ -50,7 +51,7 @@ public final class ShownVersionTable {
    * Ignores a torn append, which a power loss could as well have undone. Fails on any other damage,
    * because an unreadable record may have withdrawn an earlier one.
    */
-  static ShownVersionTable parseLog(byte[] log, long modifiedMillis) throws IOException {
+  public static ShownVersionTable parseLog(byte[] log, long modifiedMillis) throws IOException {
     int validLength = 0;
     while (isValidBlock(log, validLength)) {
       validLength = Math.toIntExact(getBlockEnd(log, validLength));
@@ -114,45 +115,47 @@ public final class ShownVersionTable {
   }
 
   /** Returns no bytes if {@code records} is empty. */
-  static ByteBuffer encodeBlock(List<ShownVersion> records) {
-    if (records.isEmpty()) {
-      return ByteBuffer.allocate(0);
-    }
-    return ByteBuffer.wrap(
-        encodeBlock(records.size(), block -> records.forEach(record -> record.writeRecord(block))));
+  static byte[] encodeBlock(List<ShownVersion> records) {
+    return encodeBlock(
+        records.size(), block -> records.forEach(record -> record.writeRecord(block)));
   }
 
   /** Returns an incomplete log of the shown versions outside {@code omittedSlots}, or no bytes. */
-  byte[] encodeShownRecords(BitSet omittedSlots) {
-    int[] slots =
-        IntStream.range(0, offsets.length)
-            .filter(slot -> isShown(slot) && !omittedSlots.get(slot))
-            .toArray();
-    if (slots.length == 0) {
-      return new byte[0];
-    }
+  public byte[] encodeShownRecords(BitSet omittedSlots) {
+    return encodeSlots(
+        List.of(ShownVersion.WITHHELD_ROOT), slot -> isShown(slot) && !omittedSlots.get(slot));
+  }
+
+  /** Returns a log of the records that have a dot, or no bytes. */
+  byte[] encodePresentRecords() {
+    return encodeSlots(
+        List.of(),
+        slot ->
+            isShown(slot)
+                || (offsets[slot] != 0
+                    && ShownVersion.readUncheckedDot(bytes, offsets[slot], false) != null));
+  }
+
+  private byte[] encodeSlots(List<ShownVersion> prefix, IntPredicate isIncluded) {
+    int[] slots = IntStream.range(0, offsets.length).filter(isIncluded).toArray();
     return encodeBlock(
-        slots.length + 1,
+        slots.length == 0 ? 0 : slots.length + prefix.size(),
         block -> {
-          ShownVersion.WITHHELD_ROOT.writeRecord(block);
+          prefix.forEach(record -> record.writeRecord(block));
           Arrays.stream(slots)
               .forEach(slot -> block.put(log, offsets[slot], ShownVersion.RECORD_BYTES));
         });
   }
 
   private static byte[] encodeBlock(int recordCount, Consumer<ByteBuffer> writeRecords) {
+    if (recordCount == 0) {
+      return new byte[0];
+    }
     byte[] bytes = new byte[BLOCK_OVERHEAD_BYTES + recordCount * ShownVersion.RECORD_BYTES];
     ByteBuffer block = ByteBuffer.wrap(bytes).putInt(recordCount);
     writeRecords.accept(block);
     block.putInt(computeChecksum(bytes, 0, block.position()));
     return bytes;
-  }
-
-  /** Overwrites the record of the path of {@code removal}, which invalidates {@link #getBytes}. */
-  void replaceRecord(ShownVersion removal) {
-    removal.writeRecord(
-        ByteBuffer.wrap(log, findOffset(removal.path()), ShownVersion.RECORD_BYTES));
-    changedDots = changedDots.computeUnion(DotSet.of(Objects.requireNonNull(removal.dot())));
   }
 
   /** Returns when the last record was written; the minimum if there is none. */
@@ -184,6 +187,11 @@ public final class ShownVersionTable {
     return (!isComplete()
             && TimeUnit.NANOSECONDS.toMillis(snapshot.stat().modifiedNanos()) < startMillis)
         || isWithheld(path, snapshot);
+  }
+
+  /** Returns whether a save of this content at {@code path} was queued. */
+  public boolean hasQueuedSave(String path, Snapshot snapshot) {
+    return findOffset(ShownVersion.fromQueuedSave(path, snapshot.hash()).path()) != 0;
   }
 
   public boolean isWithheld(String path, Snapshot snapshot) {
@@ -267,7 +275,7 @@ public final class ShownVersionTable {
   }
 
   /** Returns an empty slot if {@code path} has no record. */
-  int findSlot(String path) {
+  public int findSlot(String path) {
     return findSlot(ShownVersion.hashPath(path));
   }
 

@@ -11,9 +11,8 @@ import no.flette.core.PathKeys;
 import no.flette.device.DeviceApi;
 import no.flette.device.disk.WorkingCopy;
 import no.flette.device.index.Snapshot;
-import no.flette.device.recovery.ShownVersionFile;
+import no.flette.device.recovery.PreviousState;
 import no.flette.device.recovery.ShownVersionTable;
-import no.flette.grid.format.FormatException;
 import no.flette.simulation.DelayRange;
 import no.flette.simulation.SimulatedDisk;
 import no.flette.simulation.SimulatedDisk.Action;
@@ -210,15 +209,10 @@ final class DeviceFaults {
     recordIndexReset(workstation, true);
   }
 
-  /** Returns those {@code files} whose content has no record in the log of shown versions. */
+  /** Returns those {@code files} whose content has no row in the recovery journal. */
   private static List<ShownVersion> listUnrecordedFiles(
       SimulatedDisk disk, List<ShownVersion> files) throws IOException {
-    ShownVersionTable records;
-    try {
-      records = ShownVersionFile.readTable(disk);
-    } catch (FormatException _) {
-      return files;
-    }
+    ShownVersionTable records = PreviousState.readShownVersions(disk);
     List<ShownVersion> unrecorded = new ArrayList<>();
     for (ShownVersion file : files) {
       Snapshot snapshot = Objects.requireNonNull(WorkingCopy.readSnapshot(disk, file.diskPath()));

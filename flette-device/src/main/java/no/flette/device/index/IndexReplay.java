@@ -1,0 +1,64 @@
+package no.flette.device.index;
+
+import java.io.IOException;
+import java.util.List;
+import java.util.stream.Stream;
+import no.flette.device.proto.MetadataProto;
+import no.flette.platform.store.KeyValueStore;
+import no.flette.platform.store.RowChecksums;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Fills a store from the recovery journal. The metadata row is written last, so an interrupted
+ * replay leaves an index that counts as lost.
+ */
+public final class IndexReplay {
+  private final KeyValueStore store;
+  private byte[] metadataRow = new byte[0];
+
+  IndexReplay(KeyValueStore store) {
+    this.store = store;
+    clearRows();
+  }
+
+  /** Returns the argument for a new {@link FolderIndex}. */
+  public KeyValueStore getStore() {
+    return store;
+  }
+
+  public void clearRows() {
+    Stream.of(Table.values()).forEach(table -> table.clearRows(store));
+    store.commitWrites();
+  }
+
+  public void applyChanges(List<byte[]> records) throws IOException {
+    for (byte[] changes : records) {
+      RowChanges.visitChanges(changes, this::applyChange);
+    }
+    store.commitWrites();
+  }
+
+  public void finishReplay(long wallMillis) throws IOException {
+    putRow(
+        Table.METADATA.getStartKey(),
+        MetadataProto.parseFrom(metadataRow).toBuilder()
+            .setReplayMillis(wallMillis)
+            .build()
+            .toByteArray());
+    store.commitWrites();
+  }
+
+  private void applyChange(byte[] key, byte @Nullable [] value) {
+    if (value == null) {
+      store.deleteKey(key);
+    } else if (Table.METADATA.containsKey(key)) {
+      metadataRow = value;
+    } else {
+      putRow(key, value);
+    }
+  }
+
+  private void putRow(byte[] key, byte[] value) {
+    store.putValue(key, RowChecksums.appendChecksum(key, value));
+  }
+}

@@ -1,0 +1,44 @@
+package no.flette.device.index;
+
+import java.io.IOException;
+import no.flette.core.DotSet;
+import no.flette.grid.format.WireTypes;
+import no.flette.grid.proto.DotSetProto;
+import no.flette.platform.store.KeyValueStore;
+
+/**
+ * What a rebuild knows of the index that described the working copy before.
+ *
+ * @param shownRecords the encoded table of its shown versions; no bytes if they are unknown
+ * @param modifiedMillis when it last changed; the minimum if unknown
+ * @param knowledge its merged dots; empty if unknown
+ */
+@SuppressWarnings("ArrayRecordComponent") // Instances are never compared.
+public record PreviousIndex(byte[] shownRecords, long modifiedMillis, DotSet knowledge) {
+  public static final PreviousIndex UNKNOWN =
+      new PreviousIndex(new byte[0], Long.MIN_VALUE, DotSet.EMPTY);
+
+  static PreviousIndex readRows(KeyValueStore store) throws IOException {
+    return decodeValues(
+        LargeValues.getValue(store, Table.UNMATCHED_RECORDS.getStartKey()),
+        LargeValues.getValue(store, Table.PREVIOUS_INDEX.getStartKey()));
+  }
+
+  static PreviousIndex decodeValues(byte[] shownRecords, byte[] summary) throws IOException {
+    RowReader row = new RowReader(summary);
+    return row.hasRemaining()
+        ? new PreviousIndex(
+            shownRecords,
+            row.readSignedNumber(),
+            WireTypes.fromProto(DotSetProto.parseFrom(row.readBytes())))
+        : new PreviousIndex(shownRecords, Long.MIN_VALUE, DotSet.EMPTY);
+  }
+
+  void writeRows(KeyValueStore store) {
+    RowWriter summary = new RowWriter();
+    summary.writeSignedNumber(modifiedMillis);
+    summary.writeBytes(WireTypes.toProto(knowledge).toByteArray());
+    LargeValues.putValue(store, Table.UNMATCHED_RECORDS.getStartKey(), shownRecords);
+    LargeValues.putValue(store, Table.PREVIOUS_INDEX.getStartKey(), summary.toBytes());
+  }
+}

@@ -1,0 +1,171 @@
+package no.flette.device.journal;
+
+import java.io.IOException;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import no.flette.device.disk.WorkingCopy;
+import no.flette.device.index.IndexMirror;
+import no.flette.device.work.Backoff;
+import no.flette.platform.AsyncLoop;
+import no.flette.platform.Errors;
+import no.flette.platform.Futures;
+import no.flette.platform.Lane;
+import no.flette.platform.Scheduler;
+import no.flette.platform.Workers;
+import no.flette.platform.fs.FileSystem;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Mirrors the transactions of a folder's index to its working copy, so that a lost index is
+ * recovered like a crash. See journal/recovery-journal.md. Confined to the event loop.
+ *
+ * <p>The index never waits for a journal that cannot be written. The root marker then moves beyond
+ * the journal, which is therefore not replayed until a rewrite has succeeded.
+ */
+public final class RecoveryJournal {
+  public static final String PATH = JournalFile.PATH;
+
+  /** A transaction that is synced at once needs no worker of its own. */
+  private static final Duration WRITE_DELAY = Duration.ofMillis(10);
+
+  private static final long MIN_COMPACTION_BYTES = 256 << 10;
+  private static final int MAX_GROWTH_FACTOR = 2;
+  private static final long MIN_BACKPRESSURE_BYTES = 16 << 20;
+  private static final Duration BACKPRESSURE_PAUSE = Duration.ofMillis(100);
+
+  private final Scheduler scheduler;
+  private final String folderName;
+  private final IndexMirror index;
+  private final JournalFile file;
+
+  /** Null until the root has a marker, without which nothing is rewritten in the background. */
+  private @Nullable WorkingCopy workingCopy;
+
+  private boolean isWriteScheduled;
+  private boolean isRewriting;
+  private int failureCount;
+
+  public RecoveryJournal(
+      Scheduler scheduler, FileSystem root, String folderName, IndexMirror index) {
+    this.scheduler = scheduler;
+    this.folderName = folderName;
+    this.index = index;
+    this.file = new JournalFile(root, error -> scheduler.execute(() -> reportFailure(error)));
+  }
+
+  /**
+   * Continues {@code stored} if it equals the index, and otherwise writes a new journal. Completes
+   * normally even if that fails.
+   */
+  public CompletableFuture<Void> startMirroring(@Nullable StoredJournal stored) {
+    index.setCommitListener(this::addTransaction);
+    index.setSyncAction(file::syncRecords);
+    if (stored != null
+        && stored.getReader().isAppendable()
+        && index.hasSameState(stored.getRows())) {
+      file.resumeFile(stored.getReader());
+      return CompletableFuture.completedFuture(null);
+    }
+    return rewriteFile();
+  }
+
+  /** Starts to compact the journal when it has doubled, and to rewrite it after a failure. */
+  public void startMaintenance(WorkingCopy verifiedWorkingCopy) {
+    workingCopy = verifiedWorkingCopy;
+    scheduleRewrite();
+  }
+
+  /** Call if the folder has failed to open. */
+  public void stopMirroring() {
+    index.setCommitListener(null);
+    index.setSyncAction(() -> {});
+  }
+
+  /**
+   * Writes the last transactions, so that the next start need not rewrite the journal. Blocking.
+   */
+  public void writeAfterClose() {
+    file.writeRecords();
+  }
+
+  private void addTransaction(byte[] changes) {
+    file.addRecord(changes, false);
+    if (file.getPendingByteCount() > MIN_BACKPRESSURE_BYTES) {
+      scheduler.pauseDeferredTasks(BACKPRESSURE_PAUSE);
+    }
+    scheduleWrite();
+  }
+
+  private void scheduleWrite() {
+    if (!isWriteScheduled) {
+      isWriteScheduled = true;
+      scheduler.scheduleTask(WRITE_DELAY, this::writePendingRecords);
+    }
+  }
+
+  private void writePendingRecords() {
+    scheduleRewrite();
+    isWriteScheduled = file.getPendingByteCount() > 0;
+    if (isWriteScheduled) {
+      scheduler.observeFuture(runAction(file::writeRecords), _ -> writePendingRecords());
+    }
+  }
+
+  private void scheduleRewrite() {
+    long maxSize = Math.max(MIN_COMPACTION_BYTES, MAX_GROWTH_FACTOR * file.getSnapshotSize());
+    if (workingCopy != null && !isRewriting && (!file.isCurrent() || file.getSize() > maxSize)) {
+      isRewriting = true;
+      scheduler.scheduleTask(
+          Backoff.getDelay(failureCount),
+          () -> scheduler.observeFuture(rewriteFile(), _ -> scheduleRewrite()));
+    }
+  }
+
+  private CompletableFuture<Void> rewriteFile() {
+    isRewriting = true;
+    WorkingCopy verifiedWorkingCopy = workingCopy;
+    Supplier<byte[]> slices = index.openSnapshot();
+    Workers.Action verifyRoot =
+        verifiedWorkingCopy == null ? () -> {} : verifiedWorkingCopy::verifyRoot;
+    return runAction(verifyRoot)
+        .thenCompose(_ ->
+            runAction(file::startReplacement)
+                .thenCompose(_ -> AsyncLoop.repeatStep(scheduler, () -> writeSlice(slices.get())))
+                .thenCompose(_ -> runAction(verifyRoot))
+                .thenCompose(_ -> runAction(file::finishReplacement))
+                .exceptionallyCompose(error ->
+                    runAction(file::discardReplacement)
+                        .thenCompose(_ -> CompletableFuture.failedFuture(error))))
+        .thenRun(() -> failureCount = 0)
+        .exceptionally(error -> {
+          reportFailure(Futures.requireIoException(error));
+          return null;
+        })
+        .thenRun(() -> isRewriting = false);
+  }
+
+  /** Returns whether another slice may follow. */
+  private CompletableFuture<Boolean> writeSlice(byte[] slice) {
+    if (slice.length == 0) {
+      return CompletableFuture.completedFuture(false);
+    }
+    file.addRecord(slice, true);
+    return runAction(file::writeReplacement).thenApply(_ -> true);
+  }
+
+  private void reportFailure(IOException error) {
+    if (failureCount++ == 0) {
+      LoggerFactory.getLogger(RecoveryJournal.class)
+          .warn(
+              "folder {}: {} will be rewritten: {}", folderName, PATH, Errors.describeError(error));
+    }
+    scheduleRewrite();
+  }
+
+  private CompletableFuture<Void> runAction(Workers.Action action) {
+    // The start of a folder waits for its first rewrite.
+    return Workers.runAction(scheduler, workingCopy == null ? Lane.INTERACTIVE : Lane.BULK, action);
+  }
+}

@@ -1,0 +1,61 @@
+package no.flette.device.rebuild;
+
+import java.io.IOException;
+import java.util.BitSet;
+import no.flette.core.DotSet;
+import no.flette.device.index.Entry;
+import no.flette.device.index.FolderIndex;
+import no.flette.device.index.LocalFile;
+import no.flette.device.index.PreviousIndex;
+import no.flette.device.recovery.ShownVersionTable;
+import org.jspecify.annotations.Nullable;
+
+/** The shown versions of the {@link PreviousIndex}, and which of them this run has replaced. */
+public final class PreviousRecords {
+  private final FolderIndex index;
+  private final DotSet knowledge;
+  private final BitSet replacedSlots = new BitSet();
+  private ShownVersionTable table;
+
+  PreviousRecords(FolderIndex index) throws IOException {
+    PreviousIndex previous = index.getJournal().readPreviousIndex();
+    this.index = index;
+    this.knowledge = previous.knowledge();
+    this.table = ShownVersionTable.parseLog(previous.shownRecords(), previous.modifiedMillis());
+    index.addLocalObserver(this::observeRow);
+  }
+
+  public ShownVersionTable getTable() {
+    return table;
+  }
+
+  DotSet getKnowledge() {
+    return knowledge;
+  }
+
+  boolean isReplaced(String path) {
+    return replacedSlots.get(table.findSlot(path));
+  }
+
+  /** Drops the records. While some paths are not read, keeps those that no row has replaced. */
+  public void finishRebuild(boolean hasUnreadRoots) {
+    index
+        .getJournal()
+        .setPreviousIndex(
+            hasUnreadRoots
+                ? new PreviousIndex(
+                    table.encodeShownRecords(replacedSlots), Long.MIN_VALUE, knowledge)
+                : PreviousIndex.UNKNOWN);
+    table = hasUnreadRoots ? table : ShownVersionTable.EMPTY;
+  }
+
+  private void observeRow(Entry before, Entry after) {
+    if (!table.isEmpty() && (isDecided(before.local()) || isDecided(after.local()))) {
+      replacedSlots.set(table.findSlot(after.path()));
+    }
+  }
+
+  private static boolean isDecided(@Nullable LocalFile file) {
+    return file != null && (file.isPublished() || file.isWithheld());
+  }
+}

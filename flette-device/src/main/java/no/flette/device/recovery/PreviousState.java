@@ -1,0 +1,115 @@
+package no.flette.device.recovery;
+
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import no.flette.device.index.MirroredRows;
+import no.flette.device.index.PreviousIndex;
+import no.flette.device.index.RootIdentity;
+import no.flette.device.index.SpooledFile;
+import no.flette.device.journal.StoredJournal;
+import no.flette.platform.fs.FileSystem;
+import no.flette.platform.store.KeyValueStore;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a rebuild takes from a recovery journal that it must not replay, such as that of a backup.
+ * All methods block.
+ *
+ * @param ignoreRows the argument of {@link IgnoreTable#importRows}
+ */
+public record PreviousState(
+    PreviousIndex index, List<KeyValueStore.Row> ignoreRows, List<SpooledFile> spooledFiles) {
+  /** Returns the versions that the files in {@code root} showed, and changes nothing. */
+  public static ShownVersionTable readShownVersions(FileSystem root) throws IOException {
+    PreviousIndex index = readState(root, StoredJournal.readJournal(root)).index();
+    return ShownVersionTable.parseLog(index.shownRecords(), index.modifiedMillis());
+  }
+
+  /** Prefers the {@link LegacyLogs}: beside a journal, they are those of a restored backup. */
+  public static PreviousState readState(FileSystem root, @Nullable StoredJournal journal)
+      throws IOException {
+    if (journal == null || LegacyLogs.hasLogs(root)) {
+      return LegacyLogs.readState(root);
+    }
+    MirroredRows rows = journal.getRows();
+    PreviousIndex inherited = rows.readPreviousIndex();
+    List<SpooledFile> spooled = rows.listSpooled();
+    ByteArrayOutputStream records = new ByteArrayOutputStream();
+    records.writeBytes(inherited.shownRecords());
+    records.writeBytes(encodeLocalRows(journal));
+    records.writeBytes(encodeQueuedSaves(spooled));
+    records.writeBytes(ShownVersionTable.encodeBlock(listMarkers(journal, inherited)));
+    return new PreviousState(
+        new PreviousIndex(
+            records.toByteArray(),
+            rows.isRebuilding() ? inherited.modifiedMillis() : journal.getModifiedMillis(),
+            rows.isRebuilding() ? inherited.knowledge() : rows.readKnowledge()),
+        rows.listIgnoreRows(),
+        spooled);
+  }
+
+  /** Returns the part that is safe even if later transactions are missing. */
+  public PreviousState keepIgnoreRows() {
+    return new PreviousState(PreviousIndex.UNKNOWN, ignoreRows, List.of());
+  }
+
+  /** Returns this state without the spooled saves whose copies are missing in {@code root}. */
+  public PreviousState removeMissingSaves(FileSystem root) throws IOException {
+    List<SpooledFile> files = new ArrayList<>();
+    for (SpooledFile file : spooledFiles) {
+      if (file.isDelete() || root.statPath(file.spoolPath()) != null) {
+        files.add(file);
+      }
+    }
+    return new PreviousState(index, ignoreRows, files);
+  }
+
+  static byte[] encodeQueuedSaves(List<SpooledFile> files) {
+    return ShownVersionTable.encodeBlock(
+        files.stream()
+            .filter(file -> !file.isDelete())
+            .map(file -> ShownVersion.fromQueuedSave(file.path(), file.snapshot().hash()))
+            .toList());
+  }
+
+  private static byte[] encodeLocalRows(StoredJournal journal) throws IOException {
+    Set<String> pinnedPaths = journal.getRows().listPinnedPaths();
+    IndirectRemovals removals = new IndirectRemovals();
+    journal.getRows().listSpooled().forEach(removals::addSpooledFile);
+    ByteArrayOutputStream log = new ByteArrayOutputStream();
+    journal.visitRecords(changes -> {
+      List<ShownVersion> records = new ArrayList<>();
+      MirroredRows.visitEntries(
+          changes,
+          entry -> {
+            removals.updateEntry(entry);
+            records.add(ShownVersion.fromEntry(entry, entry, pinnedPaths.contains(entry.path())));
+          });
+      log.writeBytes(ShownVersionTable.encodeBlock(records));
+    });
+    ShownVersionTable table = ShownVersionTable.parseLog(log.toByteArray(), Long.MIN_VALUE);
+    log.reset();
+    log.writeBytes(ShownVersionTable.encodeBlock(removals.listRecords()));
+    log.writeBytes(table.encodePresentRecords());
+    return log.toByteArray();
+  }
+
+  /** Returns the records that tell whose table this is, and whether it has every published file. */
+  private static List<ShownVersion> listMarkers(StoredJournal journal, PreviousIndex inherited)
+      throws IOException {
+    List<ShownVersion> markers = new ArrayList<>();
+    RootIdentity identity = journal.getRootBinding().identity();
+    if (!journal.getRows().isRebuilding()) {
+      markers.add(ShownVersion.COMPLETE_ROOT);
+      if (identity != null) {
+        markers.add(ShownVersion.fromIdentity(identity));
+      }
+    } else if (inherited.shownRecords().length == 0) {
+      markers.add(ShownVersion.WITHHELD_ROOT);
+    }
+    return markers;
+  }
+}
