@@ -131,7 +131,11 @@ final class CaptureBuffer {
             ? view.withNode(applyOperation(node, operation))
             : view.withoutNode(chain.getNode()));
     boolean isOwnerOnly = change.canBeLive() && isOwnerOnly(chain.link());
-    if (node != null && !node.isDirectory() && isOwnerOnly != isOwnerOnly(node.link())) {
+    // The operation also makes an inherited restriction the node's own.
+    if (node != null
+        && !node.isDirectory()
+        && (isOwnerOnly != isOwnerOnly(node.link())
+            || (isOwnerOnly && !node.link().sources().isEmpty()))) {
       detachDependents(node.getId(), isOwnerOnly);
     }
   }
@@ -150,11 +154,12 @@ final class CaptureBuffer {
     saveDerivedAncestors(parent);
     saveCycleMembers(parent);
     List<NodeView> nodes = getView(parent).listDirectories();
-    boolean isExplicit = nodes.stream().anyMatch(node -> !node.isDerived());
+    boolean hasLegacyVersion =
+        nodes.stream().anyMatch(node -> !node.isDerived() && node.getId().hasCreationDot());
     for (NodeView node : nodes) {
       // The children of a directory that was moved in log format 2 name it by another, fixed link.
       boolean isAlias =
-          isExplicit
+          hasLegacyVersion
               && node.getId().isLegacyDirectory()
               && node.link().equals(Link.ofNewNode(node.getId(), node.link().name()));
       if (!isAlias) {
