@@ -28,11 +28,6 @@ public record FileId(String homePath, Dot nonce) implements Comparable<FileId> {
     return nonce.equals(NO_NONCE);
   }
 
-  /** Returns whether a record of log format 1 or 2 created this node. */
-  boolean hasCreationDot() {
-    return nonce.counter() != 0;
-  }
-
   @Override
   public int compareTo(FileId other) {
     int order = nonce.compareTo(other.nonce);
