@@ -12,11 +12,11 @@ import no.flette.platform.Lane;
 import no.flette.platform.Workers;
 
 /** Keeps and reports the {@link DiscardedFiles} that no command has told the user about. */
-final class AutomaticBackups {
+public final class AutomaticBackups {
   private static final Duration POLL_INTERVAL = Duration.ofSeconds(10);
 
   /** Blocking work that moves files into {@code directory}. */
-  interface Backup {
+  public interface Backup {
     void moveFiles(String directory) throws IOException;
   }
 
@@ -29,7 +29,7 @@ final class AutomaticBackups {
     context.getScheduler().observeFuture(readDirectories(), _ -> {});
   }
 
-  CompletableFuture<Void> runBackup(Lane lane, Backup backup) {
+  public CompletableFuture<Void> runBackup(Lane lane, Backup backup) {
     String directory =
         DiscardedFiles.formatAutomaticDirectory(context.environment().clock().getWallMillis());
     return Workers.runAction(

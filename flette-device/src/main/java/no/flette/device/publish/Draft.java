@@ -1,52 +1,46 @@
 package no.flette.device.publish;
 
-import no.flette.core.DotSet;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import no.flette.core.Content;
 import no.flette.core.Item;
-import no.flette.core.ServerSet;
-import no.flette.device.index.LocalFile;
+import no.flette.core.Permissions;
 import no.flette.device.index.Snapshot;
 import no.flette.device.index.SpooledFile;
-import no.flette.grid.content.Upload;
+import no.flette.device.queue.SavedContent;
+import no.flette.platform.fs.FileStat;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A local change whose content is stored, ready to be sealed.
+ * A save that is ready to be captured.
  *
- * @param item null for a delete, as is {@code snapshot}
- * @param upload null if there is no new content
- * @param spooled the source, if it is not the working copy
+ * @param item has no chunks if the content is only in the spool
+ * @param content null if {@code item} has no bytes to store
  * @param saveMillis when the user made the change
- * @param isTouch whether only the modification time differs from the published file's
- * @param isReplacement whether the file of another path was renamed over the path's own
  * @param isOutdated whether the file is known to have a later state
  */
 public record Draft(
-    String path,
-    @Nullable Item item,
-    @Nullable Snapshot snapshot,
-    @Nullable String diskName,
-    @Nullable Upload upload,
-    @Nullable SpooledFile spooled,
-    long saveMillis,
-    boolean isTouch,
-    boolean isReplacement,
-    boolean isOutdated) {
-  /** Returns the base of a save that an install displaced; null for any other change. */
-  public @Nullable DotSet findDisplacedBase() {
-    return spooled == null ? null : spooled.displacedBase();
+    Item item, Snapshot snapshot, @Nullable String diskName, @Nullable SavedContent content, long saveMillis, boolean isOutdated) {
+
+  /** Returns the save in a file that an install has displaced from {@code path}. */
+  public static Draft ofPrivateFile(String path, String privatePath, Snapshot snapshot, Permissions permissions) {
+    return ofSpooled(new SpooledFile(path, privatePath, snapshot, null, SpooledFile.Kind.DISPLACED), permissions);
   }
 
-  /** Returns the base of a save or delete of a file that no longer has a row. */
-  public @Nullable LocalFile findRemovedFile() {
-    return spooled == null || spooled.removal() == null ? null : spooled.getRemovedFile();
-  }
-
-  /** Returns the size of the content that is only in memory until its segment is prepared. */
-  public int getUnsentBytes() {
-    return upload != null && upload.getHolders().equals(ServerSet.EMPTY) ? (int) getSize() : 0;
-  }
-
-  long getSize() {
-    return item == null ? 0 : item.getFileSize();
+  /**
+   * Returns the save in {@code file}, whose original has a later state. The queue completes the
+   * item when it reads the file: with the chunks, or with the target of a link.
+   */
+  public static Draft ofSpooled(SpooledFile file, Permissions permissions) {
+    Snapshot snapshot = file.snapshot();
+    FileStat stat = snapshot.stat();
+    Content content = new Content(stat.size(), snapshot.hash(), List.of(), List.of());
+    return new Draft(
+        snapshot.isFile() ? new Item.File(content, stat.modifiedNanos(), permissions) : new Item.Symlink(file.spoolPath()),
+        snapshot,
+        file.diskName(),
+        SavedContent.ofSpooled(file),
+        TimeUnit.NANOSECONDS.toMillis(stat.getLastChangeNanos()),
+        true);
   }
 }

@@ -1,13 +1,12 @@
-package no.flette.device.engine;
+package no.flette.device.queue;
 
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import no.flette.core.Change;
 import no.flette.core.LogRecord;
-import no.flette.device.publish.Activity.QueueReason;
-import no.flette.device.publish.Activity.QueuedPath;
 import no.flette.device.publish.Activity.SavedPath;
 
 /** A sample of the paths in this run's commits, before and after their acknowledgement. */
@@ -18,12 +17,12 @@ final class RecentSaves {
   private final Deque<SavedPath> saved = new ArrayDeque<>();
 
   void addCommit(long sequence, List<LogRecord> records) {
-    recordsBySequence.put(sequence, records.stream().limit(MAX_PATH_COUNT).toList());
+    recordsBySequence.put(sequence, records.stream().filter(record -> !(record.change() instanceof Change.Collect)).limit(MAX_PATH_COUNT).toList());
   }
 
   void markAcknowledged(long sequence, long timeMillis) {
     for (LogRecord record : recordsBySequence.getOrDefault(sequence, List.of())) {
-      saved.addFirst(new SavedPath(record.getWrittenPath(), record.item() == null, timeMillis));
+      saved.addFirst(new SavedPath(record.getWrittenPath(), record.isDelete(), timeMillis));
       if (saved.size() > MAX_PATH_COUNT) {
         saved.removeLast();
       }
@@ -31,13 +30,7 @@ final class RecentSaves {
     recordsBySequence.remove(sequence);
   }
 
-  List<QueuedPath> listUnacknowledged() {
-    return recordsBySequence.values().stream()
-        .flatMap(List::stream)
-        .limit(MAX_PATH_COUNT)
-        .map(record -> new QueuedPath(record.getWrittenPath(), QueueReason.ACKNOWLEDGEMENT))
-        .toList();
-  }
+  void removeCommit(long sequence) { recordsBySequence.remove(sequence); }
 
   /** Returns the acknowledged paths, newest first. */
   List<SavedPath> listSaved() {

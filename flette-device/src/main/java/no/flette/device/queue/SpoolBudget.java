@@ -1,4 +1,4 @@
-package no.flette.device.publish;
+package no.flette.device.queue;
 
 import java.util.Optional;
 

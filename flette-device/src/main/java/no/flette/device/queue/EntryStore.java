@@ -1,0 +1,353 @@
+package no.flette.device.queue;
+
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableSet;
+import java.util.Objects;
+import java.util.SequencedMap;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
+import no.flette.core.Change;
+import no.flette.core.CommittedSegment;
+import no.flette.core.Dot;
+import no.flette.core.DotSet;
+import no.flette.core.FileId;
+import no.flette.core.Item;
+import no.flette.core.LiveRecord;
+import no.flette.core.NodeOperation;
+import no.flette.core.SegmentMerge;
+import no.flette.core.ServerSet;
+import no.flette.core.SharedBudget;
+import no.flette.core.Version;
+import no.flette.device.index.FolderIndex;
+import no.flette.device.index.LocalFile;
+import no.flette.device.index.QueueTable;
+import no.flette.device.index.QueuedOperation;
+import no.flette.device.work.FolderContext;
+import no.flette.grid.content.Upload;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The queued operations in memory and in the index. Each change also updates what refers to their
+ * provisional dots: later operations, the projection and the local rows.
+ */
+final class EntryStore {
+  /** Sequence numbers are reserved in blocks, so that none is reused after a restart. */
+  private static final int SEQUENCE_BLOCK_SIZE = 1 << 16;
+
+  private final FolderContext context;
+  private final FolderIndex index;
+  private final QueueTable table;
+  private final Spool spool;
+  private final SealedDots sealedDots = new SealedDots();
+  private final SharedBudget.Account unsentBytes;
+  private SequencedMap<Long, QueueEntry> entriesBySequence = new LinkedHashMap<>();
+  private Map<FileId, List<QueueEntry>> entriesByNode = new HashMap<>();
+  private long nextSequence;
+  private long sequenceLimit;
+
+  EntryStore(FolderContext context, Spool spool) {
+    this.context = context;
+    this.index = context.index();
+    this.table = index.getJournal().getQueueTable();
+    this.spool = spool;
+    this.unsentBytes = context.budgets().unsentBytes().openAccount();
+    this.sequenceLimit = table.getSequenceLimit();
+    this.nextSequence = Math.max(1, sequenceLimit);
+  }
+
+  long getNextSequence() {
+    return nextSequence;
+  }
+
+  void reserveSequence(long sequence) {
+    nextSequence = Math.max(nextSequence, sequence + 1);
+    if (nextSequence > sequenceLimit) {
+      sequenceLimit = nextSequence + SEQUENCE_BLOCK_SIZE;
+      table.setSequenceLimit(sequenceLimit);
+    }
+  }
+
+  @Nullable QueueEntry findEntry(long sequence) {
+    return entriesBySequence.get(sequence);
+  }
+
+  /** Returns all entries, oldest first. */
+  Stream<QueueEntry> streamEntries() {
+    return entriesBySequence.values().stream();
+  }
+
+  List<QueueEntry> listEntries(FileId node) {
+    return entriesByNode.getOrDefault(node, List.of());
+  }
+
+  int getNodeCount() {
+    return entriesByNode.size();
+  }
+
+  /** Returns the sealed dot of a provisional {@code dot} if that is known, and else {@code dot}. */
+  Dot resolveDot(Dot dot) {
+    if (!dot.isProvisional()) {
+      return dot;
+    }
+    QueueEntry entry = findEntry(dot.getSequence());
+    return Objects.requireNonNullElse(entry != null ? entry.sealedDot : sealedDots.findDot(dot.getSequence()), dot);
+  }
+
+  /** Returns {@code operation} with no provisional dot but those of unsealed operations. */
+  NodeOperation resolveOperation(NodeOperation operation) {
+    if (operation.listDependencies().isEmpty()) {
+      return operation;
+    }
+    NodeOperation resolved = operation.mapDots(this::resolveDot);
+    for (long sequence : resolved.listDependencies()) {
+      if (findEntry(sequence) == null) {
+        resolved = Operations.replaceDot(resolved, Dot.ofSequence(sequence), null);
+      }
+    }
+    return resolved;
+  }
+
+  /** Adds {@code row} to {@code unit}, in memory only. */
+  QueueEntry addEntry(Unit unit, QueuedOperation row) {
+    QueueEntry entry = new QueueEntry(unit, row);
+    unit.entries.add(entry);
+    entriesBySequence.put(entry.getSequence(), entry);
+    entriesByNode.computeIfAbsent(entry.getNode(), _ -> new ArrayList<>(1)).add(entry);
+    reserveSequence(entry.getSequence());
+    addReferences(entry);
+    return entry;
+  }
+
+  void storeRow(QueueEntry entry, QueuedOperation row) {
+    entry.row = row;
+    table.putOperation(row);
+  }
+
+  void setUpload(QueueEntry entry, @Nullable Upload upload) {
+    unsentBytes.addUsage(entry.getSize() * ((isUnsent(upload) ? 1 : 0) - (isUnsent(entry.upload) ? 1 : 0)));
+    entry.upload = upload;
+  }
+
+  /** Shows the unsealed operations of {@code nodes} in the projection. */
+  void projectNodes(Collection<FileId> nodes, Consumer<String> onChange) {
+    index.updateAtomically(() -> nodes.forEach(node -> setQueuedState(node, onChange)), onChange);
+  }
+
+  /** Merges the segment that has one record for each of {@code entries}, and substitutes its dots. */
+  void recordSeal(List<QueueEntry> entries, CommittedSegment committed, Consumer<String> onChange) {
+    SegmentMerge merge = new SegmentMerge(committed, index.getKnowledge());
+    Map<Dot, Version> versionsByDot = new HashMap<>();
+    Set<QueueEntry> referrers = new LinkedHashSet<>();
+    Set<FileId> nodes = new LinkedHashSet<>();
+    for (int recordIndex = 0; recordIndex < entries.size(); recordIndex++) {
+      QueueEntry entry = entries.get(recordIndex);
+      entry.sealedDot = committed.segment().getDot(recordIndex);
+      setUpload(entry, null);
+      referrers.addAll(entry.referrers);
+      nodes.add(entry.getNode());
+      LiveRecord record = merge.getLiveRecord(recordIndex);
+      if (record != null && record.change() instanceof Change.Save) {
+        versionsByDot.put(record.dot(), Objects.requireNonNull(record.findVersion()));
+      }
+    }
+    for (QueueEntry referrer : referrers) {
+      if (referrer.isUnsealed()) {
+        NodeOperation operation = referrer.getOperation().mapDots(this::resolveDot);
+        Version kept = operation.change() instanceof Change.Keep keep ? versionsByDot.get(keep.version().dot()) : null;
+        LocalFile previous = referrer.row.previousRow();
+        storeRow(
+            referrer,
+            referrer.row
+                .withOperation(kept == null ? operation : Operations.replaceKeptVersion(operation, kept))
+                .withPreviousRow(previous == null ? null : resolveRow(previous, versionsByDot)));
+        nodes.add(referrer.getNode());
+      }
+    }
+    // A row may be stored relative to the projection, so it is read before that changes.
+    Map<String, LocalFile> rowsByPath = listRows(nodes);
+    index.updateAtomically(
+        () -> {
+          index.mergeSegment(committed, onChange);
+          nodes.forEach(node -> setQueuedState(node, onChange));
+        },
+        onChange);
+    rowsByPath.forEach((path, row) -> index.setLocal(path, resolveRow(row, versionsByDot)));
+  }
+
+  /**
+   * Queues {@code entry} again after the loss of its segment. It replaces the lost record, so a
+   * copy of the segment that reappears is harmless.
+   */
+  void reopenEntry(QueueEntry entry, Consumer<String> onChange) {
+    Dot lostDot = Objects.requireNonNull(entry.sealedDot);
+    Dot dot = entry.getOperation().getProvisionalDot();
+    UnaryOperator<Dot> mapping = other -> other.equals(lostDot) ? dot : other;
+    Set<FileId> nodes = new LinkedHashSet<>(List.of(entry.getNode()));
+    entry.sealedDot = null;
+    storeRow(entry, entry.row.withOperation(Operations.extendBase(entry.getOperation(), DotSet.of(lostDot), DotSet.EMPTY)));
+    for (Unit dependent : entry.unit.dependents) {
+      dependent.entries.forEach(other -> nodes.add(other.getNode()));
+    }
+    for (FileId node : nodes) {
+      for (QueueEntry other : listEntries(node)) {
+        if (other.getSequence() > entry.getSequence()) {
+          LocalFile previous = other.row.previousRow();
+          storeRow(
+              other,
+              other.row
+                  .withOperation(Operations.replaceDot(other.getOperation(), lostDot, dot))
+                  .withPreviousRow(previous == null ? null : previous.mapDots(mapping)));
+          addReferences(other);
+        }
+      }
+    }
+    Map<String, LocalFile> rowsByPath = listRows(nodes);
+    projectNodes(nodes, onChange);
+    rowsByPath.forEach((path, row) -> index.setLocal(path, row.mapDots(mapping)));
+  }
+
+  /**
+   * Removes the unsealed {@code entries} as if they had never been captured, with the later
+   * operations that then have no effect. Returns all removed entries.
+   *
+   * @param onReverted receives the path of each row that showed a withdrawn save
+   */
+  List<QueueEntry> withdrawEntries(Collection<QueueEntry> entries, Consumer<String> onChange, BiConsumer<QueueEntry, String> onReverted) {
+    NavigableSet<QueueEntry> remaining = new TreeSet<>(Comparator.comparingLong(QueueEntry::getSequence));
+    remaining.addAll(entries);
+    List<QueueEntry> removed = new ArrayList<>();
+    Set<FileId> nodes = new LinkedHashSet<>();
+    while (!remaining.isEmpty()) {
+      QueueEntry entry = remaining.removeFirst();
+      removeEntry(entry);
+      removed.add(entry);
+      nodes.add(entry.getNode());
+      for (QueueEntry referrer : entry.referrers) {
+        if (referrer.isUnsealed()) {
+          nodes.add(referrer.getNode());
+          if (!tryBypassEntry(referrer, entry)) {
+            remaining.add(referrer);
+          }
+        }
+      }
+      listRows(List.of(entry.getNode()))
+          .forEach(
+              (path, row) -> {
+                index.setLocal(path, RevertedRows.revertRow(row, entry));
+                if (row.base().containsDot(entry.getOperation().getProvisionalDot())) {
+                  onReverted.accept(entry, path);
+                }
+              });
+    }
+    projectNodes(nodes, onChange);
+    deleteSpooledFiles(removed);
+    spool.scheduleSync();
+    return removed;
+  }
+
+  void removeAcknowledged(List<QueueEntry> entries) {
+    for (QueueEntry entry : entries) {
+      sealedDots.addDot(entry.getSequence(), Objects.requireNonNull(entry.sealedDot));
+      removeEntry(entry);
+    }
+    deleteSpooledFiles(entries);
+  }
+
+  /** Returns the path of a local file that had the content of {@code entry} when last read. */
+  @Nullable String findLocalPath(QueueEntry entry) {
+    Item item = Objects.requireNonNull(Operations.findItem(entry.getOperation()));
+    return listRows(List.of(entry.getNode())).entrySet().stream()
+        .filter(row -> row.getValue().snapshot().hasContentOf(item))
+        .map(Map.Entry::getKey)
+        .findFirst()
+        .orElse(null);
+  }
+
+  private boolean tryBypassEntry(QueueEntry referrer, QueueEntry withdrawn) {
+    NodeOperation operation =
+        Operations.bypassOperation(referrer.getOperation(), withdrawn.getOperation(), withdrawn.findPreviousVersion());
+    if (operation != null) {
+      LocalFile previous = referrer.row.previousRow();
+      storeRow(
+          referrer,
+          referrer.row.withOperation(operation).withPreviousRow(previous == null ? null : RevertedRows.revertRow(previous, withdrawn)));
+      addReferences(referrer);
+    }
+    return operation != null;
+  }
+
+  private void removeEntry(QueueEntry entry) {
+    setUpload(entry, null);
+    entry.isRemoved = true;
+    entry.unit.entries.remove(entry);
+    entriesBySequence.remove(entry.getSequence());
+    entriesByNode.computeIfPresent(entry.getNode(), (_, entries) -> entries.remove(entry) && entries.isEmpty() ? null : entries);
+    if (entriesBySequence.isEmpty()) {
+      entriesBySequence = new LinkedHashMap<>(); // A hash table never shrinks.
+      entriesByNode = new HashMap<>();
+    }
+  }
+
+  private void deleteSpooledFiles(List<QueueEntry> entries) {
+    spool.deleteFiles(entries.stream().map(entry -> entry.row.spooled()).filter(Objects::nonNull).toList());
+  }
+
+  private void addReferences(QueueEntry entry) {
+    for (long sequence : entry.getOperation().listDependencies()) {
+      QueueEntry named = findEntry(sequence);
+      if (named != null) {
+        named.referrers.add(entry);
+      }
+    }
+  }
+
+  private void setQueuedState(FileId node, Consumer<String> onChange) {
+    List<LiveRecord> records = new ArrayList<>(1);
+    DotSet replacedDots = DotSet.EMPTY;
+    for (QueueEntry entry : listEntries(node)) {
+      NodeOperation operation = entry.getOperation();
+      if (entry.sealedDot == null) {
+        replacedDots = replacedDots.computeUnion(operation.base());
+        records.removeIf(record -> operation.base().containsDot(record.dot()));
+        if (operation.change().canBeLive()) {
+          records.add(operation.toLiveRecord(context.deviceName()));
+        }
+      }
+    }
+    index.setQueuedState(node, records, replacedDots, onChange);
+  }
+
+  private Map<String, LocalFile> listRows(Collection<FileId> nodes) {
+    Map<String, LocalFile> rowsByPath = new LinkedHashMap<>();
+    for (FileId node : nodes) {
+      for (String path : index.listLocalPaths(node)) {
+        rowsByPath.put(path, Objects.requireNonNull(index.getEntry(path).local()));
+      }
+    }
+    return rowsByPath;
+  }
+
+  private LocalFile resolveRow(LocalFile row, Map<Dot, Version> versionsByDot) {
+    LocalFile resolved = row.mapDots(this::resolveDot);
+    for (Version shown : resolved.view().listVersions()) {
+      Version sealed = versionsByDot.get(shown.dot());
+      resolved = sealed == null ? resolved : resolved.withSealedVersion(sealed);
+    }
+    return resolved;
+  }
+
+  private static boolean isUnsent(@Nullable Upload upload) {
+    return upload != null && upload.getHolders().equals(ServerSet.EMPTY);
+  }
+}

@@ -1,0 +1,223 @@
+package no.flette.device.queue;
+
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.EnumMap;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import no.flette.core.Dot;
+import no.flette.core.FileId;
+import no.flette.core.NodeOperation;
+import no.flette.core.NodeView;
+import no.flette.device.engine.AutomaticBackups;
+import no.flette.device.index.LocalFile;
+import no.flette.device.index.OutboxCommit;
+import no.flette.device.index.QueuedOperation;
+import no.flette.device.index.SpooledFile;
+import no.flette.device.transfer.TransferSlots;
+import no.flette.device.work.FolderContext;
+import no.flette.device.work.Generations;
+import no.flette.grid.Priority;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A folder's captured operations, from their capture to the acknowledgement of their commit.
+ * docs/device.md describes the stages. Confined to the event loop.
+ */
+public final class OperationQueue {
+  private final FolderContext context;
+  private final Spool spool;
+  private final DelayedSaves delayedSaves;
+  private final EntryStore store;
+  private final LargeUploads largeUploads;
+  private final UnitScheduler scheduler;
+  private final Withdrawals withdrawals;
+  private final Map<Priority, SpoolCopier> copiersByPriority = new EnumMap<>(Priority.class);
+
+  /** Loads the operations of earlier runs, and shows them in the projection. */
+  public OperationQueue(FolderContext context, TransferSlots uploadSlots, AutomaticBackups backups) {
+    this.context = context;
+    this.spool = new Spool(context);
+    this.delayedSaves = new DelayedSaves(context.index().getJournal().getQueueTable(), spool);
+    this.store = new EntryStore(context, spool);
+    this.largeUploads = new LargeUploads(context.transfers().getUploader());
+    this.scheduler = new UnitScheduler(context, store, spool, largeUploads, uploadSlots, backups);
+    this.withdrawals = new Withdrawals(context, store, scheduler);
+    loadOperations();
+  }
+
+  /** Resends the stored commits, and starts to seal operations. Called once. */
+  public void startPublishing(QueueListener listener) {
+    scheduler.startPublishing(listener);
+  }
+
+  /** Reports a change of the connectivity, the access rights or the ignore rules. */
+  public void resumePublishing() {
+    withdrawals.applyRules();
+    scheduler.retryUnits();
+  }
+
+  /** Returns the sequence number of the next action's first operation. */
+  public long getNextSequence() {
+    return store.getNextSequence();
+  }
+
+  /** Stores {@code action}. The caller sets the local rows in the same loop task. */
+  public void addAction(UserAction action) {
+    List<Unit> units = new ArrayList<>();
+    Set<FileId> nodes = new LinkedHashSet<>();
+    for (List<NodeOperation> operations : action.splitIntoUnits()) {
+      Unit unit = new Unit(operations.getFirst().sequence(), action.lane(), Math.min(action.generation(), context.getGeneration()));
+      for (NodeOperation operation : operations) {
+        addOperation(unit, store.resolveOperation(operation), action);
+        nodes.add(operation.getNode());
+      }
+      if (!unit.entries.isEmpty()) {
+        units.add(unit);
+      }
+    }
+    scheduler.updateIndex(action.lane(), onChange -> store.projectNodes(nodes, onChange));
+    spool.scheduleSync();
+    for (Unit unit : units) {
+      scheduler.addUnit(unit);
+      withdrawals.examinePredecessors(unit);
+    }
+  }
+
+  /** Deletes the copy of a save that is not captured. */
+  public void releaseContent(@Nullable SavedContent content) {
+    if (content != null && content.spooled() != null) {
+      spool.deleteFiles(List.of(content.spooled()));
+    }
+  }
+
+  /** Reports that the local change of {@code path} is captured, or no longer exists. */
+  public void endChange(String path) {
+    delayedSaves.discardSave(path);
+    spool.setProblem(path, null);
+    largeUploads.releaseSession(path);
+  }
+
+  /** Returns the sealed dot of a provisional {@code dot} if that is known, and else {@code dot}. */
+  public Dot resolveDot(Dot dot) {
+    return store.resolveDot(dot);
+  }
+
+  /** Returns the newest operation of {@code node} that is not acknowledged. */
+  public @Nullable Long findLastSequence(FileId node) {
+    List<QueueEntry> entries = store.listEntries(node);
+    return entries.isEmpty() ? null : entries.getLast().getSequence();
+  }
+
+  public boolean isUnacknowledged(FileId node) {
+    return !store.listEntries(node).isEmpty();
+  }
+
+  public boolean isUnacknowledged(LocalFile row) {
+    for (NodeView node : row.view().nodes()) {
+      if (isUnacknowledged(node.getId())) {
+        return true;
+      }
+    }
+    // A commit of an earlier release or of a rebuilt index has no operations.
+    return row.version() != null
+        && row.version().author().equals(context.deviceName())
+        && getStatus().streamUntrackedCommits().findAny().isPresent();
+  }
+
+  /** Returns whether an unsealed operation uses the resumable upload of {@code path}. */
+  public boolean hasLargeUpload(String path) {
+    return largeUploads.containsPath(path);
+  }
+
+  /** Returns the private paths of the displaced files that operations refer to. */
+  public Set<String> listDisplacedFiles() {
+    return Stream.concat(
+            store.streamEntries().flatMap(entry -> Stream.ofNullable(entry.row.spooled())),
+            scheduler.getOutbox().listCommits().stream().flatMap(commit -> commit.legacySaves().stream()))
+        .filter(SpooledFile::isDisplaced)
+        .map(SpooledFile::spoolPath)
+        .collect(Collectors.toSet());
+  }
+
+  /** Reports why the servers refused an upload that precedes a capture. */
+  public void reportFailure(IOException error) {
+    scheduler.setLastFailure(error);
+  }
+
+  public Spool getSpool() {
+    return spool;
+  }
+
+  public DelayedSaves getDelayedSaves() {
+    return delayedSaves;
+  }
+
+  public Withdrawals getWithdrawals() {
+    return withdrawals;
+  }
+
+  public QueueStatus getStatus() {
+    return new QueueStatus(context, store, scheduler);
+  }
+
+  private void addOperation(Unit unit, NodeOperation operation, UserAction action) {
+    store.reserveSequence(operation.sequence());
+    Dot versionDot = Operations.findVersionDot(operation);
+    if (versionDot != null && versionDot.isProvisional() && store.findEntry(versionDot.getSequence()) == null) {
+      return; // The version was withdrawn.
+    }
+    SavedContent content = Operations.isFileSave(operation) ? action.content() : SavedContent.NONE;
+    QueuedOperation row =
+        new QueuedOperation(operation, unit.sequence, unit.lane, action.dependencies(), content.spooled(), content.holders(), content.previousRow());
+    QueueEntry entry = store.addEntry(unit, row);
+    store.storeRow(entry, row);
+    CompletableFuture<UploadBatch.Stored> upload = content.upload();
+    if (upload != null && content.spooled() == null) {
+      store.setUpload(entry, upload.resultNow().upload());
+      scheduleCopy(entry);
+    } else {
+      entry.runningUpload = upload;
+    }
+  }
+
+  private void scheduleCopy(QueueEntry entry) {
+    copiersByPriority
+        .computeIfAbsent(Priority.of(entry.unit.lane, entry.getSize()), priority -> new SpoolCopier(context, store, spool, priority))
+        .addEntry(entry);
+  }
+
+  private void loadOperations() {
+    Map<Long, Unit> unitsBySequence = new LinkedHashMap<>();
+    Set<FileId> nodes = new LinkedHashSet<>();
+    for (QueuedOperation row : context.index().getJournal().getQueueTable().listOperations()) {
+      Unit unit = unitsBySequence.computeIfAbsent(row.unitSequence(), sequence -> new Unit(sequence, row.lane(), Generations.OLDEST));
+      QueueEntry entry = store.addEntry(unit, row);
+      nodes.add(entry.getNode());
+      if (row.spooled() != null) {
+        spool.countFile(row.spooled());
+      } else if (Operations.isFileSave(row.operation()) && entry.getSize() > 0) {
+        scheduleCopy(entry);
+      }
+    }
+    for (OutboxCommit commit : scheduler.getOutbox().listCommits()) {
+      commit.legacySaves().forEach(spool::countFile);
+      for (int recordIndex = 0; recordIndex < commit.operationSequences().size(); recordIndex++) {
+        long sequence = commit.operationSequences().get(recordIndex);
+        QueueEntry entry = store.findEntry(sequence);
+        store.reserveSequence(sequence);
+        if (entry != null) {
+          entry.sealedDot = commit.getDot(recordIndex);
+        }
+      }
+    }
+    store.projectNodes(nodes, _ -> {});
+    unitsBySequence.values().forEach(scheduler::addUnit);
+  }
+}

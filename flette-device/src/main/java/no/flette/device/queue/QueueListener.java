@@ -1,0 +1,28 @@
+package no.flette.device.queue;
+
+import java.util.concurrent.CompletableFuture;
+import java.util.function.UnaryOperator;
+import no.flette.core.Dot;
+import no.flette.core.DotSet;
+import no.flette.platform.Lane;
+
+/** What the queue needs from the engine. */
+public interface QueueListener {
+  /** Reports that the projection or the row of {@code path} may have changed. */
+  void onPathChanged(String path, Lane lane);
+
+  /** Reports that the row of {@code path} has lost a withdrawn save, so its file must be read. */
+  void onRowReverted(String path, Lane lane, long generation);
+
+  /** Saves the files that show {@code dots} again, and completes when those saves are sealed. */
+  CompletableFuture<Void> republishFiles(DotSet dots);
+
+  /** Reports a seal, in its transaction. {@code mapping} substitutes the new dots. */
+void onSealed(UnaryOperator<Dot> mapping);
+
+/** Returns whether {@code path} has a local change that is not captured yet. */
+  boolean hasChange(String path);
+
+  /** Returns whether the reachable servers may have an ignore rule that is not merged yet. */
+  boolean isMergingReachableLogs();
+}

@@ -1,0 +1,148 @@
+package no.flette.device.queue;
+
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.IdentityHashMap;
+import java.util.List;
+import java.util.Set;
+import no.flette.core.LiveRecord;
+import no.flette.core.LogRecord;
+import no.flette.core.NodeOperation;
+import no.flette.core.RecordSealer;
+import no.flette.core.Version;
+import no.flette.device.index.FolderIndex;
+import no.flette.device.work.FolderContext;
+import no.flette.device.work.SaveTrace;
+import no.flette.grid.content.Upload;
+import no.flette.grid.log.FolderLog;
+import no.flette.platform.Lane;
+import no.flette.platform.Scheduler;
+
+/** Seals the ready units of one lane, one segment at a time. */
+final class SegmentLane {
+  /** Bulk changes accumulate for this long, since a segment costs 10 servers two fsyncs each. */
+  private static final Duration BULK_LINGER = Duration.ofMillis(100);
+
+  /** An operation that is sealed sooner than this gets the segment's time. */
+  private static final long MAX_PROMPT_DELAY_MILLIS = 2000;
+
+  /** Receives the stages of each segment. */
+  interface Listener {
+    /** Returns whether {@code unit}, which has left the lane, may still be sealed. */
+    boolean confirmUnit(Unit unit);
+
+    void onPrepared(Lane lane, List<Unit> units, FolderLog.PreparedSegment prepared);
+
+    void onFailed(Unit unit, IOException error);
+  }
+
+  private final FolderContext context;
+  private final FolderIndex index;
+  private final Lane lane;
+  private final Listener listener;
+  private final SealQueue units = new SealQueue();
+  private boolean isBusy;
+  private boolean isLingering;
+
+  /** Whether the last segment has left units behind, which a linger would only delay. */
+  private boolean hasBacklog;
+
+  SegmentLane(FolderContext context, Lane lane, Listener listener) {
+    this.context = context;
+    this.index = context.index();
+    this.lane = lane;
+    this.listener = listener;
+  }
+
+  void addUnit(Unit unit) {
+    units.addUnit(unit);
+    scheduleSegment();
+  }
+
+  void removeUnit(Unit unit) {
+    units.removeUnit(unit);
+  }
+
+  private void scheduleSegment() {
+    if (!isBusy && !units.isEmpty() && (!isLingering || hasBacklog || units.isFull())) {
+      isBusy = true;
+      context.getScheduler().execute(this::sealSegment);
+    }
+  }
+
+  private void sealSegment() {
+    Scheduler scheduler = context.getScheduler();
+    if (index.isMergingCheckpoint()) {
+      scheduler.observeFuture(index.awaitCheckpointMerge(), _ -> sealSegment());
+      return;
+    }
+    startLinger();
+    List<Unit> taken = units.takeSegment();
+    taken.forEach(unit -> unit.state = Unit.State.SEALING);
+    List<Unit> sealed = taken.stream().filter(listener::confirmUnit).toList();
+    hasBacklog = !units.isEmpty();
+    if (sealed.isEmpty()) {
+      finishSegment();
+      return;
+    }
+    long wallMillis = context.environment().clock().getWallMillis();
+    List<LogRecord> records = new ArrayList<>();
+    List<Upload> uploads = new ArrayList<>();
+    // By identity: an upload's hash code covers all of its files.
+    Set<Upload> seenUploads = Collections.newSetFromMap(new IdentityHashMap<>());
+    for (Unit unit : sealed) {
+      for (QueueEntry entry : unit.entries) {
+        records.add(RecordSealer.sealOperation(index, entry.getOperation(), chooseTime(entry, wallMillis)));
+        if (entry.upload != null && seenUploads.add(entry.upload)) {
+          uploads.add(entry.upload);
+        }
+        SaveTrace.SEALED.recordStage(context, entry.path);
+      }
+    }
+    scheduler.observeFuture(
+        context.log().prepareSegment(lane, index.getKnowledge(), records, uploads),
+        prepared -> {
+          listener.onPrepared(lane, sealed, prepared);
+          finishSegment();
+        },
+        error -> {
+          sealed.forEach(unit -> listener.onFailed(unit, error));
+          finishSegment();
+        });
+  }
+
+  private void finishSegment() {
+    isBusy = false;
+    scheduleSegment();
+  }
+
+  private void startLinger() {
+    if (!isLingering && lane == Lane.BULK) {
+      isLingering = true;
+      context.getScheduler().scheduleTask(
+          BULK_LINGER,
+          () -> {
+            isLingering = false;
+            scheduleSegment();
+          });
+    }
+  }
+
+  /** A clock that was wrong at the save must not date a version before its predecessor. */
+  private long chooseTime(QueueEntry entry, long wallMillis) {
+    NodeOperation operation = entry.getOperation();
+    long timeMillis = operation.timeMillis();
+    if (!operation.base().isEmpty()) {
+      for (LiveRecord record : index.getHomeState(entry.getNode().homePath()).live()) {
+        if (operation.base().containsDot(record.dot())) {
+          timeMillis = Math.max(timeMillis, record.timeMillis());
+        }
+      }
+    }
+    Version previous = entry.findPreviousVersion();
+    timeMillis = previous == null ? timeMillis : Math.max(timeMillis, previous.timeMillis());
+    return wallMillis - timeMillis < MAX_PROMPT_DELAY_MILLIS ? wallMillis : timeMillis;
+  }
+}

@@ -1,0 +1,71 @@
+package no.flette.device.queue;
+
+import java.util.ArrayList;
+import java.util.List;
+import no.flette.device.filter.PathFilter;
+import no.flette.device.work.Generations;
+import no.flette.platform.Lane;
+import no.flette.platform.Scheduler;
+import org.jspecify.annotations.Nullable;
+
+/** Consecutive operations of one action, which are scheduled together and sealed in one segment. */
+final class Unit {
+  /** The stages of a unit. A failure returns it to {@link #DEFERRED}. */
+  enum State {
+    /** It has prerequisites. */
+    WAITING,
+    /** It waits for the folder to become writable, for the ignore rules or for a timer. */
+    DEFERRED,
+    /** Its content is being uploaded, pinned or moved to a backup. */
+    STORING,
+    /** It is in a {@link SealQueue}. */
+    READY,
+    SEALING,
+    SEALED,
+    /** It is acknowledged, or has no operation and no prerequisite left. */
+    FINISHED
+  }
+
+  final long sequence;
+  final List<QueueEntry> entries = new ArrayList<>(1);
+
+  /** The earlier units that must finish first. Includes finished ones. */
+  List<Unit> prerequisites = List.of();
+
+  int prerequisiteCount;
+  final List<Unit> dependents = new ArrayList<>(0);
+
+  /** The keys under which the {@link DependencyGraph} has this unit. */
+  List<DependencyGraph.Key> keys = List.of();
+
+  Lane lane;
+  State state = State.WAITING;
+  long generation;
+
+  /** The generation under which {@link Generations} counts this unit. */
+  long countedGeneration = Generations.NONE;
+
+  int failureCount;
+
+  /** Whether the last attempt failed because the servers are full. */
+  boolean isGridFull;
+
+  /** Since when the rename of a directory waits for its guarded KEEPs. */
+  @Nullable Long guardWaitStartNanos;
+
+  Scheduler.@Nullable Timer timer;
+
+  /** The ignore rules that are known to cover none of its new nodes. */
+  @Nullable PathFilter checkedFilter;
+
+  Unit(long sequence, Lane lane, long generation) {
+    this.sequence = sequence;
+    this.lane = lane;
+    this.generation = generation;
+  }
+
+  /** Returns whether no transfer or segment uses its operations. */
+  boolean isIdle() {
+    return state == State.WAITING || state == State.DEFERRED;
+  }
+}

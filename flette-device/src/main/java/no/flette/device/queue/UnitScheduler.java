@@ -1,0 +1,475 @@
+package no.flette.device.queue;
+
+import java.io.IOException;
+import java.nio.file.FileSystemException;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Deque;
+import java.util.EnumMap;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+import no.flette.core.Change;
+import no.flette.core.Dot;
+import no.flette.core.DotSet;
+import no.flette.core.FileId;
+import no.flette.core.Item;
+import no.flette.device.engine.AutomaticBackups;
+import no.flette.device.filter.PathFilter;
+import no.flette.device.index.OutboxCommit;
+import no.flette.device.index.SpooledFile;
+import no.flette.device.transfer.FileChangedException;
+import no.flette.device.transfer.TransferSlots;
+import no.flette.device.work.Backoff;
+import no.flette.device.work.BlockedPath;
+import no.flette.device.work.FolderContext;
+import no.flette.device.work.Generations;
+import no.flette.device.work.SaveTrace;
+import no.flette.grid.log.FolderLog;
+import no.flette.platform.Errors;
+import no.flette.platform.Futures;
+import no.flette.platform.Lane;
+import org.jspecify.annotations.Nullable;
+
+/** Moves each unit through its {@linkplain Unit.State stages}. */
+final class UnitScheduler implements SegmentLane.Listener, Outbox.Listener {
+  /** A save takes at most this many of its prerequisites into the interactive lane. */
+  private static final int MAX_PROMOTED_UNIT_COUNT = 64;
+
+  /** A unit is reported, and no longer awaited, after this many failures of the local disk. */
+  private static final int BLOCKED_FAILURE_COUNT = 4;
+
+  private final FolderContext context;
+  private final EntryStore store;
+  private final Spool spool;
+  private final AutomaticBackups backups;
+  private final DependencyGraph graph;
+  private final ContentUploader uploader;
+  private final Outbox outbox;
+  private final GuardedKeeps guardedKeeps;
+  private final Map<Lane, SegmentLane> segmentLanes = new EnumMap<>(Lane.class);
+  private final Set<Unit> deferredUnits = new LinkedHashSet<>();
+  private final Map<Unit, BlockedPath> blockagesByUnit = new LinkedHashMap<>();
+  private final LargeUploads largeUploads;
+  private @Nullable QueueListener listener;
+  private @Nullable String lastFailure;
+
+  UnitScheduler(FolderContext context, EntryStore store, Spool spool, LargeUploads largeUploads, TransferSlots slots, AutomaticBackups backups) {
+    this.context = context;
+    this.store = store;
+    this.spool = spool;
+    this.largeUploads = largeUploads;
+    this.backups = backups;
+    this.graph = new DependencyGraph(sequence -> {
+      QueueEntry entry = store.findEntry(sequence);
+      return entry == null ? null : entry.unit;
+    });
+    this.uploader = new ContentUploader(context, store, spool, slots);
+    this.outbox = new Outbox(context, this);
+    this.guardedKeeps = new GuardedKeeps(context);
+  }
+
+  Outbox getOutbox() {
+    return outbox;
+  }
+
+  /** Returns why the servers refused a change, if they have accepted none since. */
+  Optional<String> findLastFailure() {
+    return Optional.ofNullable(lastFailure);
+  }
+
+  /** A lack of servers is reported by the log, and only while it lasts. */
+  void setLastFailure(IOException error) {
+    lastFailure = context.log().findWriteProblem().isPresent() ? null : Errors.describeError(error);
+  }
+
+  Collection<BlockedPath> listBlocked() {
+    return blockagesByUnit.values();
+  }
+
+  void startPublishing(QueueListener engine) {
+    listener = engine;
+    outbox.resendCommits();
+    retryUnits();
+  }
+
+  /** Adds {@code unit}, which follows all others. It is sealed already if an earlier run has. */
+  void addUnit(Unit unit) {
+    graph.addUnit(unit);
+    if (unit.entries.getFirst().sealedDot != null) {
+      unit.state = Unit.State.SEALED;
+      return;
+    }
+    openUnit(unit);
+    if (unit.prerequisiteCount == 0) {
+      startUnit(unit);
+    } else {
+      promotePrerequisites(unit);
+    }
+  }
+
+  /** Starts the deferred units again, without waiting for their timers. */
+  void retryUnits() {
+    if (canPublish()) {
+      List.copyOf(deferredUnits).forEach(this::retryUnit);
+    }
+  }
+
+  void retryUnit(Unit unit) {
+    if (unit.state == Unit.State.DEFERRED) {
+      startUnit(unit);
+    }
+  }
+
+  /** Runs {@code update}, and then reports the paths that it has passed to its argument. */
+  void updateIndex(Lane lane, Consumer<Consumer<String>> update) {
+    List<String> paths = new ArrayList<>();
+    update.accept(paths::add);
+    if (listener != null) {
+      paths.forEach(path -> getListener().onPathChanged(path, lane));
+    }
+  }
+
+  /** Withdraws {@code entries}, whose units no transfer or segment uses. */
+  void withdrawEntries(Collection<QueueEntry> entries) {
+    Map<String, Unit> unitsByRevertedPath = new LinkedHashMap<>();
+    List<QueueEntry> removed = new ArrayList<>();
+    updateIndex(
+        entries.size() <= FolderLog.MAX_SAVE_RECORD_COUNT ? Lane.INTERACTIVE : Lane.BULK,
+        onChange -> {
+          removed.addAll(store.withdrawEntries(entries, onChange, (entry, path) -> unitsByRevertedPath.put(path, entry.unit)));
+          unitsByRevertedPath.forEach((path, unit) -> getListener().onRowReverted(path, unit.lane, unit.generation));
+        });
+    removed.forEach(this::closeEntry);
+    for (QueueEntry entry : removed) {
+      if (entry.unit.entries.isEmpty()) {
+        updateGeneration(entry.unit);
+        retryUnit(entry.unit);
+      }
+    }
+  }
+
+  /**
+   * Moves the copies of {@code entries} into a backup, and then withdraws them. Their units do not
+   * start meanwhile.
+   */
+  CompletableFuture<Void> withdrawAfterBackup(List<QueueEntry> entries, Function<AutomaticBackups.Backup, CompletableFuture<Void>> runBackup) {
+    List<Unit> units = entries.stream().map(entry -> entry.unit).distinct().toList();
+    units.forEach(unit -> setState(unit, Unit.State.STORING));
+    AutomaticBackups.Backup backup = SpoolBackups.createBackup(context, store, entries);
+    return (backup == null ? CompletableFuture.<Void>completedFuture(null) : runBackup.apply(backup))
+        .thenRunAsync(() -> withdrawEntries(entries.stream().filter(QueueEntry::isUnsealed).toList()), context.getScheduler())
+        .whenComplete(
+            (_, error) -> {
+              for (Unit unit : units) {
+                if (unit.prerequisiteCount > 0) {
+                  setState(unit, Unit.State.WAITING);
+                } else if (error != null) {
+                  onFailed(unit, Futures.requireIoException(error));
+                } else {
+                  startUnit(unit);
+                }
+              }
+            });
+  }
+
+  /** The same with an automatic backup. A failure is reported as one of the units. */
+  void withdrawAutomatically(List<QueueEntry> entries) {
+    context.getScheduler().observeFuture(withdrawAfterBackup(entries, backup -> backups.runBackup(Lane.BULK, backup)), _ -> {}, _ -> {});
+  }
+
+  @Override
+  public boolean confirmUnit(Unit unit) {
+    List<QueueEntry> creations =
+        unit.entries.stream()
+            .filter(entry -> Operations.isCreation(entry.getOperation())
+                && !entry.path.equals(PathFilter.IGNORE_FILE_PATH)
+                && (entry.row.spooled() == null || !entry.row.spooled().isDisplaced()))
+            .toList();
+    PathFilter filter = context.filter();
+    if (creations.isEmpty()) {
+      return true;
+    } else if (filter.getProblem().isPresent() || filter.isAwaitingRules() || getListener().isMergingReachableLogs()) {
+      deferUnit(unit, null);
+      filter.getProblem().ifPresent(problem -> blockUnit(unit, problem));
+      return false;
+    } else if (filter.equals(unit.checkedFilter)) {
+      return true;
+    }
+    List<QueueEntry> ignored = creations.stream().filter(entry -> isIgnored(filter, entry)).toList();
+    if (ignored.isEmpty()) {
+      unit.checkedFilter = filter;
+    } else {
+      withdrawAutomatically(ignored);
+    }
+    return ignored.isEmpty();
+  }
+
+  /** Binds the dots: the commit, the merge and the new bases become durable in one transaction. */
+  @Override
+  public void onPrepared(Lane lane, List<Unit> units, FolderLog.PreparedSegment prepared) {
+    List<QueueEntry> entries = units.stream().flatMap(unit -> unit.entries.stream()).toList();
+    entries.forEach(entry -> SaveTrace.PREPARED.recordStage(context, entry.path));
+    updateIndex(lane, onChange -> store.recordSeal(entries, prepared.segment(), onChange));
+    getListener().onSealed(store::resolveDot);
+    lastFailure = null;
+    spool.cancelSync();
+    outbox.addCommit(prepared, entries);
+    units.forEach(unit -> setState(unit, Unit.State.SEALED));
+    entries.forEach(this::closeEntry);
+  }
+
+  @Override
+  public void onFailed(Unit unit, IOException error) {
+    boolean isLocal = error instanceof FileSystemException || error instanceof FileChangedException;
+    if (!isLocal) {
+      setLastFailure(error);
+    }
+    unit.entries.forEach(entry -> store.setUpload(entry, null));
+    unit.isGridFull = GridErrors.isDiskFull(error);
+    deferUnit(unit, Backoff.getDelay(unit.failureCount++));
+    List<QueueEntry> obstructing = unit.isGridFull ? unit.entries.stream().filter(this::obstructsReclamation).toList() : List.of();
+    if (!obstructing.isEmpty()) {
+      withdrawAutomatically(obstructing);
+    } else if (error instanceof FileSystemException && unit.failureCount >= BLOCKED_FAILURE_COUNT) {
+      blockUnit(unit, Errors.describeError(error));
+    }
+  }
+
+  @Override
+  public void onAcknowledged(OutboxCommit commit) {
+    List<QueueEntry> entries = listEntries(commit);
+    store.removeAcknowledged(entries);
+    spool.deleteFiles(commit.legacySaves());
+    entries.stream().map(entry -> entry.unit).distinct().forEach(this::startUnit);
+  }
+
+  /**
+   * Servers do not repair a prepared segment, so replacing its holders during the writer's absence
+   * loses it (P6). Nothing that depends on its operations is sealed yet, so they are simply queued
+   * again. One that a colleague has replaced since is not, and the history lacks its bytes (I8).
+   */
+  @Override
+  public CompletableFuture<Void> onLost(OutboxCommit commit, DotSet dots) {
+    List<QueueEntry> entries = listEntries(commit);
+    Map<Boolean, List<QueueEntry>> entriesByIsNeeded = entries.stream().collect(Collectors.partitioningBy(this::isStillEffective));
+    List<QueueEntry> replaced = entriesByIsNeeded.getOrDefault(false, List.of());
+    List<SpooledFile> files = new ArrayList<>(commit.legacySaves());
+    replaced.stream().map(entry -> entry.row.spooled()).filter(Objects::nonNull).forEach(files::add);
+    return SpoolBackups.backUpFiles(context, backups, files)
+        .thenCompose(_ -> entries.isEmpty() ? getListener().republishFiles(dots) : CompletableFuture.completedFuture(null))
+        .thenRun(
+            () -> {
+              store.removeAcknowledged(replaced);
+              spool.deleteFiles(commit.legacySaves());
+              for (QueueEntry entry : entriesByIsNeeded.getOrDefault(true, List.of())) {
+                updateIndex(entry.unit.lane, onChange -> store.reopenEntry(entry, onChange));
+              }
+              for (Unit unit : entries.stream().map(entry -> entry.unit).distinct().toList()) {
+                openUnit(unit);
+                startUnit(unit);
+              }
+            });
+  }
+
+  static boolean isIgnored(PathFilter filter, QueueEntry entry) {
+    return filter.classifyPath(entry.path, Operations.findItem(entry.getOperation()) instanceof Item.Directory) == PathFilter.Verdict.IGNORED;
+  }
+
+  /** An index that was reset has none of the dots, and its rebuild publishes the files. */
+  private boolean isStillEffective(QueueEntry entry) {
+    Dot dot = Objects.requireNonNull(entry.sealedDot);
+    return entry.getOperation().change().canBeLive()
+        ? context.index().getHomeState(entry.getNode().homePath()).isLive(dot)
+        : context.index().getKnowledge().containsDot(dot);
+  }
+
+  /** A save that full servers refuse must not hold back a delete or a much smaller save. */
+  private boolean obstructsReclamation(QueueEntry entry) {
+    QueueEntry last = store.listEntries(entry.getNode()).getLast();
+    return Operations.isFileSave(entry.getOperation())
+        && (last.getOperation().change() instanceof Change.Remove
+            || (Operations.isFileSave(last.getOperation()) && 2 * last.getSize() < entry.getSize()));
+  }
+
+  private List<QueueEntry> listEntries(OutboxCommit commit) {
+    return commit.operationSequences().stream().map(store::findEntry).filter(Objects::nonNull).toList();
+  }
+
+  private void openUnit(Unit unit) {
+    for (QueueEntry entry : unit.entries) {
+      guardedKeeps.addEntry(entry);
+      largeUploads.addEntry(entry);
+    }
+    setState(unit, Unit.State.WAITING);
+  }
+
+  /** Releases what waits for the seal or the withdrawal of {@code entry}. */
+  private void closeEntry(QueueEntry entry) {
+    for (FileId directory : guardedKeeps.removeEntry(entry)) {
+      List.copyOf(store.listEntries(directory)).forEach(move -> retryUnit(move.unit));
+    }
+    boolean wasLarge = largeUploads.removeEntry(entry);
+    if (!getListener().hasChange(entry.path)) {
+      spool.setProblem(entry.path, null);
+      if (wasLarge) {
+        largeUploads.releaseSession(entry.path);
+      }
+    }
+  }
+
+  /** Starts {@code first}, which has no prerequisite left. An empty unit starts its dependents. */
+  private void startUnit(Unit first) {
+    Deque<Unit> units = new ArrayDeque<>(List.of(first));
+    while (!units.isEmpty()) {
+      Unit unit = units.remove();
+      if (unit.entries.isEmpty()) {
+        setState(unit, Unit.State.FINISHED);
+        graph.removeUnit(unit).stream().filter(next -> next.state == Unit.State.WAITING).forEach(units::add);
+      } else if (!canPublish()) {
+        deferUnit(unit, null);
+      } else if (guardedKeeps.findRemainingWait(unit) instanceof Duration delay) {
+        deferUnit(unit, delay);
+      } else if (confirmUnit(unit)) {
+        storeContents(unit);
+      }
+    }
+  }
+
+  private void storeContents(Unit unit) {
+    if (unit.entries.stream().allMatch(entry -> entry.upload != null)) {
+      addToLane(unit);
+      return;
+    }
+    setState(unit, Unit.State.STORING);
+    List<QueueEntry> lost = new ArrayList<>(0);
+    List<IOException> errors = new ArrayList<>(0);
+    List<CompletableFuture<Void>> results = new ArrayList<>(unit.entries.size());
+    for (QueueEntry entry : unit.entries) {
+      results.add(
+          FolderContext.recoverFromFailure(
+              uploader.storeContent(entry).thenAccept(isStored -> {
+                if (!isStored) {
+                  lost.add(entry);
+                }
+              }),
+              errors::add));
+    }
+    context.getScheduler().observeFuture(
+        Futures.awaitAll(results),
+        _ -> {
+          if (!errors.isEmpty()) {
+            onFailed(unit, errors.getFirst());
+          } else if (lost.isEmpty()) {
+            addToLane(unit);
+          } else {
+            withdrawEntries(lost);
+            startUnit(unit);
+          }
+        });
+  }
+
+  private void addToLane(Unit unit) {
+    setState(unit, Unit.State.READY);
+    getSegmentLane(unit.lane).addUnit(unit);
+  }
+
+  private SegmentLane getSegmentLane(Lane lane) {
+    return segmentLanes.computeIfAbsent(lane, _ -> new SegmentLane(context, lane, this));
+  }
+
+  /** Gives the prerequisites of a save its lane, so that it does not wait behind an import. */
+  private void promotePrerequisites(Unit unit) {
+    if (unit.lane == Lane.BULK) {
+      return;
+    }
+    List<Unit> promoted = new ArrayList<>(List.of(unit));
+    for (int unitIndex = 0; unitIndex < promoted.size(); unitIndex++) {
+      for (Unit other : promoted.get(unitIndex).prerequisites) {
+        if (other.lane == Lane.BULK && promoted.size() <= MAX_PROMOTED_UNIT_COUNT) {
+          other.lane = Lane.INTERACTIVE;
+          promoted.add(other);
+          if (other.state == Unit.State.READY) {
+            getSegmentLane(Lane.BULK).removeUnit(other);
+            addToLane(other);
+          } else {
+            other.entries.forEach(uploader::updatePriority);
+          }
+        }
+      }
+    }
+  }
+
+  private void deferUnit(Unit unit, @Nullable Duration retryDelay) {
+    setState(unit, Unit.State.DEFERRED);
+    deferredUnits.add(unit);
+    if (retryDelay != null) {
+      unit.timer = context.getScheduler().scheduleTask(retryDelay, () -> retryUnit(unit));
+    }
+  }
+
+  /** Reports {@code unit} and what depends on it, and exempts them from waits. */
+  private void blockUnit(Unit unit, String reason) {
+    Deque<Unit> units = new ArrayDeque<>(List.of(unit));
+    while (!units.isEmpty()) {
+      Unit next = units.remove();
+      if (!blockagesByUnit.containsKey(next)) {
+        if (!next.entries.isEmpty()) {
+          blockagesByUnit.put(next, new BlockedPath(next.entries.getFirst().path, reason, BlockedPath.Kind.UNSAVED));
+        }
+        updateGeneration(next);
+        units.addAll(next.dependents);
+      }
+    }
+  }
+
+  private void unblockUnit(Unit unit) {
+    Deque<Unit> units = new ArrayDeque<>(List.of(unit));
+    while (!units.isEmpty()) {
+      Unit next = units.remove();
+      if (blockagesByUnit.remove(next) != null || next.entries.isEmpty()) {
+        updateGeneration(next);
+        units.addAll(next.dependents);
+      }
+    }
+  }
+
+  private void setState(Unit unit, Unit.State state) {
+    if (unit.timer != null) {
+      unit.timer.cancel();
+      unit.timer = null;
+    }
+    if (unit.state == Unit.State.DEFERRED) {
+      deferredUnits.remove(unit);
+    }
+    unit.state = state;
+    if (blockagesByUnit.containsKey(unit)) {
+      unblockUnit(unit);
+    }
+    updateGeneration(unit);
+  }
+
+  private void updateGeneration(Unit unit) {
+    boolean isAwaited = !unit.entries.isEmpty() && unit.state != Unit.State.SEALED && !blockagesByUnit.containsKey(unit);
+    unit.countedGeneration =
+        context.generations().moveWork(Generations.Kind.PUBLICATION, unit.countedGeneration, isAwaited ? unit.generation : Generations.NONE);
+  }
+
+  private boolean canPublish() {
+    return listener != null && context.log().findWriteProblem().isEmpty();
+  }
+
+  private QueueListener getListener() {
+    return Objects.requireNonNull(listener);
+  }
+}

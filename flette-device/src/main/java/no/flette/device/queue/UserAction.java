@@ -1,0 +1,69 @@
+package no.flette.device.queue;
+
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+import no.flette.core.Change;
+import no.flette.core.NodeOperation;
+import no.flette.core.ServerSet;
+import no.flette.device.work.Generations;
+import no.flette.platform.Lane;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The operations of one capture.
+ *
+ * @param generation as in {@link Generations}
+ * @param content the bytes of the action's SAVE of a file, of which it has at most one
+ * @param dependencies earlier operations that must be acknowledged first
+ */
+public record UserAction(
+    List<NodeOperation> operations, Lane lane, long generation, SavedContent content, List<Long> dependencies) {
+
+  /** A larger action may be divided among segments at any operation. */
+  private static final int MAX_ATOMIC_OPERATION_COUNT = 64;
+
+  public static UserAction of(List<NodeOperation> operations, Lane lane, long generation) {
+    return new UserAction(operations, lane, generation, SavedContent.NONE, List.of());
+  }
+
+  public UserAction withContent(@Nullable SavedContent value) {
+    return value == null ? this : new UserAction(operations, lane, generation, value, dependencies);
+  }
+
+  public UserAction withDependencies(Collection<Long> sequences) {
+    return new UserAction(operations, lane, generation, content, List.copyOf(sequences));
+  }
+
+  /**
+   * Returns the runs of operations that are each sealed in one segment. An operation cannot name a
+   * dot of its own segment, and a KEEP belongs on the servers that hold its content.
+   */
+  List<List<NodeOperation>> splitIntoUnits() {
+    List<List<NodeOperation>> units = new ArrayList<>();
+    for (NodeOperation operation : operations) {
+      if (units.isEmpty() || !canJoinUnit(units.getLast(), operation)) {
+        units.add(new ArrayList<>(1));
+      }
+      units.getLast().add(operation);
+    }
+    return units;
+  }
+
+  private boolean canJoinUnit(List<NodeOperation> unit, NodeOperation operation) {
+    ServerSet holders = getKeptHolders(operation);
+    return operations.size() <= MAX_ATOMIC_OPERATION_COUNT
+        && !Operations.isGuardedKeep(operation)
+        && !Operations.isGuardedKeep(unit.getLast())
+        && operation.listDependencies().stream().allMatch(sequence -> sequence < unit.getFirst().sequence())
+        && (holders.equals(ServerSet.EMPTY)
+            || unit.stream().map(UserAction::getKeptHolders)
+                .allMatch(other -> other.equals(ServerSet.EMPTY) || other.equals(holders)));
+  }
+
+  private static ServerSet getKeptHolders(NodeOperation operation) {
+    return operation.change() instanceof Change.Keep keep && Operations.findContent(operation) != null
+        ? keep.version().holders()
+        : ServerSet.EMPTY;
+  }
+}

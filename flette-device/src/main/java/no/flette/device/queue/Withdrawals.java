@@ -1,0 +1,222 @@
+package no.flette.device.queue;
+
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableSet;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+import no.flette.core.Chain;
+import no.flette.core.Change;
+import no.flette.core.FileId;
+import no.flette.core.NodeOperation;
+import no.flette.core.PathKeys;
+import no.flette.device.filter.PathFilter;
+import no.flette.device.work.FolderContext;
+import no.flette.device.work.WriteAccess;
+import no.flette.platform.Lane;
+import no.flette.platform.Workers;
+import org.jspecify.annotations.Nullable;
+
+/** Selects the queued operations that must not be published after all. */
+public final class Withdrawals {
+  /**
+   * The queued changes at and below one path.
+   *
+   * @param paths every path that has one
+   * @param savedPaths the local entries that have a version which the grid lacks
+   * @param failuresByPath why a change cannot be discarded
+   */
+  public record Discard(Set<String> paths, Set<String> savedPaths, Map<String, String> failuresByPath, List<Long> sequences) {}
+
+  private final FolderContext context;
+  private final EntryStore store;
+  private final UnitScheduler scheduler;
+  private @Nullable PathFilter appliedFilter;
+  private boolean isLapseApplied;
+
+  Withdrawals(FolderContext context, EntryStore store, UnitScheduler scheduler) {
+    this.context = context;
+    this.store = store;
+    this.scheduler = scheduler;
+  }
+
+  /**
+   * Withdraws the operations of {@code node}, whose file was removed without write access. No
+   * delete follows them, so they would replace the file everywhere.
+   */
+  public void withdrawNode(FileId node) {
+    withdrawIdle(store.listEntries(node).stream());
+  }
+
+  /** Returns whether the grid has a record of {@code node}. */
+  public boolean isShared(FileId node) {
+    List<QueueEntry> entries = store.listEntries(node);
+    return entries.isEmpty() || !entries.getFirst().isUnsealed() || !Operations.isCreation(entries.getFirst().getOperation());
+  }
+
+  /**
+   * Selects the unsealed operations at and below {@code root}, and the renames from or to there.
+   *
+   * @param keptPaths the changes outside {@code root} that are not captured yet
+   */
+  public Discard planDiscard(String root, Collection<String> keptPaths) {
+    Discard discard = new Discard(new LinkedHashSet<>(), new LinkedHashSet<>(), new TreeMap<>(), new ArrayList<>());
+    NavigableSet<String> outsidePaths = new TreeSet<>(keptPaths);
+    List<QueueEntry> selected = new ArrayList<>();
+    for (QueueEntry entry : store.streamEntries().filter(QueueEntry::isUnsealed).toList()) {
+      if (isWithin(entry, root)) {
+        selected.add(entry);
+      } else {
+        outsidePaths.add(getCurrentPath(entry));
+      }
+    }
+    for (QueueEntry entry : selected) {
+      findDependentPath(entry, outsidePaths)
+          .ifPresent(path -> discard.failuresByPath.put(entry.path,
+              "the change of %s depends on this rename; discard that first, or a directory that has both".formatted(path)));
+    }
+    boolean keepsRenames = !discard.failuresByPath.isEmpty();
+    for (QueueEntry entry : selected) {
+      String path = getCurrentPath(entry);
+      if (!entry.unit.isIdle() || context.log().findWriteProblem().isEmpty()) {
+        discard.failuresByPath.put(path, "the change is being published");
+      } else if (!keepsRenames || entry.getOperation().sourcePath() == null) {
+        discard.paths.add(path);
+        discard.sequences.add(entry.getSequence());
+        if (entry.getOperation().change() instanceof Change.Save && store.findLocalPath(entry) instanceof String localPath) {
+          discard.savedPaths.add(localPath);
+        }
+      }
+    }
+    return discard;
+  }
+
+  /** Withdraws the operations of {@code discard}, except at its failed paths. */
+  public CompletableFuture<Void> applyDiscard(Discard discard, String backupDirectory) {
+    List<QueueEntry> entries =
+        discard.sequences.stream()
+            .flatMap(sequence -> Stream.ofNullable(store.findEntry(sequence)))
+            .filter(entry -> entry.unit.isIdle()
+                && (entry.getOperation().sourcePath() != null || !discard.failuresByPath.containsKey(getCurrentPath(entry))))
+            .toList();
+    return scheduler.withdrawAfterBackup(
+        entries, backup -> Workers.runAction(context.getScheduler(), Lane.BULK, () -> backup.moveFiles(backupDirectory)));
+  }
+
+  /** Withdraws what a loss of write access or a new ignore rule forbids. */
+  void applyRules() {
+    WriteAccess access = context.writeAccess();
+    boolean isLapse = !access.isGranted() && access.getRetirementMillis() == 0;
+    if (isLapse && !isLapseApplied) {
+      // Such a device downloads the files again, so a later grant must not delete them (I10).
+      withdrawIdle(store.streamEntries().filter(this::isSharedDelete).flatMap(entry -> store.listEntries(entry.getNode()).stream()));
+    }
+    isLapseApplied = isLapse;
+    PathFilter filter = context.filter();
+    if (!filter.equals(appliedFilter)) {
+      appliedFilter = filter;
+      withdrawIdle(
+          store.streamEntries()
+              .filter(entry -> entry.getOperation().change() instanceof Change.Save && !isShared(entry.getNode())
+                  && (entry.row.spooled() == null || !entry.row.spooled().isDisplaced())
+                  && UnitScheduler.isIgnored(filter, entry)));
+    }
+  }
+
+  /**
+   * Withdraws a waiting save that the new {@code unit} has overwritten before it was copied, so that
+   * rapid saves cannot outrun their commits. Retries one that full servers have refused.
+   */
+  void examinePredecessors(Unit unit) {
+    for (QueueEntry entry : unit.entries) {
+      List<QueueEntry> entries = store.listEntries(entry.getNode());
+      if (entries.size() > 1 && entries.getLast().equals(entry)) {
+        Unit oldest = entries.getFirst().unit;
+        QueueEntry previous = entries.get(entries.size() - 2);
+        // The caller has yet to set the local rows.
+        context.getScheduler().execute(
+            () -> {
+              if (isOverwritten(previous, entry)) {
+                scheduler.withdrawEntries(List.of(previous));
+              }
+              if (oldest.isGridFull) {
+                scheduler.retryUnit(oldest);
+              }
+            });
+      }
+    }
+  }
+
+  private static boolean isOverwritten(QueueEntry previous, QueueEntry next) {
+    return previous.unit.state == Unit.State.WAITING
+        && previous.unit.entries.equals(List.of(previous))
+        && previous.upload != null
+        && previous.row.spooled() == null
+        && Operations.isFileSave(next.getOperation())
+        && next.getOperation().base().containsDot(previous.getOperation().getProvisionalDot());
+  }
+
+  private void withdrawIdle(Stream<QueueEntry> candidates) {
+    List<QueueEntry> entries = candidates.filter(entry -> entry.unit.isIdle()).distinct().toList();
+    if (!entries.isEmpty()) {
+      scheduler.withdrawAutomatically(entries);
+    }
+  }
+
+  /** The REMOVE of a rename's target or of a choice shares its unit with a KEEP. */
+  private boolean isSharedDelete(QueueEntry entry) {
+    return entry.getOperation().change() instanceof Change.Remove(boolean isResolution)
+        && !isResolution
+        && isShared(entry.getNode())
+        && entry.unit.entries.stream().noneMatch(other -> other.getOperation().change() instanceof Change.Keep);
+  }
+
+  private boolean isWithin(QueueEntry entry, String root) {
+    NodeOperation operation = entry.getOperation();
+    String sourcePath = operation.sourcePath();
+    if (sourcePath == null) {
+      return PathKeys.isWithin(getCurrentPath(entry), root);
+    }
+    // A guarded KEEP belongs to the rename of its guard's directory.
+    int depth = 0;
+    for (Chain chain = operation.chain(); !entry.guardNodes.isEmpty() && chain.parent() != null && !entry.guardNodes.contains(chain.getNode()); chain = chain.parent()) {
+      depth++;
+    }
+    return PathKeys.isWithin(PathKeys.getAncestor(sourcePath, depth), root) || PathKeys.isWithin(PathKeys.getAncestor(entry.path, depth), root);
+  }
+
+  /** A change that stays would conflict with the returning entry, or move along with it. */
+  private static Optional<String> findDependentPath(QueueEntry rename, NavigableSet<String> paths) {
+    String source = rename.getOperation().sourcePath();
+    if (source == null || Operations.isGuardedKeep(rename.getOperation())) {
+      return Optional.empty();
+    }
+    return Stream.of(source, source + "/", rename.path, rename.path + "/")
+        .flatMap(start -> Stream.ofNullable(paths.ceiling(start)))
+        .filter(path -> PathKeys.isWithin(path, source) || PathKeys.isWithin(path, rename.path))
+        .findFirst();
+  }
+
+  /** Returns where the working copy has the node of {@code entry}, or would have it. */
+  private String getCurrentPath(QueueEntry entry) {
+    return getCurrentPath(entry.getOperation().chain());
+  }
+
+  private String getCurrentPath(@Nullable Chain chain) {
+    if (chain == null) {
+      return "";
+    }
+    List<String> paths = context.index().listLocalPaths(chain.getNode());
+    return paths.isEmpty()
+        ? PathKeys.joinPath(getCurrentPath(chain.parent()), chain.link().name())
+        : Objects.requireNonNull(context.index().getEntry(paths.getFirst()).local()).getOwnerPath(paths.getFirst());
+  }
+}
