@@ -211,7 +211,7 @@ public final class CheckpointMerger {
       int rowIndex = 0;
       int entryIndex = 0;
       List<Entry> joinedRows = new ArrayList<>();
-      List<@Nullable CheckpointEntry> joinedEntries = new ArrayList<>();
+      List<CheckpointEntry> joinedEntries = new ArrayList<>();
       String path = cursor.path();
       while ((rowIndex < rows.size() || (hasAllRows && hasPage()))
           && (entryIndex < entryLimit || !hasPage())) {
@@ -224,16 +224,15 @@ public final class CheckpointMerger {
                         rows.get(rowIndex).path(), entries.get(entryIndex).path());
         path = order <= 0 ? rows.get(rowIndex).path() : entries.get(entryIndex).path();
         joinedRows.add(order <= 0 ? rows.get(rowIndex++) : Entry.ofEmpty(path));
-        joinedEntries.add(order >= 0 ? entries.get(entryIndex++) : null);
+        joinedEntries.add(order >= 0 ? entries.get(entryIndex++) : new CheckpointEntry(path, PathState.EMPTY));
       }
       index.cacheEntries(joinedRows);
-      for (int position = 0; position < joinedRows.size(); position++) {
-        mergePath(joinedRows.get(position).path(), joinedEntries.get(position));
-      }
       entries = entries.subList(entryIndex, entries.size());
       remainingEntryCount -= entryIndex;
-      if (!hasPage() && hasAllRows) {
-        index.getMoves().vacatedPaths().restrictToOwnEntries();
+      boolean isLast = !hasPage() && hasAllRows;
+      advanceCursor(path);
+      index.updateAtomically(() -> joinedEntries.forEach(this::mergeEntry), _ -> {});
+      if (isLast) {
         index.finishCheckpointMerge();
         LoggerFactory.getLogger(CheckpointMerger.class)
             .info(
@@ -241,10 +240,10 @@ public final class CheckpointMerger {
                 context.folderName(),
                 cursor.pageCount(),
                 Duration.ofNanos(context.getMonotonicNanos() - startNanos).toMillis());
-        onMerged.accept(saves.listPaths());
+        onMerged.accept(saves.listPaths(index));
         result.complete(null);
       } else {
-        advanceCursor(path);
+ scheduler.executeDeferred(entries.isEmpty() ? this::loadPage : this::applySlice);
       }
     }
 
@@ -255,19 +254,13 @@ public final class CheckpointMerger {
       }
       cursor = new StagedCheckpoint.Cursor(pageIndex, cursor.pageCount(), path);
       staged.setCursor(cursor);
-      scheduler.executeDeferred(entries.isEmpty() ? this::loadPage : this::applySlice);
+      
     }
 
-    private void mergePath(String path, @Nullable CheckpointEntry entry) {
-
-      PathState local = index.getHomeState(path);
-      PathState merged =
-          index.mergeCheckpointEntry(
-              entry == null ? new CheckpointEntry(path, PathState.EMPTY) : entry);
-      if (!merged.equals(local)) {
-
-        saves.addChange(path, local, merged);
-      }
+    private void mergeEntry(CheckpointEntry entry) {
+      PathState local = index.getHomeState(entry.path());
+      index.mergeCheckpointEntry(entry);
+      saves.addChange(local, index.getHomeState(entry.path()));
     }
   }
 }

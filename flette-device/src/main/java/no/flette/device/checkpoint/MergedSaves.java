@@ -5,10 +5,13 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.stream.Stream;
+import no.flette.core.Chain;
 import no.flette.core.FileId;
-import no.flette.core.FileState;
+import no.flette.core.LegacyRecords;
+import no.flette.core.LiveRecord;
 import no.flette.core.PathState;
-import no.flette.core.Version;
+import no.flette.device.index.FolderIndex;
 import no.flette.grid.log.FolderLog;
 import org.jspecify.annotations.Nullable;
 
@@ -19,54 +22,50 @@ import org.jspecify.annotations.Nullable;
  */
 final class MergedSaves {
   private static final int MAX_SEGMENT_COUNT = 8192;
-  private static final int MAX_PATH_COUNT = 4096;
+  private static final int MAX_NODE_COUNT = 4096;
 
   private record SegmentKey(long timeSeconds, long replicaId) {}
 
-  /** Newest first. A segment with too many paths keeps an empty list. */
-  private final NavigableMap<SegmentKey, List<String>> pathsBySegment =
+  /** Newest first. A segment with too many nodes keeps an empty list. */
+  private final NavigableMap<SegmentKey, List<FileId>> nodesBySegment =
       new TreeMap<>(
           Comparator.comparingLong(SegmentKey::timeSeconds)
               .thenComparingLong(SegmentKey::replicaId)
               .reversed());
 
-  void addChange(String homePath, PathState before, PathState after) {
-    Version version = findMissingVersion(after, before);
-    version = version != null ? version : findMissingVersion(before, after);
-    if (version == null) {
+  void addChange(PathState before, PathState after) {
+    LiveRecord record = findMissingRecord(after, before);
+    record = record != null ? record : findMissingRecord(before, after);
+    if (record == null) {
       return;
     }
-    FileId id = version.getFileId(homePath);
-    String path =
-        FileState.listFiles(homePath, (after.live().contains(version) ? after : before).live())
-            .stream()
-            .filter(file -> file.id().equals(id))
-            .findFirst()
-            .orElseThrow()
-            .getPath();
-    SegmentKey key = new SegmentKey(version.timeMillis() / 1000, version.dot().replicaId());
-    List<String> paths = pathsBySegment.get(key);
-    if (paths == null) {
-      pathsBySegment.put(key, new ArrayList<>(List.of(path)));
-    } else if (paths.size() == FolderLog.MAX_SAVE_RECORD_COUNT) {
-      pathsBySegment.put(key, List.of());
-    } else if (!paths.isEmpty()) {
-      paths.add(path);
+    SegmentKey key = new SegmentKey(record.timeMillis() / 1000, record.dot().replicaId());
+    List<FileId> nodes = nodesBySegment.get(key);
+    if (nodes == null) {
+      nodesBySegment.put(key, new ArrayList<>(List.of(record.getNode())));
+    } else if (nodes.size() == FolderLog.MAX_SAVE_RECORD_COUNT) {
+      nodesBySegment.put(key, List.of());
+    } else if (!nodes.isEmpty()) {
+      nodes.add(record.getNode());
     }
-    if (pathsBySegment.size() > MAX_SEGMENT_COUNT) {
-      pathsBySegment.pollLastEntry();
+    if (nodesBySegment.size() > MAX_SEGMENT_COUNT) {
+      nodesBySegment.pollLastEntry();
     }
   }
 
   /** Returns the paths of the newest saves, newest first. */
-  List<String> listPaths() {
-    return pathsBySegment.values().stream().flatMap(List::stream).limit(MAX_PATH_COUNT).toList();
+  List<String>  listPaths(FolderIndex index) {
+    return nodesBySegment.values().stream()
+        .flatMap(List::stream)
+        .limit(MAX_NODE_COUNT)
+        .flatMap(id -> index.findChain(id) instanceof Chain chain ? Stream.of(chain.getPath()) : index.listLocalPaths(id).stream())
+        .toList();
   }
 
-  private static @Nullable Version findMissingVersion(PathState source, PathState other) {
-    for (Version version : source.live()) {
-      if (!other.live().contains(version)) {
-        return version;
+  private static @Nullable LiveRecord findMissingRecord(PathState source, PathState other) {
+    for (LiveRecord record : LegacyRecords.translateLive(source.live())) {
+      if (!other.isLive(record.dot())) {
+        return record;
       }
     }
     return null;

@@ -1,5 +1,7 @@
 package no.flette.device.index;
 
+import no.flette.device.index.Entry;
+
 /** A count of entries that the index maintains with every write, so that no query scans it. */
 public enum Counter {
   FILES,
@@ -8,7 +10,6 @@ public enum Counter {
   PUBLISHED,
   UNPUBLISHED,
   NON_NFC_NAMES,
-  UNPUBLISHED_MOVES,
   PENDING;
 
   boolean includesEntry(Entry entry) {
@@ -20,7 +21,6 @@ public enum Counter {
       case PUBLISHED -> local != null && local.isPublished();
       case UNPUBLISHED -> local != null && local.isUnpublished();
       case NON_NFC_NAMES -> local != null && local.diskName() != null;
-      case UNPUBLISHED_MOVES -> entry.hasUnpublishedMove();
       case PENDING -> entry.hasGap();
     };
   }

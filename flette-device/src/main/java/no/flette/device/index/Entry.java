@@ -1,58 +1,55 @@
 package no.flette.device.index;
 
+import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Predicate;
 import no.flette.core.DotSet;
-import no.flette.core.FileState;
 import no.flette.core.Item;
-import no.flette.core.PathState;
+import no.flette.core.PathProjector;
+import no.flette.core.PathView;
+import no.flette.core.PlacedNode;
 import no.flette.core.Projection;
-import no.flette.core.Sibling;
+import no.flette.core.SegmentMerge;
 import no.flette.core.Version;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One row of the index: the grid's state and the working copy's state at one path.
+ * One row of the index: the projection and the working copy's state at one path.
  *
- * @param state the content versions that the path shows, and its pending dots as a home path
- * @param childCount the number of children that exist on the grid
+ * @param nodes the nodes that the projection puts here, and the hidden nodes of this home path
+ * @param view what {@code nodes} show, including queued operations
+ * @param departed the {@linkplain SegmentMerge#getDepartedDots departed dots}, until all of them
+ *     have arrived
+ * @param childCount the number of children that are {@linkplain #isLive live}
  * @param copyPaths the paths of the local conflict and incoming copies of this path
  */
 public record Entry(
     String path,
-    PathState state,
+    List<StoredNode> nodes,
+    PathView view,
+    DotSet departed,
     int childCount,
+    HomeLinks home,
     @Nullable LocalFile local,
-    List<String> copyPaths,
-    Placement placement) {
-
-  /** Creates the entry of a path that no move or touch affects. */
-  public Entry(
-      String path,
-      PathState state,
-      int childCount,
-      @Nullable LocalFile local,
-      List<String> copyPaths) {
-    this(path, state, childCount, local, copyPaths, Placement.NONE);
-  }
-
+    List<String> copyPaths) {
   public static Entry ofEmpty(String path) {
-    return new Entry(path, PathState.EMPTY, 0, null, List.of());
+    return ofView(path, PathView.EMPTY, 0, null, List.of());
   }
 
+  /** Returns an input for the planner that has no stored nodes. */
+  public static Entry ofView(
+      String path, PathView view, int childCount, @Nullable LocalFile local, List<String> copyPaths) {
+    return new Entry(path, List.of(), view, DotSet.EMPTY, childCount, HomeLinks.NONE, local, copyPaths);
+  }
+
+  /** Returns the shown versions, in dot order. */
   public List<Version> getLive() {
-    return state.live();
+    return view.isEmpty() ? List.of() : view.listVersions();
   }
 
-  /** Returns the files at this path, including orphans and departed files. */
-  public List<FileState> listFiles() {
-    return placement.files().isEmpty()
-        ? FileState.listFiles(path, state.live())
-        : placement.files();
-  }
-
-  public boolean hasUnpublishedMove() {
-    return !placement.files().isEmpty()
-        && placement.files().stream().anyMatch(file -> file.findUnpublishedLocation() != null);
+  /** Returns the nodes of {@link #view}. */
+  public List<StoredNode> listNodes() {
+    return nodes.stream().filter(node -> view.findNode(node.id()) != null).toList();
   }
 
   /** Returns whether the path has live descendants and no version of a directory. */
@@ -60,33 +57,27 @@ public record Entry(
     return childCount > 0 && !hasLiveDirectory();
   }
 
-  public boolean hasLiveDirectory() {
-    for (Version version : state.live()) {
-      if (version.item() instanceof Item.Directory) {
-        return true;
-      }
-    }
-    return false;
+  /** Returns whether the projection has a directory here, with or without a version. */
+  public boolean showsDirectory() {
+    return childCount > 0 || hasLiveDirectory();
   }
 
-  /** Returns whether a file has only attributes, or a location of a deleted version. */
-  public boolean hasOrphan() {
-    return !placement.files().isEmpty()
-        && placement.files().stream()
-            .anyMatch(file ->
-                file.isOrphan()
-                    || file.listLocations().stream()
-                        .anyMatch(location -> !file.getDeletedDots(location).isEmpty()));
+  public boolean hasLiveDirectory() {
+    return hasVersion(true);
+  }
+
+  public boolean hasLiveFile() {
+    return hasVersion(false);
   }
 
   /** Returns whether a record that is known to precede the path's state has not arrived. */
   public boolean hasGap() {
-    return !state.pending().isEmpty() || !placement.departed().isEmpty();
+    return !home.pending().isEmpty() || !departed.isEmpty();
   }
 
-  /** Returns whether the path has a live version or a live descendant. */
+  /** Returns whether the path shows a version or has a descendant that does. */
   public boolean isLive() {
-    return childCount > 0 || !state.live().isEmpty();
+    return hasLiveFile() || showsDirectory();
   }
 
   /** Returns the local file, unless it is a copy that belongs to another path. */
@@ -94,74 +85,25 @@ public record Entry(
     return local != null && local.copy() == null ? local : null;
   }
 
-  boolean isRemoved() {
-    return local != null && local.isRemoved();
-  }
-
   public boolean isLocalDirectory() {
     return local != null && local.isDirectory();
-  }
-
-  public boolean hasLiveFile() {
-    for (Version version : state.live()) {
-      if (!(version.item() instanceof Item.Directory)) {
-        return true;
-      }
-    }
-    return false;
   }
 
   public boolean isConflict() {
     // The device name decides only which sibling gets the file name.
     return hasLiveFile()
-        && (state.live().size() > 1 || childCount > 0)
-        && Projection.projectVersions(state.live(), "", childCount > 0).isConflict();
+        && (childCount > 0 || getLive().size() > 1)
+        && Projection.projectVersions(getLive(), "", childCount > 0).isConflict();
   }
 
-  /** Returns whether the path has no conflict and the working copy shows exactly its state. */
+  /** Returns whether the path has no conflict and the working copy has applied exactly its view. */
   public boolean isSettled() {
     LocalFile main = getMain();
     if (!copyPaths.isEmpty() || isConflict() || (main != null) != isLive()) {
       return false;
     }
-    if (main == null) {
-      return true;
-    }
-    List<Version> live = state.live();
-    DotSet dots =
-        live.size() == 1
-            ? DotSet.of(live.getFirst().dot())
-            : DotSet.ofDots(live.stream().map(Version::dot).toList());
-    return main.base().equals(dots)
-        && (!live.isEmpty() || main.isDirectory())
-        && !lacksTouch(main)
-        && !lacksRestriction(main);
-  }
-
-  /** Returns whether the version of {@code main} was made owner-only when it was sealed. */
-  private boolean lacksRestriction(LocalFile main) {
-    Version shown = main.version();
-    if (shown == null || shown.item().permissions().isOwnerOnly()) {
-      return false;
-    }
-    for (Version version : state.live()) {
-      if (version.dot().equals(shown.dot())) {
-        return version.item().permissions().isOwnerOnly();
-      }
-    }
-    return false;
-  }
-
-  /** Returns whether {@code main} has the live content with another modification time. */
-  private boolean lacksTouch(LocalFile main) {
-    if (placement.files().isEmpty() || main.version() == null) {
-      return false;
-    }
-    Sibling expected = Projection.projectVersions(state.live(), "", false).main();
-    return expected != null
-        && expected.version().item() instanceof Item.File file
-        && main.version().item() instanceof Item.File shown
-        && shown.modifiedNanos() != file.modifiedNanos();
+    return main == null
+        || ((main.isDirectory() || !isImpliedDirectory()) && main.view().equals(selectMainView()));
   }
 
   /**
@@ -169,81 +111,87 @@ public record Entry(
    */
   public boolean isLocalOnly() {
     LocalFile main = getMain();
-    return main != null
-        && main.isUnpublished()
-        && main.base().isEmpty()
-        && !isLive()
-        && copyPaths.isEmpty();
+    return main != null && main.isUnpublished() && main.base().isEmpty() && !isLive() && copyPaths.isEmpty();
   }
 
   boolean isEmpty() {
-    return !isLive()
-        && state.pending().isEmpty()
-        && local == null
-        && copyPaths.isEmpty()
-        && placement.isEmpty();
+    return nodes.isEmpty() && childCount == 0 && departed.isEmpty() && home.isEmpty() && local == null && copyPaths.isEmpty();
   }
 
-  public Entry withState(PathState newState) {
-    return new Entry(path, newState, childCount, local, copyPaths, placement);
+  boolean hasNode(Predicate<StoredNode> isMatch) {
+    for (StoredNode node : nodes) {
+      if (isMatch.test(node)) {
+        return true;
+      }
+    }
+    return false;
   }
 
-  Entry withChildCount(int newChildCount) {
-    return new Entry(path, state, newChildCount, local, copyPaths, placement);
+  /** Returns an input for the planner that shows {@code newView}. It must not be stored. */
+  public Entry withView(PathView newView) {
+    return new Entry(path, nodes, newView, departed, childCount, home, local, copyPaths);
+  }
+
+  /** Returns an input for the planner that has only the local files. It must not be stored. */
+  public Entry withoutNodes() {
+    return ofView(path, PathView.EMPTY, 0, local, copyPaths);
+  }
+
+  Entry withNodes(List<StoredNode> newNodes) {
+    PathView newView = projectNodes(newNodes, departed, childCount);
+    return new Entry(path, newNodes, newView, departed, childCount, home, local, copyPaths);
+  }
+
+  Entry withDeparted(DotSet newDeparted) {
+    PathView newView = projectNodes(nodes, newDeparted, childCount);
+    return new Entry(path, nodes, newView, newDeparted, childCount, home, local, copyPaths);
+  }
+
+  Entry withChildCount(int newCount) {
+    PathView newView = newCount > 0 && childCount > 0 ? view : projectNodes(nodes, departed, newCount);
+    return new Entry(path, nodes, newView, departed, newCount, home, local, copyPaths);
+  }
+
+  Entry withHome(HomeLinks newHome) {
+    return new Entry(path, nodes, view, departed, childCount, newHome, local, copyPaths);
   }
 
   Entry withLocal(@Nullable LocalFile newLocal) {
-    return new Entry(path, state, childCount, newLocal, copyPaths, placement);
+    return new Entry(path, nodes, view, departed, childCount, home, newLocal, copyPaths);
   }
 
   Entry withCopyPaths(List<String> newCopyPaths) {
-    return new Entry(path, state, childCount, local, newCopyPaths, placement);
+    return new Entry(path, nodes, view, departed, childCount, home, local, newCopyPaths);
   }
 
-  Entry withPending(DotSet pending) {
-    return withState(new PathState(state.live(), pending));
+  /** An implied directory is shown only while the path has a live child. */
+  static PathView projectNodes(List<StoredNode> nodes, DotSet departed, int childCount) {
+    List<PlacedNode> placed = new ArrayList<>(nodes.size());
+    for (StoredNode node : nodes) {
+      if (node.placed() instanceof PlacedNode shown && (childCount > 0 || !node.isImplied())) {
+        placed.add(shown);
+      }
+    }
+    return placed.isEmpty()
+        ? PathView.EMPTY
+        : PathProjector.projectPath(
+            placed,
+            departed,
+            keep -> nodes.stream().noneMatch(node -> node.unappliedKeeps().containsDot(keep.dot())));
   }
 
-  Entry withForwardPaths(List<String> forwardPaths) {
-    return new Entry(
-        path,
-        state,
-        childCount,
-        local,
-        copyPaths,
-        new Placement(
-            placement.files(), forwardPaths, placement.sourcePaths(), placement.departed()));
+  private PathView selectMainView() {
+    return showsDirectory()
+        ? view.selectDirectories()
+        : view.nodes().size() == 1 ? view : view.selectVersions(view.getVersionDots());
   }
 
-  Entry withSourcePaths(List<String> sourcePaths) {
-    return new Entry(
-        path,
-        state,
-        childCount,
-        local,
-        copyPaths,
-        new Placement(
-            placement.files(), placement.forwardPaths(), sourcePaths, placement.departed()));
-  }
-
-  /** Returns this entry with exactly {@code files}, and with the live versions that they show. */
-  Entry withFiles(List<FileState> files, DotSet departed) {
-    boolean isImplied =
-        files.stream()
-            .allMatch(file ->
-                file.id().homePath().equals(path)
-                    && !file.hasDeparted(departed)
-                    && file.versions().stream().noneMatch(Version::isAttribute));
-    return new Entry(
-        path,
-        new PathState(FileState.listShownVersions(files, departed), state.pending()),
-        childCount,
-        local,
-        copyPaths,
-        new Placement(
-            isImplied ? List.of() : List.copyOf(files),
-            placement.forwardPaths(),
-            files.isEmpty() ? List.of() : placement.sourcePaths(),
-            departed));
+  private boolean hasVersion(boolean isDirectory) {
+    for (Version version : getLive()) {
+      if (version.item() instanceof Item.Directory == isDirectory) {
+        return true;
+      }
+    }
+    return false;
   }
 }

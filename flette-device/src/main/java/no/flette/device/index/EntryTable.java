@@ -8,6 +8,7 @@ import java.util.Map;
 import java.util.SequencedMap;
 import no.flette.core.PathKeys;
 import no.flette.core.SharedBudget;
+import no.flette.device.index.Entry;
 import no.flette.platform.store.KeyValueStore;
 
 /** Stores entries by path, behind a write-back cache. The children of a directory are adjacent. */
@@ -18,14 +19,14 @@ final class EntryTable {
   private static final char NAME_SEPARATOR = '\0';
 
   private final KeyValueStore store;
-  private final PendingSets pendingSets;
+  private final EntryRows codec;
   private final SharedBudget.Account cachedEntries;
   private final SequencedMap<String, Entry> cache = new LinkedHashMap<>();
   private final Map<String, Entry> dirty = new LinkedHashMap<>();
 
-  EntryTable(KeyValueStore store, PendingSets pendingSets, SharedBudget cacheBudget) {
+  EntryTable(KeyValueStore store, EntryRows codec, SharedBudget cacheBudget) {
     this.cachedEntries = cacheBudget.openAccount();
-    this.pendingSets = pendingSets;
+    this.codec = codec;
     this.store = store;
   }
 
@@ -87,7 +88,7 @@ final class EntryTable {
       if (entry.isEmpty()) {
         store.deleteKey(getKey(entry.path()));
       } else {
-        store.putValue(getKey(entry.path()), RowCodec.encodeEntry(entry, pendingSets));
+        store.putValue(getKey(entry.path()), codec.encodeEntry(entry));
       }
       addToCache(entry);
     }
@@ -122,7 +123,7 @@ final class EntryTable {
   }
 
   private Entry decodeEntry(String path, byte[] value) {
-    return RowCodec.parseRow(() -> RowCodec.decodeEntry(path, value, pendingSets));
+    return RowCodec.parseRow(() -> codec.decodeEntry(path, value));
   }
 
   private static byte[] getKey(String path) {

@@ -9,21 +9,23 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
-import no.flette.core.Causality;
+import no.flette.core.Chain;
 import no.flette.core.CheckpointEntry;
 import no.flette.core.CommittedSegment;
+import no.flette.core.Dot;
 import no.flette.core.DotSet;
 import no.flette.core.FileId;
-import no.flette.core.FileState;
 import no.flette.core.FolderState;
-import no.flette.core.LogRecord;
+import no.flette.core.LiveRecord;
+import no.flette.core.NodeState;
 import no.flette.core.PathKeys;
 import no.flette.core.PathState;
-import no.flette.core.SegmentMerge;
+import no.flette.core.RecordId;
 import no.flette.core.SharedBudget;
-import no.flette.core.Version;
+import no.flette.core.WorkingTree;
+import no.flette.device.index.Entry;
+import no.flette.device.index.PathSet;
 import no.flette.grid.checkpoint.CheckpointSource;
-import no.flette.grid.format.LatestDot;
 import no.flette.grid.log.CommitStore;
 import no.flette.platform.Scheduler;
 import no.flette.platform.store.KeyValueStore;
@@ -32,16 +34,21 @@ import org.jspecify.annotations.Nullable;
 /**
  * The persistent state of one folder on one device. Confined to the event loop.
  *
- * <p>Every write also maintains what derives from it: child counts, copy lists, counters, the
- * conflict list and the release of pending dots.
+ * <p>Its entries have the projection of the merged state and the queue, and the local files.
  */
 public final class FolderIndex implements FolderState, Closeable {
-  /** Precedes a path in {@link PendingSets} as the owner of its departed dots. No path has it. */
-  private static final String DEPARTED_PREFIX = "/";
+  
 
   private final ChecksummedStore store;
   private final EntryTable entries;
-  private final HomeStates homeStates;
+  private final EntryWriter writer;
+  private final NodeTable nodeTable;
+  private final LocalNodes localNodes;
+  private final DirectoryTable directories;
+  private final GuardTable guards;
+  private final ProjectionCursors cursors;
+  private final IncrementalProjection projection;
+  private final MergedState mergedState;
   private final MoveTables moves;
   private final Transactions transactions;
   private final IndexMetadata metadata;
@@ -49,14 +56,13 @@ public final class FolderIndex implements FolderState, Closeable {
   private final Journal journal;
   private final Catalog catalog;
   private final DeleteTable deleteTable;
-  private final PendingSets pendingSets;
+  
   private final StagedCheckpoint stagedCheckpoint;
   private final UnmatchedCopies unmatchedCopies;
   private final DirectoryDigests digests;
   private final long storeBirthNanos;
   private BiConsumer<Entry, Entry> localObserver = (_, _) -> {};
-  private Runnable knowledgeObserver = () -> {};
-  private @Nullable IndexView view;
+  
   private CompletableFuture<Void> checkpointMerged = new CompletableFuture<>();
   private Runnable commitObserver = () -> {};
   private Consumer<CommittedSegment> segmentObserver = _ -> {};
@@ -65,10 +71,11 @@ public final class FolderIndex implements FolderState, Closeable {
       throws IOException {
     this.store = new ChecksummedStore(backingStore, scheduler);
     this.storeBirthNanos = backingStore.readBirthNanos();
-    this.pendingSets = new PendingSets(store);
-    this.entries = new EntryTable(store, pendingSets, cacheBudget);
+    PendingSets pendingSets = new PendingSets(store);
+    this.directories = new DirectoryTable(store);
+    this.entries = new EntryTable(store, new EntryRows(pendingSets, directories), cacheBudget);
     this.transactions = new Transactions(scheduler, store, this::flushChanges, this::releaseMemory);
-    this.homeStates = new HomeStates(entries);
+    this.nodeTable = new NodeTable(entries);
     this.moves = new MoveTables(store, transactions);
     this.journal = new Journal(store, transactions);
     this.unmatchedCopies = new UnmatchedCopies(store);
@@ -78,6 +85,13 @@ public final class FolderIndex implements FolderState, Closeable {
     this.digests = new DirectoryDigests(store);
     this.catalog = new Catalog(scheduler, store, entries, transactions, metadata);
     this.deleteTable = new DeleteTable(scheduler, store, transactions);
+    this.writer = new EntryWriter(store, entries, transactions, metadata, knowledgeTable, pendingSets, catalog);
+    this.localNodes = new LocalNodes(entries, writer);
+    this.guards = new GuardTable(store, entries);
+    this.cursors = new ProjectionCursors(store, entries, guards);
+    this.projection = new IncrementalProjection(entries, writer, directories, guards, cursors,
+        homePath -> stagedCheckpoint.getKnowledgeAt(homePath, getKnowledge()));
+    this.mergedState = new MergedState(scheduler, transactions, writer, knowledgeTable, stagedCheckpoint, cursors, projection);
   }
 
   /** Reports each later segment, local or remote, before it is merged. */
@@ -87,7 +101,20 @@ public final class FolderIndex implements FolderState, Closeable {
 
   /** Reports the end of each later merge of a segment or a checkpoint. */
   public void setKnowledgeObserver(Runnable observer) {
-    knowledgeObserver = observer;
+    mergedState.setKnowledgeObserver(observer);
+  }
+
+  /** Reports each path that a deferred slice of the projection changes, and resumes those slices. */
+  public void setProjectionObserver(Consumer<String> observer) {
+    mergedState.setSliceObserver(observer);
+  }
+
+  /**
+   * Reports the directories that each later update renames. The entries are then still the previous
+   * ones, and {@link #findChain} has the new paths. {@code observer} must not change an entry.
+   */
+  public void setDirectoryMoveObserver(Consumer<List<MovedDirectory>> observer) {
+    projection.setMoveObserver(observer);
   }
 
   /**
@@ -160,9 +187,7 @@ public final class FolderIndex implements FolderState, Closeable {
     return new IgnoreTable(store, transactions);
   }
 
-  public RestrictedDirectories getRestrictedDirectories() {
-    return new RestrictedDirectories(store);
-  }
+
 
   public Journal getJournal() {
     return journal;
@@ -178,19 +203,88 @@ public final class FolderIndex implements FolderState, Closeable {
 
   @Override
   public PathState getHomeState(String homePath) {
-    return homeStates.getPublishedState(getEntry(homePath));
+    return projection.getHome(homePath).getPublished();
   }
 
-  @Override
-  public List<FileState> listHomeFiles(String homePath) {
-    return FileState.listFiles(homePath, homeStates.getState(getEntry(homePath)).live());
-  }
+
 
   @Override
-  public List<FileState> listFiles(String path) {
-    Entry entry = getEntry(path);
-    DotSet departed = entry.placement().departed();
-    return entry.listFiles().stream().filter(file -> !file.hasDeparted(departed)).toList();
+  public List<NodeState> listNodes(String path) {
+    return getEntry(path).nodes().stream().filter(node -> !node.isHidden()).map(StoredNode::state).toList();
+  }
+
+  /** Returns null if {@code id} has no live record and no queued operation, and is not implied. */
+  public @Nullable StoredNode findNode(FileId id) {
+    return nodeTable.findNode(id);
+  }
+
+  /** Returns the nodes with {@code homePath}, wherever they are shown. */
+  public List<StoredNode> listHomeNodes(String homePath) {
+    return nodeTable.listHomeNodes(getEntry(homePath));
+  }
+
+  /** Returns the final chain of {@code id}, also while it is projected; null if it has no path. */
+  public @Nullable Chain findChain(FileId id) {
+    return projection.findChain(id);
+  }
+
+  /** Implements {@link WorkingTree#isHomeOfAbsentNode}. */
+  public boolean isHomeOfAbsentNode(String path) {
+    return listHomeNodes(path).stream()
+        .anyMatch(node -> !node.state().records().isEmpty() && (node.isHidden() || !node.path().equals(path)));
+  }
+
+  /** Returns the nodes that have a KEEP with {@code guardDot} in its guard. */
+  public List<StoredNode> listGuardedNodes(Dot guardDot) {
+    return guards.listKeepHomes(guardDot, "", Integer.MAX_VALUE).stream()
+        .flatMap(home -> nodeTable.listHomeNodes(home).stream())
+        .filter(node -> node.state().records().stream().flatMap(record -> record.getGuard().stream()).anyMatch(id -> id.dot().equals(guardDot)))
+        .toList();
+  }
+
+  /** Implements {@link WorkingTree#listDisabledKeeps}. */
+  public List<LiveRecord> listDisabledKeeps(RecordId guard) {
+    return listGuardedNodes(guard.dot()).stream()
+        .map(StoredNode::state)
+        .flatMap(node -> node.records().stream().filter(record -> record.getGuard().contains(guard) && !node.isEnabled(record)))
+        .toList();
+  }
+
+  /** Returns the paths of the main files and copies that have the node {@code id}. */
+  public List<String> listLocalPaths(FileId id) {
+    return localNodes.listLocalPaths(id);
+  }
+
+  /** Returns the other paths whose main file or copies have a node of {@code target}. */
+  public List<String> listSourcePaths(Entry target) {
+    return localNodes.listSourcePaths(target);
+  }
+
+  /** Returns the path whose main file has moved to {@code target}, if there is one. */
+  public @Nullable String findSource(Entry target) {
+    return localNodes.findSource(target);
+  }
+
+  /** Returns the path to which the main file at {@code path} has moved, if it has. */
+  public @Nullable String findTarget(String path) {
+    return localNodes.findTarget(path);
+  }
+
+  /** Returns the versions that the main file and the copies of {@code path} show. */
+  public DotSet getShownDots(String path) {
+    return localNodes.getShownDots(path);
+  }
+
+  /**
+   * Returns whether the entry of {@code path} may be provisional, as while a large directory is half
+   * moved. Nothing may be installed or removed there before {@link #awaitProjection} completes.
+   */
+  public boolean isProjecting(String path) {
+    return cursors.isUnstable(path);
+  }
+
+  public CompletableFuture<Void> awaitProjection() {
+    return mergedState.awaitStable();
   }
 
   @Override
@@ -263,42 +357,35 @@ public final class FolderIndex implements FolderState, Closeable {
   }
 
   /**
-   * Merges a segment.
+   * Runs {@code update}, and then projects all its merges and queued states at once. Until then, only
+   * {@link #getHomeState} and the knowledge reflect them.
    *
-   * @param onChange receives each path whose projection may have changed, parents first
+   * @param onChange receives each path whose view may have changed, in place of the consumers of the
+   *     calls within {@code update}
    */
+  public void updateAtomically(Runnable update, Consumer<String> onChange) {
+    mergedState.runUpdate(update, onChange);
+  }
+
+  /** {@code onChange} receives each path whose view may have changed, after the whole merge. */
   public void mergeSegment(CommittedSegment committed, Consumer<String> onChange) {
     segmentObserver.accept(committed);
-    knowledgeTable.putLatestDot(
-        committed.author(), new LatestDot(committed.segment().firstDot(), 0));
-    SegmentMerge merge = new SegmentMerge(committed, getKnowledge());
-    List<LogRecord> records = committed.segment().records();
-    for (int index = 0; index < records.size(); index++) {
-      LogRecord record = records.get(index);
-      setHomeState(record.path(), merge.applyRecord(index, getHomeState(record.path())), onChange);
-      addDepartedDots(record.getWrittenPath(), merge.getDepartedDots(index), onChange);
-    }
-    getMoves().vacatedPaths().observeGap(committed.segment(), merge.getKnowledge());
-    advanceKnowledge(merge.getKnowledge(), committed.segment().getDots(), onChange);
+    updateAtomically(() -> mergedState.mergeSegment(committed), onChange);
   }
 
-  /** Sets or removes the {@linkplain FileState#UNPUBLISHED_DOT unpublished location} of a file. */
-  public void setUnpublishedLocation(
-      FileId id, @Nullable Version location, Consumer<String> onChange) {
-    Entry home = getEntry(id.homePath());
-    placeFiles(home, homeStates.replaceUnpublishedLocation(home, id, location), onChange);
+  /**
+   * Sets the net effect of all unsealed operations of {@code node}. No checkpoint or seal reads it.
+   *
+   * @param records the records of the operations that can be live
+   * @param replacedDots the union of their bases
+   */
+  public void setQueuedState(FileId node, List<LiveRecord> records, DotSet replacedDots, Consumer<String> onChange) {
+    updateAtomically(() -> mergedState.setQueuedState(node, records, replacedDots), onChange);
   }
 
-  /** Merges one path of the staged checkpoint, and returns its new state as a home path. */
-  public PathState mergeCheckpointEntry(CheckpointEntry remote) {
-    DotSet vector = Objects.requireNonNull(stagedCheckpoint.getVector());
-    PathState local = getHomeState(remote.path());
-    PathState merged = Causality.mergeStates(local, getKnowledge(), remote.state(), vector);
-    if (!merged.equals(local)) {
-      setHomeState(remote.path(), merged, _ -> {});
-    }
-    addDepartedDots(remote.path(), remote.departed(), _ -> {});
-    return merged;
+  /** Merges one path of the staged checkpoint. The same update must move its cursor past the path. */
+  public void mergeCheckpointEntry(CheckpointEntry remote) {
+    updateAtomically(() -> mergedState.mergeCheckpointEntry(remote), _ -> {});
   }
 
   /** Adds the staged checkpoint's vector to the knowledge, after every path was merged. */
@@ -307,7 +394,13 @@ public final class FolderIndex implements FolderState, Closeable {
         Objects.requireNonNull(stagedCheckpoint.getVector()).computeDifference(getKnowledge());
     deleteTable.setUnreadDots(deleteTable.getUnreadDots().computeUnion(arrived));
     stagedCheckpoint.endMerge();
-    advanceKnowledge(getKnowledge().computeUnion(arrived), arrived, _ -> {});
+    updateAtomically(
+        () -> {
+          mergedState.advanceKnowledge(getKnowledge().computeUnion(arrived), arrived);
+          // A guard that was unknown can be dead now, although neither side had a row at its home.
+          guards.listGuardHomes().forEach(projection::openHome);
+        },
+        _ -> {});
     CompletableFuture<Void> finished = checkpointMerged;
     checkpointMerged = new CompletableFuture<>();
     finished.complete(null);
@@ -328,8 +421,7 @@ public final class FolderIndex implements FolderState, Closeable {
     if (isMergingCheckpoint()) {
       throw new IOException("a checkpoint is being merged");
     }
-    view = new IndexView(entries, homeStates, getKnowledge(), knowledgeTable.getLatestDots());
-    return view;
+    return writer.openView();
   }
 
   /** Records what the working copy holds at {@code path}. */
@@ -338,38 +430,25 @@ public final class FolderIndex implements FolderState, Closeable {
     LocalFile.Copy oldCopy = entry.local() == null ? null : entry.local().copy();
     LocalFile.Copy newCopy = local == null ? null : local.copy();
     Entry changed = entry.withLocal(local);
-    List<String> sourcePaths = entry.placement().sourcePaths();
-    if (!sourcePaths.isEmpty()) {
-      // A source that the user had removed by now is a delete of the file, and not of a duplicate.
-      changed =
-          changed.withSourcePaths(
-              sourcePaths.stream()
-                  .filter(
-                      source -> homeStates.hasLocalFile(source) && !getEntry(source).isRemoved())
-                  .toList());
-    }
-    putEntry(entry, changed, _ -> {});
+    writer.putEntry(entry, changed);
+    localNodes.replaceLocal(path, entry.local(), local);
     unmatchedCopies.updatePath(entry, changed);
-    getRestrictedDirectories().updatePath(entry, changed);
     digests.replaceLocal(path, entry.local(), local);
     localObserver.accept(entry, changed);
     if (entry.isLocalDirectory() && !changed.isLocalDirectory()) {
       moves.inodes().removePath(path);
+      moves.leftoverDirectories().removePath(path);
     }
     if (oldCopy != null) {
       Entry owner = getEntry(oldCopy.ownerPath());
-      putEntry(
-          owner,
+      writer.putEntry(owner,
           owner.withCopyPaths(
-              owner.copyPaths().stream().filter(copyPath -> !copyPath.equals(path)).toList()),
-          _ -> {});
+              owner.copyPaths().stream().filter(copyPath -> !copyPath.equals(path)).toList()));
     }
     if (newCopy != null) {
       Entry owner = getEntry(newCopy.ownerPath());
-      putEntry(
-          owner,
-          owner.withCopyPaths(Stream.concat(owner.copyPaths().stream(), Stream.of(path)).toList()),
-          _ -> {});
+      writer.putEntry(owner,
+          owner.withCopyPaths(Stream.concat(owner.copyPaths().stream(), Stream.of(path)).toList()));
     }
   }
 
@@ -384,8 +463,12 @@ public final class FolderIndex implements FolderState, Closeable {
   /** Discards everything but the unacknowledged commits, which stay valid in any working copy. */
   public void resetIndex() {
     entries.flushEntries();
+    directories.flushCounts();
     digests.flushDeltas();
     entries.clearCache();
+    directories.clearCache();
+    guards.clearCache();
+    mergedState.clearCache();
     Stream.of(Table.values())
         .filter(table -> table.getRole() != Table.Role.PERMANENT)
         .forEach(table -> table.clearRows(store));
@@ -398,120 +481,37 @@ public final class FolderIndex implements FolderState, Closeable {
 
   @Override
   public void close() throws IOException {
+    mergedState.stopSlices();
     transactions.commitTransaction();
     store.close();
   }
 
-  private void setHomeState(String homePath, PathState state, Consumer<String> onChange) {
-    Entry home = getEntry(homePath);
-    keepPreImage(home);
-    placeFiles(home, homeStates.addUnpublishedLocations(home, state), onChange);
-  }
 
-  private void placeFiles(Entry home, PathState state, Consumer<String> onChange) {
-    moves.vacatedPaths().updateState(home.path(), homeStates.getState(home), state);
-    homeStates
-        .planUpdates(home, state)
-        .forEach((path, update) -> {
-          Entry entry = getEntry(path);
-          Entry changed = update.apply(entry);
-          putEntry(entry, changed, onChange);
-          metadata.addUnconfirmedLocations(MergedMoves.getInPlaceLocationDots(entry, changed));
-          if (metadata.isRebuilding()) {
-            moves.rebuildLookups().addEntry(changed);
-          }
-          if (entry.hasUnpublishedMove() != changed.hasUnpublishedMove()) {
-            localObserver.accept(entry, changed);
-          }
-          onChange.accept(path);
-        });
-  }
 
-  private void addDepartedDots(String path, DotSet dots, Consumer<String> onChange) {
-    if (!dots.isEmpty() && !getKnowledge().containsAll(dots)) {
-      Entry entry = getEntry(path);
-      setDepartedDots(entry, entry.placement().departed().computeUnion(dots), onChange);
-    }
-  }
 
-  private void setDepartedDots(Entry entry, DotSet departed, Consumer<String> onChange) {
-    Entry changed = entry.withFiles(entry.listFiles(), departed);
-    keepPreImage(entry);
-    putEntry(entry, changed, onChange);
-    if (!changed.getLive().equals(entry.getLive())) {
-      onChange.accept(entry.path());
-    }
-  }
 
-  private void keepPreImage(Entry entry) {
-    if (view != null) {
-      view.keepPreImage(entry);
-    }
-  }
 
-  private void putEntry(Entry before, Entry after, Consumer<String> onAncestorChange) {
-    String path = after.path();
 
-    catalog.invalidateEntry(before, after);
-    entries.putEntry(after);
-    transactions.markDirty();
-    metadata.updateCounts(before, after);
-    for (PathSet set : PathSet.ALL) {
-      if (set.includesEntry(after) != set.includesEntry(before)) {
-        setKey(set.table.getKey(path), set.includesEntry(after));
-      }
-    }
-    DotSet departed = after.placement().departed();
-    if (!departed.equals(before.placement().departed())) {
-      pendingSets.movePath(
-          DEPARTED_PREFIX + path, before.placement().departed(), departed, getKnowledge());
-    }
-    if (!after.state().pending().equals(before.state().pending())) {
-      pendingSets.movePath(path, before.state().pending(), after.state().pending(), getKnowledge());
-    }
-    String parentPath = PathKeys.getParent(path);
-    if (after.isLive() != before.isLive() && !parentPath.isEmpty()) {
-      Entry parent = getEntry(parentPath);
-      int childCount = parent.childCount() + (after.isLive() ? 1 : -1);
-      putEntry(parent, parent.withChildCount(childCount), onAncestorChange);
-      if (childCount == 0 || parent.childCount() == 0) {
-        onAncestorChange.accept(parentPath);
-      }
-    }
-  }
 
-  private void advanceKnowledge(DotSet advanced, DotSet arrived, Consumer<String> onChange) {
-    knowledgeTable.advanceKnowledge(advanced, arrived);
-    knowledgeObserver.run();
-    if (getCount(Counter.PENDING) > 0) {
-      for (String owner : pendingSets.listReleasedPaths(arrived, getKnowledge())) {
-        boolean isDeparted = owner.startsWith(DEPARTED_PREFIX);
-        Entry entry = getEntry(isDeparted ? owner.substring(DEPARTED_PREFIX.length()) : owner);
-        if (isDeparted) {
-          setDepartedDots(entry, DotSet.EMPTY, onChange);
-        } else {
-          keepPreImage(entry);
-          putEntry(entry, entry.withPending(DotSet.EMPTY), _ -> {});
-        }
-      }
-    }
-  }
 
-  private void setKey(byte[] key, boolean isPresent) {
-    if (isPresent) {
-      store.putValue(key, new byte[0]);
-    } else {
-      store.deleteKey(key);
-    }
-  }
+
+
+
+
+
+
+
 
   private void releaseMemory() {
     entries.clearCache();
+    directories.clearCache();
+    projection.clearCache();
     store.releaseMemory();
   }
 
   private void flushChanges() {
     entries.flushEntries();
+    directories.flushCounts();
     digests.flushDeltas();
     if (store.pollWrites()) {
       commitObserver.run();

@@ -11,6 +11,7 @@ import no.flette.core.CheckpointEntry;
 import no.flette.core.DotSet;
 import no.flette.core.PathKeys;
 import no.flette.core.PathState;
+import no.flette.device.index.Entry;
 import no.flette.grid.checkpoint.CheckpointSource;
 import no.flette.grid.format.LatestDot;
 
@@ -23,7 +24,6 @@ final class IndexView implements CheckpointSource.View {
   private static final int MAX_PRE_IMAGE_COUNT = 32_768;
 
   private final EntryTable entries;
-  private final HomeStates homeStates;
   private final DotSet knowledge;
   private final Map<String, LatestDot> latestDots;
   private final NavigableMap<String, CheckpointEntry> preImages =
@@ -34,11 +34,10 @@ final class IndexView implements CheckpointSource.View {
 
   IndexView(
       EntryTable entries,
-      HomeStates homeStates,
+      
       DotSet knowledge,
       Map<String, LatestDot> latestDots) {
     this.latestDots = latestDots;
-    this.homeStates = homeStates;
     this.entries = entries;
     this.knowledge = knowledge;
   }
@@ -100,11 +99,11 @@ final class IndexView implements CheckpointSource.View {
   }
 
   private CheckpointEntry toCheckpointEntry(Entry row) {
-    PathState state = homeStates.getPublishedState(row);
+    PathState state = new NodeTable(entries).getHomeState(row);
     return new CheckpointEntry(
         row.path(),
         new PathState(state.live(), state.pending().computeDifference(knowledge)),
-        row.placement().departed());
+        row.departed());
   }
 
   private static void addEntry(List<CheckpointEntry> slice, CheckpointEntry entry) {

@@ -9,14 +9,14 @@ import no.flette.platform.store.KeyValueStore;
  * @param fileMoves the merged moves that are being applied to the disk
  */
 public record MoveTables(
-    VacatedPaths vacatedPaths,
+    LeftoverDirectories leftoverDirectories,
     DirectoryInodes inodes,
     MoveJournal rowMoves,
     MoveJournal fileMoves,
     RebuildLookups rebuildLookups) {
   MoveTables(KeyValueStore store, Transactions transactions) {
     this(
-        new VacatedPaths(store, transactions),
+        new LeftoverDirectories(store, transactions),
         new DirectoryInodes(store, transactions),
         new MoveJournal(store, transactions, Table.ROW_MOVES),
         new MoveJournal(store, transactions, Table.FILE_MOVES),

@@ -1,14 +1,14 @@
 package no.flette.device.index;
 
 import java.util.List;
+import no.flette.device.index.Entry;
 
 /** A set of paths that the index maintains with every write, so that no query scans it. */
 public enum PathSet {
   CONFLICTS(Table.CONFLICTS),
-  ORPHANS(Table.ORPHANS),
-  UNPUBLISHED_MOVES(Table.UNPUBLISHED_MOVES),
-  /** Lacks those of index version 7, which no move has caused. */
-  IMPLIED_DIRECTORIES(Table.IMPLIED_DIRECTORIES);
+  /** The home paths of the {@linkplain StoredNode#isCollectable collectable} nodes. */
+  HIDDEN_NODES(Table.HIDDEN_NODES),
+  DISPLACED_NODES(Table.DISPLACED_NODES);
 
   static final List<PathSet> ALL = List.of(values());
 
@@ -21,9 +21,8 @@ public enum PathSet {
   boolean includesEntry(Entry entry) {
     return switch (this) {
       case CONFLICTS -> entry.isConflict();
-      case ORPHANS -> entry.hasOrphan();
-      case UNPUBLISHED_MOVES -> entry.hasUnpublishedMove();
-      case IMPLIED_DIRECTORIES -> entry.isImpliedDirectory();
+      case HIDDEN_NODES -> entry.hasNode(StoredNode::isCollectable);
+      case DISPLACED_NODES -> entry.hasNode(StoredNode::isDisplaced);
     };
   }
 }

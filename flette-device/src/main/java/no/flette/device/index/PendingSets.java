@@ -105,15 +105,7 @@ final class PendingSets {
    * in the store's write buffer, which makes the release of a set quadratic.
    */
   private long addPathCount(Hash id, int delta) {
-    byte[] key = Table.PENDING_PATH_COUNTS.getKey(id, "");
-    byte[] stored = store.getValue(key);
-    long pathCount = (stored == null ? 0 : ByteBuffer.wrap(stored).getLong()) + delta;
-    if (pathCount == 0) {
-      store.deleteKey(key);
-    } else {
-      store.putValue(key, ByteBuffer.allocate(Long.BYTES).putLong(pathCount).array());
-    }
-    return pathCount;
+    return Table.addToCount(store, Table.PENDING_PATH_COUNTS.getKey(id, ""), delta);
   }
 
   /** Lists the set under one missing dot, whose arrival revisits it. */

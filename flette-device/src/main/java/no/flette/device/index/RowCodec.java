@@ -2,15 +2,11 @@ package no.flette.device.index;
 
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import no.flette.core.Dot;
 import no.flette.core.DotSet;
-import no.flette.core.FileState;
-import no.flette.core.PathState;
 import no.flette.core.PathView;
-import no.flette.core.Version;
 import no.flette.grid.format.WireTypes;
 import no.flette.grid.proto.DotSetProto;
 import org.jspecify.annotations.Nullable;
@@ -24,12 +20,6 @@ final class RowCodec {
   interface Parser<T> {
     T parse() throws IOException;
   }
-
-  // The flags of an entry.
-  private static final int HAS_PENDING = 1;
-  private static final int HAS_DEPARTED = 1 << 1;
-  private static final int HAS_PLACEMENT = 1 << 2;
-  private static final int PENDING_IS_DEPARTED = 1 << 3;
 
   // The flags of a retained file.
   private static final int IS_BULK = 1;
@@ -55,59 +45,9 @@ final class RowCodec {
     }
   }
 
-  static byte[] encodeEntry(Entry entry, PendingSets pendingSets) {
-    RowWriter row = new RowWriter(entry.path());
-    Placement placement = entry.placement();
-    VersionRows.writeVersions(row, placement.files().isEmpty() ? entry.getLive() : List.of());
-    DotSet pending = entry.state().pending();
-    boolean hasOwnDeparted =
-        !placement.departed().isEmpty() && !placement.departed().equals(pending);
-    row.writeNumber(
-        (pending.isEmpty() ? 0 : HAS_PENDING)
-            | (placement.isEmpty() ? 0 : HAS_PLACEMENT)
-            | (placement.departed().isEmpty()
-                ? 0
-                : hasOwnDeparted ? HAS_DEPARTED : PENDING_IS_DEPARTED));
-    if (!pending.isEmpty()) {
-      row.writeHash(pendingSets.computeId(pending));
-    }
-    if (hasOwnDeparted) {
-      row.writeHash(pendingSets.computeId(placement.departed()));
-    }
-    if (!placement.isEmpty()) {
-      writePlacement(row, placement);
-    }
-    row.writeNumber(entry.childCount());
-    LocalFileRows.writeLocal(row, entry.local(), entry.getLive());
-    row.writeNumber(entry.copyPaths().size());
-    entry.copyPaths().forEach(row::writeText);
-    return row.toBytes();
-  }
 
-  static Entry decodeEntry(String path, byte[] bytes, PendingSets pendingSets) throws IOException {
-    RowReader row = new RowReader(bytes, path);
-    List<Version> live = VersionRows.readVersions(row);
-    int flags = row.readInt();
-    DotSet pending =
-        (flags & HAS_PENDING) == 0 ? DotSet.EMPTY : pendingSets.getDots(row.readHash());
-    DotSet departed =
-        (flags & HAS_DEPARTED) != 0
-            ? pendingSets.getDots(row.readHash())
-            : (flags & PENDING_IS_DEPARTED) != 0 ? pending : DotSet.EMPTY;
-    Placement placement =
-        (flags & HAS_PLACEMENT) == 0 ? Placement.NONE : readPlacement(row, departed);
-    if (!placement.files().isEmpty()) {
-      live = FileState.listShownVersions(placement.files(), departed);
-    }
-    int childCount = row.readInt();
-    LocalFile local = LocalFileRows.readLocal(row, live);
-    String[] copyPaths = new String[row.readCount()];
-    for (int index = 0; index < copyPaths.length; index++) {
-      copyPaths[index] = row.readText();
-    }
-    return new Entry(
-        path, new PathState(live, pending), childCount, local, List.of(copyPaths), placement);
-  }
+
+
 
   static byte[] encodeIntent(Intent intent) {
     RowWriter row = new RowWriter();
@@ -226,31 +166,9 @@ final class RowCodec {
     return text.isEmpty() ? null : text;
   }
 
-  private static void writePlacement(RowWriter row, Placement placement) {
-    row.writeNumber(placement.files().size());
-    for (FileState file : placement.files()) {
-      row.writePath(file.id().homePath());
-      VersionRows.writeVersions(row, file.versions());
-    }
-    for (List<String> paths : List.of(placement.forwardPaths(), placement.sourcePaths())) {
-      row.writeNumber(paths.size());
-      paths.forEach(row::writePath);
-    }
-  }
 
-  private static Placement readPlacement(RowReader row, DotSet departed) throws IOException {
-    List<FileState> files = new ArrayList<>();
-    for (int remaining = row.readCount(); remaining > 0; remaining--) {
-      files.addAll(FileState.listFiles(row.readPath(), VersionRows.readVersions(row)));
-    }
-    return new Placement(List.copyOf(files), readPaths(row), readPaths(row), departed);
-  }
 
-  private static List<String> readPaths(RowReader row) throws IOException {
-    String[] paths = new String[row.readCount()];
-    for (int index = 0; index < paths.length; index++) {
-      paths[index] = row.readPath();
-    }
-    return List.of(paths);
-  }
+
+
+
 }

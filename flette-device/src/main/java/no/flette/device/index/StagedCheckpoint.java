@@ -3,6 +3,7 @@ package no.flette.device.index;
 import java.io.IOException;
 import java.util.Objects;
 import no.flette.core.DotSet;
+import no.flette.core.PathKeys;
 import no.flette.device.proto.MergeCursorProto;
 import no.flette.grid.format.WireTypes;
 import no.flette.grid.proto.DotSetProto;
@@ -23,6 +24,7 @@ public final class StagedCheckpoint {
   private final KeyValueStore store;
   private final Transactions transactions;
   private @Nullable DotSet vector;
+  private String mergedPath;
 
   StagedCheckpoint(KeyValueStore store, Transactions transactions) throws IOException {
     this.store = store;
@@ -32,6 +34,12 @@ public final class StagedCheckpoint {
         store.getValue(CURSOR_KEY) == null
             ? null
             : WireTypes.fromProto(DotSetProto.parseFrom(bytes));
+    this.mergedPath = vector == null ? "" : getCursor().path();
+  }
+
+  /** Returns {@code knowledge}, with the vector if the merge has passed {@code homePath}. */
+  DotSet getKnowledgeAt(String homePath, DotSet knowledge) {
+    return vector != null && PathKeys.compareInIndexOrder(homePath, mergedPath) <= 0 ? knowledge.computeUnion(vector) : knowledge;
   }
 
   /** Returns the vector of the merge that has started and not finished, if there is one. */
@@ -76,6 +84,7 @@ public final class StagedCheckpoint {
   }
 
   public void setCursor(Cursor cursor) {
+    mergedPath = cursor.path();
     store.putValue(
         CURSOR_KEY,
         MergeCursorProto.newBuilder()

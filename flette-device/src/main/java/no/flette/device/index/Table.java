@@ -11,7 +11,17 @@ import no.flette.platform.store.KeyValueStore;
 /** The key spaces of the index. Each key starts with its table's prefix byte. */
 enum Table {
   METADATA('m'),
-  ENTRIES('e'),
+  ENTRIES('t'),
+  CHAINS('T'),
+  DIRECTORIES('y'),
+  GUARDS('1'),
+  GUARDED_DIRECTORIES('2'),
+  PROJECTION_CURSORS('3'),
+  HIDDEN_NODES('4'),
+  DISPLACED_NODES('5'),
+  LEFTOVER_DIRECTORIES('6'),
+  /** The entries of versions 7 to 9, until they are migrated. */
+  LEGACY_ENTRIES('e'),
   DIRECTORY_DIGESTS('d'),
   CATALOG('C', Role.CACHE),
   DELETES('E'),
@@ -26,17 +36,12 @@ enum Table {
   MERGE('r'),
   BASE_VECTOR('b'),
   CONFLICTS('c'),
-  ORPHANS('O'),
-  UNPUBLISHED_MOVES('M'),
-  IMPLIED_DIRECTORIES('Y'),
   DIRECTORY_PATHS('P'),
   DIRECTORY_INODES('I'),
   FORMER_FILES('f'),
   ROW_MOVES('R'),
   FILE_MOVES('F'),
-  VACATED_PATHS('V'),
   UNMATCHED_COPIES('x'),
-  MOVED_DOTS('w'),
   UNMATCHED_HASHES('X'),
   INTENTS('i'),
   OUTBOX('o', Role.PERMANENT),
@@ -52,7 +57,6 @@ enum Table {
   BLOCKED_ENTRIES('z'),
   RESTORE('B'),
   IGNORE_STATE('W', Role.PERMANENT),
-  RESTRICTED_DIRECTORIES('G'),
   UNMATCHED_RECORDS('U'),
   PREVIOUS_INDEX('J'),
   UNREAD_ROOTS('u');
@@ -147,6 +151,18 @@ enum Table {
 
   static String readText(byte[] key, int offset) {
     return new String(key, offset, key.length - offset, StandardCharsets.UTF_8);
+  }
+
+  /** Adds {@code delta} to the count at {@code key}, and returns the sum. A count of 0 has no row. */
+  static long addToCount(KeyValueStore store, byte[] key, long delta) {
+    byte[] stored = store.getValue(key);
+    long count = (stored == null ? 0 : ByteBuffer.wrap(stored).getLong()) + delta;
+    if (count == 0) {
+      store.deleteKey(key);
+    } else {
+      store.putValue(key, ByteBuffer.allocate(Long.BYTES).putLong(count).array());
+    }
+    return count;
   }
 
   void clearRows(KeyValueStore store) {

@@ -1,0 +1,186 @@
+package no.flette.device.index;
+
+import java.io.IOException;
+import java.util.List;
+import no.flette.core.Chain;
+import no.flette.core.Dot;
+import no.flette.core.DotSet;
+import no.flette.core.FileId;
+import no.flette.core.LiveRecord;
+import no.flette.core.NodePosition;
+import no.flette.core.NodeState;
+import no.flette.core.PathView;
+import no.flette.device.index.Entry;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The encoding of an {@link Entry}. A scan or merge converts every row on the event loop, so it
+ * avoids protobuf: see journal/catching-up.md. docs/formats/device-state.md has the layout.
+ */
+record EntryRows(PendingSets pendingSets, DirectoryTable directories) {
+  // The flags of an entry.
+  private static final int HAS_PENDING = 1;
+  private static final int HAS_DEPARTED = 1 << 1;
+  private static final int PENDING_IS_DEPARTED = 1 << 2;
+  private static final int HAS_SHOWN_PATHS = 1 << 3;
+  private static final int HAS_LOCAL_PATHS = 1 << 4;
+  private static final int HAS_CHILDREN = 1 << 5;
+  private static final int HAS_COPIES = 1 << 6;
+
+  // The flags of a node.
+  private static final int HAS_QUEUED_STATE = 1;
+  private static final int HAS_ID = 1 << 1;
+  private static final int HAS_DEAD_DOTS = 1 << 2;
+  private static final int HAS_UNAPPLIED_KEEPS = 1 << 3;
+  private static final int IS_IMPLIED = 1 << 4;
+  private static final int IS_DISPLACED = 1 << 5;
+
+  byte[] encodeEntry(Entry entry) {
+    RowWriter row = new RowWriter(entry.path());
+    HomeLinks home = entry.home();
+    int flags =
+        (home.pending().isEmpty() ? 0 : HAS_PENDING)
+            | (entry.departed().isEmpty() ? 0 : entry.departed().equals(home.pending()) ? PENDING_IS_DEPARTED : HAS_DEPARTED)
+            | (home.shownPaths().isEmpty() ? 0 : HAS_SHOWN_PATHS)
+            | (home.localPaths().equals(home.shownPaths()) ? 0 : HAS_LOCAL_PATHS)
+            | (entry.childCount() == 0 ? 0 : HAS_CHILDREN)
+            | (entry.copyPaths().isEmpty() ? 0 : HAS_COPIES);
+    row.writeNumber(flags);
+    row.writeList(entry.nodes(), this::writeNode);
+    if ((flags & HAS_PENDING) != 0) {
+      row.writeHash(pendingSets.computeId(home.pending()));
+    }
+    if ((flags & HAS_DEPARTED) != 0) {
+      row.writeHash(pendingSets.computeId(entry.departed()));
+    }
+    if ((flags & HAS_SHOWN_PATHS) != 0) {
+      row.writeList(home.shownPaths(), RowWriter::writePath);
+    }
+    if ((flags & HAS_LOCAL_PATHS) != 0) {
+      row.writeList(home.localPaths(), RowWriter::writePath);
+    }
+    if ((flags & HAS_CHILDREN) != 0) {
+      row.writeNumber(entry.childCount());
+    }
+    LocalFileRows.writeLocal(row, entry.local(), entry.view());
+    if ((flags & HAS_COPIES) != 0) {
+      row.writeList(entry.copyPaths(), RowWriter::writePath);
+    }
+    return row.toBytes();
+  }
+
+  Entry decodeEntry(String path, byte[] bytes) throws IOException {
+    RowReader row = new RowReader(bytes, path);
+    int flags = row.readInt();
+    List<StoredNode> nodes = row.readList(this::readNode);
+    DotSet pending = (flags & HAS_PENDING) != 0 ? pendingSets.getDots(row.readHash()) : DotSet.EMPTY;
+    DotSet departed =
+        (flags & HAS_DEPARTED) != 0
+            ? pendingSets.getDots(row.readHash())
+            : (flags & PENDING_IS_DEPARTED) != 0 ? pending : DotSet.EMPTY;
+    List<String> shownPaths = (flags & HAS_SHOWN_PATHS) != 0 ? row.readList(RowReader::readPath) : List.of();
+    List<String> localPaths = (flags & HAS_LOCAL_PATHS) != 0 ? row.readList(RowReader::readPath) : shownPaths;
+    int childCount = (flags & HAS_CHILDREN) != 0 ? row.readInt() : 0;
+    PathView view = Entry.projectNodes(nodes, departed, childCount);
+    return new Entry(
+        path,
+        nodes,
+        view,
+        departed,
+        childCount,
+        new HomeLinks(pending, shownPaths, localPaths),
+        LocalFileRows.readLocal(row, view),
+        (flags & HAS_COPIES) != 0 ? row.readList(RowReader::readPath) : List.of());
+  }
+
+  private void writeNode(RowWriter row, StoredNode node) {
+    List<LiveRecord> records = node.state().records();
+    boolean hasId = records.isEmpty() || !records.getFirst().getNode().equals(node.id());
+    row.writeNumber(
+        (node.queued().isEmpty() ? 0 : HAS_QUEUED_STATE)
+            | (hasId ? HAS_ID : 0)
+            | (node.state().deadDots().isEmpty() ? 0 : HAS_DEAD_DOTS)
+            | (node.unappliedKeeps().isEmpty() ? 0 : HAS_UNAPPLIED_KEEPS)
+            | (node.isImplied() ? IS_IMPLIED : 0)
+            | (node.isDisplaced() ? IS_DISPLACED : 0));
+    row.writeList(node.published(), this::writeRecord);
+    if (!node.queued().isEmpty()) {
+      row.writeList(node.queued().records(), this::writeRecord);
+      VersionRows.writeDots(row, node.queued().replacedDots());
+    }
+    if (hasId) {
+      VersionRows.writeNode(row, node.id());
+    }
+    if (!node.state().deadDots().isEmpty()) {
+      VersionRows.writeDots(row, node.state().deadDots());
+    }
+    if (!node.unappliedKeeps().isEmpty()) {
+      VersionRows.writeDots(row, node.unappliedKeeps());
+    }
+    if (node.position() instanceof NodePosition position && position.isImplied()) {
+      writeChainNumber(row, position.chain());
+      RecordRows.writeModes(row, position.modes());
+      row.writeNumber(position.distance());
+      row.writeList(position.parentChains(), this::writeChainNumber);
+    }
+    if (node.isDisplaced()) {
+      row.writeOptional(node.parent(), VersionRows::writeNode);
+    }
+  }
+
+  private StoredNode readNode(RowReader row) throws IOException {
+    int flags = row.readInt();
+    List<LiveRecord> published = row.readList(this::readRecord);
+    QueuedState queued =
+        (flags & HAS_QUEUED_STATE) != 0
+            ? new QueuedState(row.readList(this::readRecord), VersionRows.readDots(row))
+            : QueuedState.NONE;
+    List<LiveRecord> records = StoredNode.listProjectedRecords(published, queued);
+    NodeState state =
+        new NodeState(
+            (flags & HAS_ID) != 0 || records.isEmpty() ? VersionRows.readNode(row) : records.getFirst().getNode(),
+            records,
+            (flags & HAS_DEAD_DOTS) != 0 ? VersionRows.readDots(row) : DotSet.EMPTY);
+    DotSet unappliedKeeps = (flags & HAS_UNAPPLIED_KEEPS) != 0 ? VersionRows.readDots(row) : DotSet.EMPTY;
+    NodePosition position =
+        (flags & IS_IMPLIED) != 0
+            ? new NodePosition(readChainNumber(row), RecordRows.readModes(row), row.readInt(), row.readList(this::readChainNumber))
+            : NodePosition.ofRecords(state);
+    FileId parent =
+        (flags & IS_DISPLACED) != 0
+            ? row.readOptional(VersionRows::readNode)
+            : position == null ? null : position.chain().getParentNode();
+    return new StoredNode(row.getRowPath(), published, queued, state, unappliedKeeps, position, parent);
+  }
+
+  private void writeRecord(RowWriter row, LiveRecord record) {
+    VersionRows.writeDot(row, record.dot());
+    row.writeText(record.author());
+    row.writeNumber(record.timeMillis());
+    VersionRows.writeHolders(row, record.holders());
+    writeChainNumber(row, record.chain().parent());
+    RecordRows.writeLink(row, record.chain().link(), row.getRowPath());
+    RecordRows.writeChange(row, record.change(), record.timeMillis());
+  }
+
+  private LiveRecord readRecord(RowReader row) throws IOException {
+    Dot dot = VersionRows.readDot(row);
+    String author = row.readText();
+    long timeMillis = row.readNumber();
+    return new LiveRecord(
+        dot,
+        author,
+        timeMillis,
+        VersionRows.readHolders(row),
+        new Chain(directories.findChain(row.readNumber()), RecordRows.readLink(row, row.getRowPath())),
+        RecordRows.readChange(row, timeMillis));
+  }
+
+  private void writeChainNumber(RowWriter row, @Nullable Chain chain) {
+    row.writeNumber(directories.getNumber(chain));
+  }
+
+  private Chain readChainNumber(RowReader row) throws IOException {
+    return directories.getChain(row.readNumber());
+  }
+}

@@ -1,0 +1,42 @@
+package no.flette.device.index;
+
+import no.flette.core.FileId;
+import no.flette.platform.store.KeyValueStore;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The local directories whose node has moved away, with that node. Ignored files stay in such a
+ * directory, and must not be published when their rule follows the rename.
+ */
+public final class LeftoverDirectories {
+  private final KeyValueStore store;
+  private final Transactions transactions;
+
+  LeftoverDirectories(KeyValueStore store, Transactions transactions) {
+    this.store = store;
+    this.transactions = transactions;
+  }
+
+  public void putDirectory(String path, FileId node) {
+    RowWriter row = new RowWriter(path);
+    VersionRows.writeNode(row, node);
+    store.putValue(Table.LEFTOVER_DIRECTORIES.getKey(path), row.toBytes());
+    transactions.markDirty();
+  }
+
+  /** Returns the last node that has left the local directory {@code path}, if any. */
+  public @Nullable FileId findNode(String path) {
+    byte[] value = store.getValue(Table.LEFTOVER_DIRECTORIES.getKey(path));
+    return value == null ? null : RowCodec.parseRow(() -> VersionRows.readNode(new RowReader(value, path)));
+  }
+
+  public boolean isEmpty() {
+    return Table.LEFTOVER_DIRECTORIES.listPaths(store, "", 1).isEmpty();
+  }
+
+  void removePath(String path) {
+    if (findNode(path) != null) {
+      store.deleteKey(Table.LEFTOVER_DIRECTORIES.getKey(path));
+    }
+  }
+}
