@@ -48,7 +48,7 @@ public record LiveRecord(
    *
    * @param findLink returns the link of a directory in that tree, or null if it has no record there
    */
-  boolean isRenameShown(Function<FileId, @Nullable Link> findLink) {
+  public boolean isRenameShown(Function<FileId, @Nullable Link> findLink) {
     for (RecordId guard : getGuard()) {
       Link shown = findLink.apply(guard.node());
       Chain renamed = chain.findPrefix(guard.node());

@@ -59,6 +59,11 @@ public record NodePosition(Chain chain, ModeCounts modes, int distance, List<Cha
     return selectPosition(node, chains, chains, distance);
   }
 
+  /** Returns the link that a node's own records give it; null if it is hidden or implied. */
+  public static @Nullable Link findOwnLink(@Nullable NodePosition position) {
+    return position == null || position.isImplied() ? null : position.chain.link();
+  }
+
   public boolean isImplied() {
     return distance > 0;
   }

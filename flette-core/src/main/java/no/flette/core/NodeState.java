@@ -36,8 +36,13 @@ public record NodeState(
     }
     List<NodeState> nodes = new ArrayList<>(recordsByNode.size());
     recordsByNode.forEach((id, records) ->
-        nodes.add(new NodeState(id, List.copyOf(records), findDeadDots(records, isDead))));
+        nodes.add(of(id, List.copyOf(records), isDead)));
     return nodes;
+  }
+
+  /** Returns the state of one node, whose {@code records} are translated already. */
+  public static NodeState of(FileId id, List<LiveRecord> records, Predicate<RecordId> isDead) {
+    return new NodeState(id, records, findDeadDots(records, isDead));
   }
 
   public DotSet getDots() {

@@ -4,8 +4,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
-import java.util.function.Function;
-import org.jspecify.annotations.Nullable;
+import java.util.function.Predicate;
 
 /** Decides which versions the nodes at one path show, and with which attributes. */
 public final class PathProjector {
@@ -21,13 +20,13 @@ public final class PathProjector {
    * Returns the view of the path that has {@code nodes}.
    *
    * @param departed the path's {@linkplain SegmentMerge#getDepartedDots departed dots}
-   * @param findPosition returns the position of a directory in a guard, or null if it has none. It
+   * @param isRenameShown evaluates {@link LiveRecord#isRenameShown} for the whole projection. It
    *     affects only {@link NodeView#records}.
    */
   public static PathView projectPath(
       List<PlacedNode> nodes,
       DotSet departed,
-      Function<FileId, @Nullable NodePosition> findPosition) {
+      Predicate<LiveRecord> isRenameShown) {
     List<PlacedNode> directories = new ArrayList<>();
     List<PlacedNode> files = new ArrayList<>();
     for (PlacedNode node : nodes) {
@@ -52,7 +51,7 @@ public final class PathProjector {
                 state.isDirectory(),
                 node.isDerived(),
                 versions,
-                listBaseRecords(state, findPosition)));
+                listBaseRecords(state, isRenameShown)));
       }
     }
     return new PathView(views);
@@ -148,16 +147,11 @@ public final class PathProjector {
    * name must enable that KEEP, and not replace it.
    */
   private static List<BaseRecord> listBaseRecords(
-      NodeState node, Function<FileId, @Nullable NodePosition> findPosition) {
-    Function<FileId, @Nullable Link> findLink =
-        id -> {
-          NodePosition position = findPosition.apply(id);
-          return position == null || position.isImplied() ? null : position.chain().link();
-        };
+      NodeState node, Predicate<LiveRecord> isRenameShown) {
     List<BaseRecord> records = new ArrayList<>(node.records().size());
     for (LiveRecord record : node.records()) {
       boolean isEnabled = node.isEnabled(record);
-      if (isEnabled || record.isRenameShown(findLink)) {
+      if (isEnabled || isRenameShown.test(record)) {
         boolean keepsDeadVersion =
             isEnabled
                 && record.change() instanceof Change.Keep keep

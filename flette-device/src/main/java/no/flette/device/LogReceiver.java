@@ -57,7 +57,7 @@ final class LogReceiver implements FolderLog.Listener {
     engine.getRestoreDetector().observeSegment(committed);
     engine.getForgottenMoves().addSegment(committed);
     engine.observeSuccessors(committed);
-    context.filterLoader().observeSegment(segment);
+    context.filterLoader().observeSegment(segment, isLive);
     replay.addSegment(segment, isLive);
     // A sweep follows the checkpoint, which the installs of an import would delay.
     if (!isSave && (index.isMergingCheckpoint() || (!isLive && postponed.tryPostpone(segment)))) {
@@ -109,6 +109,16 @@ final class LogReceiver implements FolderLog.Listener {
   public void onConnectivityChange() {
     engine.retryChanges();
     engine.retryInstalls();
+  }
+
+  /** Resumes the projection of moved directories, and requests the installs that it causes. */
+  void startProjection() {
+    index.setProjectionObserver(path -> {
+      // A sweep follows a checkpoint.
+      if (!index.isMergingCheckpoint()) {
+        engine.requestInstall(path, Lane.BULK);
+      }
+    });
   }
 
   CheckpointMerger getMerger() {

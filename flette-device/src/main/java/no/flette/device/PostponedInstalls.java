@@ -1,6 +1,7 @@
 package no.flette.device;
 
 import java.time.Duration;
+import no.flette.core.LogRecord;
 import no.flette.core.Segment;
 import no.flette.device.engine.FolderEngine;
 import no.flette.device.work.FolderContext;
@@ -35,7 +36,7 @@ final class PostponedInstalls {
       startSweep();
       return false;
     }
-    if (segment.records().stream().anyMatch(record -> record.item() == null)) {
+    if (segment.records().stream().anyMatch(LogRecord::isDelete)) {
       return false;
     }
     if (timer != null) {

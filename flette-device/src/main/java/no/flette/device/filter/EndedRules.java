@@ -12,11 +12,12 @@ import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
+import no.flette.core.Chain;
+import no.flette.core.Change;
 import no.flette.core.FileId;
-import no.flette.core.FileState;
 import no.flette.core.Item;
+import no.flette.core.Lineage;
 import no.flette.core.LogRecord;
-import no.flette.core.MoveRules;
 import no.flette.core.PathKeys;
 import no.flette.device.index.FolderIndex;
 import no.flette.device.index.IgnoreTable;
@@ -136,15 +137,17 @@ final class EndedRules {
 
   /** Returns whether {@code record} is no edit of a version with {@code previousNanos}. */
   private boolean losesVersion(LogRecord record, long previousNanos) {
-    if (record.lineage().keptSave() != null || record.lineage().originalDot() != null) {
-      return false; // A resolution or a republication.
-    }
-    return switch (record.item()) {
-      case null -> record.isDelete() && record.survivors().isEmpty();
-      case Item.File file -> !isEditOf(file.modifiedNanos(), previousNanos);
-      case Item.Location _ -> true;
-      default -> false;
+    return switch (record.change()) {
+      case Change.Remove remove -> !remove.isResolution() && record.survivors().isEmpty();
+      case Change.Save save ->
+          !isRepublication(save) && save.item() instanceof Item.File file && !isEditOf(file.modifiedNanos(), previousNanos);
+      default -> record.sourcePath() != null;
     };
+  }
+
+  /** Returns whether {@code save} has the role of a KEEP in log format 2. */
+  private static boolean isRepublication(Change.Save save) {
+    return save.lineage() instanceof Lineage lineage && (lineage.keptSave() != null || lineage.originalDot() != null);
   }
 
   /** Reports that the sources are only what the disk shows, and that no live version differs. */
@@ -184,7 +187,7 @@ final class EndedRules {
             || current.stream()
                 .noneMatch(source -> isEditOf(source.modifiedNanos(), previous.modifiedNanos()))) {
           ended.add(new Ended(previous.file(), State.LOST));
-        } else if (hasVacatedDirectory()) {
+        } else if (hasLeftoverDirectory()) {
           ended.add(new Ended(previous.file(), State.EDITED));
         }
       }
@@ -287,10 +290,10 @@ final class EndedRules {
   }
 
   /** Returns whether a renamed directory may have left ignored entries at its old path. */
-  private boolean hasVacatedDirectory() {
+  private boolean hasLeftoverDirectory() {
     List<String> paths = List.of("");
     do {
-      paths = index.getMoves().vacatedPaths().listPaths(paths.getLast(), PAGE_SIZE);
+      paths = index.getMoves().leftoverDirectories().listPaths(paths.getLast(), PAGE_SIZE);
       if (paths.stream().anyMatch(index::isLocalDirectory)) {
         return true;
       }
@@ -303,10 +306,10 @@ final class EndedRules {
     for (String ancestor = PathKeys.getParent(path);
         !ancestor.isEmpty();
         ancestor = PathKeys.getParent(ancestor)) {
-      FileId id = index.getMoves().vacatedPaths().findDirectory(ancestor);
-      FileState renamed = id == null ? null : index.findFile(id);
+      FileId id = index.getMoves().leftoverDirectories().findNode(ancestor);
+      Chain renamed = id == null ? null : index.findChain(id);
       if (renamed != null
-          && (!MoveRules.hasDirectory(index, ancestor)
+          && (!index.getEntry(ancestor).hasLiveDirectory()
               || isIgnored(
                   createCurrentFilter(),
                   PathKeys.replacePrefix(path, ancestor, renamed.getPath()),

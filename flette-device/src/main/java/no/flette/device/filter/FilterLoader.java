@@ -16,16 +16,16 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import no.flette.core.Dot;
 import no.flette.core.DotSet;
-import no.flette.core.FileState;
 import no.flette.core.Item;
 import no.flette.core.LogRecord;
-import no.flette.core.MoveRules;
 import no.flette.core.PathKeys;
 import no.flette.core.Segment;
 import no.flette.core.Version;
 import no.flette.device.index.Entry;
 import no.flette.device.index.FolderIndex;
+import no.flette.device.index.IndexMetadata;
 import no.flette.device.index.LocalFile;
+import no.flette.device.index.MovedDirectory;
 import no.flette.grid.content.FolderContent;
 import no.flette.platform.Errors;
 import no.flette.platform.Scheduler;
@@ -87,7 +87,10 @@ public final class FilterLoader {
   /** The state of the file on disk at the last reload. */
   private @Nullable FileStat diskStat;
 
-  private boolean isPollScheduled;
+  /** The dots of the last segment, if it was committed while this device was connected. */
+ private DotSet lastLiveDots = DotSet.EMPTY;
+
+ private boolean isPollScheduled;
 
   public FilterLoader(
       Scheduler scheduler,
@@ -99,9 +102,9 @@ public final class FilterLoader {
     this.fileSystem = fileSystem;
     this.index = index;
     this.setting = setting;
-    index.getMoves().vacatedPaths().setObserver(this::followMove);
+    index.setDirectoryMoveObserver(this::followMoves);
     this.matcher = new SelectionMatcher(index);
-    this.selectionMoves = new SelectionMoves(scheduler, index);
+    this.selectionMoves = new SelectionMoves(scheduler, index, matcher);
 
     this.endedRules = new EndedRules(index);
     this.versions =
@@ -173,13 +176,13 @@ public final class FilterLoader {
   }
 
   /** Call before the merge of {@code segment}, which may precede the live ignore file. */
-  public void observeSegment(Segment segment) {
+  public void observeSegment(Segment segment, boolean isLive) {
+ lastLiveDots = isLive ? segment.getDots() : DotSet.EMPTY;
     if (loadedEntry.hasGap()) {
       DotSet missingDots =
           loadedEntry
-              .state()
-              .pending()
-              .computeUnion(loadedEntry.placement().departed())
+              .home().pending()
+              .computeUnion(loadedEntry.departed())
               .computeDifference(index.getKnowledge());
       observeReplacedRecords(segment, missingDots::containsDot);
     }
@@ -227,7 +230,7 @@ public final class FilterLoader {
     for (int position = 0; position < segment.records().size(); position++) {
       LogRecord record = segment.records().get(position);
       String replacedPath =
-          record.item() instanceof Item.Location move ? move.sourcePath() : record.getWrittenPath();
+          Objects.requireNonNullElseGet(record.sourcePath(), record::getWrittenPath);
       if (replacedPath.equals(IGNORE_FILE_PATH) && isReplaced.test(segment.getDot(position))) {
         endedRules.observeReplacedRecord(record);
       }
@@ -275,7 +278,7 @@ public final class FilterLoader {
         formerPaths.retainPaths(path ->
             !setting.getSelection().hasRule(path)
                 && matcher.matchPath(path)
-                && PathKeys.findAncestor(path, ancestor -> !MoveRules.hasDirectory(index, ancestor))
+                && PathKeys.findAncestor(path, ancestor -> !ancestor.isEmpty() && !index.getEntry(ancestor).hasLiveDirectory())
                     != null);
     boolean areIncludesMatched =
         matcher.listUnmatchedPaths(setting.getSelection().getIncludedPaths()).isEmpty();
@@ -324,15 +327,29 @@ public final class FilterLoader {
   }
 
   /** Runs during a merge, and changes the filter before any task sees the new path. */
-  private void followMove(String source, FileState directory) {
+  private void followMoves(List<MovedDirectory> moves) {
+    for (MovedDirectory move : moves) {
+      // A rebuild may not have scanned the directory yet.
+      if (index.isLocalDirectory(move.sourcePath()) || index.getMetadata().isHashing()) {
+        index.getMoves().leftoverDirectories().putDirectory(move.sourcePath(), move.node().id());
+      }
+    }
     Selection previous = setting.getSelection();
-    Selection moved = selectionMoves.addMove(previous, source, directory);
+    Selection moved = selectionMoves.followMoves(previous, moves.stream().filter(move -> !predatesIndex(move)).toList());
     if (!moved.equals(previous)) {
       setting.setSelection(moved);
       formerPaths = formerPaths.addPaths(previous);
       filter = filter.withSelection(moved.addPaths(formerPaths));
       scheduler.execute(this::reloadRules);
     }
+  }
+
+  /** The selection of a new index already has the names that the earlier renames gave. */
+  private boolean predatesIndex(MovedDirectory move) {
+    IndexMetadata metadata = index.getMetadata();
+    return metadata.isAwaitingLog()
+        && move.node().state().records().stream()
+            .allMatch(record -> record.timeMillis() < metadata.getRebuildStartMillis() && !lastLiveDots.containsDot(record.dot()) && !record.dot().isProvisional());
   }
 
   private PathFilter buildFilter(boolean areIncludesMatched) {

@@ -27,12 +27,18 @@ final class SelectionMatcher {
   }
 
   boolean matchPath(String path) {
-    if (isPresent(index.getEntry(indexPaths.getOrDefault(path, path)))) {
-      return true;
+    return findSpelling(path).isPresent();
+  }
+
+  /** Returns the path of an entry that {@code path} matches, if there is one. */
+  Optional<String> findSpelling(String path) {
+    String likelyPath = indexPaths.getOrDefault(path, path);
+    if (isPresent(index.getEntry(likelyPath))) {
+      return Optional.of(likelyPath);
     }
     Optional<String> indexPath = streamSpellings(Selection.foldPath(path)).findFirst();
     indexPath.ifPresent(spelling -> indexPaths.put(path, spelling));
-    return indexPath.isPresent();
+    return indexPath;
   }
 
   private Stream<String> streamSpellings(String foldedPath) {

@@ -99,13 +99,11 @@ public final class DeleteTable {
   }
 
   public void setUnreadDots(DotSet dots) {
-    writeUnreadDots(store, dots);
+    store.putValue(Table.UNREAD_DOTS.getStartKey(), WireTypes.toProto(dots).toByteArray());
     transactions.markDirty();
   }
 
-  static void writeUnreadDots(KeyValueStore store, DotSet dots) {
-    store.putValue(Table.UNREAD_DOTS.getStartKey(), WireTypes.toProto(dots).toByteArray());
-  }
+
 
   private static byte[] getKey(long timeMillis) {
     return Table.DELETES.getKey(Long.MAX_VALUE - Math.max(0, timeMillis));

@@ -12,7 +12,6 @@ import java.util.SequencedMap;
 import java.util.TreeMap;
 import no.flette.core.Chain;
 import no.flette.core.FileId;
-import no.flette.core.Hash;
 import no.flette.core.NodePosition;
 import no.flette.core.NodeState;
 import no.flette.grid.format.FormatException;
@@ -196,10 +195,7 @@ final class DirectoryTable {
 
   /** A digest is shorter than most home paths. */
   private static byte[] getKey(FileId directory) {
-    RowWriter row = new RowWriter();
-    VersionRows.writeDot(row, directory.nonce());
-    row.writeText(directory.homePath());
-    return Arrays.copyOf(Table.DIRECTORIES.getKey(Hash.computeHash(row.toBytes()), ""), NODE_KEY_BYTES);
+    return Arrays.copyOf(Table.DIRECTORIES.getKey(VersionRows.hashNode(directory), ""), NODE_KEY_BYTES);
   }
 
   private static <K, V> void addToCache(SequencedMap<K, V> cache, K key, V value) {

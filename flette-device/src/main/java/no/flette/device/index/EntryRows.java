@@ -34,6 +34,7 @@ record EntryRows(PendingSets pendingSets, DirectoryTable directories) {
   private static final int HAS_UNAPPLIED_KEEPS = 1 << 3;
   private static final int IS_IMPLIED = 1 << 4;
   private static final int IS_DISPLACED = 1 << 5;
+  private static final int HAS_OWNER_ONLY_SOURCE = 1 << 6;
 
   byte[] encodeEntry(Entry entry) {
     RowWriter row = new RowWriter(entry.path());
@@ -102,7 +103,7 @@ record EntryRows(PendingSets pendingSets, DirectoryTable directories) {
             | (node.state().deadDots().isEmpty() ? 0 : HAS_DEAD_DOTS)
             | (node.unappliedKeeps().isEmpty() ? 0 : HAS_UNAPPLIED_KEEPS)
             | (node.isImplied() ? IS_IMPLIED : 0)
-            | (node.isDisplaced() ? IS_DISPLACED : 0));
+            | (node.isDisplaced() ? IS_DISPLACED : 0) | (node.state().hasOwnerOnlySource() ? HAS_OWNER_ONLY_SOURCE : 0));
     row.writeList(node.published(), this::writeRecord);
     if (!node.queued().isEmpty()) {
       row.writeList(node.queued().records(), this::writeRecord);
@@ -140,7 +141,7 @@ record EntryRows(PendingSets pendingSets, DirectoryTable directories) {
         new NodeState(
             (flags & HAS_ID) != 0 || records.isEmpty() ? VersionRows.readNode(row) : records.getFirst().getNode(),
             records,
-            (flags & HAS_DEAD_DOTS) != 0 ? VersionRows.readDots(row) : DotSet.EMPTY);
+            (flags & HAS_DEAD_DOTS) != 0 ? VersionRows.readDots(row) : DotSet.EMPTY, (flags & HAS_OWNER_ONLY_SOURCE) != 0);
     DotSet unappliedKeeps = (flags & HAS_UNAPPLIED_KEEPS) != 0 ? VersionRows.readDots(row) : DotSet.EMPTY;
     NodePosition position =
         (flags & IS_IMPLIED) != 0

@@ -104,11 +104,7 @@ final class EntryTable {
     flushEntries();
     List<Entry> entries = new ArrayList<>();
     for (KeyValueStore.Row row : store.scanRows(fromKey, toKey, limit)) {
-      String key = Table.readText(row.key(), 1);
-      entries.add(
-          decodeEntry(
-              key.charAt(0) == NAME_SEPARATOR ? key.substring(1) : key.replace(NAME_SEPARATOR, '/'),
-              row.value()));
+      entries.add(decodeEntry(readPath(row.key()), row.value()));
     }
     return entries;
   }
@@ -124,6 +120,11 @@ final class EntryTable {
 
   private Entry decodeEntry(String path, byte[] value) {
     return RowCodec.parseRow(() -> codec.decodeEntry(path, value));
+  }
+
+  static String readPath(byte[] key) {
+    String text = Table.readText(key, 1);
+    return text.charAt(0) == NAME_SEPARATOR ? text.substring(1) : text.replace(NAME_SEPARATOR, '/');
   }
 
   private static byte[] getKey(String path) {

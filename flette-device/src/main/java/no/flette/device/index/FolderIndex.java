@@ -89,9 +89,10 @@ public final class FolderIndex implements FolderState, Closeable {
     this.localNodes = new LocalNodes(entries, writer);
     this.guards = new GuardTable(store, entries);
     this.cursors = new ProjectionCursors(store, entries, guards);
-    this.projection = new IncrementalProjection(entries, writer, directories, guards, cursors,
+    this.projection = new IncrementalProjection(entries, writer, directories, guards, new DependentTable(store), cursors,
         homePath -> stagedCheckpoint.getKnowledgeAt(homePath, getKnowledge()));
     this.mergedState = new MergedState(scheduler, transactions, writer, knowledgeTable, stagedCheckpoint, cursors, projection);
+    new IndexMigration(this, store, pendingSets, mergedState).migrateIndex();
   }
 
   /** Reports each later segment, local or remote, before it is merged. */
@@ -216,6 +217,16 @@ public final class FolderIndex implements FolderState, Closeable {
   /** Returns null if {@code id} has no live record and no queued operation, and is not implied. */
   public @Nullable StoredNode findNode(FileId id) {
     return nodeTable.findNode(id);
+  }
+
+  /** Implements {@link WorkingTree#getState}. */
+  public NodeState getState(FileId id) {
+    return findNode(id) instanceof StoredNode node ? node.state() : NodeState.ofEmpty(id);
+  }
+
+  /** Implements {@link WorkingTree#listDependents}. */
+  public List<FileId> listDependents(FileId source) {
+    return new DependentTable(store).listDependents(source);
   }
 
   /** Returns the nodes with {@code homePath}, wherever they are shown. */
@@ -501,6 +512,12 @@ public final class FolderIndex implements FolderState, Closeable {
 
 
 
+
+  /** Forgets the counts that derive from the entries, before a migration writes those again. */
+  void clearCounts() {
+    metadata.clearCounts();
+    unmatchedCopies.clearCopies();
+  }
 
   private void releaseMemory() {
     entries.clearCache();

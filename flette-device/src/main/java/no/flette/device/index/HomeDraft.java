@@ -51,6 +51,16 @@ final class HomeDraft {
     return nodes.get(id) instanceof StoredNode node ? node : StoredNode.ofEmpty(id);
   }
 
+  /** Returns the current state of {@code stored}. A move in log format 2 changes a directory's ID. */
+  StoredNode getSuccessor(StoredNode stored) {
+    for (LiveRecord record : stored.published()) {
+      if (nodes.get(record.getNode()) instanceof StoredNode node && !node.isHidden()) {
+        return node;
+      }
+    }
+    return getNode(stored.id());
+  }
+
   void putNode(StoredNode node) {
     nodes.put(node.id(), node);
   }
@@ -80,7 +90,7 @@ final class HomeDraft {
   }
 
   /** Returns each old and new node with its current records and its previous position. */
-  List<StoredNode> evaluateRecords(Predicate<RecordId> isDead) {
+  List<StoredNode> evaluateRecords(Predicate<RecordId> isDead, Predicate<FileId> isOwnerOnly) {
     Map<FileId, List<LiveRecord>> recordsByNode = groupPublished();
     nodes.keySet().forEach(id -> recordsByNode.putIfAbsent(id, List.of()));
     List<StoredNode> evaluated = new ArrayList<>(recordsByNode.size());
@@ -88,7 +98,7 @@ final class HomeDraft {
       StoredNode node = getNode(id);
       List<LiveRecord> own = List.copyOf(records);
       NodeState state = NodeState.of(id, StoredNode.listProjectedRecords(own, node.queued()), isDead);
-      evaluated.add(node.withRecords(own, node.queued(), state));
+      evaluated.add(node.withRecords(own, node.queued(), state.resolveSources(isOwnerOnly)));
     });
     return evaluated;
   }

@@ -42,12 +42,14 @@ final class IncrementalProjection {
   private final NodeTable nodeTable;
   private final DirectoryTable directories;
   private final GuardTable guards;
+  private final DependentTable dependents;
   private final ProjectionCursors cursors;
   private final Function<String, DotSet> getKnowledgeAt;
   private Consumer<List<MovedDirectory>> moveObserver = _ -> {};
 
   // The running update.
   private final Map<String, HomeDraft> homes = new LinkedHashMap<>();
+  private final Queue<HomeDraft> unevaluatedHomes = new ArrayDeque<>();
   private final Queue<HomeDraft> unplacedHomes = new ArrayDeque<>();
   private final SequencedSet<FileId> impliedCandidates = new LinkedHashSet<>();
   private boolean hasDirectoryChange;
@@ -61,14 +63,14 @@ final class IncrementalProjection {
       EntryTable entries,
       EntryWriter writer,
       DirectoryTable directories,
-      GuardTable guards,
-      ProjectionCursors cursors,
+      GuardTable guards, DependentTable dependents, ProjectionCursors cursors,
       Function<String, DotSet> getKnowledgeAt) {
     this.entries = entries;
     this.writer = writer;
     this.nodeTable = new NodeTable(entries);
     this.directories = directories;
     this.guards = guards;
+ this.dependents = dependents;
     this.cursors = cursors;
     this.getKnowledgeAt = getKnowledgeAt;
   }
@@ -103,7 +105,8 @@ final class IncrementalProjection {
 
   /** Ends the running update. {@code onChange} receives each path whose view may have changed. */
   void projectHomes(Consumer<String> onChange) {
-    homes.values().forEach(this::evaluateRecords);
+    unevaluatedHomes.addAll(homes.values());
+ while (!unevaluatedHomes.isEmpty()) { evaluateRecords(unevaluatedHomes.remove()); }
     while (!impliedCandidates.isEmpty()) {
       evaluateVotes(impliedCandidates.removeFirst());
     }
@@ -136,7 +139,7 @@ final class IncrementalProjection {
   }
 
   private void evaluateRecords(HomeDraft home) {
-    for (StoredNode node : home.evaluateRecords(this::isDead)) {
+    for (StoredNode node : home.evaluateRecords(this::isDead, id -> getNode(id).state().isOwnerOnly())) {
       NodePosition position = NodePosition.ofRecords(node.state());
       if (position == null && node.state().isDirectory() && home.getNode(node.id()).state().isDirectory()) {
         impliedCandidates.add(node.id());
@@ -150,7 +153,7 @@ final class IncrementalProjection {
    * directories cannot sustain each other, and repeated evaluation ends.
    */
   private void evaluateVotes(FileId id) {
-    StoredNode node = getHome(id.homePath()).getNode(id);
+    StoredNode node = getNode(id);
     if (node.isHidden() || node.isImplied()) {
       NodePosition position = directories.findImpliedPosition(node.state());
       if (!Objects.equals(position, node.position())) {
@@ -162,6 +165,10 @@ final class IncrementalProjection {
   private void replaceNode(HomeDraft home, StoredNode node) {
     StoredNode previous = home.getNode(node.id());
     home.putNode(node);
+    dependents.replaceNode(previous.state(), node.state());
+    if (previous.state().isOwnerOnly() != node.state().isOwnerOnly()) {
+      dependents.listDependents(node.id()).forEach(id -> unevaluatedHomes.add(openHome(id.homePath())));
+    }
     if (!Objects.equals(previous.position(), node.position())) {
       hasDirectoryChange |= previous.isShownDirectory() || node.isShownDirectory();
       addVotes(node.position(), 1);
@@ -209,7 +216,7 @@ final class IncrementalProjection {
       Chain chain = resolver.resolveChain(id);
       path = PathKeys.joinPath(placeDirectory(chain.getParentNode()), chain.link().name());
       directoryPaths.put(id, path);
-      StoredNode node = getHome(id.homePath()).getNode(id);
+      StoredNode node = getNode(id);
       if (!node.path().equals(path) || !Objects.equals(node.parent(), chain.getParentNode())) {
         openHome(id.homePath());
       }
@@ -221,7 +228,7 @@ final class IncrementalProjection {
     List<MovedDirectory> moves = new ArrayList<>();
     for (HomeDraft home : homes.values()) {
       for (StoredNode before : home.listStoredNodes()) {
-        StoredNode after = home.getNode(before.id());
+        StoredNode after = home.getSuccessor(before);
         if (before.isShownDirectory() && !after.isHidden() && !after.path().equals(before.path())) {
           cursors.addMove(before.path(), after.path());
           if (!Objects.equals(before.parent(), after.parent())
@@ -256,6 +263,10 @@ final class IncrementalProjection {
     Link link = findOwnLink(id.node());
     return new GuardTable.Status(isDead(id), link == null ? -1 : link.moveCount(), link == null ? 0 : link.moveId());
   }
+
+  private StoredNode getNode(FileId id) {
+ return getHome(id.homePath()).getNode(id);
+ }
 
   private boolean isDead(RecordId id) {
     String homePath = id.node().homePath();

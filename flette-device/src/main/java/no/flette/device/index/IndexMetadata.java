@@ -4,10 +4,8 @@ import java.io.IOException;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
-import no.flette.core.DotSet;
 import no.flette.device.proto.MetadataProto;
 import no.flette.device.proto.RootIdentityProto;
-import no.flette.grid.format.WireTypes;
 import no.flette.platform.store.KeyValueStore;
 import org.jspecify.annotations.Nullable;
 
@@ -37,8 +35,7 @@ public final class IndexMetadata {
   private boolean isRejected;
   private long bootMillis;
   private long uptimeMillis;
-  private DotSet unconfirmedLocationDots = DotSet.EMPTY;
-  private Runnable unconfirmedLocationObserver = () -> {};
+  private int storedVersion = IndexMigration.FORMAT_VERSION;
 
   IndexMetadata(KeyValueStore store, Transactions transactions) throws IOException {
     this.store = store;
@@ -46,7 +43,8 @@ public final class IndexMetadata {
     byte[] metadataBytes = store.getValue(Table.METADATA.getStartKey());
     if (metadataBytes != null) {
       MetadataProto metadata = MetadataProto.parseFrom(metadataBytes);
-      IndexMigration.migrateIndex(metadata.getFormatVersion(), store, transactions);
+      storedVersion = metadata.getFormatVersion();
+ IndexMigration.checkVersion(storedVersion);
       rootMarkers = metadata.getRootMarkersList();
       changeCount = metadata.getChangeCount();
       rootIdentity = RootBinding.fromProto(metadata).identity();
@@ -64,7 +62,6 @@ public final class IndexMetadata {
       bootMillis = metadata.getBootMillis();
       uptimeMillis = metadata.getUptimeMillis();
       shownLogSize = metadata.getShownLogSize();
-      unconfirmedLocationDots = WireTypes.fromProto(metadata.getUnconfirmedLocationDots());
       COUNTERS.forEach(
           counter -> counts.put(counter, metadata.getCountersOrDefault(counter.name(), 0)));
     }
@@ -216,27 +213,20 @@ public final class IndexMetadata {
     transactions.markDirty();
   }
 
-  /** Returns the merged locations that an undetected removal of their local file may precede. */
-  public DotSet getUnconfirmedLocationDots() {
-    return unconfirmedLocationDots;
+  /** Returns the format version that the index had when it was opened. */
+  int getStoredVersion() {
+    return storedVersion;
   }
 
-  public void confirmLocations(DotSet dots) {
-    unconfirmedLocationDots = unconfirmedLocationDots.computeDifference(dots);
-    transactions.markDirty();
+  void clearCounts() {
+    counts.clear();
   }
 
-  /** {@code observer} runs during each merge that adds an unconfirmed location. */
-  public void setUnconfirmedLocationObserver(Runnable observer) {
-    unconfirmedLocationObserver = observer;
-  }
 
-  void addUnconfirmedLocations(DotSet dots) {
-    if (!dots.isEmpty()) {
-      unconfirmedLocationDots = unconfirmedLocationDots.computeUnion(dots);
-      unconfirmedLocationObserver.run();
-    }
-  }
+
+
+
+
 
   long getCount(Counter counter) {
     return counts.getOrDefault(counter, 0L);
@@ -254,7 +244,6 @@ public final class IndexMetadata {
   void resetValues() {
     counts.clear();
     isRejected = false;
-    unconfirmedLocationDots = DotSet.EMPTY;
     rootIdentity = null;
     markerBirthNanos = 0;
     changeCount = 0;
@@ -285,9 +274,6 @@ public final class IndexMetadata {
             .setBootMillis(bootMillis)
             .setUptimeMillis(uptimeMillis)
             .setShownLogSize(shownLogSize);
-    if (!unconfirmedLocationDots.isEmpty()) {
-      metadata.setUnconfirmedLocationDots(WireTypes.toProto(unconfirmedLocationDots));
-    }
     if (rootIdentity != null) {
       metadata.setRootIdentity(
           RootIdentityProto.newBuilder()

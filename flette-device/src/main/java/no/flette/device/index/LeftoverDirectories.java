@@ -1,5 +1,6 @@
 package no.flette.device.index;
 
+import java.util.List;
 import no.flette.core.FileId;
 import no.flette.platform.store.KeyValueStore;
 import org.jspecify.annotations.Nullable;
@@ -30,8 +31,9 @@ public final class LeftoverDirectories {
     return value == null ? null : RowCodec.parseRow(() -> VersionRows.readNode(new RowReader(value, path)));
   }
 
-  public boolean isEmpty() {
-    return Table.LEFTOVER_DIRECTORIES.listPaths(store, "", 1).isEmpty();
+  /** Pages through the paths. The first page follows the empty path. */
+  public List<String> listPaths(String afterPath, int limit) {
+    return Table.LEFTOVER_DIRECTORIES.listPaths(store, afterPath, limit);
   }
 
   void removePath(String path) {

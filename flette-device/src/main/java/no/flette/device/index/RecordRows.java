@@ -24,6 +24,7 @@ public final class RecordRows {
   private static final int HAS_NAME = 1;
   private static final int HAS_MOVE = 1 << 1;
   private static final int HAS_MODES = 1 << 2;
+  private static final int HAS_SOURCES = 1 << 3;
 
   // The kinds of changes.
   private static final int SAVE = 0;
@@ -125,7 +126,7 @@ public final class RecordRows {
     boolean hasMove = link.moveCount() != 0 || link.moveId() != 0;
     boolean hasModes = !link.modes().equals(ModeCounts.ZERO);
     VersionRows.writeRelativeNode(row, link.node(), referencePath);
-    row.writeNumber((hasName ? HAS_NAME : 0) | (hasMove ? HAS_MOVE : 0) | (hasModes ? HAS_MODES : 0));
+    row.writeNumber((hasName ? HAS_NAME : 0) | (hasMove ? HAS_MOVE : 0) | (hasModes ? HAS_MODES : 0) | (link.sources().isEmpty() ? 0 : HAS_SOURCES));
     if (hasName) {
       row.writePath(link.name());
     }
@@ -134,8 +135,8 @@ public final class RecordRows {
       row.writeLong(link.moveId());
     }
     if (hasModes) {
-      writeModes(row, link.modes());
-    }
+      writeModes(row, link.modes()); }
+ if (!link.sources().isEmpty()) { row.writeList(link.sources(), VersionRows::writeNode); }
   }
 
   static Link readLink(RowReader row, String referencePath) throws IOException {
@@ -146,7 +147,7 @@ public final class RecordRows {
         (flags & HAS_NAME) != 0 ? row.readPath() : PathKeys.getName(node.homePath()),
         (flags & HAS_MOVE) != 0 ? row.readNumber() : 0,
         (flags & HAS_MOVE) != 0 ? row.readLong() : 0,
-        (flags & HAS_MODES) != 0 ? readModes(row) : ModeCounts.ZERO);
+        (flags & HAS_MODES) != 0 ? readModes(row) : ModeCounts.ZERO, (flags & HAS_SOURCES) != 0 ? row.readList(VersionRows::readNode) : List.of());
   }
 
   static void writeModes(RowWriter row, ModeCounts modes) {
@@ -176,14 +177,14 @@ public final class RecordRows {
   private static void writeSave(RowWriter row, Change.Save save, long timeMillis) {
     boolean isLegacyCreation = Lineage.NONE.equals(save.lineage());
     boolean isExtended =
-        !save.spared().isEmpty() || save.sourceNode() != null || (save.lineage() != null && !isLegacyCreation);
+        !save.spared().isEmpty() || !save.absorbed().isEmpty() || (save.lineage() != null && !isLegacyCreation);
     row.writeNumber(isExtended ? EXTENDED_SAVE : isLegacyCreation ? LEGACY_CREATION : SAVE);
     VersionRows.writeItem(row, save.item());
     row.writeSignedNumber(save.rank() - timeMillis);
     row.writeNumber(save.editCount());
     if (isExtended) {
       VersionRows.writeDots(row, save.spared());
-      row.writeOptional(save.sourceNode(), VersionRows::writeNode);
+      row.writeList(save.absorbed(), VersionRows::writeNode);
       row.writeOptional(save.lineage(), RecordRows::writeLineage);
     }
   }
@@ -198,7 +199,7 @@ public final class RecordRows {
             rank,
             editCount,
             VersionRows.readDots(row),
-            row.readOptional(VersionRows::readNode),
+            row.readList(VersionRows::readNode),
             row.readOptional(RecordRows::readLineage))
         : new Change.Save(item, rank, editCount, DotSet.EMPTY, null, kind == SAVE ? null : Lineage.NONE);
   }

@@ -54,8 +54,8 @@ final class RowCodec {
     row.writeText(intent.path());
     row.writeText(intent.diskPath());
     row.writeText(intent.stagedPath());
-    LocalFileRows.writeLocal(row, intent.previous(), List.of());
-    LocalFileRows.writeLocal(row, intent.next(), List.of());
+    LocalFileRows.writeLocal(row, intent.previous(), PathView.EMPTY);
+    LocalFileRows.writeLocal(row, intent.next(), PathView.EMPTY);
     return row.toBytes();
   }
 
@@ -65,8 +65,8 @@ final class RowCodec {
         row.readText(),
         row.readText(),
         row.readText(),
-        LocalFileRows.readLocal(row, List.of()),
-        LocalFileRows.readLocal(row, List.of()));
+        LocalFileRows.readLocal(row, PathView.EMPTY),
+        LocalFileRows.readLocal(row, PathView.EMPTY));
   }
 
   static byte[] encodeSpooled(SpooledFile file) {
@@ -88,7 +88,7 @@ final class RowCodec {
       row.writeNumber(flags);
     }
     if (removal != null) {
-      LocalFileRows.writeLocal(row, removal.file(), List.of());
+      LocalFileRows.writeLocal(row, removal.file(), PathView.EMPTY);
     }
     return row.toBytes();
   }
@@ -102,7 +102,7 @@ final class RowCodec {
     DotSet displacedBase =
         row.readNumber() == 0 ? null : WireTypes.fromProto(DotSetProto.parseFrom(row.readBytes()));
     int flags = row.hasRemaining() ? row.readInt() : 0;
-    LocalFile removed = (flags & HAS_REMOVAL) != 0 ? LocalFileRows.readLocal(row, List.of()) : null;
+    LocalFile removed = (flags & HAS_REMOVAL) != 0 ? LocalFileRows.readLocal(row, PathView.EMPTY) : null;
     return new SpooledFile(
         sequence,
         path,
@@ -153,13 +153,13 @@ final class RowCodec {
   static byte[] encodeLoaded(LoadedDocument document) {
     RowWriter row = new RowWriter();
     row.writeNumber(document.readMillis());
-    LocalFileRows.writeLocal(row, document.pinned(), List.of());
+    LocalFileRows.writeLocal(row, document.pinned(), PathView.EMPTY);
     return row.toBytes();
   }
 
   static LoadedDocument decodeLoaded(String path, byte[] bytes) throws IOException {
     RowReader row = new RowReader(bytes);
-    return new LoadedDocument(path, row.readNumber(), LocalFileRows.readLocal(row, List.of()));
+    return new LoadedDocument(path, row.readNumber(), LocalFileRows.readLocal(row, PathView.EMPTY));
   }
 
   private static @Nullable String toNullIfEmpty(String text) {

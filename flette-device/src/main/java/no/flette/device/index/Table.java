@@ -20,6 +20,8 @@ enum Table {
   HIDDEN_NODES('4'),
   DISPLACED_NODES('5'),
   LEFTOVER_DIRECTORIES('6'),
+  DEPENDENTS('7'),
+  MIGRATION('8'),
   /** The entries of versions 7 to 9, until they are migrated. */
   LEGACY_ENTRIES('e'),
   DIRECTORY_DIGESTS('d'),

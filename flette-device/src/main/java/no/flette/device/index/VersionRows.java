@@ -43,6 +43,7 @@ public final class VersionRows {
           writeHolders(row, version.holders());
           writeNode(row, version.node());
           row.writeNumber(version.editCount());
+ row.writeList(version.absorbed(), VersionRows::writeNode);
         });
   }
 
@@ -104,6 +105,13 @@ public final class VersionRows {
                 new Dot(row.readLong(), row.readNumber())));
   }
 
+  static Hash hashNode(FileId node) {
+    RowWriter row = new RowWriter();
+    writeDot(row, node.nonce());
+    row.writeText(node.homePath());
+    return Hash.computeHash(row.toBytes());
+  }
+
   static void writeHolders(RowWriter row, ServerSet holders) {
     row.writeBytes(WireTypes.toProto(holders).toByteArray());
   }
@@ -149,7 +157,7 @@ public final class VersionRows {
     long timeMillis = row.readNumber();
     long rank = timeMillis + row.readSignedNumber();
     return new Version(
-        dot, author, timeMillis, rank, readItem(row), readHolders(row), readNode(row), row.readNumber());
+        dot, author, timeMillis, rank, readItem(row), readHolders(row), readNode(row), row.readNumber(), row.readList(VersionRows::readNode));
   }
 
   private static DotSet.Interval readInterval(RowReader row) throws FormatException {
