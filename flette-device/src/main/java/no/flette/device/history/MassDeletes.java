@@ -16,6 +16,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
+import no.flette.core.Change;
 import no.flette.core.CommittedSegment;
 import no.flette.core.NameKey;
 import no.flette.core.PathKeys;
@@ -103,7 +104,7 @@ public final class MassDeletes {
   public void observeSegment(CommittedSegment committed) {
     deleteLog.addSegment(committed);
     if (committed.segment().records().stream()
-        .anyMatch(record -> record.lineage().creationDot() == null)) {
+        .anyMatch(record -> record.change() instanceof Change.Save save && save.editCount() == 0)) {
       scheduleReview();
     }
   }

@@ -181,7 +181,7 @@ final class RestoreRun implements HistoryApi.Restore {
               finishPath();
             },
             error -> {
-              versions.forEach(version -> guard.keepFile(version.getFileId(path), path));
+              versions.forEach(version -> guard.keepFile(version.node(), path));
               skipPath(path, error);
               finishPath();
             });

@@ -89,7 +89,10 @@ final class RecordDecoder {
             checkCount("read-only count", proto.getReadOnlyCount()));
     long moveCount = checkCount("move count", proto.getMoveCount());
     ModeCounts sharedModes = modes.equals(ModeCounts.ZERO) ? ModeCounts.ZERO : modes;
-    return new Chain(parent, new Link(node, name, moveCount, proto.getMoveId(), sharedModes));
+    List<FileId> sources =
+        decodeNodes("source count", proto.getSourcesList(), Link.MAX_SOURCE_COUNT);
+    return new Chain(
+        parent, new Link(node, name, moveCount, proto.getMoveId(), sharedModes, sources));
   }
 
   private static Change decodeChange(ChangeProto proto, FileId node, long timeMillis)
@@ -115,7 +118,7 @@ final class RecordDecoder {
         timeMillis + proto.getRankDelta(),
         checkCount("edit count", proto.getEditCount()),
         decodeDots(proto.getSpared()),
-        proto.hasSourceNode() ? decodeNode(proto.getSourceNode()) : null,
+        decodeNodes("absorbed node count", proto.getAbsorbedList(), Version.MAX_ABSORBED_COUNT),
         proto.hasLineage() ? LegacyCodec.decodeLineage(proto.getLineage()) : null);
   }
 
@@ -129,11 +132,10 @@ final class RecordDecoder {
             ItemCodec.fromProto(proto.getItem()),
             ServerSet.EMPTY,
             node,
-            checkCount("edit count", proto.getEditCount()));
-    List<FileId> peers = new ArrayList<>();
-    for (NodeProto peer : proto.getPeersList()) {
-      peers.add(decodeNode(peer));
-    }
+            checkCount("edit count", proto.getEditCount()),
+            decodeNodes(
+                "absorbed node count", proto.getAbsorbedList(), Version.MAX_ABSORBED_COUNT));
+    List<FileId> peers = decodeNodes("peer count", proto.getPeersList(), Integer.MAX_VALUE);
     List<RecordId> guard = new ArrayList<>();
     for (ChangeProto.Keep.Guard id : proto.getGuardList()) {
       guard.add(new RecordId(decodeNode(id.getNode()), decodeDot(id.getDot())));
@@ -145,6 +147,16 @@ final class RecordDecoder {
   private static Change decodeAttribute(ChangeProto.Attribute proto) throws FormatException {
     return new Change.Attribute(
         proto.hasVersion() ? decodeDot(proto.getVersion()) : null, proto.getModifiedNanos());
+  }
+
+  private static List<FileId> decodeNodes(String countName, List<NodeProto> protos, int maxCount)
+      throws FormatException {
+    checkRange(countName, protos.size(), 0, maxCount);
+    FileId[] nodes = new FileId[protos.size()];
+    for (int index = 0; index < nodes.length; index++) {
+      nodes[index] = decodeNode(protos.get(index));
+    }
+    return List.of(nodes);
   }
 
   private static FileId decodeNode(NodeProto proto) throws FormatException {

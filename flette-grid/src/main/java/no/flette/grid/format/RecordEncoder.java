@@ -84,6 +84,7 @@ final class RecordEncoder {
         .setExecutableCount(link.modes().executableCount())
         .setOwnerOnlyCount(link.modes().ownerOnlyCount())
         .setReadOnlyCount(link.modes().readOnlyCount())
+        .addAllSources(encodeNodes(link.sources()))
         .build();
   }
 
@@ -125,11 +126,9 @@ final class RecordEncoder {
         ChangeProto.Save.newBuilder()
             .setItem(ItemCodec.toProto(save.item()))
             .setRankDelta(save.rank() - timeMillis)
-            .setEditCount(save.editCount());
+            .setEditCount(save.editCount())
+            .addAllAbsorbed(encodeNodes(save.absorbed()));
     setDots(proto::setSpared, save.spared());
-    if (save.sourceNode() != null) {
-      proto.setSourceNode(encodeNode(save.sourceNode()));
-    }
     if (save.lineage() != null) {
       proto.setLineage(LegacyCodec.encodeLineage(save.lineage()));
     }
@@ -145,8 +144,9 @@ final class RecordEncoder {
             .setTimeMillis(version.timeMillis())
             .setVersionRankDelta(version.rank() - version.timeMillis())
             .setItem(ItemCodec.toProto(version.item()))
-            .setEditCount(version.editCount());
-    keep.peers().forEach(peer -> proto.addPeers(encodeNode(peer)));
+            .setEditCount(version.editCount())
+            .addAllAbsorbed(encodeNodes(version.absorbed()))
+            .addAllPeers(encodeNodes(keep.peers()));
     for (RecordId guard : keep.guard()) {
       proto.addGuard(
           ChangeProto.Keep.Guard.newBuilder()
@@ -162,6 +162,12 @@ final class RecordEncoder {
         ChangeProto.Attribute.newBuilder().setModifiedNanos(attribute.modifiedNanos());
     Dot versionDot = attribute.versionDot();
     return versionDot == null ? proto : proto.setVersion(encodeDot(versionDot));
+  }
+
+  private static List<NodeProto> encodeNodes(List<FileId> nodes) {
+    return nodes.isEmpty()
+        ? List.of()
+        : nodes.stream().map(node -> encodeNode(node).build()).toList();
   }
 
   private static NodeProto.Builder encodeNode(FileId node) {
