@@ -261,6 +261,20 @@ final class Ancestry {
    * Returns whether what {@code edit} or a successor wrote was deleted under another name, together
    * with the entry whose rename led to {@code renamed}. That version then survives.
    */
+  private boolean isDeletedElsewhere(Operation edit, Version renamed) {
+    boolean isFileRenamed =
+        listAliases(renamed).stream()
+            .anyMatch(alias -> alias.writers.getFirst().getKind() == OperationKind.RENAME);
+    return versionsByContentId.getOrDefault(edit.start().id(), List.of()).stream()
+        .filter(alias -> !alias.key.file().equals(renamed.key.file()))
+        .flatMap(alias -> alias.displacers.stream())
+        .filter(displacer -> !displacer.isMove())
+        .anyMatch(displacer ->
+            displacer.getKind().isSave()
+                ? isDeletedElsewhere(displacer, renamed)
+                : isFileRenamed || displacer.getKind() == OperationKind.DELETE_DIRECTORY);
+  }
+
   /**
    * A renamed file needs no protection from {@code delete} if an edit of {@code oldName} that the
    * delete had not seen has followed to its new name.
