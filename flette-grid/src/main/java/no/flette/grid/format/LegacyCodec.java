@@ -2,6 +2,7 @@ package no.flette.grid.format;
 
 import static no.flette.grid.format.FormatException.checkRange;
 
+import java.util.List;
 import no.flette.core.Change;
 import no.flette.core.Dot;
 import no.flette.core.DotSet;
@@ -148,7 +149,8 @@ final class LegacyCodec {
           new Change.Attribute(
               WireTypes.toDot(time.getVersionReplicaId(), time.getVersionCounter()),
               time.getModifiedNanos());
-      default -> new Change.Save(ItemCodec.fromProto(proto), rank, 0, DotSet.EMPTY, null, lineage);
+      default ->
+          new Change.Save(ItemCodec.fromProto(proto), rank, 0, DotSet.EMPTY, List.of(), lineage);
     };
   }
 }
