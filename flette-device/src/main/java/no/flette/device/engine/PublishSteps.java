@@ -2,324 +2,336 @@ package no.flette.device.engine;
 
 import java.io.IOException;
 import java.nio.file.FileSystemException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
-import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import no.flette.core.Content;
+import no.flette.core.Item;
 import no.flette.core.PathKeys;
 import no.flette.core.Permissions;
+import no.flette.core.Version;
 import no.flette.device.filter.PathFilter;
 import no.flette.device.index.FolderIndex;
 import no.flette.device.index.LocalFile;
+import no.flette.device.index.Snapshot;
 import no.flette.device.index.SpooledFile;
-import no.flette.device.publish.UploadBatch;
+import no.flette.device.publish.CaptureReader;
+import no.flette.device.publish.Draft;
+import no.flette.device.queue.SavedContent;
+import no.flette.device.queue.Spool;
+import no.flette.device.queue.UploadBatch;
 import no.flette.device.reconcile.DiskState;
-import no.flette.device.reconcile.LocalState;
+import no.flette.device.reconcile.Step;
 import no.flette.device.transfer.FileChangedException;
 import no.flette.device.work.Backoff;
 import no.flette.device.work.FolderContext;
 import no.flette.device.work.SaveTrace;
 import no.flette.grid.Priority;
-import no.flette.grid.proto.Failure;
-import no.flette.grid.rpc.RemoteException;
 import no.flette.platform.Errors;
 import no.flette.platform.Futures;
 import no.flette.platform.Lane;
 import no.flette.platform.fs.FileStat;
 import org.jspecify.annotations.Nullable;
 
-/** Runs the steps between the read of a local change and its seal. */
+/**
+ * Runs {@link Step.Upload}. A save is captured as soon as its bytes are safe from the next
+ * overwrite: on the grid or, if that is unavailable or slow, in the spool.
+ */
 final class PublishSteps {
+  /** One upload of a file in the working copy. */
+  private static final class Attempt {
+    final PathTask task;
+
+    /** The state that was read, without its bytes. */
+    final DiskState.Present read;
+
+    @Nullable CompletableFuture<UploadBatch.Stored> result;
+
+    Attempt(PathTask task, DiskState.Present read) {
+      this.task = task;
+      this.read = read.withoutBytes();
+    }
+  }
+
   private final EngineState state;
   private final FolderContext context;
   private final FolderIndex index;
   private final PathTable table;
-  private final SpoolSteps spoolSteps;
+  private final Spool spool;
 
-  /** Identifies the running upload of each path. The result of any other is dropped. */
-  private final Map<String, Object> attemptsByPath = new HashMap<>();
+  /** The running upload of each task. The result of any other is dropped. */
+  private final Map<PathTask, Attempt> attemptsByTask = new HashMap<>();
 
   // The steps that were decided for the batch that has just been read.
-
-  private final List<UploadBatch.Source> sources = new ArrayList<>();
-  private final List<CompletableFuture<Void>> spoolCopies = new ArrayList<>();
+  private final Map<Attempt, UploadBatch.Source> sourcesByAttempt = new LinkedHashMap<>();
+  private final List<CompletableFuture<Void>> copies = new ArrayList<>();
 
   PublishSteps(EngineState state) {
     this.state = state;
     this.context = state.context();
     this.index = context.index();
     this.table = state.table();
-    this.spoolSteps = new SpoolSteps(state);
-  }
-
-  void updateRow(PathTask task, @Nullable LocalFile file) {
-    if (task.getChange().getState() instanceof DiskState.Present present
-        && context.filter().classifyPath(task.path, present.isDirectory())
-            == PathFilter.Verdict.IGNORED) {
-      state.rebuild().scope().addIgnoredPath(task.path);
-    } else if (file != null) {
-      state.scanIndexedState(task, index.getEntry(task.path).local(), file.snapshot());
-    }
-    boolean isNewRow = index.getEntry(task.path).local() == null;
-    long generation = task.getChange().generation;
-    table.setRow(task, file);
-    state.endChange(task);
-
-    PublishView facts = new PublishView(state, task, index.getEntry(task.path));
-    if (isNewRow
-        && facts.getLocalState() instanceof LocalState.Unmatched(LocalFile unmatched)
-        && facts.postdatesRebuild(unmatched.snapshot().stat())) {
-      // The save is spooled only now, because without a row it would be published without a match.
-      table.requireChange(task, generation);
-    }
-    table.wakeTask(task);
-  }
-
-  void markRemoved(PathTask task) {
-    table.setRow(task, state.markRemoved(task.path, getRow(task.path)));
-    table.wakeTask(task);
-  }
-
-  void resolveForCopy(PathTask task) {
-    new CopyOwners(state).replaceCopy(task);
-    updateRow(task, null);
-  }
-
-  void spoolSave(PathTask task, DiskState.Present content) {
-    spoolCopies.add(spoolSteps.spoolSave(task, content));
-  }
-
-  void copyDelayedSave(PathTask task, DiskState.Present content) {
-    table.startStep(task, PathTask.Status.RUNNING);
-    spoolCopies.add(
-        spoolSteps
-            .copyDelayedSave(task, content, () -> true)
-            .thenRun(() -> table.finishStep(task)));
-  }
-
-  /** Completes with whether the copy must be attempted again. */
-  CompletableFuture<Boolean> copyDuringUpload(PathTask task, Lane lane) {
-    return spoolSteps.copyDuringUpload(task, lane);
+    this.spool = state.queue().getSpool();
   }
 
   void addUpload(PathTask task) {
-    SaveTrace.CAPTURED.recordStage(context, task.path);
     table.startStep(task, PathTask.Status.RUNNING);
     LocalChange change = task.getChange();
-    SpooledFile spooled =
-        change.getState() instanceof DiskState.Spooled(SpooledFile file, _) ? file : null;
-    DiskState.Present content =
-        switch (change.getState()) {
-          case DiskState.Present present -> present;
-          case DiskState.Spooled oldest -> oldest.content();
-          default -> null;
-        };
-    boolean isRemoved = spooled != null && spooled.removal() != null;
-    LocalFile file =
-        spooled != null && isRemoved ? spooled.getRemovedFile() : index.getEntry(task.path).local();
-    if (content == null
-        && spooled == null
-        && file != null
-        && file.isRemoved()
-        && file.copy() == null
-        && !file.isDeleteSettled()) {
-      // The upload can fail after the path was used again.
-      index.setLocal(task.path, file.withDeletedLevels(1));
+    DiskState.Present present = (DiskState.Present) change.getState();
+    boolean canUpload =
+        !change.lacksTransferSlot
+            && context.log().findWriteProblem().isEmpty()
+            && (change.retryNanos == null || context.hasElapsed(change.retryNanos, Duration.ZERO));
+    boolean prefersCopy = !canUpload || change.retryNanos != null || state.queue().hasLargeUpload(task.path);
+    if (prefersCopy && change.needsSpoolCopy(present)) {
+      task.hasUncopiedSave &= !present.stat().equals(task.savedStat);
+      copies.add(
+          copyFile(task, present)
+              .thenAcceptAsync(result -> recordCopy(task, present, result), context.getScheduler()));
+    } else if (!canUpload) {
+      finishStep(task, new DiskState.Queued());
+    } else {
+      Attempt attempt = new Attempt(task, present);
+      String diskPath = index.getDiskPath(task.path, change.diskName);
+      LocalFile origin = findOrigin(task);
+      Version predecessor = origin == null ? null : origin.version();
+      change.isUploading = true;
+      attemptsByTask.put(task, attempt);
+      sourcesByAttempt.put(
+          attempt,
+          new UploadBatch.Source(
+              task.path, diskPath, present, diskPath, present.stat(),
+              predecessor == null || predecessor.dot().isProvisional() ? null : predecessor,
+              !change.ignoresWriters));
     }
-    LocalFile predecessor =
-        change.renamedFrom == null || isRemoved ? file : change.renamedFrom.file();
-    String diskPath =
-        spooled != null ? spooled.spoolPath() : index.getDiskPath(task.path, change.diskName);
-    FileStat stat =
-        content == null ? null : spooled != null ? spooled.snapshot().stat() : content.stat();
-
-    change.startUpload();
-    sources.add(
-        new UploadBatch.Source(
-            task.path,
-            diskPath,
-            spooled != null ? spooled.diskName() : change.diskName,
-            content,
-            spooled,
-            file,
-            change.isReuseDisabled || predecessor == null ? null : predecessor.version(),
-            stat == null ? Permissions.DEFAULT : derivePermissions(predecessor, stat),
-            !change.ignoresWriters,
-            stat != null
-                && file != null
-                && state
-                    .renameCandidates()
-                    .isReplacement(task.path, file, stat, Objects.requireNonNull(content).hash()),
-            estimateSaveMillis(task, file, stat)));
   }
 
-  private static Permissions derivePermissions(@Nullable LocalFile file, FileStat stat) {
-    return file == null
-        ? stat.permissions()
-        : file.snapshot().derivePermissions(file.version(), stat);
-  }
-
-  private long estimateSaveMillis(
-      PathTask task, @Nullable LocalFile file, @Nullable FileStat stat) {
-    LocalChange change = task.getChange();
-    long detectionMillis =
-        context.environment().clock().getWallMillis()
-            - context.getElapsed(change.startNanos).toMillis();
-    if (stat == null) {
-      return file != null && file.isRemoved() ? file.removedMillis() : detectionMillis;
+  /** Runs {@link Step.CopyDelayedSave}. */
+  void copyDelayedSave(PathTask task, DiskState.Present present) {
+    task.getChange().delayedStat = present.stat();
+    if (state.delayedSaves().findSnapshot(task.path) != null) {
+      table.wakeTask(task);
+      return;
     }
-    long changeMillis = TimeUnit.NANOSECONDS.toMillis(stat.changeNanos());
-    if (changeMillis == 0) {
-      return detectionMillis;
-    }
-    if (file != null
-        && file.isUnpublished()
-        && !file.base().isEmpty()
-        && !(change.getState() instanceof DiskState.Spooled)) {
-      // A resolution publishes a file that has not changed.
-      return Math.max(changeMillis, detectionMillis);
-    }
-    // A file keeps its change time when its directory is moved into the folder or over another.
-    String directory = PathKeys.getParent(task.path);
-    long arrivalMillis =
-        TimeUnit.NANOSECONDS.toMillis(index.getMoves().inodes().getReplacementNanos(directory));
-    if (file == null || !file.isPublished() || change.renamedFrom != null) {
-      arrivalMillis = Math.max(arrivalMillis, estimateArrivalMillis(directory));
-    }
-    if (change.getState() instanceof DiskState.Spooled(_, DiskState.Present copy) && copy != null) {
-      // The file was in the folder when it was copied, whatever happened to its directory later.
-      arrivalMillis =
-          Math.min(arrivalMillis, TimeUnit.NANOSECONDS.toMillis(copy.stat().changeNanos()));
-    }
-    return Math.max(changeMillis, Math.min(detectionMillis, arrivalMillis));
-  }
-
-  /** Returns a time at which {@code directory} was in the folder; the maximum if none is known. */
-  private long estimateArrivalMillis(String directory) {
-    if (directory.isEmpty()) {
-      return 0;
-    }
-    LocalFile local = index.getEntry(directory).local();
-    if (local != null && local.version() != null) {
-      return local.version().timeMillis();
-    }
-    PathTask task = table.findTask(directory);
-    if (task == null || task.change == null) {
-      return Long.MAX_VALUE;
-    }
-    if (task.change.draft != null) {
-      return task.change.draft.saveMillis();
-    }
-    return estimateSaveMillis(task, null, task.change.directoryStat);
+    table.startStep(task, PathTask.Status.RUNNING);
+    copies.add(
+        copyFile(task, present)
+            .thenAccept(
+                result -> {
+                  Optional.ofNullable(result.file()).ifPresent(state.delayedSaves()::addSave);
+                  spool.setProblem(task.path, result.problem());
+                  table.finishStep(task);
+                }));
   }
 
   /** Starts the uploads of a batch. Completes when they and its spool copies have ended. */
   CompletableFuture<Void> startUploads(Priority priority) {
-    List<CompletableFuture<Void>> futures = new ArrayList<>(spoolCopies);
-    // After a failure of the disk each file is synced alone, so that one cannot fail the others.
-    Map<String, List<UploadBatch.Source>> groups =
-        sources.stream()
-            .collect(
-                Collectors.groupingBy(
-                    source ->
-                        getTask(source.path()).getChange().readFailureCount > 0
-                            ? source.path()
-                            : "",
-                    LinkedHashMap::new,
-                    Collectors.toList()));
-    for (List<UploadBatch.Source> group : groups.values()) {
-      Set<String> pathsToSync = new LinkedHashSet<>();
-      group.forEach(source -> addPathsToSync(getTask(source.path()), source, pathsToSync));
-      Object attempt = new Object();
-      group.forEach(source -> attemptsByPath.put(source.path(), attempt));
-      boolean isRetry =
-          group.stream().anyMatch(source -> getTask(source.path()).getChange().failureCount > 0);
-      for (var results : UploadBatch.storeChanges(context, priority, group, pathsToSync, isRetry)) {
-        futures.add(
-            results.thenAccept(list ->
-                list.stream()
-                    .filter(result -> attemptsByPath.remove(result.path(), attempt))
-                    .forEach(this::recordUpload)));
-      }
+    List<CompletableFuture<Void>> futures = new ArrayList<>(copies);
+    List<Attempt> attempts = List.copyOf(sourcesByAttempt.keySet());
+    List<UploadBatch.Source> sources = List.copyOf(sourcesByAttempt.values());
+    sourcesByAttempt.clear();
+    copies.clear();
+    Set<String> pathsToSync = new LinkedHashSet<>();
+    sources.forEach(source -> addPathsToSync(source, pathsToSync));
+    boolean isRetry = attempts.stream().anyMatch(attempt -> attempt.task.getChange().failureCount > 0);
+    Iterator<CompletableFuture<UploadBatch.Stored>> results =
+        UploadBatch.uploadFiles(context, priority, sources, pathsToSync, isRetry).iterator();
+    for (Attempt attempt : attempts) {
+      attempt.result = results.next();
+      futures.add(
+          FolderContext.recoverFromFailure(
+              attempt.result.thenAccept(stored -> recordUpload(attempt, stored)), error -> recordFailure(attempt, error)));
     }
-    sources.clear();
-    spoolCopies.clear();
     return Futures.awaitAll(futures);
   }
 
   /**
-   * Adds the file unless only an ancestor was renamed, its directory, and the directory of each
-   * ancestor that has itself changed.
+   * Copies and captures the file whose upload is slow. The queue takes over that upload.
+   *
+   * @return whether the copy must be attempted again
    */
-  private void addPathsToSync(PathTask task, UploadBatch.Source source, Set<String> pathsToSync) {
-    RenameCandidates.Source renamedFrom = task.getChange().renamedFrom;
-    if (source.content() != null
-        && (renamedFrom == null
-            || !renamedFrom.file().snapshot().isCurrent(source.content().stat()))) {
-      pathsToSync.add(source.diskPath());
+  CompletableFuture<Boolean> copyDuringUpload(PathTask task, Lane lane) {
+    Attempt attempt = attemptsByTask.get(task);
+    if (attempt == null) {
+      return CompletableFuture.completedFuture(true);
     }
-    for (PathTask changed = task; changed != null && changed.change != null; ) {
-      String directory = PathKeys.getParent(changed.path);
-      pathsToSync.add(index.getDiskPath(directory));
-      changed = table.findTask(directory);
-    }
+    CaptureReader.Request request =
+        new CaptureReader.Request(index.getDiskPath(task.path, task.getChange().diskName), null, null, null, false, false, null);
+    PathFilter filter = context.filter();
+    return context
+        .getScheduler()
+        .offloadWork(lane, () -> CaptureReader.readBatch(context.workingCopy(), filter, List.of(request)).getFirst())
+        .exceptionally(
+            error -> {
+              var _ = Futures.requireIoException(error);
+              return new DiskState.RootMissing();
+            })
+        .thenCompose(
+            result ->
+                canCopy(attempt) && result instanceof DiskState.Present present
+                    ? copyUploadingSave(attempt, present)
+                    : CompletableFuture.completedFuture(!canCopy(attempt) || !(result instanceof DiskState.Absent)));
   }
 
   /** Ends the running upload of {@code task}, if it has one. Its file is read again. */
   void interruptUpload(PathTask task) {
-    if (attemptsByPath.remove(task.path) != null) {
+    if (attemptsByTask.remove(task) != null) {
       task.getChange().setHint(new DiskState.Suspected(), context.getMonotonicNanos());
       table.wakeDependents(task.path);
       table.finishStep(task);
     }
   }
 
-  private void recordUpload(UploadBatch.Result result) {
-    PathTask task = getTask(result.path());
-    LocalChange change = task.getChange();
-    change.hasReusedContent |= result.reusesContent();
-    change.isReuseDisabled |= change.hasReusedContent && result.error() != null;
-    DiskState next =
-        switch (result.error()) {
-          case null -> new DiskState.Stored();
-          case FileChangedException _ ->
-              new DiskState.Unsettled(Backoff.getDelay(change.failureCount++));
-          case FileSystemException error ->
-              new DiskState.Unreadable(Errors.describeError(error), true);
-          case IOException error -> {
-            state.outbox().setLastFailure(error);
-            yield new DiskState.Rejected();
-          }
-        };
-    if (next instanceof DiskState.Rejected) {
-      change.isGridFull = isDiskFull(result.error());
+  /** After a rename the file at the path is another one, and the rows are yet to follow. */
+  private boolean canCopy(Attempt attempt) {
+    return attempt.equals(attemptsByTask.get(attempt.task)) && !state.suspensions().containsPath(attempt.task.path);
+  }
+
+  private CompletableFuture<Boolean> copyUploadingSave(Attempt attempt, DiskState.Present present) {
+    PathTask task = attempt.task;
+    if (!task.getChange().needsSpoolCopy(present) || context.filter().classifyPath(task.path, false) == PathFilter.Verdict.IGNORED) {
+      return CompletableFuture.completedFuture(false);
     }
-    change.setResult(next, context.getMonotonicNanos());
-    change.draft = result.draft();
-    SaveTrace.STORED.recordStage(context, task.path);
+    return copyFile(task, present)
+        .thenApply(
+            result -> {
+              SpooledFile file = result.file();
+              if (!canCopy(attempt)) {
+                spool.deleteFiles(Stream.ofNullable(file).toList());
+                return true;
+              } else if (file == null) {
+                task.getChange().spooledState = result.isTransient() ? null : present.withoutBytes();
+                spool.setProblem(task.path, result.problem());
+                return result.isTransient();
+              }
+              attemptsByTask.remove(task);
+              boolean isUploaded = present.isSameStateAs(attempt.read);
+              if (!isUploaded) {
+                context.transfers().getUploader().interruptUpload(task.path);
+              }
+              captureCopy(task, file, isUploaded ? attempt.result : null);
+              return false;
+            });
+  }
+
+  private CompletableFuture<Spool.Result> copyFile(PathTask task, DiskState.Present present) {
+    return spool.copyFile(task.path, task.getChange().diskName, present.withoutBytes(), Priority.of(task.lane, present.stat().size()));
+  }
+
+  private void recordCopy(PathTask task, DiskState.Present present, Spool.Result result) {
+    LocalChange change = task.getChange();
+    if (result.file() != null) {
+      captureCopy(task, result.file(), null);
+      return;
+    }
+    spool.setProblem(task.path, result.problem());
+    change.spooledState = present.withoutBytes();
+    if (result.isTransient()) {
+      context.getScheduler().scheduleTask(Backoff.getDelay(change.spoolFailureCount++), () -> retryCopy(task, change));
+    }
+    if (context.log().findWriteProblem().isPresent()) {
+      // No wait can end meanwhile, so the next save gets a delay of its own.
+      task.saveReadNanos = null;
+    }
+    finishStep(task, new DiskState.Queued());
+  }
+
+  private void retryCopy(PathTask task, LocalChange change) {
+    if (change.equals(task.change)) {
+      change.spooledState = null;
+      if (task.wait != null && change.getState() instanceof DiskState.Queued) {
+        change.setHint(new DiskState.Suspected(), context.getMonotonicNanos());
+        table.wakeTask(task);
+      }
+    }
+  }
+
+  private void captureCopy(PathTask task, SpooledFile file, @Nullable CompletableFuture<UploadBatch.Stored> upload) {
+    Snapshot snapshot = file.snapshot();
+    Content content = new Content(snapshot.stat().size(), snapshot.hash(), List.of(), List.of());
+    captureSave(task, content, snapshot, SavedContent.ofSpooled(file).withUpload(upload), false);
+  }
+
+  private void recordUpload(Attempt attempt, UploadBatch.Stored stored) {
+    if (attemptsByTask.remove(attempt.task, attempt)) {
+      SaveTrace.STORED.recordStage(context, attempt.task.path);
+      captureSave(attempt.task, stored.content(), stored.snapshot(), SavedContent.ofUpload(stored), stored.isOutdated());
+    }
+  }
+
+  private void captureSave(PathTask task, Content content, Snapshot snapshot, SavedContent saved, boolean isOutdated) {
+    if (state.suspensions().containsPath(task.path)) {
+      // The row may belong to a file that has been renamed.
+      state.queue().releaseContent(saved);
+      finishStep(task, new DiskState.Suspected());
+      return;
+    }
+    FileStat stat = snapshot.stat();
+    LocalFile row = index.getEntry(task.path).local();
+    LocalFile origin = findOrigin(task);
+    Permissions permissions = origin == null ? stat.permissions() : origin.snapshot().derivePermissions(origin.version(), stat);
+    state
+        .captures()
+        .captureSave(
+            task,
+            new Draft(
+                new Item.File(content, stat.modifiedNanos(), permissions),
+                snapshot,
+                task.getChange().diskName,
+                saved.withPreviousRow(row),
+                SaveTimes.estimateSaveMillis(state, task, row, stat),
+                isOutdated));
+  }
+
+  private void recordFailure(Attempt attempt, IOException error) {
+    PathTask task = attempt.task;
+    if (attemptsByTask.remove(task, attempt)) {
+      finishStep(
+          task,
+          switch (error) {
+            case FileChangedException _ -> new DiskState.Unsettled(Backoff.getDelay(task.getChange().failureCount++));
+            case FileSystemException _ -> new DiskState.Unreadable(Errors.describeError(error), true);
+            default -> {
+              state.queue().reportFailure(error);
+              yield new DiskState.Rejected();
+            }
+          });
+    }
+  }
+
+  private void finishStep(PathTask task, DiskState result) {
+    task.getChange().setResult(result, context.getMonotonicNanos());
     table.wakeDependents(task.path);
     table.finishStep(task);
   }
 
-  private LocalFile getRow(String path) {
-    return Objects.requireNonNull(index.getEntry(path).local());
+  /** Returns the row of the file before the change, at its present or its former name. */
+  private @Nullable LocalFile findOrigin(PathTask task) {
+    RenameCandidates.Source renamedFrom = task.getChange().renamedFrom;
+    return renamedFrom == null ? index.getEntry(task.path).local() : renamedFrom.file();
   }
 
-  private PathTask getTask(String path) {
-    return Objects.requireNonNull(table.findTask(path));
+  /** Adds the file, its directory, and the directory of each ancestor that has itself changed. */
+  private void addPathsToSync(UploadBatch.Source source, Set<String> pathsToSync) {
+    pathsToSync.add(source.diskPath());
+    String directory = PathKeys.getParent(source.path());
+    while (pathsToSync.add(index.getDiskPath(directory)) && isChanged(directory)) {
+      directory = PathKeys.getParent(directory);
+    }
   }
 
-  static boolean isDiskFull(@Nullable Throwable error) {
-    return error != null
-        && ((error instanceof IOException cause
-                && RemoteException.hasCode(cause, Failure.Code.DISK_FULL))
-            || isDiskFull(error.getCause()));
+  private boolean isChanged(String directory) {
+    PathTask task = table.findTask(directory);
+    LocalFile row = directory.isEmpty() ? null : index.getEntry(directory).local();
+    return (task != null && task.change != null) || (row != null && state.queue().isUnacknowledged(row));
   }
 }
