@@ -20,6 +20,8 @@ import no.flette.device.filter.PathFilter;
 import no.flette.device.index.Entry;
 import no.flette.device.index.LocalFile;
 import no.flette.device.publish.Draft;
+import no.flette.device.queue.SavedContent;
+import no.flette.device.queue.UserAction;
 import no.flette.device.reconcile.DiskState;
 import no.flette.device.reconcile.Step;
 import no.flette.device.work.FolderContext;
@@ -123,7 +125,7 @@ record CaptureSteps(EngineState state) {
         && !state.context().writeAccess().isContinuousSince(generation)) {
       // No delete follows the queued edits of the file, so they would replace it everywhere.
       for (FileId node : previous.listNodes()) {
-        state.context().getScheduler().observeFuture(state.queue().withdrawSaves(node), _ -> {});
+        state.queue().getWithdrawals().withdrawNode(node);
       }
     }
     state.endChange(task);

@@ -6,27 +6,27 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
-import java.util.HashSet;
-import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
+import java.util.NavigableSet;
 import java.util.Optional;
-import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
 import no.flette.core.PathKeys;
 import no.flette.device.disk.DiscardedFiles;
 import no.flette.device.filter.OsMetadata;
 import no.flette.device.filter.PathFilter;
 import no.flette.device.index.FolderIndex;
 import no.flette.device.index.LocalFile;
-import no.flette.device.index.Snapshot;
+import no.flette.device.index.OutboxCommit;
+import no.flette.device.index.QueueTable;
 import no.flette.device.index.SpooledFile;
 import no.flette.device.install.OpenDocuments;
+import no.flette.device.queue.Withdrawals;
 import no.flette.device.reconcile.DiskState;
-import no.flette.device.reconcile.Step;
 import no.flette.device.reconcile.WaitCondition;
 import no.flette.device.work.FolderContext;
 import no.flette.device.work.Generations;
@@ -75,8 +75,8 @@ public final class ChangeDiscarder {
             false);
   }
 
-  /** Discards the queued changes at and below {@code root}, children first, and then the moves. */
-  CompletableFuture<Result> discardChanges(String root, MovePublisher movePublisher) {
+  /** Discards the queued changes at and below {@code root}, children first. */
+  CompletableFuture<Result> discardChanges(String root) {
     // A full queue has room for further changes only after a discard, so this takes rounds.
     return AsyncLoop.repeatStep(
             context.getScheduler(),
@@ -89,62 +89,44 @@ public final class ChangeDiscarder {
                       return discardQueuedChanges(root).thenApply(_ -> hasDeferredChanges);
                     }))
         .thenCompose(_ -> discardCommits(root))
-        .thenCompose(_ -> discardMoves(root, movePublisher))
+        
         .thenCompose(_ -> context.index().getTransactions().syncStore(Lane.INTERACTIVE))
         .thenApply(_ -> result);
   }
 
-  private CompletableFuture<Void> discardMoves(String root, MovePublisher movePublisher) {
-    Set<String> listedPaths = new HashSet<>(result.discardedPaths());
-    List<String> keptPaths =
-        state
-            .table()
-            .streamTasks()
-            .filter(task -> !PathKeys.isWithin(task.path, root) && hasEdit(task))
-            .map(task -> task.path)
-            .toList();
-    return new MoveDiscarder(
-            context,
-            movePublisher,
-            root,
-            path -> {
-              if (listedPaths.add(path)) {
-                result.discardedPaths().add(path);
-              }
-            })
-        .discardMoves(keptPaths, result.failuresByPath());
-  }
-
-  private CompletableFuture<Void> discardQueuedChanges(String root) {
-    Iterator<PathTask> tasks =
-        state
-            .table()
-            .streamTasks()
-            .filter(task -> PathKeys.isWithin(task.path, root) && hasEdit(task))
-            .filter(task -> !state.outbox().containsPath(task.path))
-            .sorted(Comparator.comparing((PathTask task) -> task.path).reversed())
-            .toList()
-            .iterator();
-    return AsyncLoop.repeatStep(
-        context.getScheduler(),
-        () ->
-            tasks.hasNext()
-                ? discardChange(tasks.next()).thenApply(_ -> true)
-                : CompletableFuture.completedFuture(false));
-  }
+  /** The files go first. A file that stayed without its operation would be captured again. */
+private CompletableFuture<Void> discardQueuedChanges(String root) {
+ Map<Boolean, List<String>> editPathsByIsWithin = state.table().streamTasks().filter(ChangeDiscarder::hasEdit).map(task -> task.path)
+   .collect(Collectors.partitioningBy(path -> PathKeys.isWithin(path, root)));
+ Withdrawals withdrawals = state.queue().getWithdrawals();
+ Withdrawals.Discard discard = withdrawals.planDiscard(root, editPathsByIsWithin.getOrDefault(false, List.of()));
+ NavigableSet<String> paths = new TreeSet<>(discard.savedPaths());
+ paths.addAll(editPathsByIsWithin.getOrDefault(true, List.of()));
+ discard.paths().addAll(paths);
+ return AsyncLoop.repeatStep(context.getScheduler(),
+    () -> paths.isEmpty() ? CompletableFuture.completedFuture(false) : discardFile(paths.removeLast(), discard).thenApply(_ -> true))
+  .thenCompose(_ -> withdrawals.applyDiscard(discard, result.backupDirectory()))
+  .thenRun(() -> {
+    discard.paths().removeAll(discard.failuresByPath().keySet());
+    result.discardedPaths().forEach(discard.paths()::remove);
+    result.discardedPaths().addAll(new TreeSet<>(discard.paths()).descendingSet());
+    result.failuresByPath().keySet().removeAll(discard.paths());
+    result.failuresByPath().putAll(discard.failuresByPath());
+  });
+}
 
   /**
    * Discards the commits that were signed before write access ended. They are merged, and a merge
    * cannot be undone, so the device then restarts and rebuilds the index.
    */
   private CompletableFuture<Void> discardCommits(String root) {
-    List<String> paths =
-        state.outbox().listPaths(root).stream().sorted(Comparator.reverseOrder()).toList();
+    List<String> signedPaths = state.queue().getStatus().listSignedPaths();
+List<String> paths = signedPaths.stream().filter(path -> PathKeys.isWithin(path, root)).sorted(Comparator.reverseOrder()).toList();
     if (paths.isEmpty()) {
       return CompletableFuture.completedFuture(null);
     }
     Optional<String> otherPath =
-        state.outbox().listPaths("").stream()
+        signedPaths.stream()
             .filter(path -> !PathKeys.isWithin(path, root))
             .min(Comparator.naturalOrder());
     if (otherPath.isPresent() || context.log().findWriteProblem().isEmpty()) {
@@ -163,7 +145,7 @@ public final class ChangeDiscarder {
     Map<String, String> diskPaths = new LinkedHashMap<>();
     paths.forEach(path -> diskPaths.put(path, context.index().getDiskPath(path)));
     List<SpooledFile> saves =
-        context.index().getJournal().listSpooled().stream()
+        context.index().getJournal().getQueueTable().listSpooled().stream()
             .filter(file -> diskPaths.containsKey(file.path()))
             .toList();
     PathFilter filter = context.filter();
@@ -180,7 +162,7 @@ public final class ChangeDiscarder {
                       result.failuresByPath(),
                       result.backupDirectory(),
                       true);
-              context.getScheduler().scheduleTask(RESTART_DELAY, () -> rebuildIndex(saves));
+              context.getScheduler().scheduleTask(RESTART_DELAY, this::rebuildIndex);
             }),
         error -> {
           paths.forEach(path -> result.failuresByPath().put(path, Errors.describeError(error)));
@@ -199,61 +181,16 @@ public final class ChangeDiscarder {
         // The rebuild matches the directory, or queues it as an ordinary change.
       }
     }
-    for (SpooledFile save : saves) {
-      moveSaveToBackup(save, result.backupDirectory());
-    }
+    for (int saveIndex = 0; saveIndex < saves.size(); saveIndex++) { SpooledFile save = saves.get(saveIndex);
+DiscardedFiles.keepPrivateFile(context.workingCopy(), save.spoolPath(), result.backupDirectory(), PathKeys.joinPath("save-" + saveIndex, save.path())); }
   }
 
-  private void rebuildIndex(List<SpooledFile> saves) {
-    FolderIndex index = context.index();
-    saves.forEach(index.getJournal()::removeSpooled);
-    index.getJournal().listCommits().forEach(index.getJournal()::removeCommit);
+  private void rebuildIndex() {
+FolderIndex index = context.index();
+QueueTable table = index.getJournal().getQueueTable();
+for (OutboxCommit commit : table.listCommits()) { commit.operationSequences().forEach(table::removeOperation); table.removeCommit(commit); }
     context.syncIndex(
         Lane.INTERACTIVE, () -> index.reportDamage("it has a commit that was discarded"));
-  }
-
-  /** Runs {@link Step.WithdrawSpooled} and {@link Step.DiscardSpooled}. */
-  void discardOldestSave(PathTask task) {
-    SpooledFile file = Objects.requireNonNull(state.spool().findOldest(task.path));
-    String diskPath = context.index().getDiskPath(task.path, file.diskName());
-    DiskState next =
-        task.getChange().getState() instanceof DiskState.Absent
-            ? new DiskState.Absent()
-            : new DiskState.Suspected();
-    state.table().startStep(task, PathTask.Status.RUNNING);
-    context
-        .getScheduler()
-        .observeFuture(
-            state
-                .automaticBackups()
-                .runBackup(
-                    task.lane,
-                    directory -> {
-                      Snapshot current = context.workingCopy().takeSnapshot(diskPath);
-                      if (current == null || !current.hasContentOf(file.snapshot())) {
-                        moveSaveToBackup(file, directory);
-                      }
-                    }),
-            _ -> {
-              state.spool().discardFile(file);
-              task.getChange().setHint(next, context.getMonotonicNanos());
-              state.table().finishStep(task);
-            },
-            error -> {
-              task.getChange()
-                  .setResult(
-                      new DiskState.Unreadable(Errors.describeError(error), false),
-                      context.getMonotonicNanos());
-              state.table().finishStep(task);
-            });
-  }
-
-  private void moveSaveToBackup(SpooledFile file, String directory) throws IOException {
-    DiscardedFiles.keepPrivateFile(
-        context.workingCopy(),
-        file.spoolPath(),
-        directory,
-        PathKeys.joinPath("save-" + file.sequence(), file.path()));
   }
 
   private static boolean hasEdit(PathTask task) {
@@ -261,63 +198,25 @@ public final class ChangeDiscarder {
         && (task.change.isModified || task.isWaitingFor(WaitCondition.WRITABLE_FOLDER));
   }
 
-  private CompletableFuture<Void> discardChange(PathTask task) {
-    String path = task.path;
-    if (isPublishable(path)) {
-      result.failuresByPath().put(path, "the change is being published");
-      return CompletableFuture.completedFuture(null);
-    }
-    long generation = context.getGeneration();
-    String diskPath =
-        context.index().getDiskPath(path, task.change == null ? null : task.change.diskName);
-    PathFilter filter = context.filter();
-    LocalFile indexed = context.index().getEntry(path).local();
-    return FolderContext.recoverFromFailure(
-        context
-            .getScheduler()
-            .offloadWork(Lane.BULK, () -> revertEntry(diskPath, indexed, filter))
-            .thenCompose(isDirectoryKept -> {
-              state.spool().discardDelayedSave(path);
-              LocalFile row = context.index().getEntry(path).local();
-              if (isDirectoryKept && row != null && row.isDirectory() && row.isUnpublished()) {
-                state.table().setRow(path, row.withoutVersion());
-              }
-              return AsyncLoop.repeatStep(context.getScheduler(), () -> discardNextSave(path));
-            })
-            .thenRun(() -> {
-              result.discardedPaths().add(path);
-              result.failuresByPath().remove(path);
-              LocalChange change =
-                  state.table().requestRead(path, task.lane, generation).getChange();
-              // No scan reports a file that was already absent.
-              if (change.getState() instanceof DiskState.Queued) {
-                change.setHint(new DiskState.Suspected(), context.getMonotonicNanos());
-              }
-            }),
-        error -> result.failuresByPath().put(path, Errors.describeError(error)));
-  }
-
-  private boolean isPublishable(String path) {
-    return context.log().findWriteProblem().isEmpty() || state.spool().hasCommitted(path);
-  }
-
-  /** Completes with whether {@code path} had a spooled save to discard. */
-  private CompletableFuture<Boolean> discardNextSave(String path) {
-    SpooledFile file = state.spool().findOldest(path);
-    if (file == null || isPublishable(path)) {
-      return CompletableFuture.completedFuture(false);
-    }
-    return Workers.runAction(
-            context.getScheduler(),
-            Lane.BULK,
-            () -> moveSaveToBackup(file, result.backupDirectory()))
-        .thenApply(_ -> {
-          if (file.equals(state.spool().findOldest(path)) && !isPublishable(path)) {
-            state.spool().discardFile(file);
-          }
-          return true;
-        });
-  }
+  private CompletableFuture<Void> discardFile(String path, Withdrawals.Discard discard) {
+if (context.log().findWriteProblem().isEmpty()) { discard.failuresByPath().put(path, "the change is being published"); return CompletableFuture.completedFuture(null); }
+PathTask task = state.table().findTask(path);
+long generation = context.getGeneration();
+String diskPath = task == null || task.change == null ? context.index().getDiskPath(path) : context.index().getDiskPath(path, task.change.diskName);
+PathFilter filter = context.filter();
+LocalFile indexed = context.index().getEntry(path).local();
+return FolderContext.recoverFromFailure(
+ context.getScheduler().offloadWork(Lane.BULK, () -> revertEntry(diskPath, indexed, filter))
+  .thenAccept(isDirectoryKept -> {
+    state.delayedSaves().discardSave(path);
+    LocalFile row = context.index().getEntry(path).local();
+    // Without its row, the absence of the file is no delete.
+    if (row != null && !state.table().isSwapping(path)) { state.table().setRow(path, isDirectoryKept ? row.withoutVersion() : null); }
+    LocalChange change = state.table().requestRead(path, Lane.BULK, generation).getChange();
+    // No scan reports a file that was already absent.
+    if (change.getState() instanceof DiskState.Queued) { change.setHint(new DiskState.Suspected(), context.getMonotonicNanos()); }
+  }),
+ error -> discard.failuresByPath().put(path, Errors.describeError(error))); }
 
   /**
    * Removes the entry, unless it is an indexed directory with other entries in it. Returns true for

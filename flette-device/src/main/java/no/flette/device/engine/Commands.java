@@ -261,7 +261,7 @@ public final class Commands {
                           .formatted(keepPath, path)));
     }
     state.captures().captureUnsyncedChoice(entry, kept);
-    return state.queue().awaitSeal(state.queue().getNextSequence() - 1);
+    return context.index().getTransactions().syncStore(Lane.INTERACTIVE);
   }
 
   private static boolean isModified(EngineState state, String path) {

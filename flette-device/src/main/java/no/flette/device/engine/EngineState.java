@@ -7,6 +7,8 @@ import no.flette.device.index.Entry;
 import no.flette.device.index.LocalFile;
 import no.flette.device.index.Snapshot;
 import no.flette.device.publish.Draft;
+import no.flette.device.queue.DelayedSaves;
+import no.flette.device.queue.OperationQueue;
 import no.flette.device.rebuild.Rebuild;
 import no.flette.device.reconcile.DeleteBurst;
 import no.flette.device.reconcile.InstallFacts;
@@ -118,7 +120,7 @@ record EngineState(
    */
   PathView addDisplacedSave(String path, String privatePath, Snapshot snapshot, PathView base) {
     Draft draft =
-        Draft.ofPrivateFile(context, privatePath, snapshot, snapshot.stat().permissions());
+        Draft.ofPrivateFile(path, privatePath, snapshot, snapshot.stat().permissions());
     return captures().captureDetachedSave(path, base, draft);
   }
 

@@ -4,13 +4,12 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.Set;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import no.flette.device.filter.PathWarning;
 import no.flette.device.index.Counter;
-import no.flette.device.index.Entry;
+import no.flette.device.index.LocalFile;
 import no.flette.device.publish.Activity;
+import no.flette.device.queue.QueueStatus;
 import no.flette.device.work.BlockedPath;
 
 /** Reads a folder's unfinished work from its path table. */
@@ -18,18 +17,19 @@ public final class EngineStatus {
   private final EngineState state;
   private final PathTable table;
   private final IndexSweep sweep;
+private final QueueStatus queue;
 
   EngineStatus(EngineState state, IndexSweep sweep) {
     this.state = state;
     this.table = state.table();
     this.sweep = sweep;
+this.queue = state.queue().getStatus();
   }
 
   /** Returns the number of local changes that are neither acknowledged nor blocked. */
   public long getQueuedCount() {
     return (long) table.getCounts().getCount(TaskCounts.Group.QUEUED)
-        + state.outbox().getPathCount()
-        + state.context().index().getCount(Counter.UNPUBLISHED_MOVES);
+        + Math.max(0, queue.getNodeCount() - queue.listBlocked().size());
   }
 
   /** Returns the number of merged changes that are on their way to the working copy. */
@@ -43,7 +43,8 @@ public final class EngineStatus {
   /** Returns whether {@code path} has a local change that is not acknowledged. */
   public boolean isQueued(String path) {
     PathTask task = table.findTask(path);
-    return state.outbox().containsPath(path)
+    LocalFile row = state.context().index().getEntry(path).local();
+return (row != null && state.queue().isUnacknowledged(row))
         || (task != null && task.share.isIn(TaskCounts.Group.QUEUED));
   }
 
@@ -52,29 +53,14 @@ public final class EngineStatus {
     return state.automaticBackups().findWarning();
   }
 
-  /**
-   * Returns the paths whose conflict in the index is only one with a file that the user has
-   * deleted.
-   */
-  public Set<String> listResolvedConflicts() {
-    return state.spool().listRemovalPaths().stream()
-        .map(state.context().index()::getEntry)
-        .filter(entry ->
-            entry.isConflict() && !state.getQueuedDeletes().hideVersions(entry).isConflict())
-        .map(Entry::path)
-        .collect(Collectors.toSet());
-  }
-
-  public QueuedConflicts getQueuedConflicts() {
-    return state.queuedConflicts();
-  }
+  
 
   public int getBlockedCount() {
-    return table.getBlockedTasks().size();
+    return table.getBlockedTasks().size() + queue.listBlocked().size();
   }
 
   public Stream<BlockedPath> streamBlocked() {
-    return table.getBlockedTasks().stream().map(task -> Objects.requireNonNull(task.blockage));
+    return Stream.concat(table.getBlockedTasks().stream().map(task -> Objects.requireNonNull(task.blockage)), queue.listBlocked().stream());
   }
 
   /** Returns why local changes cannot be saved now. */
@@ -83,24 +69,25 @@ public final class EngineStatus {
         .context()
         .log()
         .findWriteProblem()
-        .or(() -> state.outbox().findLastFailure().filter(_ -> getQueuedCount() > 0));
+        .or(() -> queue.findLastFailure().filter(_ -> getQueuedCount() > 0));
   }
 
   /** Returns why a queued save has no copy in the spool. */
   public Optional<String> findSpoolProblem() {
-    return state.spool().findProblem();
+    return state.queue().getSpool().findProblem();
   }
 
   /** Returns the oldest changes that are neither acknowledged nor blocked, and the latest saves. */
   public Activity getActivity() {
-    RecentSaves recentSaves = state.outbox().getRecentSaves();
-    List<Activity.QueuedPath> queued = new ArrayList<>(recentSaves.listUnacknowledged());
+    Activity captured = queue.getActivity();
+List<Activity.QueuedPath> queued = new ArrayList<>(captured.queued());
     table
         .streamTasks()
         .filter(task -> task.share.isIn(TaskCounts.Group.QUEUED))
-        .limit(RecentSaves.MAX_PATH_COUNT - queued.size())
+        .filter(task -> captured.queued().stream().noneMatch(other -> other.path().equals(task.path)))
+.limit(QueueStatus.MAX_ACTIVITY_PATH_COUNT - queued.size())
         .forEach(task -> queued.add(new Activity.QueuedPath(task.path, getQueueReason(task))));
-    return new Activity(queued, recentSaves.listSaved());
+    return new Activity(queued, captured.saved());
   }
 
   private static Activity.QueueReason getQueueReason(PathTask task) {

@@ -57,10 +57,7 @@ final class LocalChange {
   /** The other half of a rename. */
   @Nullable PathTask partner;
 
-  /** Set once the servers could not keep the predecessor's content, which is then sent again. */
-  boolean isReuseDisabled;
-
-  boolean hasReusedContent;
+  
 
   /** Since when every read and upload has found the file being written. */
   @Nullable Long unsettledSinceNanos;
@@ -88,19 +85,8 @@ final class LocalChange {
 
   int spoolFailureCount;
 
-  /** Whether the last upload failed because the servers are full. */
-  boolean isGridFull;
-
-  /** Whether the file vanished after that failure. */
-  boolean isRemovedWhileGridFull;
-
-  /** Whether an upload is running, or its draft is not committed yet. */
-  boolean isUploading;
-
-  int uploadCount;
-
-  /** The file in the working copy that the last upload read, without its bytes. */
-  private DiskState.@Nullable Present uploadedState;
+  /** Whether an upload is running. */
+boolean isUploading;
 
   /** Whether the last read had no transfer slot, so that no upload can follow it. */
   boolean lacksTransferSlot;
@@ -173,39 +159,18 @@ final class LocalChange {
             ? 1
             : 0;
     if (newState instanceof DiskState.Rejected) {
-      isReuseDisabled |= hasReusedContent;
+      
       retryNanos = nowNanos + Backoff.getDelay(failureCount - 1).toNanos();
     }
-  }
-
-  void startUpload() {
-    uploadCount++;
-    isUploading = true;
-    uploadedState =
-        state instanceof DiskState.Present present
-            ? new DiskState.Present(present.stat(), present.hash(), false, null)
-            : null;
-  }
-
-  boolean isUploadOf(DiskState.Present present) {
-    return uploadedState != null
-        && uploadedState.stat().equals(present.stat())
-        && (present.hash() == null || present.hash().equals(uploadedState.hash()));
   }
 
   void endBackoff(long nowNanos) {
     retryNanos = retryNanos == null ? null : nowNanos;
   }
 
-  /** A renamed file is not queued, because the grid has its content under the old name. */
-  boolean needsSpoolCopy(DiskState.Present present) {
-    return (present.stat().type() == FileStat.Type.FILE
-            || present.stat().type() == FileStat.Type.SYMLINK)
-        && !isRenamed(present)
-        && (spooledState == null
-            || !spooledState.stat().equals(present.stat())
-            || (present.hash() != null && !present.hash().equals(spooledState.hash())));
-  }
+  /** Returns whether {@code present} has bytes that were not offered to the spool yet. */
+boolean needsSpoolCopy(DiskState.Present present) {
+return present.stat().type() == FileStat.Type.FILE && (spooledState == null || !present.isSameStateAs(spooledState)); }
 
   /** Returns whether {@code present} is the unchanged file that another path had. */
   boolean isRenamed(DiskState.Present present) {
@@ -221,8 +186,7 @@ final class LocalChange {
     return Stream.of(renamedFrom == null ? null : renamedFrom.file(), row)
         .flatMap(file -> Stream.ofNullable(file == null ? null : file.version()))
         .filter(version ->
-            !isReuseDisabled
-                && present.stat().type() == FileStat.Type.FILE
+            !version.dot().isProvisional() && present.stat().type() == FileStat.Type.FILE
                 && version.item().getFileSize() > 0
                 && Snapshot.getHash(version.item()).equals(present.hash()))
         .findFirst()
@@ -245,8 +209,6 @@ final class LocalChange {
       isModified = true;
       modifiedHash = present.hash();
       modifiedStat = present.stat();
-    }
-    if (state instanceof DiskState.Present || state instanceof DiskState.Spooled) {
       state = new DiskState.Suspected();
     }
     isFresh = false;

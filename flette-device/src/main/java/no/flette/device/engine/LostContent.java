@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import no.flette.core.BaseRecord;
 import no.flette.core.DotSet;
 import no.flette.core.PathKeys;
 import no.flette.device.disk.WorkingCopy;
@@ -47,15 +48,7 @@ final class LostContent {
             "folder {}: the servers lack the content of {}; uploading it again",
             context.folderName(),
             dots);
-    return new IndexCursor(context.index(), PAGE_SIZE)
-        .visitEntries(context.getScheduler()::executeDeferred, () -> true, this::republishFile)
-        .thenCompose(_ ->
-            AsyncLoop.repeatStep(
-                context.getScheduler(),
-                () ->
-                    copyPaths.isEmpty()
-                        ? CompletableFuture.completedFuture(false)
-                        : republishCopy(copyPaths.removeLast()).thenApply(_ -> true)))
+    return markFiles()
         .thenCompose(_ -> context.generations().awaitWork(Generations.Kind.PUBLICATION))
         .thenCompose(_ -> context.generations().awaitWork(Generations.Kind.ACKNOWLEDGEMENT))
         .thenCompose(_ ->
@@ -65,7 +58,12 @@ final class LostContent {
                 : CompletableFuture.completedFuture(null));
   }
 
-  private void republishFile(Entry entry) {
+  /** Completes when each file has a task that saves it again. */
+CompletableFuture<Void> markFiles() {
+return new IndexCursor(context.index(), PAGE_SIZE).visitEntries(context.getScheduler()::executeDeferred, () -> true, this::republishFile)
+.thenCompose(_ -> AsyncLoop.repeatStep(context.getScheduler(), () -> copyPaths.isEmpty() ? CompletableFuture.completedFuture(false) : republishCopy(copyPaths.removeLast()).thenApply(_ -> true))); }
+
+private void republishFile(Entry entry) {
     LocalFile file = entry.local();
     if (file == null || !showsLostVersion(entry.path(), file)) {
       return;
@@ -80,13 +78,11 @@ final class LostContent {
   }
 
   private boolean showsLostVersion(String path, LocalFile file) {
-    String ownerPath = file.copy() == null ? path : file.copy().ownerPath();
-    return file.isPublished()
-        && !file.isRemoved()
-        && !file.base().intersect(dots).isEmpty()
-        && context.index().getEntry(ownerPath).getLive().stream()
-            .anyMatch(version ->
-                dots.containsDot(version.dot()) && file.snapshot().hasContentOf(version.item()));
+    return file.isPublished() && !file.isRemoved() && file.view().nodes().stream()
+ .flatMap(node -> node.records().stream())
+ .filter(record -> record.kind() != BaseRecord.Kind.ATTRIBUTE && dots.containsDot(record.dot()))
+ .anyMatch(record -> context.index().getEntry(file.getOwnerPath(path)).getLive().stream()
+   .anyMatch(version -> version.dot().equals(record.versionDot()) && file.snapshot().hasContentOf(version.item())));
   }
 
   /** A conflict copy or an incoming copy is published at its owner's path, from a private copy. */
@@ -103,7 +99,7 @@ final class LostContent {
               && file.copy() != null
               && showsLostVersion(path, file)
               && snapshot.hasContentOf(file.snapshot())) {
-            state.addDisplacedSave(file.copy().ownerPath(), privatePath, snapshot, file.base());
+            state.addDisplacedSave(file.copy().ownerPath(), privatePath, snapshot, file.view());
           } else {
             context.discardFiles(List.of(privatePath));
           }

@@ -97,7 +97,7 @@ final class ReadSteps {
         new CaptureReader.Request(
             index.getDiskPath(task.path, change.diskName),
             entry.local(),
-            change.renamedFrom == null || change.isReuseDisabled
+            change.renamedFrom == null || state.queue().isUnacknowledged(change.renamedFrom.file())
                 ? null
                 : change.renamedFrom.file().snapshot(),
             state.delayedSaves().findSnapshot(task.path),

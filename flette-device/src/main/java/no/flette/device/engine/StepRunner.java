@@ -8,6 +8,7 @@ import java.util.concurrent.CompletableFuture;
 import no.flette.core.PathKeys;
 import no.flette.device.index.Entry;
 import no.flette.device.index.LocalFile;
+import no.flette.device.queue.OperationQueue;
 import no.flette.device.rebuild.Rebuild;
 import no.flette.device.reconcile.DeleteBurst;
 import no.flette.device.reconcile.DiskState;
@@ -316,17 +317,9 @@ final class StepRunner {
   }
 
   private void startUpload(PathTask task) {
-    LocalChange change = task.getChange();
-    if (!change.lacksTransferSlot) {
-      publications.addUpload(task);
-      saveMonitor.monitorTask(task);
-    } else if (change.getState() instanceof DiskState.Present present
-        && change.needsSpoolCopy(present)) {
-      publications.copyDelayedSave(task, present);
-    } else {
-      queueRead(task);
-    }
-  }
+publications.addUpload(task);
+saveMonitor.monitorTask(task);
+}
 
   private void startWait(PathTask task, Step.Wait wait) {
     TaskCounts.Group group = TaskCounts.findFailureGroup(task, wait);

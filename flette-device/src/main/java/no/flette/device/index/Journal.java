@@ -3,10 +3,7 @@ package no.flette.device.index;
 import java.io.IOException;
 import java.util.List;
 import java.util.Objects;
-import java.util.Set;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
-import no.flette.device.proto.OutboxCommitProto;
 import no.flette.platform.store.KeyValueStore;
 import org.jspecify.annotations.Nullable;
 
@@ -47,76 +44,9 @@ public final class Journal {
         .toList();
   }
 
-  public void putCommit(OutboxCommit commit) {
-    putRow(
-        Table.OUTBOX.getKey(commit.sequence()),
-        OutboxCommitProto.newBuilder()
-            .setCommit(commit.commit())
-            .addAllPaths(commit.paths())
-            .addAllSpoolSequences(commit.spoolSequences())
-            .build()
-            .toByteArray());
-  }
+  public QueueTable getQueueTable() { return new QueueTable(store, transactions); }
 
-  public void removeCommit(OutboxCommit commit) {
-    removeRow(Table.OUTBOX.getKey(commit.sequence()));
-  }
-
-  /** Returns the unacknowledged commits, oldest first. */
-  public List<OutboxCommit> listCommits() {
-    return Table.OUTBOX.scanAll(store).stream()
-        .map(row -> {
-          OutboxCommitProto proto =
-              RowCodec.parseRow(() -> OutboxCommitProto.parseFrom(row.value()));
-          return new OutboxCommit(
-              Table.readNumber(row.key()),
-              proto.getCommit(),
-              proto.getPathsList(),
-              proto.getSpoolSequencesList());
-        })
-        .toList();
-  }
-
-  /** Returns the sequence numbers of the spooled files that the unacknowledged commits publish. */
-  public Set<Long> listCommittedSequences() {
-    return listCommits().stream()
-        .flatMap(commit -> commit.spoolSequences().stream())
-        .collect(Collectors.toSet());
-  }
-
-  public void putSpooled(SpooledFile file) {
-    putRow(Table.SPOOL.getKey(file.sequence()), RowCodec.encodeSpooled(file));
-  }
-
-  public void removeSpooled(SpooledFile file) {
-    removeRow(Table.SPOOL.getKey(file.sequence()));
-  }
-
-  /** Returns the spooled files, oldest first. */
-  public List<SpooledFile> listSpooled() {
-    return Table.SPOOL.scanAll(store).stream()
-        .map(row ->
-            RowCodec.parseRow(
-                () -> RowCodec.decodeSpooled(Table.readNumber(row.key()), row.value())))
-        .toList();
-  }
-
-  public void putDelayed(SpooledFile file) {
-    putRow(Table.DELAYED_SAVES.getKey(file.path()), RowCodec.encodeSpooled(file));
-  }
-
-  public void removeDelayed(SpooledFile file) {
-    removeRow(Table.DELAYED_SAVES.getKey(file.path()));
-  }
-
-  /** Returns the copies of the saves that a suspected restore delays. They have no sequence. */
-  public List<SpooledFile> listDelayed() {
-    return Table.DELAYED_SAVES.scanAll(store).stream()
-        .map(row -> RowCodec.parseRow(() -> RowCodec.decodeSpooled(0, row.value())))
-        .toList();
-  }
-
-  /** If the row of {@code file} has another path, remove it first. */
+/** If the row of {@code file} has another path, remove it first. */
   public void putRetained(RetainedFile file) {
     putRow(getPathKey(file), new byte[0]);
     putRow(Table.RETAINED_FILES.getKey(file.privatePath()), RowCodec.encodeRetained(file));

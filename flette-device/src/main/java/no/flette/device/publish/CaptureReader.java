@@ -54,7 +54,10 @@ public final class CaptureReader {
       @Nullable Snapshot delayed,
       boolean needsHash,
       boolean ignoresWriters,
-      @Nullable FileStat quietStat) {}
+      @Nullable FileStat quietStat) {
+
+/** Returns a request for the present bytes of {@code diskPath}, whatever its writers do. */
+public static Request ofContent(String diskPath) { return new Request(diskPath, null, null, null, false, true, null); } }
 
   private final WorkingCopy workingCopy;
   private final FileSystem fileSystem;
@@ -212,7 +215,7 @@ public final class CaptureReader {
     if (isLarge
         && !request.needsHash()
         && !mayBeUnchanged(request.local(), stat)
-        && !isAmbiguous(request.delayed(), stat)) {
+        && !(request.renamed() != null && request.renamed().hasSizeAndTimeOf(stat)) && !isAmbiguous(request.delayed(), stat)) {
       return new DiskState.Present(stat, null, isRacy, null);
     }
     if (!isLarge && stat.size() > remainingBytes) {

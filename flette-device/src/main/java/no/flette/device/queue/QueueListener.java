@@ -4,6 +4,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.UnaryOperator;
 import no.flette.core.Dot;
 import no.flette.core.DotSet;
+import no.flette.core.FileId;
 import no.flette.platform.Lane;
 
 /** What the queue needs from the engine. */
@@ -19,6 +20,9 @@ public interface QueueListener {
 
   /** Reports a seal, in its transaction. {@code mapping} substitutes the new dots. */
 void onSealed(UnaryOperator<Dot> mapping);
+
+/** Reports that {@code node} has no operation left. */
+void onAcknowledged(FileId node);
 
 /** Returns whether {@code path} has a local change that is not captured yet. */
   boolean hasChange(String path);

@@ -31,11 +31,7 @@ public final class QueueStatus {
     return store.getNodeCount() + streamUntrackedCommits().mapToLong(commit -> commit.paths().size()).sum();
   }
 
-  /** Returns whether an unacknowledged operation was captured at {@code path}. Reads all of them. */
-  public boolean containsPath(String path) {
-    return store.streamEntries().anyMatch(entry -> entry.path.equals(path))
-        || streamUntrackedCommits().anyMatch(commit -> commit.paths().contains(path));
-  }
+  
 
   /** Returns the paths that the signed commits write. */
   public List<String> listSignedPaths() {

@@ -151,6 +151,7 @@ final class UnitScheduler implements SegmentLane.Listener, Outbox.Listener {
           unitsByRevertedPath.forEach((path, unit) -> getListener().onRowReverted(path, unit.lane, unit.generation));
         });
     removed.forEach(this::closeEntry);
+reportFinishedNodes(removed);
     for (QueueEntry entry : removed) {
       if (entry.unit.entries.isEmpty()) {
         updateGeneration(entry.unit);
@@ -251,7 +252,8 @@ final class UnitScheduler implements SegmentLane.Listener, Outbox.Listener {
     List<QueueEntry> entries = listEntries(commit);
     store.removeAcknowledged(entries);
     spool.deleteFiles(commit.legacySaves());
-    entries.stream().map(entry -> entry.unit).distinct().forEach(this::startUnit);
+    reportFinishedNodes(entries);
+entries.stream().map(entry -> entry.unit).distinct().forEach(this::startUnit);
   }
 
   /**
@@ -271,6 +273,7 @@ final class UnitScheduler implements SegmentLane.Listener, Outbox.Listener {
         .thenRun(
             () -> {
               store.removeAcknowledged(replaced);
+reportFinishedNodes(replaced);
               spool.deleteFiles(commit.legacySaves());
               for (QueueEntry entry : entriesByIsNeeded.getOrDefault(true, List.of())) {
                 updateIndex(entry.unit.lane, onChange -> store.reopenEntry(entry, onChange));
@@ -306,7 +309,10 @@ final class UnitScheduler implements SegmentLane.Listener, Outbox.Listener {
     return commit.operationSequences().stream().map(store::findEntry).filter(Objects::nonNull).toList();
   }
 
-  private void openUnit(Unit unit) {
+  private void reportFinishedNodes(List<QueueEntry> entries) {
+entries.stream().map(QueueEntry::getNode).filter(node -> store.listEntries(node).isEmpty()).forEach(getListener()::onAcknowledged); }
+
+private void openUnit(Unit unit) {
     for (QueueEntry entry : unit.entries) {
       guardedKeeps.addEntry(entry);
       largeUploads.addEntry(entry);
