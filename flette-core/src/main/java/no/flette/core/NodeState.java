@@ -35,8 +35,7 @@ public record NodeState(
       recordsByNode.computeIfAbsent(record.getNode(), _ -> new ArrayList<>(1)).add(record);
     }
     List<NodeState> nodes = new ArrayList<>(recordsByNode.size());
-    recordsByNode.forEach((id, records) ->
-        nodes.add(of(id, List.copyOf(records), isDead)));
+    recordsByNode.forEach((id, records) -> nodes.add(of(id, List.copyOf(records), isDead)));
     return nodes;
   }
 

@@ -24,9 +24,7 @@ public final class PathProjector {
    *     affects only {@link NodeView#records}.
    */
   public static PathView projectPath(
-      List<PlacedNode> nodes,
-      DotSet departed,
-      Predicate<LiveRecord> isRenameShown) {
+      List<PlacedNode> nodes, DotSet departed, Predicate<LiveRecord> isRenameShown) {
     List<PlacedNode> directories = new ArrayList<>();
     List<PlacedNode> files = new ArrayList<>();
     for (PlacedNode node : nodes) {

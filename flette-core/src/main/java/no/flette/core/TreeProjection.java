@@ -65,7 +65,10 @@ public final class TreeProjection {
 
   /** See {@link PathProjector#projectPath}. */
   public PathView getView(String path, DotSet departed) {
-    return PathProjector.projectPath(listNodes(path), departed, record -> record.isRenameShown(id -> NodePosition.findOwnLink(positions.get(id))));
+    return PathProjector.projectPath(
+        listNodes(path),
+        departed,
+        record -> record.isRenameShown(id -> NodePosition.findOwnLink(positions.get(id))));
   }
 
   /** Returns the current chain of {@code node}, or null if it has no path. */

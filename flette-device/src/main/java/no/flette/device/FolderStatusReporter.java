@@ -92,9 +92,7 @@ final class FolderStatusReporter {
         engine.getInstallCount()
             + context.log().getUnmergedRecordCount()
             + merger.getRemainingEntryCount(),
-        index.getCount(Counter.CONFLICTS)
-            - engine.listResolvedConflicts().size()
-            + engine.getQueuedConflicts().listPaths().size(),
+        index.getCount(Counter.CONFLICTS),
         blockedCount + filterLoader.getWithheldPaths().size(),
         index.getCount(Counter.FILES),
         problems,

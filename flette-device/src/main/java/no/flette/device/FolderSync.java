@@ -4,14 +4,13 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.util.List;
 import java.util.Optional;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import no.flette.core.DotSet;
+import no.flette.device.checkpoint.HiddenNodeCollector;
 import no.flette.device.engine.ChangeDiscarder;
 import no.flette.device.engine.DisplacedFileRecovery;
 import no.flette.device.engine.EngineStatus;
 import no.flette.device.engine.FolderEngine;
-import no.flette.device.engine.QueuedConflicts;
 import no.flette.device.engine.Restorations;
 import no.flette.device.filter.PathFilter;
 import no.flette.device.publish.Activity;
@@ -103,16 +102,8 @@ final class FolderSync implements Closeable {
     return engine.getStatus().getActivity();
   }
 
-  QueuedConflicts getQueuedConflicts() {
-    return engine.getStatus().getQueuedConflicts();
-  }
-
   boolean isQueued(String path) {
     return engine.getStatus().isQueued(path);
-  }
-
-  Set<String> listResolvedConflicts() {
-    return engine.getStatus().listResolvedConflicts();
   }
 
   PathFilter getFilter() {
@@ -194,6 +185,7 @@ final class FolderSync implements Closeable {
           .index()
           .getKnowledgeTable()
           .timestampLatestDots(context.environment().clock().getWallMillis());
+      new HiddenNodeCollector(context, engine.getCommands()::collectNodes).startPass();
       return context.index().openView();
     }
 

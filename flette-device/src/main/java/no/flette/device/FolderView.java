@@ -1,8 +1,6 @@
 package no.flette.device;
 
-import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -22,7 +20,6 @@ import no.flette.core.PathKeys;
 import no.flette.core.Version;
 import no.flette.device.DeviceApi.Conflict;
 import no.flette.device.DeviceApi.ConflictVersion;
-import no.flette.device.engine.QueuedConflicts;
 import no.flette.device.filter.PathFilter;
 import no.flette.device.history.DeleteLog;
 import no.flette.device.index.Entry;
@@ -87,23 +84,9 @@ public final class FolderView {
 
   /** Returns the conflicts that follow {@code afterPath}, which is empty for the first page. */
   public Page<Conflict> listConflicts(String afterPath) {
-    Comparator<String> keyOrder =
-        Comparator.comparing(
-            path -> path.getBytes(StandardCharsets.UTF_8), Arrays::compareUnsigned);
-    List<String> paths =
-        Stream.concat(
-                index.listConflictPaths(afterPath, PAGE_ROW_COUNT + 1).stream(),
-                listQueuedConflicts().stream()
-                    .filter(path -> keyOrder.compare(path, afterPath) > 0))
-            .sorted(keyOrder)
-            .toList();
-    Set<String> resolved = sync == null ? Set.of() : sync.listResolvedConflicts();
+    List<String> paths = index.listConflictPaths(afterPath, PAGE_ROW_COUNT + 1);
     return new Page<>(
-        paths.stream()
-            .limit(PAGE_ROW_COUNT)
-            .filter(path -> !resolved.contains(path))
-            .map(this::describeConflict)
-            .toList(),
+        paths.stream().limit(PAGE_ROW_COUNT).map(this::describeConflict).toList(),
         findNextCursor(paths, path -> path));
   }
 
@@ -210,22 +193,17 @@ public final class FolderView {
     Entry entry = index.getEntry(path);
     return new FileVersions(
         entry.getLive().stream().map(version -> version.dot().toString()).toList(),
-        entry.isConflict() || findQueuedSave(path) != null,
+        entry.isConflict(),
         sync != null && sync.isQueued(path));
   }
 
   /**
-   * Returns the live versions of {@code path} and the file that shows each. A queued save is listed
-   * in place of its base.
+   * Returns the versions of {@code path}, including a queued save, and the file that shows each.
    */
   public Conflict describeConflict(String path) {
     Entry entry = index.getEntry(path);
     List<ConflictVersion> versions = new ArrayList<>();
-    ConflictVersion queued = findQueuedSave(path);
     for (Version version : entry.getLive()) {
-      if (queued != null && isShownAt(path, version)) {
-        continue;
-      }
       String file =
           Stream.concat(Stream.of(path), entry.copyPaths().stream())
               .filter(candidate -> isShownAt(candidate, version))
@@ -242,22 +220,7 @@ public final class FolderView {
               version.item().getFileSize(),
               file));
     }
-    if (queued != null) {
-      versions.add(queued);
-    }
     return new Conflict(folderName, path, versions);
-  }
-
-  private List<String> listQueuedConflicts() {
-    return sync == null ? List.of() : sync.getQueuedConflicts().listPaths();
-  }
-
-  private @Nullable ConflictVersion findQueuedSave(String path) {
-    QueuedConflicts.Save save = sync == null ? null : sync.getQueuedConflicts().findSave(path);
-    return save == null
-        ? null
-        : new ConflictVersion(
-            save.versionId(), save.device(), save.timeMillis(), save.size(), path);
   }
 
   /** Parses a name of the catalog, or a cursor. */

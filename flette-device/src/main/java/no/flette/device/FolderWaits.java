@@ -7,7 +7,6 @@ import static no.flette.platform.Futures.composeCancellable;
 
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.stream.Stream;
 import no.flette.device.engine.FolderEngine;
 import no.flette.device.scan.ChangeMonitor;
 import no.flette.device.work.BlockedPath;
@@ -48,15 +47,12 @@ record FolderWaits(
         composeCancellable(recovered.copy(), _ -> context.log().awaitBarrier());
     return composeCancellable(
         composeCancellable(
-            Futures.awaitAll(List.of(barrier, acknowledged)), _ -> engine.republishMovedVersions()),
-        missing -> {
+            Futures.awaitAll(List.of(barrier, acknowledged)),
+            _ -> context.index().awaitProjection()),
+        _ -> {
           context.filterLoader().retryRules();
           engine.retryInstalls();
-          return composeCancellable(
-              context.generations().awaitWork(INSTALLATION),
-              _ ->
-                  unsaved.thenApply(
-                      paths -> Stream.concat(paths.stream(), missing.stream()).toList()));
+          return composeCancellable(context.generations().awaitWork(INSTALLATION), _ -> unsaved);
         });
   }
 

@@ -224,7 +224,8 @@ public final class CheckpointMerger {
                         rows.get(rowIndex).path(), entries.get(entryIndex).path());
         path = order <= 0 ? rows.get(rowIndex).path() : entries.get(entryIndex).path();
         joinedRows.add(order <= 0 ? rows.get(rowIndex++) : Entry.ofEmpty(path));
-        joinedEntries.add(order >= 0 ? entries.get(entryIndex++) : new CheckpointEntry(path, PathState.EMPTY));
+        joinedEntries.add(
+            order >= 0 ? entries.get(entryIndex++) : new CheckpointEntry(path, PathState.EMPTY));
       }
       index.cacheEntries(joinedRows);
       entries = entries.subList(entryIndex, entries.size());
@@ -243,7 +244,7 @@ public final class CheckpointMerger {
         onMerged.accept(saves.listPaths(index));
         result.complete(null);
       } else {
- scheduler.executeDeferred(entries.isEmpty() ? this::loadPage : this::applySlice);
+        scheduler.executeDeferred(entries.isEmpty() ? this::loadPage : this::applySlice);
       }
     }
 
@@ -254,7 +255,6 @@ public final class CheckpointMerger {
       }
       cursor = new StagedCheckpoint.Cursor(pageIndex, cursor.pageCount(), path);
       staged.setCursor(cursor);
-      
     }
 
     private void mergeEntry(CheckpointEntry entry) {

@@ -54,11 +54,14 @@ final class MergedSaves {
   }
 
   /** Returns the paths of the newest saves, newest first. */
-  List<String>  listPaths(FolderIndex index) {
+  List<String> listPaths(FolderIndex index) {
     return nodesBySegment.values().stream()
         .flatMap(List::stream)
         .limit(MAX_NODE_COUNT)
-        .flatMap(id -> index.findChain(id) instanceof Chain chain ? Stream.of(chain.getPath()) : index.listLocalPaths(id).stream())
+        .flatMap(id ->
+            index.findChain(id) instanceof Chain chain
+                ? Stream.of(chain.getPath())
+                : index.listLocalPaths(id).stream())
         .toList();
   }
 

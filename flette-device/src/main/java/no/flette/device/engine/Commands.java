@@ -8,10 +8,12 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import no.flette.core.CopyNames;
 import no.flette.core.DotSet;
+import no.flette.core.NodeState;
 import no.flette.core.PathKeys;
 import no.flette.core.PathView;
 import no.flette.core.Projection;
 import no.flette.core.Version;
+import no.flette.device.capture.RowCapture;
 import no.flette.device.filter.OsMetadata;
 import no.flette.device.filter.PathFilter;
 import no.flette.device.index.Entry;
@@ -42,6 +44,14 @@ public final class Commands {
 
   public Restorations createRestorations() {
     return new Restorations(state, this, false);
+  }
+
+  /** Queues a COLLECT for each of {@code nodes}, which no path shows. */
+  public void collectNodes(List<NodeState> nodes) {
+    RowCapture action =
+        state.captures().beginAction(context.environment().clock().getWallMillis(), _ -> false);
+    nodes.forEach(action.getCapture()::collectNode);
+    state.captures().commitAction(action, Lane.BULK, context.getGeneration());
   }
 
   /** See {@code DeviceApi.discardChanges}. */

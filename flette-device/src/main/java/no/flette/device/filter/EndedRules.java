@@ -140,14 +140,17 @@ final class EndedRules {
     return switch (record.change()) {
       case Change.Remove remove -> !remove.isResolution() && record.survivors().isEmpty();
       case Change.Save save ->
-          !isRepublication(save) && save.item() instanceof Item.File file && !isEditOf(file.modifiedNanos(), previousNanos);
+          !isRepublication(save)
+              && save.item() instanceof Item.File file
+              && !isEditOf(file.modifiedNanos(), previousNanos);
       default -> record.sourcePath() != null;
     };
   }
 
   /** Returns whether {@code save} has the role of a KEEP in log format 2. */
   private static boolean isRepublication(Change.Save save) {
-    return save.lineage() instanceof Lineage lineage && (lineage.keptSave() != null || lineage.originalDot() != null);
+    return save.lineage() instanceof Lineage lineage
+        && (lineage.keptSave() != null || lineage.originalDot() != null);
   }
 
   /** Reports that the sources are only what the disk shows, and that no live version differs. */

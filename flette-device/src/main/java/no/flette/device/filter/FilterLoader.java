@@ -88,9 +88,9 @@ public final class FilterLoader {
   private @Nullable FileStat diskStat;
 
   /** The dots of the last segment, if it was committed while this device was connected. */
- private DotSet lastLiveDots = DotSet.EMPTY;
+  private DotSet lastLiveDots = DotSet.EMPTY;
 
- private boolean isPollScheduled;
+  private boolean isPollScheduled;
 
   public FilterLoader(
       Scheduler scheduler,
@@ -177,11 +177,12 @@ public final class FilterLoader {
 
   /** Call before the merge of {@code segment}, which may precede the live ignore file. */
   public void observeSegment(Segment segment, boolean isLive) {
- lastLiveDots = isLive ? segment.getDots() : DotSet.EMPTY;
+    lastLiveDots = isLive ? segment.getDots() : DotSet.EMPTY;
     if (loadedEntry.hasGap()) {
       DotSet missingDots =
           loadedEntry
-              .home().pending()
+              .home()
+              .pending()
               .computeUnion(loadedEntry.departed())
               .computeDifference(index.getKnowledge());
       observeReplacedRecords(segment, missingDots::containsDot);
@@ -278,7 +279,10 @@ public final class FilterLoader {
         formerPaths.retainPaths(path ->
             !setting.getSelection().hasRule(path)
                 && matcher.matchPath(path)
-                && PathKeys.findAncestor(path, ancestor -> !ancestor.isEmpty() && !index.getEntry(ancestor).hasLiveDirectory())
+                && PathKeys.findAncestor(
+                        path,
+                        ancestor ->
+                            !ancestor.isEmpty() && !index.getEntry(ancestor).hasLiveDirectory())
                     != null);
     boolean areIncludesMatched =
         matcher.listUnmatchedPaths(setting.getSelection().getIncludedPaths()).isEmpty();
@@ -335,7 +339,9 @@ public final class FilterLoader {
       }
     }
     Selection previous = setting.getSelection();
-    Selection moved = selectionMoves.followMoves(previous, moves.stream().filter(move -> !predatesIndex(move)).toList());
+    Selection moved =
+        selectionMoves.followMoves(
+            previous, moves.stream().filter(move -> !predatesIndex(move)).toList());
     if (!moved.equals(previous)) {
       setting.setSelection(moved);
       formerPaths = formerPaths.addPaths(previous);
@@ -349,7 +355,10 @@ public final class FilterLoader {
     IndexMetadata metadata = index.getMetadata();
     return metadata.isAwaitingLog()
         && move.node().state().records().stream()
-            .allMatch(record -> record.timeMillis() < metadata.getRebuildStartMillis() && !lastLiveDots.containsDot(record.dot()) && !record.dot().isProvisional());
+            .allMatch(record ->
+                record.timeMillis() < metadata.getRebuildStartMillis()
+                    && !lastLiveDots.containsDot(record.dot())
+                    && !record.dot().isProvisional());
   }
 
   private PathFilter buildFilter(boolean areIncludesMatched) {

@@ -19,8 +19,8 @@ import no.flette.platform.Scheduler;
 
 /**
  * Makes a selection follow its directories. It binds each selected path and its ancestors to their
- * nodes before a merge moves any, and then reads their new paths. So a directory that takes the name
- * of another in the same merge does not take its rule.
+ * nodes before a merge moves any, and then reads their new paths. So a directory that takes the
+ * name of another in the same merge does not take its rule.
  */
 final class SelectionMoves {
   private final Scheduler scheduler;
@@ -51,7 +51,9 @@ final class SelectionMoves {
       String foldedPath = Selection.foldPath(path);
       // A move in log format 2 gives a directory another ID.
       moves.stream()
-          .filter(move -> move.node().id().hasCreationDot() && Selection.foldPath(move.sourcePath()).equals(foldedPath))
+          .filter(move ->
+              move.node().id().hasCreationDot()
+                  && Selection.foldPath(move.sourcePath()).equals(foldedPath))
           .forEach(move -> nodes.add(move.node().id()));
       nodes.stream()
           .flatMap(node -> Stream.ofNullable(index.findChain(node)))

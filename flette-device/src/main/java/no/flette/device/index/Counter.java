@@ -1,7 +1,5 @@
 package no.flette.device.index;
 
-import no.flette.device.index.Entry;
-
 /** A count of entries that the index maintains with every write, so that no query scans it. */
 public enum Counter {
   FILES,

@@ -103,8 +103,6 @@ public final class DeleteTable {
     transactions.markDirty();
   }
 
-
-
   private static byte[] getKey(long timeMillis) {
     return Table.DELETES.getKey(Long.MAX_VALUE - Math.max(0, timeMillis));
   }

@@ -12,8 +12,13 @@ record DependentTable(KeyValueStore store) {
   List<FileId> listDependents(FileId source) {
     Hash id = VersionRows.hashNode(source);
     // '0' is the successor of the separator.
-    return store.scanRows(Table.DEPENDENTS.getKey(id, "/"), Table.DEPENDENTS.getKey(id, "0"), Integer.MAX_VALUE).stream()
-        .map(row -> RowCodec.parseRow(() -> VersionRows.readNode(new RowReader(row.value(), source.homePath()))))
+    return store
+        .scanRows(
+            Table.DEPENDENTS.getKey(id, "/"), Table.DEPENDENTS.getKey(id, "0"), Integer.MAX_VALUE)
+        .stream()
+        .map(row ->
+            RowCodec.parseRow(
+                () -> VersionRows.readNode(new RowReader(row.value(), source.homePath()))))
         .toList();
   }
 

@@ -95,7 +95,9 @@ final class DirectoryTable {
       }
     }
     Map.Entry<Integer, List<Chain>> nearest = chainsByDistance.firstEntry();
-    return nearest == null ? null : NodePosition.ofImplied(node, nearest.getValue(), nearest.getKey());
+    return nearest == null
+        ? null
+        : NodePosition.ofImplied(node, nearest.getValue(), nearest.getKey());
   }
 
   /** Writes the counts, and deletes the unused chains. Call it after the entries are flushed. */
@@ -123,7 +125,8 @@ final class DirectoryTable {
   private long addCount(Chain chain, int key, int delta) {
     ChainUse use = getUse(chain);
     dirtyUses.put(chain.getNode(), listUses(chain.getNode()));
-    Long count = use.counts().merge(key, (long) delta, (old, _) -> old + delta == 0 ? null : old + delta);
+    Long count =
+        use.counts().merge(key, (long) delta, (old, _) -> old + delta == 0 ? null : old + delta);
     return count == null ? 0 : count;
   }
 
@@ -158,7 +161,11 @@ final class DirectoryTable {
     List<ChainUse> uses = dirtyUses.getOrDefault(directory, cachedUses.get(directory));
     if (uses == null) {
       byte[] value = store.getValue(getKey(directory));
-      uses = new ArrayList<>(value == null ? List.of() : RowCodec.parseRow(() -> new RowReader(value).readList(this::readUse)));
+      uses =
+          new ArrayList<>(
+              value == null
+                  ? List.of()
+                  : RowCodec.parseRow(() -> new RowReader(value).readList(this::readUse)));
       addToCache(cachedUses, directory, uses);
     }
     return uses;
@@ -195,7 +202,8 @@ final class DirectoryTable {
 
   /** A digest is shorter than most home paths. */
   private static byte[] getKey(FileId directory) {
-    return Arrays.copyOf(Table.DIRECTORIES.getKey(VersionRows.hashNode(directory), ""), NODE_KEY_BYTES);
+    return Arrays.copyOf(
+        Table.DIRECTORIES.getKey(VersionRows.hashNode(directory), ""), NODE_KEY_BYTES);
   }
 
   private static <K, V> void addToCache(SequencedMap<K, V> cache, K key, V value) {

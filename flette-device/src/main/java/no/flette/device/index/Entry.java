@@ -38,8 +38,13 @@ public record Entry(
 
   /** Returns an input for the planner that has no stored nodes. */
   public static Entry ofView(
-      String path, PathView view, int childCount, @Nullable LocalFile local, List<String> copyPaths) {
-    return new Entry(path, List.of(), view, DotSet.EMPTY, childCount, HomeLinks.NONE, local, copyPaths);
+      String path,
+      PathView view,
+      int childCount,
+      @Nullable LocalFile local,
+      List<String> copyPaths) {
+    return new Entry(
+        path, List.of(), view, DotSet.EMPTY, childCount, HomeLinks.NONE, local, copyPaths);
   }
 
   /** Returns the shown versions, in dot order. */
@@ -111,11 +116,20 @@ public record Entry(
    */
   public boolean isLocalOnly() {
     LocalFile main = getMain();
-    return main != null && main.isUnpublished() && main.base().isEmpty() && !isLive() && copyPaths.isEmpty();
+    return main != null
+        && main.isUnpublished()
+        && main.base().isEmpty()
+        && !isLive()
+        && copyPaths.isEmpty();
   }
 
   boolean isEmpty() {
-    return nodes.isEmpty() && childCount == 0 && departed.isEmpty() && home.isEmpty() && local == null && copyPaths.isEmpty();
+    return nodes.isEmpty()
+        && childCount == 0
+        && departed.isEmpty()
+        && home.isEmpty()
+        && local == null
+        && copyPaths.isEmpty();
   }
 
   boolean hasNode(Predicate<StoredNode> isMatch) {
@@ -148,7 +162,8 @@ public record Entry(
   }
 
   Entry withChildCount(int newCount) {
-    PathView newView = newCount > 0 && childCount > 0 ? view : projectNodes(nodes, departed, newCount);
+    PathView newView =
+        newCount > 0 && childCount > 0 ? view : projectNodes(nodes, departed, newCount);
     return new Entry(path, nodes, newView, departed, newCount, home, local, copyPaths);
   }
 
@@ -177,7 +192,8 @@ public record Entry(
         : PathProjector.projectPath(
             placed,
             departed,
-            keep -> nodes.stream().noneMatch(node -> node.unappliedKeeps().containsDot(keep.dot())));
+            keep ->
+                nodes.stream().noneMatch(node -> node.unappliedKeeps().containsDot(keep.dot())));
   }
 
   private PathView selectMainView() {

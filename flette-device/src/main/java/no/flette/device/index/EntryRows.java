@@ -10,7 +10,6 @@ import no.flette.core.LiveRecord;
 import no.flette.core.NodePosition;
 import no.flette.core.NodeState;
 import no.flette.core.PathView;
-import no.flette.device.index.Entry;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -41,7 +40,9 @@ record EntryRows(PendingSets pendingSets, DirectoryTable directories) {
     HomeLinks home = entry.home();
     int flags =
         (home.pending().isEmpty() ? 0 : HAS_PENDING)
-            | (entry.departed().isEmpty() ? 0 : entry.departed().equals(home.pending()) ? PENDING_IS_DEPARTED : HAS_DEPARTED)
+            | (entry.departed().isEmpty()
+                ? 0
+                : entry.departed().equals(home.pending()) ? PENDING_IS_DEPARTED : HAS_DEPARTED)
             | (home.shownPaths().isEmpty() ? 0 : HAS_SHOWN_PATHS)
             | (home.localPaths().equals(home.shownPaths()) ? 0 : HAS_LOCAL_PATHS)
             | (entry.childCount() == 0 ? 0 : HAS_CHILDREN)
@@ -74,13 +75,16 @@ record EntryRows(PendingSets pendingSets, DirectoryTable directories) {
     RowReader row = new RowReader(bytes, path);
     int flags = row.readInt();
     List<StoredNode> nodes = row.readList(this::readNode);
-    DotSet pending = (flags & HAS_PENDING) != 0 ? pendingSets.getDots(row.readHash()) : DotSet.EMPTY;
+    DotSet pending =
+        (flags & HAS_PENDING) != 0 ? pendingSets.getDots(row.readHash()) : DotSet.EMPTY;
     DotSet departed =
         (flags & HAS_DEPARTED) != 0
             ? pendingSets.getDots(row.readHash())
             : (flags & PENDING_IS_DEPARTED) != 0 ? pending : DotSet.EMPTY;
-    List<String> shownPaths = (flags & HAS_SHOWN_PATHS) != 0 ? row.readList(RowReader::readPath) : List.of();
-    List<String> localPaths = (flags & HAS_LOCAL_PATHS) != 0 ? row.readList(RowReader::readPath) : shownPaths;
+    List<String> shownPaths =
+        (flags & HAS_SHOWN_PATHS) != 0 ? row.readList(RowReader::readPath) : List.of();
+    List<String> localPaths =
+        (flags & HAS_LOCAL_PATHS) != 0 ? row.readList(RowReader::readPath) : shownPaths;
     int childCount = (flags & HAS_CHILDREN) != 0 ? row.readInt() : 0;
     PathView view = Entry.projectNodes(nodes, departed, childCount);
     return new Entry(
@@ -103,7 +107,8 @@ record EntryRows(PendingSets pendingSets, DirectoryTable directories) {
             | (node.state().deadDots().isEmpty() ? 0 : HAS_DEAD_DOTS)
             | (node.unappliedKeeps().isEmpty() ? 0 : HAS_UNAPPLIED_KEEPS)
             | (node.isImplied() ? IS_IMPLIED : 0)
-            | (node.isDisplaced() ? IS_DISPLACED : 0) | (node.state().hasOwnerOnlySource() ? HAS_OWNER_ONLY_SOURCE : 0));
+            | (node.isDisplaced() ? IS_DISPLACED : 0)
+            | (node.state().hasOwnerOnlySource() ? HAS_OWNER_ONLY_SOURCE : 0));
     row.writeList(node.published(), this::writeRecord);
     if (!node.queued().isEmpty()) {
       row.writeList(node.queued().records(), this::writeRecord);
@@ -139,19 +144,28 @@ record EntryRows(PendingSets pendingSets, DirectoryTable directories) {
     List<LiveRecord> records = StoredNode.listProjectedRecords(published, queued);
     NodeState state =
         new NodeState(
-            (flags & HAS_ID) != 0 || records.isEmpty() ? VersionRows.readNode(row) : records.getFirst().getNode(),
+            (flags & HAS_ID) != 0 || records.isEmpty()
+                ? VersionRows.readNode(row)
+                : records.getFirst().getNode(),
             records,
-            (flags & HAS_DEAD_DOTS) != 0 ? VersionRows.readDots(row) : DotSet.EMPTY, (flags & HAS_OWNER_ONLY_SOURCE) != 0);
-    DotSet unappliedKeeps = (flags & HAS_UNAPPLIED_KEEPS) != 0 ? VersionRows.readDots(row) : DotSet.EMPTY;
+            (flags & HAS_DEAD_DOTS) != 0 ? VersionRows.readDots(row) : DotSet.EMPTY,
+            (flags & HAS_OWNER_ONLY_SOURCE) != 0);
+    DotSet unappliedKeeps =
+        (flags & HAS_UNAPPLIED_KEEPS) != 0 ? VersionRows.readDots(row) : DotSet.EMPTY;
     NodePosition position =
         (flags & IS_IMPLIED) != 0
-            ? new NodePosition(readChainNumber(row), RecordRows.readModes(row), row.readInt(), row.readList(this::readChainNumber))
+            ? new NodePosition(
+                readChainNumber(row),
+                RecordRows.readModes(row),
+                row.readInt(),
+                row.readList(this::readChainNumber))
             : NodePosition.ofRecords(state);
     FileId parent =
         (flags & IS_DISPLACED) != 0
             ? row.readOptional(VersionRows::readNode)
             : position == null ? null : position.chain().getParentNode();
-    return new StoredNode(row.getRowPath(), published, queued, state, unappliedKeeps, position, parent);
+    return new StoredNode(
+        row.getRowPath(), published, queued, state, unappliedKeeps, position, parent);
   }
 
   private void writeRecord(RowWriter row, LiveRecord record) {
@@ -173,7 +187,8 @@ record EntryRows(PendingSets pendingSets, DirectoryTable directories) {
         author,
         timeMillis,
         VersionRows.readHolders(row),
-        new Chain(directories.findChain(row.readNumber()), RecordRows.readLink(row, row.getRowPath())),
+        new Chain(
+            directories.findChain(row.readNumber()), RecordRows.readLink(row, row.getRowPath())),
         RecordRows.readChange(row, timeMillis));
   }
 

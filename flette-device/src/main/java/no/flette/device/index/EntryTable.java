@@ -8,7 +8,6 @@ import java.util.Map;
 import java.util.SequencedMap;
 import no.flette.core.PathKeys;
 import no.flette.core.SharedBudget;
-import no.flette.device.index.Entry;
 import no.flette.platform.store.KeyValueStore;
 
 /** Stores entries by path, behind a write-back cache. The children of a directory are adjacent. */

@@ -8,8 +8,6 @@ import java.util.Map;
 import java.util.function.Consumer;
 import no.flette.core.DotSet;
 import no.flette.core.PathKeys;
-import no.flette.device.index.Entry;
-import no.flette.device.index.PathSet;
 import no.flette.platform.store.KeyValueStore;
 import org.jspecify.annotations.Nullable;
 
@@ -103,13 +101,16 @@ final class EntryWriter {
     }
     for (String owner : pendingSets.listReleasedPaths(arrived, knowledgeTable.getKnowledge())) {
       boolean isDeparted = owner.startsWith(DEPARTED_PREFIX);
-      Entry entry = entries.getEntry(isDeparted ? owner.substring(DEPARTED_PREFIX.length()) : owner);
+      Entry entry =
+          entries.getEntry(isDeparted ? owner.substring(DEPARTED_PREFIX.length()) : owner);
       if (isDeparted) {
         setDepartedDots(entry, DotSet.EMPTY, onChange);
       } else {
         HomeLinks home = entry.home();
         keepPreImage(entry);
-        putEntry(entry, entry.withHome(new HomeLinks(DotSet.EMPTY, home.shownPaths(), home.localPaths())));
+        putEntry(
+            entry,
+            entry.withHome(new HomeLinks(DotSet.EMPTY, home.shownPaths(), home.localPaths())));
       }
     }
   }
@@ -147,8 +148,12 @@ final class EntryWriter {
     }
   }
 
-  /** Gives {@code path} exactly {@code homeNodes} from {@code homePath}. Returns whether that changes it. */
-  private boolean replaceNodes(String path, String homePath, List<StoredNode> homeNodes, Consumer<String> onChange) {
+  /**
+   * Gives {@code path} exactly {@code homeNodes} from {@code homePath}. Returns whether that
+   * changes it.
+   */
+  private boolean replaceNodes(
+      String path, String homePath, List<StoredNode> homeNodes, Consumer<String> onChange) {
     Entry entry = entries.getEntry(path);
     List<StoredNode> nodes = new ArrayList<>(entry.nodes());
     nodes.removeIf(node -> node.id().homePath().equals(homePath));

@@ -23,8 +23,6 @@ import no.flette.core.PathState;
 import no.flette.core.RecordId;
 import no.flette.core.SharedBudget;
 import no.flette.core.WorkingTree;
-import no.flette.device.index.Entry;
-import no.flette.device.index.PathSet;
 import no.flette.grid.checkpoint.CheckpointSource;
 import no.flette.grid.log.CommitStore;
 import no.flette.platform.Scheduler;
@@ -37,7 +35,6 @@ import org.jspecify.annotations.Nullable;
  * <p>Its entries have the projection of the merged state and the queue, and the local files.
  */
 public final class FolderIndex implements FolderState, Closeable {
-  
 
   private final ChecksummedStore store;
   private final EntryTable entries;
@@ -56,13 +53,13 @@ public final class FolderIndex implements FolderState, Closeable {
   private final Journal journal;
   private final Catalog catalog;
   private final DeleteTable deleteTable;
-  
+
   private final StagedCheckpoint stagedCheckpoint;
   private final UnmatchedCopies unmatchedCopies;
   private final DirectoryDigests digests;
   private final long storeBirthNanos;
   private BiConsumer<Entry, Entry> localObserver = (_, _) -> {};
-  
+
   private CompletableFuture<Void> checkpointMerged = new CompletableFuture<>();
   private Runnable commitObserver = () -> {};
   private Consumer<CommittedSegment> segmentObserver = _ -> {};
@@ -85,13 +82,24 @@ public final class FolderIndex implements FolderState, Closeable {
     this.digests = new DirectoryDigests(store);
     this.catalog = new Catalog(scheduler, store, entries, transactions, metadata);
     this.deleteTable = new DeleteTable(scheduler, store, transactions);
-    this.writer = new EntryWriter(store, entries, transactions, metadata, knowledgeTable, pendingSets, catalog);
+    this.writer =
+        new EntryWriter(
+            store, entries, transactions, metadata, knowledgeTable, pendingSets, catalog);
     this.localNodes = new LocalNodes(entries, writer);
     this.guards = new GuardTable(store, entries);
     this.cursors = new ProjectionCursors(store, entries, guards);
-    this.projection = new IncrementalProjection(entries, writer, directories, guards, new DependentTable(store), cursors,
-        homePath -> stagedCheckpoint.getKnowledgeAt(homePath, getKnowledge()));
-    this.mergedState = new MergedState(scheduler, transactions, writer, knowledgeTable, stagedCheckpoint, cursors, projection);
+    this.projection =
+        new IncrementalProjection(
+            entries,
+            writer,
+            directories,
+            guards,
+            new DependentTable(store),
+            cursors,
+            homePath -> stagedCheckpoint.getKnowledgeAt(homePath, getKnowledge()));
+    this.mergedState =
+        new MergedState(
+            scheduler, transactions, writer, knowledgeTable, stagedCheckpoint, cursors, projection);
     new IndexMigration(this, store, pendingSets, mergedState).migrateIndex();
   }
 
@@ -105,7 +113,9 @@ public final class FolderIndex implements FolderState, Closeable {
     mergedState.setKnowledgeObserver(observer);
   }
 
-  /** Reports each path that a deferred slice of the projection changes, and resumes those slices. */
+  /**
+   * Reports each path that a deferred slice of the projection changes, and resumes those slices.
+   */
   public void setProjectionObserver(Consumer<String> observer) {
     mergedState.setSliceObserver(observer);
   }
@@ -184,11 +194,13 @@ public final class FolderIndex implements FolderState, Closeable {
     return deleteTable;
   }
 
+  public HiddenNodes getHiddenNodes() {
+    return new HiddenNodes(this, store);
+  }
+
   public IgnoreTable getIgnoreTable() {
     return new IgnoreTable(store, transactions);
   }
-
-
 
   public Journal getJournal() {
     return journal;
@@ -207,11 +219,12 @@ public final class FolderIndex implements FolderState, Closeable {
     return projection.getHome(homePath).getPublished();
   }
 
-
-
   @Override
   public List<NodeState> listNodes(String path) {
-    return getEntry(path).nodes().stream().filter(node -> !node.isHidden()).map(StoredNode::state).toList();
+    return getEntry(path).nodes().stream()
+        .filter(node -> !node.isHidden())
+        .map(StoredNode::state)
+        .toList();
   }
 
   /** Returns null if {@code id} has no live record and no queued operation, and is not implied. */
@@ -242,14 +255,18 @@ public final class FolderIndex implements FolderState, Closeable {
   /** Implements {@link WorkingTree#isHomeOfAbsentNode}. */
   public boolean isHomeOfAbsentNode(String path) {
     return listHomeNodes(path).stream()
-        .anyMatch(node -> !node.state().records().isEmpty() && (node.isHidden() || !node.path().equals(path)));
+        .anyMatch(node ->
+            !node.state().records().isEmpty() && (node.isHidden() || !node.path().equals(path)));
   }
 
   /** Returns the nodes that have a KEEP with {@code guardDot} in its guard. */
   public List<StoredNode> listGuardedNodes(Dot guardDot) {
     return guards.listKeepHomes(guardDot, "", Integer.MAX_VALUE).stream()
         .flatMap(home -> nodeTable.listHomeNodes(home).stream())
-        .filter(node -> node.state().records().stream().flatMap(record -> record.getGuard().stream()).anyMatch(id -> id.dot().equals(guardDot)))
+        .filter(node ->
+            node.state().records().stream()
+                .flatMap(record -> record.getGuard().stream())
+                .anyMatch(id -> id.dot().equals(guardDot)))
         .toList();
   }
 
@@ -257,7 +274,9 @@ public final class FolderIndex implements FolderState, Closeable {
   public List<LiveRecord> listDisabledKeeps(RecordId guard) {
     return listGuardedNodes(guard.dot()).stream()
         .map(StoredNode::state)
-        .flatMap(node -> node.records().stream().filter(record -> record.getGuard().contains(guard) && !node.isEnabled(record)))
+        .flatMap(node ->
+            node.records().stream()
+                .filter(record -> record.getGuard().contains(guard) && !node.isEnabled(record)))
         .toList();
   }
 
@@ -287,8 +306,9 @@ public final class FolderIndex implements FolderState, Closeable {
   }
 
   /**
-   * Returns whether the entry of {@code path} may be provisional, as while a large directory is half
-   * moved. Nothing may be installed or removed there before {@link #awaitProjection} completes.
+   * Returns whether the entry of {@code path} may be provisional, as while a large directory is
+   * half moved. Nothing may be installed or removed there before {@link #awaitProjection}
+   * completes.
    */
   public boolean isProjecting(String path) {
     return cursors.isUnstable(path);
@@ -368,11 +388,11 @@ public final class FolderIndex implements FolderState, Closeable {
   }
 
   /**
-   * Runs {@code update}, and then projects all its merges and queued states at once. Until then, only
-   * {@link #getHomeState} and the knowledge reflect them.
+   * Runs {@code update}, and then projects all its merges and queued states at once. Until then,
+   * only {@link #getHomeState} and the knowledge reflect them.
    *
-   * @param onChange receives each path whose view may have changed, in place of the consumers of the
-   *     calls within {@code update}
+   * @param onChange receives each path whose view may have changed, in place of the consumers of
+   *     the calls within {@code update}
    */
   public void updateAtomically(Runnable update, Consumer<String> onChange) {
     mergedState.runUpdate(update, onChange);
@@ -390,11 +410,14 @@ public final class FolderIndex implements FolderState, Closeable {
    * @param records the records of the operations that can be live
    * @param replacedDots the union of their bases
    */
-  public void setQueuedState(FileId node, List<LiveRecord> records, DotSet replacedDots, Consumer<String> onChange) {
+  public void setQueuedState(
+      FileId node, List<LiveRecord> records, DotSet replacedDots, Consumer<String> onChange) {
     updateAtomically(() -> mergedState.setQueuedState(node, records, replacedDots), onChange);
   }
 
-  /** Merges one path of the staged checkpoint. The same update must move its cursor past the path. */
+  /**
+   * Merges one path of the staged checkpoint. The same update must move its cursor past the path.
+   */
   public void mergeCheckpointEntry(CheckpointEntry remote) {
     updateAtomically(() -> mergedState.mergeCheckpointEntry(remote), _ -> {});
   }
@@ -452,13 +475,15 @@ public final class FolderIndex implements FolderState, Closeable {
     }
     if (oldCopy != null) {
       Entry owner = getEntry(oldCopy.ownerPath());
-      writer.putEntry(owner,
+      writer.putEntry(
+          owner,
           owner.withCopyPaths(
               owner.copyPaths().stream().filter(copyPath -> !copyPath.equals(path)).toList()));
     }
     if (newCopy != null) {
       Entry owner = getEntry(newCopy.ownerPath());
-      writer.putEntry(owner,
+      writer.putEntry(
+          owner,
           owner.withCopyPaths(Stream.concat(owner.copyPaths().stream(), Stream.of(path)).toList()));
     }
   }
@@ -496,22 +521,6 @@ public final class FolderIndex implements FolderState, Closeable {
     transactions.commitTransaction();
     store.close();
   }
-
-
-
-
-
-
-
-
-
-
-
-
-
-
-
-
 
   /** Forgets the counts that derive from the entries, before a migration writes those again. */
   void clearCounts() {

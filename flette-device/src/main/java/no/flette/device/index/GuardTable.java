@@ -14,13 +14,12 @@ import no.flette.core.Dot;
 import no.flette.core.LiveRecord;
 import no.flette.core.PathKeys;
 import no.flette.core.RecordId;
-import no.flette.device.index.Entry;
 import no.flette.platform.store.KeyValueStore;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Finds the guarded KEEPs that depend on a directory's record. It counts them by the parent of their
- * home path, so a rename adds a row per directory and not per file.
+ * Finds the guarded KEEPs that depend on a directory's record. It counts them by the parent of
+ * their home path, so a rename adds a row per directory and not per file.
  */
 final class GuardTable {
   /**
@@ -51,7 +50,9 @@ final class GuardTable {
     return Table.GUARDS.listPaths(store, "", Integer.MAX_VALUE);
   }
 
-  /** Counts the guards of {@code record} {@code delta} times, from the next {@link #flushCounts}. */
+  /**
+   * Counts the guards of {@code record} {@code delta} times, from the next {@link #flushCounts}.
+   */
   void addRecord(LiveRecord record, long delta) {
     for (RecordId id : record.getGuard()) {
       deltasByGuard
@@ -81,7 +82,8 @@ final class GuardTable {
    *
    * @param onChange receives the dot of each changed guard, and whether {@code isDead} has changed
    */
-  void updateStatuses(String homePath, Function<RecordId, Status> getStatus, BiConsumer<Dot, Boolean> onChange) {
+  void updateStatuses(
+      String homePath, Function<RecordId, Status> getStatus, BiConsumer<Dot, Boolean> onChange) {
     if (!homePaths.contains(homePath)) {
       return;
     }
@@ -97,8 +99,8 @@ final class GuardTable {
   }
 
   /**
-   * Pages through entries that include each home with a KEEP that {@code dot} guards. The first page
-   * follows the empty path.
+   * Pages through entries that include each home with a KEEP that {@code dot} guards. The first
+   * page follows the empty path.
    */
   List<Entry> listKeepHomes(Dot dot, String afterPath, int limit) {
     List<Entry> homes = new ArrayList<>();

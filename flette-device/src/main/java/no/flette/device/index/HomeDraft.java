@@ -14,7 +14,6 @@ import no.flette.core.LiveRecord;
 import no.flette.core.NodeState;
 import no.flette.core.PathState;
 import no.flette.core.RecordId;
-import no.flette.device.index.Entry;
 
 /** The nodes of one home path during an update of the {@link IncrementalProjection}. */
 final class HomeDraft {
@@ -51,7 +50,9 @@ final class HomeDraft {
     return nodes.get(id) instanceof StoredNode node ? node : StoredNode.ofEmpty(id);
   }
 
-  /** Returns the current state of {@code stored}. A move in log format 2 changes a directory's ID. */
+  /**
+   * Returns the current state of {@code stored}. A move in log format 2 changes a directory's ID.
+   */
   StoredNode getSuccessor(StoredNode stored) {
     for (LiveRecord record : stored.published()) {
       if (nodes.get(record.getNode()) instanceof StoredNode node && !node.isHidden()) {
@@ -97,7 +98,8 @@ final class HomeDraft {
     recordsByNode.forEach((id, records) -> {
       StoredNode node = getNode(id);
       List<LiveRecord> own = List.copyOf(records);
-      NodeState state = NodeState.of(id, StoredNode.listProjectedRecords(own, node.queued()), isDead);
+      NodeState state =
+          NodeState.of(id, StoredNode.listProjectedRecords(own, node.queued()), isDead);
       evaluated.add(node.withRecords(own, node.queued(), state.resolveSources(isOwnerOnly)));
     });
     return evaluated;
@@ -108,7 +110,9 @@ final class HomeDraft {
     Map<FileId, List<LiveRecord>> recordsByNode = new TreeMap<>();
     Iterator<LiveRecord> translated = LegacyRecords.translateLive(published.live()).iterator();
     for (LiveRecord record : published.live()) {
-      recordsByNode.computeIfAbsent(translated.next().getNode(), _ -> new ArrayList<>(1)).add(record);
+      recordsByNode
+          .computeIfAbsent(translated.next().getNode(), _ -> new ArrayList<>(1))
+          .add(record);
     }
     return recordsByNode;
   }

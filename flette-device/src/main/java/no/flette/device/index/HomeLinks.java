@@ -3,7 +3,6 @@ package no.flette.device.index;
 import java.util.List;
 import no.flette.core.DotSet;
 import no.flette.core.PathState;
-import no.flette.device.index.Entry;
 
 /**
  * The part of an {@link Entry} that concerns the nodes whose home is its path.

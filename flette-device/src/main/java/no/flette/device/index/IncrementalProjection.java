@@ -23,12 +23,11 @@ import no.flette.core.ParentResolver;
 import no.flette.core.PathKeys;
 import no.flette.core.RecordId;
 import no.flette.core.TreeProjection;
-import no.flette.device.index.Entry;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Keeps the entries equal to the {@link TreeProjection} of the merged state and the queue, with work
- * in proportion to each change. See journal/incremental-projection.md.
+ * Keeps the entries equal to the {@link TreeProjection} of the merged state and the queue, with
+ * work in proportion to each change. See journal/incremental-projection.md.
  *
  * <p>An update opens some home paths, changes their records, and calls {@link #projectHomes}. The
  * position of a node is then final, but a descendant of a moved directory keeps its old entry until
@@ -63,14 +62,16 @@ final class IncrementalProjection {
       EntryTable entries,
       EntryWriter writer,
       DirectoryTable directories,
-      GuardTable guards, DependentTable dependents, ProjectionCursors cursors,
+      GuardTable guards,
+      DependentTable dependents,
+      ProjectionCursors cursors,
       Function<String, DotSet> getKnowledgeAt) {
     this.entries = entries;
     this.writer = writer;
     this.nodeTable = new NodeTable(entries);
     this.directories = directories;
     this.guards = guards;
- this.dependents = dependents;
+    this.dependents = dependents;
     this.cursors = cursors;
     this.getKnowledgeAt = getKnowledgeAt;
   }
@@ -98,15 +99,21 @@ final class IncrementalProjection {
     return new HomeDraft(entry, nodeTable.listHomeNodes(entry));
   }
 
-  /** Returns the final chain of {@code id}, even if its entry has yet to move; null if it is hidden. */
+  /**
+   * Returns the final chain of {@code id}, even if its entry has yet to move; null if it is hidden.
+   */
   @Nullable Chain findChain(FileId id) {
-    return findPosition(id) == null ? null : new ParentResolver(this::findPosition).resolveChain(id);
+    return findPosition(id) == null
+        ? null
+        : new ParentResolver(this::findPosition).resolveChain(id);
   }
 
   /** Ends the running update. {@code onChange} receives each path whose view may have changed. */
   void projectHomes(Consumer<String> onChange) {
     unevaluatedHomes.addAll(homes.values());
- while (!unevaluatedHomes.isEmpty()) { evaluateRecords(unevaluatedHomes.remove()); }
+    while (!unevaluatedHomes.isEmpty()) {
+      evaluateRecords(unevaluatedHomes.remove());
+    }
     while (!impliedCandidates.isEmpty()) {
       evaluateVotes(impliedCandidates.removeFirst());
     }
@@ -129,7 +136,10 @@ final class IncrementalProjection {
       writer.putHome(home, onChange);
     }
     guards.flushCounts(this::getGuardStatus);
-    homes.keySet().forEach(path -> guards.updateStatuses(path, this::getGuardStatus, cursors::addGuardChange));
+    homes
+        .keySet()
+        .forEach(
+            path -> guards.updateStatuses(path, this::getGuardStatus, cursors::addGuardChange));
     homes.clear();
   }
 
@@ -139,9 +149,12 @@ final class IncrementalProjection {
   }
 
   private void evaluateRecords(HomeDraft home) {
-    for (StoredNode node : home.evaluateRecords(this::isDead, id -> getNode(id).state().isOwnerOnly())) {
+    for (StoredNode node :
+        home.evaluateRecords(this::isDead, id -> getNode(id).state().isOwnerOnly())) {
       NodePosition position = NodePosition.ofRecords(node.state());
-      if (position == null && node.state().isDirectory() && home.getNode(node.id()).state().isDirectory()) {
+      if (position == null
+          && node.state().isDirectory()
+          && home.getNode(node.id()).state().isDirectory()) {
         impliedCandidates.add(node.id());
       }
       replaceNode(home, position == null && node.isImplied() ? node : node.withPosition(position));
@@ -167,7 +180,9 @@ final class IncrementalProjection {
     home.putNode(node);
     dependents.replaceNode(previous.state(), node.state());
     if (previous.state().isOwnerOnly() != node.state().isOwnerOnly()) {
-      dependents.listDependents(node.id()).forEach(id -> unevaluatedHomes.add(openHome(id.homePath())));
+      dependents
+          .listDependents(node.id())
+          .forEach(id -> unevaluatedHomes.add(openHome(id.homePath())));
     }
     if (!Objects.equals(previous.position(), node.position())) {
       hasDirectoryChange |= previous.isShownDirectory() || node.isShownDirectory();
@@ -195,12 +210,15 @@ final class IncrementalProjection {
     FileId parent = position.chain().getParentNode();
     if (node.state().isDirectory()) {
       parent = resolver.resolveChain(node.id()).getParentNode();
-    } else if (parent != null && !directoryPaths.containsKey(parent) && findPosition(parent) == null) {
+    } else if (parent != null
+        && !directoryPaths.containsKey(parent)
+        && findPosition(parent) == null) {
       // The record names a deleted file as its parent, which no correct writer does.
       parent = Objects.requireNonNull(findChain(node.id())).getParentNode();
     }
     String path = PathKeys.joinPath(placeDirectory(parent), position.chain().link().name());
-    return node.withPlacement(path.equals(node.path()) ? node.path() : path, parent, unappliedKeeps);
+    return node.withPlacement(
+        path.equals(node.path()) ? node.path() : path, parent, unappliedKeeps);
   }
 
   /**
@@ -245,7 +263,9 @@ final class IncrementalProjection {
 
   private void countRecords(StoredNode node, int delta) {
     node.published().forEach(record -> directories.addReferences(record.chain().parent(), delta));
-    node.queued().records().forEach(record -> directories.addReferences(record.chain().parent(), delta));
+    node.queued()
+        .records()
+        .forEach(record -> directories.addReferences(record.chain().parent(), delta));
     node.state().records().forEach(record -> guards.addRecord(record, delta));
   }
 
@@ -261,12 +281,13 @@ final class IncrementalProjection {
 
   private GuardTable.Status getGuardStatus(RecordId id) {
     Link link = findOwnLink(id.node());
-    return new GuardTable.Status(isDead(id), link == null ? -1 : link.moveCount(), link == null ? 0 : link.moveId());
+    return new GuardTable.Status(
+        isDead(id), link == null ? -1 : link.moveCount(), link == null ? 0 : link.moveId());
   }
 
   private StoredNode getNode(FileId id) {
- return getHome(id.homePath()).getNode(id);
- }
+    return getHome(id.homePath()).getNode(id);
+  }
 
   private boolean isDead(RecordId id) {
     String homePath = id.node().homePath();

@@ -44,7 +44,7 @@ public final class IndexMetadata {
     if (metadataBytes != null) {
       MetadataProto metadata = MetadataProto.parseFrom(metadataBytes);
       storedVersion = metadata.getFormatVersion();
- IndexMigration.checkVersion(storedVersion);
+      IndexMigration.checkVersion(storedVersion);
       rootMarkers = metadata.getRootMarkersList();
       changeCount = metadata.getChangeCount();
       rootIdentity = RootBinding.fromProto(metadata).identity();
@@ -221,12 +221,6 @@ public final class IndexMetadata {
   void clearCounts() {
     counts.clear();
   }
-
-
-
-
-
-
 
   long getCount(Counter counter) {
     return counts.getOrDefault(counter, 0L);

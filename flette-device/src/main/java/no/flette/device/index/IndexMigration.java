@@ -24,7 +24,8 @@ import org.jspecify.annotations.Nullable;
  * The format version of the folder index, and the migration from versions 7 to 9.
  *
  * <p>The migration commits in pages, to bound its memory. Its passes only read the old entries and
- * can be repeated, so after a crash it starts again. Its last transaction converts the small tables.
+ * can be repeated, so after a crash it starts again. Its last transaction converts the small
+ * tables.
  */
 final class IndexMigration {
   static final int FORMAT_VERSION = 10;
@@ -49,7 +50,8 @@ final class IndexMigration {
 
   private final Set<FileId> movedNodes = new HashSet<>();
 
-  IndexMigration(FolderIndex index, KeyValueStore store, PendingSets pendingSets, MergedState mergedState) {
+  IndexMigration(
+      FolderIndex index, KeyValueStore store, PendingSets pendingSets, MergedState mergedState) {
     this.index = index;
     this.store = store;
     this.pendingSets = pendingSets;
@@ -73,14 +75,20 @@ final class IndexMigration {
       unpublishedLocations.forEach((id, location) -> {
         FileId node = translateNode(id);
         movedNodes.add(node);
-        queue.addLocation(node, location.chain().getPath(), (Change.Location) location.change(), location.timeMillis());
+        queue.addLocation(
+            node,
+            location.chain().getPath(),
+            (Change.Location) location.change(),
+            location.timeMillis());
       });
       visitPages(page -> page.forEach(entry -> addLocal(entry, queue)));
       convertIntents();
       convertLoadedDocuments();
       convertVacatedPaths();
       queue.finishMigration(index);
-      OBSOLETE_PREFIXES.chars().forEach(prefix -> listRows((byte) prefix).forEach(row -> store.deleteKey(row.key())));
+      OBSOLETE_PREFIXES
+          .chars()
+          .forEach(prefix -> listRows((byte) prefix).forEach(row -> store.deleteKey(row.key())));
       store.deleteKey(UNFINISHED_KEY);
       commitWrites();
     }
@@ -93,7 +101,14 @@ final class IndexMigration {
       // Version 7 kept no deletes.
       index.getDeleteTable().setUnreadDots(index.getKnowledge());
     }
-    Stream.of(Table.DIRECTORY_DIGESTS, Table.CATALOG, Table.CONFLICTS, Table.PENDING_PATHS, Table.PENDING_PATH_COUNTS, Table.AWAITED_DOTS, Table.UNMATCHED_COPIES)
+    Stream.of(
+            Table.DIRECTORY_DIGESTS,
+            Table.CATALOG,
+            Table.CONFLICTS,
+            Table.PENDING_PATHS,
+            Table.PENDING_PATH_COUNTS,
+            Table.AWAITED_DOTS,
+            Table.UNMATCHED_COPIES)
         .forEach(table -> table.clearRows(store));
     index.clearCounts();
     store.putValue(UNFINISHED_KEY, new byte[0]);
@@ -104,10 +119,14 @@ final class IndexMigration {
       if (record.dot().equals(LegacyRows.UNPUBLISHED_DOT)) {
         unpublishedLocations.put(record.getNode(), record);
       } else {
-        mergedState.addMigratedState(new CheckpointEntry(record.getNode().homePath(), new PathState(List.of(record), DotSet.EMPTY)));
+        mergedState.addMigratedState(
+            new CheckpointEntry(
+                record.getNode().homePath(), new PathState(List.of(record), DotSet.EMPTY)));
       }
     }
-    mergedState.addMigratedState(new CheckpointEntry(entry.path(), new PathState(List.of(), entry.pending()), entry.departed()));
+    mergedState.addMigratedState(
+        new CheckpointEntry(
+            entry.path(), new PathState(List.of(), entry.pending()), entry.departed()));
   }
 
   private void addLocal(LegacyRows.OldEntry entry, LegacyQueue queue) {
@@ -121,11 +140,18 @@ final class IndexMigration {
   private void convertIntents() {
     for (KeyValueStore.Row stored : Table.INTENTS.scanAll(store)) {
       RowReader row = new RowReader(stored.value());
-      index.getJournal().putIntent(
-          RowCodec.parseRow(() -> {
-            String path = row.readText();
-            return new Intent(path, row.readText(), row.readText(), readLocal(row, path), readLocal(row, path));
-          }));
+      index
+          .getJournal()
+          .putIntent(
+              RowCodec.parseRow(() -> {
+                String path = row.readText();
+                return new Intent(
+                    path,
+                    row.readText(),
+                    row.readText(),
+                    readLocal(row, path),
+                    readLocal(row, path));
+              }));
     }
   }
 
@@ -133,7 +159,11 @@ final class IndexMigration {
     for (KeyValueStore.Row stored : Table.LOADED_DOCUMENTS.scanAll(store)) {
       RowReader row = new RowReader(stored.value());
       String path = Table.readText(stored.key(), 1);
-      index.getJournal().putLoaded(RowCodec.parseRow(() -> new LoadedDocument(path, row.readNumber(), readLocal(row, path))));
+      index
+          .getJournal()
+          .putLoaded(
+              RowCodec.parseRow(
+                  () -> new LoadedDocument(path, row.readNumber(), readLocal(row, path))));
     }
   }
 
@@ -149,7 +179,9 @@ final class IndexMigration {
   }
 
   private @Nullable LocalFile readLocal(RowReader row, String path) throws IOException {
-    return LegacyRows.readLocal(row, path) instanceof LegacyLocalFile old ? convertLocal(old, path) : null;
+    return LegacyRows.readLocal(row, path) instanceof LegacyLocalFile old
+        ? convertLocal(old, path)
+        : null;
   }
 
   private LocalFile convertLocal(LegacyLocalFile old, String path) {
@@ -165,17 +197,21 @@ final class IndexMigration {
   }
 
   private LegacyRows.OldEntry decodeEntry(KeyValueStore.Row row) {
-    return RowCodec.parseRow(() -> LegacyRows.decodeEntry(EntryTable.readPath(row.key()), row.value(), pendingSets));
+    return RowCodec.parseRow(
+        () -> LegacyRows.decodeEntry(EntryTable.readPath(row.key()), row.value(), pendingSets));
   }
 
   private void visitRows(Consumer<List<KeyValueStore.Row>> visitor) {
     Table table = Table.LEGACY_ENTRIES;
-    List<KeyValueStore.Row> rows = store.scanRows(table.getStartKey(), table.getEndKey(), PAGE_ROW_COUNT);
+    List<KeyValueStore.Row> rows =
+        store.scanRows(table.getStartKey(), table.getEndKey(), PAGE_ROW_COUNT);
     while (!rows.isEmpty()) {
       visitor.accept(rows);
       commitWrites();
       byte[] lastKey = rows.getLast().key();
-      rows = store.scanRows(Arrays.copyOf(lastKey, lastKey.length + 1), table.getEndKey(), PAGE_ROW_COUNT);
+      rows =
+          store.scanRows(
+              Arrays.copyOf(lastKey, lastKey.length + 1), table.getEndKey(), PAGE_ROW_COUNT);
     }
   }
 

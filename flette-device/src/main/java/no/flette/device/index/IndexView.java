@@ -11,7 +11,6 @@ import no.flette.core.CheckpointEntry;
 import no.flette.core.DotSet;
 import no.flette.core.PathKeys;
 import no.flette.core.PathState;
-import no.flette.device.index.Entry;
 import no.flette.grid.checkpoint.CheckpointSource;
 import no.flette.grid.format.LatestDot;
 
@@ -32,11 +31,8 @@ final class IndexView implements CheckpointSource.View {
   private boolean isExhausted;
   private boolean isClosed;
 
-  IndexView(
-      EntryTable entries,
-      
-      DotSet knowledge,
-      Map<String, LatestDot> latestDots) {
+  IndexView(EntryTable entries, DotSet knowledge, Map<String, LatestDot> latestDots) {
+
     this.latestDots = latestDots;
     this.entries = entries;
     this.knowledge = knowledge;

@@ -28,7 +28,9 @@ public final class LeftoverDirectories {
   /** Returns the last node that has left the local directory {@code path}, if any. */
   public @Nullable FileId findNode(String path) {
     byte[] value = store.getValue(Table.LEFTOVER_DIRECTORIES.getKey(path));
-    return value == null ? null : RowCodec.parseRow(() -> VersionRows.readNode(new RowReader(value, path)));
+    return value == null
+        ? null
+        : RowCodec.parseRow(() -> VersionRows.readNode(new RowReader(value, path)));
   }
 
   /** Pages through the paths. The first page follows the empty path. */

@@ -50,28 +50,40 @@ public record LegacyLocalFile(
   /**
    * Returns the row of this file, given the migrated records in {@code index}.
    *
-   * @param hasUnpublishedMove whether the user has moved a node from its merged path to {@code path}
+   * @param hasUnpublishedMove whether the user has moved a node from its merged path to {@code
+   *     path}
    */
-  public LocalFile toLocalFile(String path, FolderIndex index, Predicate<FileId> hasUnpublishedMove) {
+  public LocalFile toLocalFile(
+      String path, FolderIndex index, Predicate<FileId> hasUnpublishedMove) {
     String ownerPath = copy == null ? path : copy.ownerPath();
     Version version = findVersion(index);
     DotSet ownBase = replacesCopies() ? chosenBase : base;
     boolean isPending = isUnpublished && !replacesCopies();
     Map<FileId, DotSet> dotsByNode = new TreeMap<>();
     for (Dot dot : ownBase.listDots()) {
-      dotsByNode.merge(findNode(index.getEntry(ownerPath), dot, version), DotSet.of(dot), DotSet::computeUnion);
+      dotsByNode.merge(
+          findNode(index.getEntry(ownerPath), dot, version), DotSet.of(dot), DotSet::computeUnion);
     }
     PathView view = PathView.EMPTY;
     if (snapshot.isDirectory() && !(isPending && ownBase.isEmpty())) {
-      view = new PathView(index.getEntry(path).view().listDirectories().stream().filter(NodeView::isDerived).toList());
+      view =
+          new PathView(
+              index.getEntry(path).view().listDirectories().stream()
+                  .filter(NodeView::isDerived)
+                  .toList());
     }
     for (Map.Entry<FileId, DotSet> node : dotsByNode.entrySet()) {
       FileId id = node.getKey();
       StoredNode stored = hasUnpublishedMove.test(id) ? index.findNode(id) : null;
-      NodeView shown = index.getEntry(stored == null ? ownerPath : stored.path()).view().findNode(id);
-      view = view.withNode(applyBase(shown == null ? createNode(id, ownerPath) : shown, node.getValue(), version));
+      NodeView shown =
+          index.getEntry(stored == null ? ownerPath : stored.path()).view().findNode(id);
+      view =
+          view.withNode(
+              applyBase(
+                  shown == null ? createNode(id, ownerPath) : shown, node.getValue(), version));
     }
-    return new LocalFile(copy, view, version, snapshot, diskName, isPending, presence, removedMillis);
+    return new LocalFile(
+        copy, view, version, snapshot, diskName, isPending, presence, removedMillis);
   }
 
   private @Nullable Version findVersion(FolderIndex index) {
@@ -96,7 +108,13 @@ public record LegacyLocalFile(
   private NodeView createNode(FileId id, String path) {
     Chain chain = LegacyRecords.createChain(id, path);
     ModeCounts modes = record == null ? ModeCounts.ZERO : record.chain().link().modes();
-    return new NodeView(chain.link().withModes(modes), chain.getParentNode(), snapshot.isDirectory(), false, List.of(), List.of());
+    return new NodeView(
+        chain.link().withModes(modes),
+        chain.getParentNode(),
+        snapshot.isDirectory(),
+        false,
+        List.of(),
+        List.of());
   }
 
   /** Returns {@code shown} with the versions {@code dots} in place of its own. */

@@ -57,25 +57,47 @@ final class LegacyRows {
   private static final int IS_OWNER_ONLY = 1 << 2;
   private static final int IS_READ_ONLY = 1 << 3;
 
-  /** {@code records} are those of the files at {@code path}, and {@code pending} is for its home. */
-  record OldEntry(String path, List<LiveRecord> records, DotSet pending, DotSet departed, @Nullable LegacyLocalFile local) {}
+  /**
+   * {@code records} are those of the files at {@code path}, and {@code pending} is for its home.
+   */
+  record OldEntry(
+      String path,
+      List<LiveRecord> records,
+      DotSet pending,
+      DotSet departed,
+      @Nullable LegacyLocalFile local) {}
 
   /** {@code homePath} is null if it follows from the row. */
   private record OldVersion(
-      Dot dot, String author, long timeMillis, long rank, ServerSet holders, Lineage lineage, @Nullable String homePath, Change change) {
+      Dot dot,
+      String author,
+      long timeMillis,
+      long rank,
+      ServerSet holders,
+      Lineage lineage,
+      @Nullable String homePath,
+      Change change) {
     LiveRecord toRecord(String defaultHome) {
       String home = Objects.requireNonNullElse(homePath, defaultHome);
-      return new LiveRecord(dot, author, timeMillis, holders, LegacyRecords.createChain(home, dot, lineage, change), change);
+      return new LiveRecord(
+          dot,
+          author,
+          timeMillis,
+          holders,
+          LegacyRecords.createChain(home, dot, lineage, change),
+          change);
     }
   }
 
   private LegacyRows() {}
 
-  static OldEntry decodeEntry(String path, byte[] bytes, PendingSets pendingSets) throws IOException {
+  static OldEntry decodeEntry(String path, byte[] bytes, PendingSets pendingSets)
+      throws IOException {
     RowReader row = new RowReader(bytes, path);
     List<LiveRecord> records = new ArrayList<>(readRecords(row, path));
     int flags = row.readInt();
-    DotSet pending = (flags & HAS_PENDING) == 0 ? DotSet.EMPTY : pendingSets.getDots(row.readHash());
+    DotSet pending =
+        (flags & HAS_PENDING) == 0 ? DotSet.EMPTY : pendingSets.getDots(row.readHash());
     DotSet departed =
         (flags & HAS_DEPARTED) != 0
             ? pendingSets.getDots(row.readHash())
@@ -107,7 +129,8 @@ final class LegacyRows {
     return WireTypes.fromProto(DotSetProto.parseFrom(row.readBytes()));
   }
 
-  private static @Nullable LegacyLocalFile readLocal(RowReader row, String path, List<LiveRecord> shown) throws IOException {
+  private static @Nullable LegacyLocalFile readLocal(
+      RowReader row, String path, List<LiveRecord> shown) throws IOException {
     int flags = row.readInt();
     if (flags == 0) {
       return null;
@@ -118,9 +141,14 @@ final class LegacyRows {
     }
     DotSet base = showsLiveVersion ? DotSet.of(shown.getFirst().dot()) : readDots(row);
     OldVersion own = !showsLiveVersion && (flags & HAS_VERSION) != 0 ? readVersion(row) : null;
-    LocalFile.Copy copy = (flags & IS_COPY) != 0 ? new LocalFile.Copy(row.readText(), (flags & IS_INCOMING) != 0) : null;
+    LocalFile.Copy copy =
+        (flags & IS_COPY) != 0
+            ? new LocalFile.Copy(row.readText(), (flags & IS_INCOMING) != 0)
+            : null;
     LiveRecord record =
-        showsLiveVersion ? shown.getFirst() : own == null ? null : own.toRecord(copy == null ? path : copy.ownerPath());
+        showsLiveVersion
+            ? shown.getFirst()
+            : own == null ? null : own.toRecord(copy == null ? path : copy.ownerPath());
     return new LegacyLocalFile(
         copy,
         base,
@@ -130,7 +158,9 @@ final class LegacyRows {
         (flags & IS_UNPUBLISHED) != 0,
         (flags & IS_REMOVED) != 0 ? row.readNumber() : 0,
         (flags & (IS_REMOVED | HAS_CHOSEN_BASE)) != 0 ? readDots(row) : DotSet.EMPTY,
-        (flags & IS_OUT_OF_SCOPE) != 0 ? LocalFile.Presence.OUT_OF_SCOPE : LocalFile.Presence.IN_SCOPE,
+        (flags & IS_OUT_OF_SCOPE) != 0
+            ? LocalFile.Presence.OUT_OF_SCOPE
+            : LocalFile.Presence.IN_SCOPE,
         (flags & IS_UNSHARED) != 0,
         (flags & IS_DELETE_SETTLED) != 0 ? row.readInt() : 0);
   }
@@ -149,10 +179,12 @@ final class LegacyRows {
       if (other.change() instanceof Change.Attribute time
           && record.dot().equals(time.versionDot())
           && save.item() instanceof Item.File item) {
-        save = save.withItem(new Item.File(item.content(), time.modifiedNanos(), item.permissions()));
+        save =
+            save.withItem(new Item.File(item.content(), time.modifiedNanos(), item.permissions()));
       }
     }
-    return new LiveRecord(record.dot(), record.author(), record.timeMillis(), record.holders(), record.chain(), save);
+    return new LiveRecord(
+        record.dot(), record.author(), record.timeMillis(), record.holders(), record.chain(), save);
   }
 
   private static OldVersion readVersion(RowReader row) throws IOException {
@@ -172,16 +204,30 @@ final class LegacyRows {
       KeptSave keptSave =
           kind == LINEAGE
               ? null
-              : new KeptSave(row.readText(), row.readSignedNumber(), row.readOptional(VersionRows::readDot), kind == CHOICE_LINEAGE);
+              : new KeptSave(
+                  row.readText(),
+                  row.readSignedNumber(),
+                  row.readOptional(VersionRows::readDot),
+                  kind == CHOICE_LINEAGE);
       lineage = Lineage.of(creationDot, writtenPath, originalDot, keptSave);
       kind = row.readInt();
     }
-    return new OldVersion(dot, author, timeMillis, rank, holders, lineage, homePath, readChange(row, kind, rank, lineage));
+    return new OldVersion(
+        dot,
+        author,
+        timeMillis,
+        rank,
+        holders,
+        lineage,
+        homePath,
+        readChange(row, kind, rank, lineage));
   }
 
-  private static Change readChange(RowReader row, int kind, long rank, Lineage lineage) throws IOException {
+  private static Change readChange(RowReader row, int kind, long rank, Lineage lineage)
+      throws IOException {
     return switch (kind) {
-      case LOCATION -> new Change.Location(row.readPath(), row.readInt(), row.readInt(), readDots(row), rank);
+      case LOCATION ->
+          new Change.Location(row.readPath(), row.readInt(), row.readInt(), readDots(row), rank);
       case MODIFIED_TIME -> new Change.Attribute(VersionRows.readDot(row), row.readLong());
       default -> new Change.Save(readItem(row, kind), rank, 0, DotSet.EMPTY, List.of(), lineage);
     };
@@ -189,7 +235,9 @@ final class LegacyRows {
 
   private static Item readItem(RowReader row, int flags) throws IOException {
     int kind = flags & ~(IS_OWNER_ONLY | IS_READ_ONLY);
-    Permissions permissions = Permissions.of(kind == EXECUTABLE_FILE, (flags & IS_OWNER_ONLY) != 0, (flags & IS_READ_ONLY) != 0);
+    Permissions permissions =
+        Permissions.of(
+            kind == EXECUTABLE_FILE, (flags & IS_OWNER_ONLY) != 0, (flags & IS_READ_ONLY) != 0);
     return switch (kind) {
       case DIRECTORY -> new Item.Directory(permissions);
       case SYMLINK -> new Item.Symlink(row.readText());

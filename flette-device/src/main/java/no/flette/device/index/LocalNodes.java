@@ -10,7 +10,6 @@ import no.flette.core.DotSet;
 import no.flette.core.FileId;
 import no.flette.core.NodeView;
 import no.flette.core.PathView;
-import no.flette.device.index.Entry;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -31,7 +30,9 @@ record LocalNodes(EntryTable entries, EntryWriter writer) {
   List<String> listLocalPaths(FileId id) {
     List<String> paths = new ArrayList<>(entries.getEntry(id.homePath()).home().localPaths());
     paths.addFirst(id.homePath());
-    paths.removeIf(path -> !(entries.getEntry(path).local() instanceof LocalFile file) || file.view().findNode(id) == null);
+    paths.removeIf(path ->
+        !(entries.getEntry(path).local() instanceof LocalFile file)
+            || file.view().findNode(id) == null);
     return paths;
   }
 
@@ -47,7 +48,10 @@ record LocalNodes(EntryTable entries, EntryWriter writer) {
   }
 
   @Nullable String findSource(Entry target) {
-    return listSourcePaths(target).stream().filter(path -> target.path().equals(findTarget(path))).findFirst().orElse(null);
+    return listSourcePaths(target).stream()
+        .filter(path -> target.path().equals(findTarget(path)))
+        .findFirst()
+        .orElse(null);
   }
 
   /** A file with several nodes follows that of its version, and stays while any of them does. */
@@ -63,7 +67,8 @@ record LocalNodes(EntryTable entries, EntryWriter writer) {
       if (node.path().equals(path)) {
         return null;
       }
-      if (targetPath == null || (main != null && main.version() != null && main.version().node().equals(id))) {
+      if (targetPath == null
+          || (main != null && main.version() != null && main.version().node().equals(id))) {
         targetPath = node.path();
       }
     }
@@ -72,7 +77,9 @@ record LocalNodes(EntryTable entries, EntryWriter writer) {
 
   DotSet getShownDots(String path) {
     Entry entry = entries.getEntry(path);
-    Stream<LocalFile> copies = entry.copyPaths().stream().map(copy -> Objects.requireNonNull(entries.getEntry(copy).local()));
+    Stream<LocalFile> copies =
+        entry.copyPaths().stream()
+            .map(copy -> Objects.requireNonNull(entries.getEntry(copy).local()));
     return Stream.concat(Stream.ofNullable(entry.getMain()), copies)
         .map(LocalFile::base)
         .reduce(DotSet.EMPTY, DotSet::computeUnion);
@@ -86,7 +93,9 @@ record LocalNodes(EntryTable entries, EntryWriter writer) {
     if (isPresent) {
       paths.add(localPath);
     }
-    writer.putEntry(entry, entry.withHome(new HomeLinks(home.pending(), home.shownPaths(), List.copyOf(paths))));
+    writer.putEntry(
+        entry,
+        entry.withHome(new HomeLinks(home.pending(), home.shownPaths(), List.copyOf(paths))));
   }
 
   private static List<String> listOtherHomes(String path, @Nullable LocalFile file) {

@@ -105,7 +105,8 @@ final class MergedState {
 
   /** This and the other changes must be part of {@link #runUpdate}. */
   void mergeSegment(CommittedSegment committed) {
-    knowledgeTable.putLatestDot(committed.author(), new LatestDot(committed.segment().firstDot(), 0));
+    knowledgeTable.putLatestDot(
+        committed.author(), new LatestDot(committed.segment().firstDot(), 0));
     SegmentMerge merge = new SegmentMerge(committed, knowledgeTable.getKnowledge());
     List<LogRecord> records = committed.segment().records();
     for (int index = 0; index < records.size(); index++) {
@@ -123,9 +124,11 @@ final class MergedState {
   void mergeCheckpointEntry(CheckpointEntry remote) {
     DotSet vector = Objects.requireNonNull(stagedCheckpoint.getVector());
     PathState local = projection.getHome(remote.path()).getPublished();
-    PathState merged = Causality.mergeStates(local, knowledgeTable.getKnowledge(), remote.state(), vector);
+    PathState merged =
+        Causality.mergeStates(local, knowledgeTable.getKnowledge(), remote.state(), vector);
     // The vector alone can reveal that the version of a KEEP is dead.
-    if (!merged.equals(local) || merged.live().stream().anyMatch(record -> record.change() instanceof Change.Keep)) {
+    if (!merged.equals(local)
+        || merged.live().stream().anyMatch(record -> record.change() instanceof Change.Keep)) {
       projection.openHome(remote.path()).setPublished(merged);
     }
     writer.addDepartedDots(remote.path(), remote.departed(), changedPaths::add);
@@ -146,7 +149,8 @@ final class MergedState {
   }
 
   void setQueuedState(FileId node, List<LiveRecord> records, DotSet replacedDots) {
-    List<LiveRecord> remaining = records.stream().filter(record -> !replacedDots.containsDot(record.dot())).toList();
+    List<LiveRecord> remaining =
+        records.stream().filter(record -> !replacedDots.containsDot(record.dot())).toList();
     projection.openHome(node.homePath()).setQueued(node, new QueuedState(remaining, replacedDots));
   }
 
@@ -170,7 +174,8 @@ final class MergedState {
     while (remainingCount > 0 && !cursors.isEmpty()) {
       transactions.markDirty();
       remainingCount -=
-          1 + cursors.runSlice(
+          1
+              + cursors.runSlice(
                   remainingCount,
                   homePaths -> {
                     homePaths.forEach(projection::openHome);

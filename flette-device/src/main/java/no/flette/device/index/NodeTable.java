@@ -8,7 +8,6 @@ import no.flette.core.FileId;
 import no.flette.core.LiveRecord;
 import no.flette.core.NodePosition;
 import no.flette.core.PathState;
-import no.flette.device.index.Entry;
 import org.jspecify.annotations.Nullable;
 
 /** Finds the nodes of a home path, which are stored in the entries that show them. */
@@ -46,7 +45,10 @@ record NodeTable(EntryTable entries) {
           case 0 -> List.of();
           case 1 -> nodes.getFirst().published();
           default ->
-              nodes.stream().flatMap(node -> node.published().stream()).sorted(Comparator.comparing(LiveRecord::dot)).toList();
+              nodes.stream()
+                  .flatMap(node -> node.published().stream())
+                  .sorted(Comparator.comparing(LiveRecord::dot))
+                  .toList();
         },
         pending);
   }

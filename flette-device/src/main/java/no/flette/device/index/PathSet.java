@@ -1,7 +1,6 @@
 package no.flette.device.index;
 
 import java.util.List;
-import no.flette.device.index.Entry;
 
 /** A set of paths that the index maintains with every write, so that no query scans it. */
 public enum PathSet {

@@ -11,13 +11,13 @@ import java.util.function.Consumer;
 import java.util.function.Predicate;
 import no.flette.core.Dot;
 import no.flette.core.PathKeys;
-import no.flette.device.index.Entry;
 import no.flette.platform.store.KeyValueStore;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The ranges of entries whose nodes must be projected again, because a directory has moved or a guard
- * has changed. Each range has a stored cursor, so the work is done in slices and survives a crash.
+ * The ranges of entries whose nodes must be projected again, because a directory has moved or a
+ * guard has changed. Each range has a stored cursor, so the work is done in slices and survives a
+ * crash.
  */
 final class ProjectionCursors {
   /** In the order in which they are processed. The ordinals are stored. */
@@ -54,7 +54,10 @@ final class ProjectionCursors {
 
   /** For each range, the last entry that is done, or else the empty path. */
   private final NavigableMap<Range, String> lastPaths =
-      new TreeMap<>(Comparator.comparing(Range::kind).thenComparing(Range::root).thenComparing(Range::guardDot));
+      new TreeMap<>(
+          Comparator.comparing(Range::kind)
+              .thenComparing(Range::root)
+              .thenComparing(Range::guardDot));
 
   /** The sources and targets of all moves since the projection was last complete. */
   private final NavigableSet<String> unstableRoots = new TreeSet<>();
@@ -119,7 +122,8 @@ final class ProjectionCursors {
     if (hasLivenessChanged) {
       unstableRoots.add("");
     }
-    startCursor(new Range(hasLivenessChanged ? Kind.GUARD_LIVENESS : Kind.GUARD_LINK, guardDot, ""));
+    startCursor(
+        new Range(hasLivenessChanged ? Kind.GUARD_LIVENESS : Kind.GUARD_LINK, guardDot, ""));
   }
 
   /**
@@ -139,7 +143,10 @@ final class ProjectionCursors {
     runningRange = range;
     projectHomes.accept(
         isSubtree
-            ? page.stream().flatMap(entry -> entry.nodes().stream()).map(node -> node.id().homePath()).toList()
+            ? page.stream()
+                .flatMap(entry -> entry.nodes().stream())
+                .map(node -> node.id().homePath())
+                .toList()
             : page.stream().map(Entry::path).toList());
     if (runningRange != null && page.size() == limit) {
       setLastPath(range, page.getLast().path());

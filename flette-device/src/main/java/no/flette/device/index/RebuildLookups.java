@@ -16,8 +16,6 @@ public final class RebuildLookups {
     this.store = store;
   }
 
-
-
   public void addUnmatchedFile(String path, Hash hash) {
     store.putValue(Table.UNMATCHED_HASHES.getKey(hash, "/" + path), path.getBytes(UTF_8));
   }
@@ -32,8 +30,5 @@ public final class RebuildLookups {
 
   public void clearTables() {
     Table.UNMATCHED_HASHES.clearRows(store);
-    
   }
-
-
 }

@@ -44,11 +44,13 @@ public final class RecordRows {
     for (Chain prefix = chain; prefix != null; prefix = prefix.parent()) {
       prefixes.addFirst(prefix);
     }
-    row.writeList(prefixes, (_, prefix) -> writeLink(row, prefix.link(), getHomePath(prefix.parent())));
+    row.writeList(
+        prefixes, (_, prefix) -> writeLink(row, prefix.link(), getHomePath(prefix.parent())));
   }
 
   public static Chain readChain(RowReader row) throws IOException {
-    long linkCount = FormatException.checkRange("link count", row.readCount(), 1, Integer.MAX_VALUE);
+    long linkCount =
+        FormatException.checkRange("link count", row.readCount(), 1, Integer.MAX_VALUE);
     Chain chain = new Chain(null, readLink(row, ""));
     for (int level = 1; level < linkCount; level++) {
       chain = new Chain(chain, readLink(row, getHomePath(chain)));
@@ -106,7 +108,8 @@ public final class RecordRows {
               row.readList(VersionRows::readNode),
               readGuard(row),
               VersionRows.readDots(row));
-      case ATTRIBUTE -> new Change.Attribute(row.readOptional(VersionRows::readDot), row.readSignedNumber());
+      case ATTRIBUTE ->
+          new Change.Attribute(row.readOptional(VersionRows::readDot), row.readSignedNumber());
       case REMOVE -> new Change.Remove(row.readNumber() != 0);
       case COLLECT -> new Change.Collect();
       case LOCATION ->
@@ -126,7 +129,11 @@ public final class RecordRows {
     boolean hasMove = link.moveCount() != 0 || link.moveId() != 0;
     boolean hasModes = !link.modes().equals(ModeCounts.ZERO);
     VersionRows.writeRelativeNode(row, link.node(), referencePath);
-    row.writeNumber((hasName ? HAS_NAME : 0) | (hasMove ? HAS_MOVE : 0) | (hasModes ? HAS_MODES : 0) | (link.sources().isEmpty() ? 0 : HAS_SOURCES));
+    row.writeNumber(
+        (hasName ? HAS_NAME : 0)
+            | (hasMove ? HAS_MOVE : 0)
+            | (hasModes ? HAS_MODES : 0)
+            | (link.sources().isEmpty() ? 0 : HAS_SOURCES));
     if (hasName) {
       row.writePath(link.name());
     }
@@ -135,8 +142,11 @@ public final class RecordRows {
       row.writeLong(link.moveId());
     }
     if (hasModes) {
-      writeModes(row, link.modes()); }
- if (!link.sources().isEmpty()) { row.writeList(link.sources(), VersionRows::writeNode); }
+      writeModes(row, link.modes());
+    }
+    if (!link.sources().isEmpty()) {
+      row.writeList(link.sources(), VersionRows::writeNode);
+    }
   }
 
   static Link readLink(RowReader row, String referencePath) throws IOException {
@@ -147,7 +157,8 @@ public final class RecordRows {
         (flags & HAS_NAME) != 0 ? row.readPath() : PathKeys.getName(node.homePath()),
         (flags & HAS_MOVE) != 0 ? row.readNumber() : 0,
         (flags & HAS_MOVE) != 0 ? row.readLong() : 0,
-        (flags & HAS_MODES) != 0 ? readModes(row) : ModeCounts.ZERO, (flags & HAS_SOURCES) != 0 ? row.readList(VersionRows::readNode) : List.of());
+        (flags & HAS_MODES) != 0 ? readModes(row) : ModeCounts.ZERO,
+        (flags & HAS_SOURCES) != 0 ? row.readList(VersionRows::readNode) : List.of());
   }
 
   static void writeModes(RowWriter row, ModeCounts modes) {
@@ -177,7 +188,9 @@ public final class RecordRows {
   private static void writeSave(RowWriter row, Change.Save save, long timeMillis) {
     boolean isLegacyCreation = Lineage.NONE.equals(save.lineage());
     boolean isExtended =
-        !save.spared().isEmpty() || !save.absorbed().isEmpty() || (save.lineage() != null && !isLegacyCreation);
+        !save.spared().isEmpty()
+            || !save.absorbed().isEmpty()
+            || (save.lineage() != null && !isLegacyCreation);
     row.writeNumber(isExtended ? EXTENDED_SAVE : isLegacyCreation ? LEGACY_CREATION : SAVE);
     VersionRows.writeItem(row, save.item());
     row.writeSignedNumber(save.rank() - timeMillis);
@@ -201,7 +214,8 @@ public final class RecordRows {
             VersionRows.readDots(row),
             row.readList(VersionRows::readNode),
             row.readOptional(RecordRows::readLineage))
-        : new Change.Save(item, rank, editCount, DotSet.EMPTY, null, kind == SAVE ? null : Lineage.NONE);
+        : new Change.Save(
+            item, rank, editCount, DotSet.EMPTY, null, kind == SAVE ? null : Lineage.NONE);
   }
 
   private static void writeLineage(RowWriter row, Lineage lineage) {
@@ -224,6 +238,10 @@ public final class RecordRows {
         row.readOptional(RowReader::readPath),
         row.readOptional(VersionRows::readDot),
         row.readOptional(_ ->
-            new KeptSave(row.readText(), row.readSignedNumber(), row.readOptional(VersionRows::readDot), row.readNumber() != 0)));
+            new KeptSave(
+                row.readText(),
+                row.readSignedNumber(),
+                row.readOptional(VersionRows::readDot),
+                row.readNumber() != 0)));
   }
 }

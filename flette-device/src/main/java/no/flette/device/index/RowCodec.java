@@ -45,10 +45,6 @@ final class RowCodec {
     }
   }
 
-
-
-
-
   static byte[] encodeIntent(Intent intent) {
     RowWriter row = new RowWriter();
     row.writeText(intent.path());
@@ -102,7 +98,8 @@ final class RowCodec {
     DotSet displacedBase =
         row.readNumber() == 0 ? null : WireTypes.fromProto(DotSetProto.parseFrom(row.readBytes()));
     int flags = row.hasRemaining() ? row.readInt() : 0;
-    LocalFile removed = (flags & HAS_REMOVAL) != 0 ? LocalFileRows.readLocal(row, PathView.EMPTY) : null;
+    LocalFile removed =
+        (flags & HAS_REMOVAL) != 0 ? LocalFileRows.readLocal(row, PathView.EMPTY) : null;
     return new SpooledFile(
         sequence,
         path,
@@ -165,10 +162,4 @@ final class RowCodec {
   private static @Nullable String toNullIfEmpty(String text) {
     return text.isEmpty() ? null : text;
   }
-
-
-
-
-
-
 }

@@ -100,7 +100,8 @@ public final class RowReader {
     }
     Object value = sharedValues.get(sharedValues.size() - distance);
     if (!type.isInstance(value)) {
-      throw new FormatException("the shared value at distance " + distance + " is no " + type.getSimpleName());
+      throw new FormatException(
+          "the shared value at distance " + distance + " is no " + type.getSimpleName());
     }
     return type.cast(value);
   }

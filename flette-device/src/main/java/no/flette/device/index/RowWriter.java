@@ -83,7 +83,9 @@ public final class RowWriter {
     return rowPath;
   }
 
-  /** Writes a reference to an equal, earlier value of this row, or else 0 and runs {@code writer}. */
+  /**
+   * Writes a reference to an equal, earlier value of this row, or else 0 and runs {@code writer}.
+   */
   public void writeShared(Object value, Runnable writer) {
     int count = sharedValues.size();
     for (int distance = 1; distance <= Math.min(count, MAX_SHARED_DISTANCE); distance++) {

@@ -39,7 +39,9 @@ public final class StagedCheckpoint {
 
   /** Returns {@code knowledge}, with the vector if the merge has passed {@code homePath}. */
   DotSet getKnowledgeAt(String homePath, DotSet knowledge) {
-    return vector != null && PathKeys.compareInIndexOrder(homePath, mergedPath) <= 0 ? knowledge.computeUnion(vector) : knowledge;
+    return vector != null && PathKeys.compareInIndexOrder(homePath, mergedPath) <= 0
+        ? knowledge.computeUnion(vector)
+        : knowledge;
   }
 
   /** Returns the vector of the merge that has started and not finished, if there is one. */

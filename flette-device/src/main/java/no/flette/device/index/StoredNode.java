@@ -11,12 +11,11 @@ import no.flette.core.LiveRecord;
 import no.flette.core.NodePosition;
 import no.flette.core.NodeState;
 import no.flette.core.PlacedNode;
-import no.flette.device.index.Entry;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A node in an {@link Entry}. It includes every result that depends on other entries, so the entry's
- * view follows from its row alone.
+ * A node in an {@link Entry}. It includes every result that depends on other entries, so the
+ * entry's view follows from its row alone.
  *
  * @param path the path of that entry: the shown path or, if the node is hidden, its home path
  * @param published its live records in the merged state, as a checkpoint has them
@@ -35,7 +34,13 @@ public record StoredNode(
     @Nullable FileId parent) {
   static StoredNode ofEmpty(FileId id) {
     return new StoredNode(
-        id.homePath(), List.of(), QueuedState.NONE, NodeState.ofEmpty(id), DotSet.EMPTY, null, null);
+        id.homePath(),
+        List.of(),
+        QueuedState.NONE,
+        NodeState.ofEmpty(id),
+        DotSet.EMPTY,
+        null,
+        null);
   }
 
   /** Returns the records that the projection reads for a node with these stored ones. */
@@ -86,7 +91,8 @@ public record StoredNode(
   }
 
   StoredNode withRecords(List<LiveRecord> newPublished, QueuedState newQueued, NodeState newState) {
-    return new StoredNode(path, newPublished, newQueued, newState, unappliedKeeps, position, parent);
+    return new StoredNode(
+        path, newPublished, newQueued, newState, unappliedKeeps, position, parent);
   }
 
   StoredNode withPosition(@Nullable NodePosition newPosition) {
@@ -94,6 +100,7 @@ public record StoredNode(
   }
 
   StoredNode withPlacement(String newPath, @Nullable FileId newParent, DotSet newUnappliedKeeps) {
-    return new StoredNode(newPath, published, queued, state, newUnappliedKeeps, position, newParent);
+    return new StoredNode(
+        newPath, published, queued, state, newUnappliedKeeps, position, newParent);
   }
 }

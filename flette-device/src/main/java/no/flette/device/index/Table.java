@@ -155,7 +155,9 @@ enum Table {
     return new String(key, offset, key.length - offset, StandardCharsets.UTF_8);
   }
 
-  /** Adds {@code delta} to the count at {@code key}, and returns the sum. A count of 0 has no row. */
+  /**
+   * Adds {@code delta} to the count at {@code key}, and returns the sum. A count of 0 has no row.
+   */
   static long addToCount(KeyValueStore store, byte[] key, long delta) {
     byte[] stored = store.getValue(key);
     long count = (stored == null ? 0 : ByteBuffer.wrap(stored).getLong()) + delta;

@@ -43,7 +43,7 @@ public final class VersionRows {
           writeHolders(row, version.holders());
           writeNode(row, version.node());
           row.writeNumber(version.editCount());
- row.writeList(version.absorbed(), VersionRows::writeNode);
+          row.writeList(version.absorbed(), VersionRows::writeNode);
         });
   }
 
@@ -58,7 +58,8 @@ public final class VersionRows {
 
   public static Dot readDot(RowReader row) throws FormatException {
     long replicaId = row.readLong();
-    return new Dot(replicaId, FormatException.checkRange("counter", row.readNumber(), 1, MAX_COUNTER));
+    return new Dot(
+        replicaId, FormatException.checkRange("counter", row.readNumber(), 1, MAX_COUNTER));
   }
 
   /** Unlike the encodings of the grid, this one allows provisional dots. */
@@ -157,12 +158,22 @@ public final class VersionRows {
     long timeMillis = row.readNumber();
     long rank = timeMillis + row.readSignedNumber();
     return new Version(
-        dot, author, timeMillis, rank, readItem(row), readHolders(row), readNode(row), row.readNumber(), row.readList(VersionRows::readNode));
+        dot,
+        author,
+        timeMillis,
+        rank,
+        readItem(row),
+        readHolders(row),
+        readNode(row),
+        row.readNumber(),
+        row.readList(VersionRows::readNode));
   }
 
   private static DotSet.Interval readInterval(RowReader row) throws FormatException {
     Dot first = readDot(row);
-    long span = FormatException.checkRange("interval span", row.readNumber(), 0, MAX_COUNTER - first.counter());
+    long span =
+        FormatException.checkRange(
+            "interval span", row.readNumber(), 0, MAX_COUNTER - first.counter());
     return new DotSet.Interval(first.replicaId(), first.counter(), first.counter() + span);
   }
 

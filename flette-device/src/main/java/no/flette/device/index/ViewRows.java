@@ -32,7 +32,9 @@ public final class ViewRows {
   private static void writeNodeView(RowWriter row, NodeView node) {
     boolean hasRecords = !node.records().equals(listSaves(node.versions()));
     row.writeNumber(
-        (node.isDirectory() ? IS_DIRECTORY : 0) | (node.isDerived() ? IS_DERIVED : 0) | (hasRecords ? HAS_RECORDS : 0));
+        (node.isDirectory() ? IS_DIRECTORY : 0)
+            | (node.isDerived() ? IS_DERIVED : 0)
+            | (hasRecords ? HAS_RECORDS : 0));
     RecordRows.writeLink(row, node.link(), row.getRowPath());
     row.writeOptional(node.parent(), VersionRows::writeNode);
     row.writeList(node.versions(), VersionRows::writeVersion);
@@ -67,7 +69,8 @@ public final class ViewRows {
   private static BaseRecord readBaseRecord(RowReader row) throws IOException {
     return new BaseRecord(
         VersionRows.readDot(row),
-        KINDS.get((int) FormatException.checkRange("record kind", row.readNumber(), 0, KINDS.size() - 1)),
+        KINDS.get(
+            (int) FormatException.checkRange("record kind", row.readNumber(), 0, KINDS.size() - 1)),
         row.readOptional(VersionRows::readDot),
         VersionRows.readDots(row),
         VersionRows.readDots(row),

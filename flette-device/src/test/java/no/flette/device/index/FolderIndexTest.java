@@ -13,11 +13,15 @@ import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
+import no.flette.core.Chain;
+import no.flette.core.Change;
 import no.flette.core.CheckpointEntry;
 import no.flette.core.CommittedSegment;
 import no.flette.core.Dot;
 import no.flette.core.DotSet;
+import no.flette.core.FileId;
 import no.flette.core.Item;
+import no.flette.core.LegacyRecords;
 import no.flette.core.LogRecord;
 import no.flette.core.PathKeys;
 import no.flette.core.PathState;
@@ -102,7 +106,7 @@ class FolderIndexTest {
     mergeSegment(createSegment(new Dot(-1, 1), context, IntStream.range(0, 1000)));
     index.getTransactions().commitTransaction();
 
-    assertThat(index.getEntry(getPath(999)).state().pending()).isEqualTo(context);
+    assertThat(index.getEntry(getPath(999)).home().pending()).isEqualTo(context);
     assertThat(Table.PENDING_SETS.scanAll(store).stream().mapToInt(row -> row.value().length).sum())
         .isLessThan(11 * 1000);
     assertThat(Table.ENTRIES.scanAll(store)).allMatch(row -> row.value().length < 100);
@@ -169,8 +173,22 @@ class FolderIndexTest {
     List<LogRecord> records =
         pathNumbers
             .mapToObj(number -> {
-              Item item = random.nextInt(3) == 0 ? null : new Item.Symlink("target");
-              return new LogRecord(getPath(number), item, 0, 0, DotSet.EMPTY, DotSet.EMPTY);
+              Change change =
+                  random.nextInt(3) == 0
+                      ? new Change.Remove(false)
+                      : new Change.Save(new Item.Symlink("target"), 0);
+              String path = getPath(number);
+              Chain chain = LegacyRecords.createChain(FileId.ofRandom(path, 1), path);
+              return new LogRecord(
+                  chain,
+                  change,
+                  0,
+                  true,
+                  DotSet.EMPTY,
+                  DotSet.EMPTY,
+                  DotSet.EMPTY,
+                  DotSet.EMPTY,
+                  null);
             })
             .toList();
     return new CommittedSegment(new Segment(firstDot, context, records), "author", ServerSet.EMPTY);
@@ -186,7 +204,7 @@ class FolderIndexTest {
     SegmentMerge merge = new SegmentMerge(committed, modelKnowledge);
     List<LogRecord> records = committed.segment().records();
     for (int position = 0; position < records.size(); position++) {
-      String path = records.get(position).path();
+      String path = records.get(position).getHomePath();
       model.put(path, merge.applyRecord(position, model.getOrDefault(path, PathState.EMPTY)));
     }
     modelKnowledge = merge.getKnowledge();

@@ -5,9 +5,12 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Random;
+import java.util.stream.Stream;
 import no.flette.core.DotSet;
-import no.flette.core.PathState;
+import no.flette.core.PathView;
 import no.flette.core.Permissions;
 import no.flette.core.Version;
 import no.flette.device.Versions;
@@ -25,30 +28,6 @@ class IndexFuzzTest {
   private static final LocalFile MAIN = Versions.createLocalFile(FIRST, null);
   private static final LocalFile COPY =
       Versions.createLocalFile(SECOND, new LocalFile.Copy("d/f", true)).withDiskName("a\u030a");
-  private static final List<Entry> ENTRIES =
-      List.of(
-          Entry.ofEmpty("f"),
-          new Entry("f", new PathState(List.of(FIRST), DotSet.EMPTY), 0, MAIN, List.of()),
-          new Entry(
-              "f",
-              new PathState(List.of(SECOND), DotSet.ofRange(5, 2, 9)),
-              0,
-              MAIN.markUnpublished(DotSet.EMPTY),
-              List.of()),
-          new Entry(
-              "f",
-              new PathState(List.of(FIRST, SECOND), DotSet.EMPTY),
-              0,
-              MAIN.withSnapshot(MAIN.snapshot().markRacy()),
-              List.of("copy")),
-          new Entry("f", PathState.EMPTY, 0, COPY, List.of()),
-          new Entry(
-              "f",
-              PathState.EMPTY,
-              3,
-              LocalFile.ofUnpublished(
-                  Snapshot.ofDirectory(Permissions.of(Permissions.OWNER_ONLY)), null),
-              List.of()));
 
   private KeyValueStore store;
 
@@ -59,17 +38,43 @@ class IndexFuzzTest {
 
   @Test
   void fuzzEntries() throws IOException {
-    PendingSets sets = new PendingSets(store);
-    for (Entry entry : ENTRIES) {
-      assertThat(RowCodec.decodeEntry("f", RowCodec.encodeEntry(entry, sets), sets))
-          .isEqualTo(entry);
+    CheckedIndex device = new CheckedIndex(new SimulatedWorld(1).addNode("writer"), 1);
+    RandomRecords records = new RandomRecords(new Random(1));
+    List<Entry> entries = new ArrayList<>();
+    for (int sequence = 1; sequence <= 60; sequence++) {
+      device.enqueueOperation(
+          records.drawOperation(sequence, id -> device.getIndex().getState(id).getDots()));
+      if (sequence % 10 == 0) {
+        entries.addAll(device.listEntries());
+        device.sealQueue();
+        records
+            .listNodes()
+            .forEach(id -> device.getIndex().getState(id).records().forEach(records::addRecord));
+      }
+    }
+    Snapshot directory = Snapshot.ofDirectory(Permissions.of(Permissions.OWNER_ONLY));
+    Stream.of(
+            MAIN,
+            COPY,
+            MAIN.markUnpublished(PathView.EMPTY),
+            MAIN.withSnapshot(MAIN.snapshot().markRacy()),
+            LocalFile.ofUnpublished(directory, null))
+        .forEach(local -> entries.add(Entry.ofEmpty("f").withLocal(local)));
+    entries.add(
+        Entry.ofEmpty("f")
+            .withHome(new HomeLinks(DotSet.ofRange(5, 2, 9), List.of("g"), List.of("h")))
+            .withDeparted(DotSet.ofRange(5, 1, 9))
+            .withCopyPaths(List.of("copy")));
+    EntryRows codec = new EntryRows(new PendingSets(store), new DirectoryTable(store));
+    for (Entry entry : entries) {
+      assertThat(codec.decodeEntry(entry.path(), codec.encodeEntry(entry))).isEqualTo(entry);
     }
     Fuzzer.fuzzDecoder(
-        ENTRIES.stream().map(entry -> RowCodec.encodeEntry(entry, sets)).toList(),
+        entries.stream().map(codec::encodeEntry).toList(),
         Mutator::mutateBytes,
         bytes -> {
           try {
-            RowCodec.decodeEntry("f", bytes, sets);
+            codec.decodeEntry("f", bytes);
           } catch (UncheckedIOException missingPendingSet) {
             throw missingPendingSet.getCause();
           }
@@ -111,7 +116,9 @@ class IndexFuzzTest {
   @Test
   void everyFlippedBitOfARowIsDetected() {
     byte[] key = Table.ENTRIES.getKey("f");
-    byte[] payload = RowCodec.encodeEntry(ENTRIES.get(1), new PendingSets(store));
+    byte[] payload =
+        new EntryRows(new PendingSets(store), new DirectoryTable(store))
+            .encodeEntry(Entry.ofEmpty("f").withLocal(MAIN));
     KeyValueStore checked = new ChecksummedStore(store, _ -> {});
     checked.putValue(key, payload);
     assertThat(checked.getValue(key)).isEqualTo(payload);

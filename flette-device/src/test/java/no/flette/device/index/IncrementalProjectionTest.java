@@ -1,0 +1,283 @@
+package no.flette.device.index;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.Random;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
+import java.util.stream.IntStream;
+import no.flette.core.Chain;
+import no.flette.core.Change;
+import no.flette.core.CommittedSegment;
+import no.flette.core.DotSet;
+import no.flette.core.FileId;
+import no.flette.core.Item;
+import no.flette.core.Link;
+import no.flette.core.LiveRecord;
+import no.flette.core.ModeCounts;
+import no.flette.core.NodeOperation;
+import no.flette.core.NodeState;
+import no.flette.core.PathKeys;
+import no.flette.core.RecordId;
+import no.flette.core.SegmentMerge;
+import no.flette.core.TreeProjection;
+import no.flette.device.Versions;
+import no.flette.simulation.SimulatedWorld;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Compares the entries of the index with the pure {@link TreeProjection}. */
+class IncrementalProjectionTest {
+  private static final int SEED_COUNT = Integer.getInteger("flette.projectionSeeds", 60);
+  private static final int STEP_COUNT = 300;
+  private static final int FILE_COUNT = 3 * MergedState.SLICE_ROW_COUNT;
+  private static final Duration CURSOR_TIMEOUT = Duration.ofSeconds(1);
+  private static final List<Table> PROJECTION_TABLES =
+      List.of(
+          Table.ENTRIES,
+          Table.DIRECTORIES,
+          Table.GUARDS,
+          Table.GUARDED_DIRECTORIES,
+          Table.DEPENDENTS,
+          Table.PROJECTION_CURSORS,
+          Table.HIDDEN_NODES,
+          Table.DISPLACED_NODES,
+          Table.CONFLICTS,
+          Table.PENDING_SETS);
+
+  private final SimulatedWorld world = new SimulatedWorld(1);
+  private final List<CommittedSegment> log = new ArrayList<>();
+  private long sequence;
+
+  static IntStream listSeeds() {
+    return IntStream.range(0, SEED_COUNT);
+  }
+
+  @ParameterizedTest
+  @MethodSource("listSeeds")
+  void entriesEqualThePureProjectionWithQueuesGapsCheckpointsAndRestarts(int seed)
+      throws IOException {
+    Random random = new Random(seed);
+    RandomRecords records = new RandomRecords(random);
+    List<CheckedIndex> devices = List.of(openDevice(1), openDevice(2), openDevice(3));
+    for (int step = 0; step < STEP_COUNT; step++) {
+      CheckedIndex device = devices.get(random.nextInt(devices.size()));
+      switch (random.nextInt(16)) {
+        case 0 -> device.mergeCheckpoint(devices.get(random.nextInt(devices.size())), log);
+        case 1 -> device.restartDevice();
+        case 2 -> device.discardOperation();
+        case 3, 4, 5 -> mergeLog(device, random::nextBoolean);
+        case 6, 7, 8 -> sealQueue(device).forEach(records::addRecord);
+        default ->
+            device.enqueueOperation(
+                records.drawOperation(++sequence, id -> device.getIndex().getState(id).getDots()));
+      }
+      verifyDevice(device);
+    }
+    devices.forEach(this::sealQueue);
+    verifyDeleteLeavesNoRows(devices.getFirst(), records.listNodes());
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void swapOfLargeDirectoriesIsProjectedInSlices(boolean restarts) throws IOException {
+    CheckedIndex device = openDevice(1);
+    List<LiveRecord> first = createDirectory(device, "A");
+    List<LiveRecord> second = createDirectory(device, "B");
+    createDirectory(device, "C");
+    enqueueKeep(device, first.getFirst(), renameRoot(first.getFirst(), "B"), List.of());
+    enqueueKeep(device, second.getFirst(), renameRoot(second.getFirst(), "A"), List.of());
+
+    assertThat(device.getIndex().getCount(Counter.CONFLICTS)).isPositive();
+    assertThat(device.getIndex().isProjecting("C/1")).isFalse();
+    if (restarts) {
+      device.restartDevice();
+    }
+    assertThat(List.of("A/1", "B/1", "A/700", "B/700")).allMatch(device.getIndex()::isProjecting);
+    CompletableFuture<Void> projected = device.getIndex().awaitProjection();
+    assertThat(projected).isNotDone();
+
+    verifyDevice(device);
+    assertThat(projected).isDone();
+    assertThat(device.getIndex().isProjecting("A/1")).isFalse();
+    assertThat(device.getIndex().getCount(Counter.CONFLICTS)).isZero();
+    assertThat(device.getIndex().getEntry("A/1").getLive().getFirst().node().homePath())
+        .isEqualTo("B/1");
+  }
+
+  @Test
+  void deleteOfALargeRenamedDirectoryEnablesItsKeepsInSlices() throws IOException {
+    CheckedIndex renamer = openDevice(1);
+    CheckedIndex deleter = openDevice(2);
+    List<LiveRecord> saves = createDirectory(renamer, "D");
+    mergeLog(deleter, () -> true);
+    LiveRecord root = saves.getFirst();
+    Chain renamed = renameRoot(root, "F");
+    for (LiveRecord save : saves.subList(1, saves.size())) {
+      enqueueKeep(
+          renamer,
+          save,
+          new Chain(renamed, save.chain().link()),
+          List.of(new RecordId(root.getNode(), root.dot())));
+      enqueueChange(deleter, save.chain(), new Change.Remove(false), DotSet.of(save.dot()));
+    }
+    enqueueKeep(renamer, root, renamed, List.of());
+    sealQueue(renamer);
+    sealQueue(deleter);
+    mergeLog(renamer, () -> true);
+    assertThat(renamer.getIndex().listPaths(PathSet.HIDDEN_NODES, "", Integer.MAX_VALUE))
+        .hasSize(FILE_COUNT);
+
+    enqueueChange(deleter, root.chain(), new Change.Remove(false), DotSet.of(root.dot()));
+    sealQueue(deleter);
+    renamer.mergeSegment(log.getLast());
+    assertThat(renamer.getIndex().getCount(Counter.FILES)).isLessThan(FILE_COUNT);
+    assertThat(renamer.getIndex().isProjecting("F/700")).isTrue();
+    renamer.restartDevice();
+
+    verifyDevice(renamer);
+    assertThat(renamer.getIndex().getEntry("F").childCount()).isEqualTo(FILE_COUNT);
+    verifyDeleteLeavesNoRows(renamer, saves.stream().map(LiveRecord::getNode).toList());
+  }
+
+  @Test
+  void localFileIsFoundAfterSeveralMoves() throws IOException {
+    CheckedIndex device = openDevice(1);
+    FolderIndex index = device.getIndex();
+    enqueueSave(device, null, "a", Versions.createVersion(1).item());
+    LiveRecord save = sealQueue(device).getFirst();
+    LocalFile file =
+        LocalFile.ofView(
+            null,
+            index.getEntry("a").view(),
+            save.findVersion(),
+            Snapshot.ofItem(save.findVersion().item()),
+            null);
+    index.setLocal("a", file);
+    assertThat(index.getEntry("a").isSettled()).isTrue();
+    enqueueKeep(device, save, renameRoot(save, "b"), List.of());
+    index.setLocal("a", null);
+    index.setLocal("b", file);
+    enqueueKeep(device, save, renameRoot(save, "c"), List.of());
+    enqueueKeep(device, save, renameRoot(save, "d"), List.of());
+
+    assertThat(index.findSource(index.getEntry("d"))).isEqualTo("b");
+    assertThat(index.findTarget("b")).isEqualTo("d");
+    assertThat(index.getEntry("c").isEmpty()).isTrue();
+
+    index.setLocal("b", null);
+    index.setLocal("d", file);
+    assertThat(index.listSourcePaths(index.getEntry("d"))).isEmpty();
+    assertThat(index.listLocalPaths(save.getNode())).containsExactly("d");
+    assertThat(index.getEntry("d").isSettled()).isFalse();
+  }
+
+  @Test
+  void hiddenNodeExpiresOnlyWithUnchangedRecords() throws IOException {
+    CheckedIndex device = openDevice(1);
+    HiddenNodes hidden = device.getIndex().getHiddenNodes();
+    Duration minAge = Duration.ofMillis(100);
+    Chain chain = new Chain(null, Link.ofNewNode(FileId.ofRandom("a", 1), "a"));
+    for (long wallMillis : List.of(0L, 100L)) {
+      enqueueChange(device, chain, Change.Attribute.CHMOD, DotSet.EMPTY);
+      sealQueue(device);
+      assertThat(hidden.pollExpiredNodes("a", wallMillis, minAge)).isEmpty();
+    }
+
+    assertThat(hidden.pollExpiredNodes("a", 199, minAge)).isEmpty();
+    assertThat(hidden.pollExpiredNodes("a", 200, minAge))
+        .extracting(NodeState::id)
+        .containsExactly(chain.getNode());
+  }
+
+  private void verifyDeleteLeavesNoRows(CheckedIndex device, List<FileId> nodes) {
+    mergeLog(device, () -> true);
+    for (FileId id : nodes) {
+      Chain chain = new Chain(null, Link.ofNewNode(id, "a"));
+      enqueueChange(
+          device, chain, new Change.Remove(false), device.getIndex().getState(id).getDots());
+    }
+    sealQueue(device);
+    verifyDevice(device);
+    PROJECTION_TABLES.forEach(
+        table -> assertThat(table.scanAll(device.getStore())).as("rows of %s", table).isEmpty());
+    assertThat(Table.CHAINS.scanAll(device.getStore())).as("the last chain number").hasSize(1);
+    assertThat(Counter.values()).allMatch(counter -> device.getIndex().getCount(counter) == 0);
+  }
+
+  private void verifyDevice(CheckedIndex device) {
+    world.runFor(CURSOR_TIMEOUT);
+    device.verifyProjection();
+  }
+
+  private void mergeLog(CheckedIndex device, BooleanSupplier isSelected) {
+    for (CommittedSegment committed : log.reversed()) {
+      if (!device.getIndex().getKnowledge().containsDot(committed.segment().firstDot())
+          && isSelected.getAsBoolean()) {
+        device.mergeSegment(committed);
+        verifyDevice(device);
+      }
+    }
+  }
+
+  /** Returns the sealed records that can be live. */
+  private List<LiveRecord> sealQueue(CheckedIndex device) {
+    List<LiveRecord> records = new ArrayList<>();
+    device
+        .sealQueue()
+        .ifPresent(committed -> {
+          log.add(committed);
+          SegmentMerge merge = new SegmentMerge(committed, DotSet.EMPTY);
+          IntStream.range(0, committed.segment().records().size())
+              .mapToObj(merge::getLiveRecord)
+              .filter(Objects::nonNull)
+              .forEach(records::add);
+        });
+    return records;
+  }
+
+  /** Returns the SAVE of the directory, and then those of its files. */
+  private List<LiveRecord> createDirectory(CheckedIndex device, String name) {
+    Chain directory = enqueueSave(device, null, name, new Item.Directory());
+    for (int number = 0; number < FILE_COUNT; number++) {
+      enqueueSave(device, directory, name + "/" + number, new Item.Symlink(name));
+    }
+    return sealQueue(device);
+  }
+
+  private Chain enqueueSave(CheckedIndex device, Chain parent, String path, Item item) {
+    Chain chain =
+        new Chain(parent, Link.ofNewNode(FileId.ofRandom(path, 1), PathKeys.getName(path)));
+    enqueueChange(device, chain, new Change.Save(item, 0), DotSet.EMPTY);
+    return chain;
+  }
+
+  private void enqueueKeep(
+      CheckedIndex device, LiveRecord save, Chain chain, List<RecordId> guard) {
+    enqueueChange(
+        device,
+        chain,
+        new Change.Keep(save.findVersion(), List.of(), guard, DotSet.EMPTY),
+        DotSet.EMPTY);
+  }
+
+  private void enqueueChange(CheckedIndex device, Chain chain, Change change, DotSet base) {
+    device.enqueueOperation(
+        new NodeOperation(++sequence, 0, chain, change, base, DotSet.EMPTY, null));
+  }
+
+  private Chain renameRoot(LiveRecord save, String name) {
+    return new Chain(null, new Link(save.getNode(), name, 2 * sequence, 0, ModeCounts.ZERO));
+  }
+
+  private CheckedIndex openDevice(int replicaId) throws IOException {
+    return new CheckedIndex(world.addNode("d" + replicaId), replicaId);
+  }
+}
