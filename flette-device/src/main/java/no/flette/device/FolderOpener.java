@@ -9,7 +9,6 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
-import no.flette.core.DotSet;
 import no.flette.core.PathKeys;
 import no.flette.device.disk.DisplacedName;
 import no.flette.device.disk.MarkerNames;
@@ -135,15 +134,12 @@ final class FolderOpener {
       RootEvidence evidence, @Nullable StoredJournal stored) {
     return scheduler
         .offloadWork(
-            Lane.INTERACTIVE, () -> PreviousState.readState(root, stored).removeMissingSaves(root))
+            Lane.INTERACTIVE, () -> PreviousState.readState(root, stored))
         .thenCompose(previous -> {
           String newName = createMarkerName(evidence);
           List<String> delayedPaths = listDelayedPaths();
-          resetIndex(
-              evidence,
-              stored != null && stored.hasLostTransactions(evidence)
-                  ? previous.keepIgnoreRows()
-                  : previous);
+          boolean isOutdated = stored != null && stored.hasLostTransactions(evidence);
+resetIndex(evidence, isOutdated ? previous.keepIgnoreRows() : previous, stored != null && !isOutdated);
           return rotateMarker(evidence, false, newName, delayedPaths);
         })
         .thenCompose(workingCopy ->
@@ -178,15 +174,16 @@ final class FolderOpener {
   }
 
   private List<String> listDelayedPaths() {
-    return index.getJournal().listDelayed().stream().map(SpooledFile::spoolPath).toList();
+    return index.getJournal().getQueueTable().listDelayed().stream().map(SpooledFile::spoolPath).toList();
   }
 
-  private void resetIndex(RootEvidence evidence, PreviousState previous) {
+  /** {@code hasWholeJournal} shows, beside a lost index, that the root is a copy: it was not replayed. */
+private void resetIndex(RootEvidence evidence, PreviousState previous, boolean hasWholeJournal) {
     boolean isRejected = metadata.isRejected() && evidence.findRestoreSign(metadata).isEmpty();
     boolean isCurrentCopy = index.hasOriginalStore() && evidence.isCurrentCopyOf(metadata);
     boolean isRootIntact =
         metadata.getRootMarkers().isEmpty()
-            ? evidence.markerNames().size() == 1
+            ? evidence.markerNames().size() == 1 && !hasWholeJournal
             : isRejected || evidence.isNewerThan(metadata.getRootBinding());
     // A file that was saved during the failed attempts does not predate the rebuild.
     boolean isRetry =
@@ -199,16 +196,10 @@ final class FolderOpener {
         isRetry
             ? metadata.isJoin()
             : metadata.getRootMarkers().isEmpty() && evidence.markerNames().isEmpty();
-    List<SpooledFile> saves =
-        isRetry || isRejected || isCurrentCopy
-            ? index.getJournal().listSpooled()
-            : listUnpublishedSaves(evidence);
-    if (saves.isEmpty() && isRootIntact) {
-      saves = renumberFiles(previous.spooledFiles());
-    }
-    index.resetIndex();
+    // The operations of a restored index may have been published and replaced since.
+index.resetIndex(/* keepsQueue= */ isRetry || isRejected || isCurrentCopy || (!metadata.getRootMarkers().isEmpty() && evidence.isOlderThan(metadata)));
     metadata.startRebuild(isRootIntact, isCurrentCopy, isJoin, startMillis);
-    adoptFiles(saves);
+    
     index.getJournal().setPreviousIndex(previous.index());
     if (index.getIgnoreTable().isEmpty()) {
       index.getIgnoreTable().importRows(previous.ignoreRows());
@@ -229,7 +220,7 @@ final class FolderOpener {
         .listIntents()
         .forEach(intent ->
             Collections.addAll(usedPaths, intent.stagedPath(), DisplacedName.formatPath(intent)));
-    index.getJournal().listSpooled().forEach(file -> usedPaths.add(file.spoolPath()));
+    index.getJournal().getQueueTable().listSpooled().forEach(file -> usedPaths.add(file.spoolPath()));
     index
         .getJournal()
         .streamRetainedPages()
@@ -268,46 +259,8 @@ final class FolderOpener {
         });
   }
 
-  /**
-   * Returns the spooled files that outlive a reset. Those of a restored index may have been
-   * published and replaced since, so they become reported orphans instead.
-   */
-  private List<SpooledFile> listUnpublishedSaves(RootEvidence evidence) {
-    List<SpooledFile> files = index.getJournal().listSpooled();
 
-    // A restored file is no successor of a spooled save, so each becomes a concurrent version.
-    return !files.isEmpty() && evidence.isOlderThan(metadata)
-        ? files.stream()
-            .map(file -> file.removal() != null ? file : file.withDisplacedBase(DotSet.EMPTY))
-            .toList()
-        : List.of();
-  }
 
-  /**
-   * Returns {@code loggedFiles} with sequence numbers that no commit of a restored index names.
-   * Omits the displaced files, which may still be open and are recovered from the orphans.
-   */
-  private List<SpooledFile> renumberFiles(List<SpooledFile> loggedFiles) {
-    long offset =
-        index.getJournal().listCommittedSequences().stream()
-            .mapToLong(sequence -> sequence + 1)
-            .max()
-            .orElse(0);
-    return loggedFiles.stream()
-        .filter(file -> DisplacedName.parseSuffix(file.spoolPath()) == null)
-        .map(file -> file.withSequence(offset + file.sequence()))
-        .toList();
-  }
-
-  private void adoptFiles(List<SpooledFile> files) {
-    Set<Long> committedSequences = index.getJournal().listCommittedSequences();
-    for (SpooledFile file : files) {
-      index.getJournal().putSpooled(file);
-      if (file.displacedBase() == null && !committedSequences.contains(file.sequence())) {
-        index.getJournal().getUnverifiedSaves().addFile(file);
-      }
-    }
-  }
 
   /** Folders share transfers that cannot be cancelled one by one, so the whole device restarts. */
   private void stopDevice(RestoredBackupException error) {

@@ -86,7 +86,7 @@ final class FolderSync implements Closeable {
     context.log().startMaintenance(new IndexSource());
     scans.scanAll();
     uncoveredPaths.startTracking(monitor.getScanner().awaitFirstScan());
-    engine.getForgottenMoves().startTracking();
+    engine.getForgottenOperations().startTracking();
     context.writeAccess().startTracking(context.generations(), monitor::flushEvents);
     engine.getBlockedTargets().startTracking(scans, monitor::flushEvents);
     engine.getBarrier().startTracking(monitor::flushWatcher);

@@ -11,7 +11,7 @@ import no.flette.platform.Lane;
 
 /**
  * Installs the saves from just before a rebuild, if the replay of the log that hides them is slow
- * (P5). A save that precedes the log of shown versions stays hidden, because this working copy may
+ * (P5). A save that precedes the end of the previous index stays hidden, because this working copy may
  * have replaced it.
  */
 final class HiddenSaves {
@@ -44,7 +44,7 @@ final class HiddenSaves {
   }
 
   private void showVersions(Segment segment) {
-    long shownMillis = rebuild.matcher().getShownVersions().getModifiedMillis();
+    long shownMillis = rebuild.records().getTable().getModifiedMillis();
     for (int position = 0; position < segment.records().size(); position++) {
       LogRecord record = segment.records().get(position);
       if (record.timeMillis() > shownMillis

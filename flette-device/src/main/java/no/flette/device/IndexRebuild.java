@@ -9,7 +9,6 @@ import no.flette.device.index.Counter;
 import no.flette.device.index.FolderIndex;
 import no.flette.device.rebuild.Rebuild;
 import no.flette.device.reconcile.WaitCondition;
-import no.flette.device.recovery.ShownVersionTable;
 import no.flette.device.work.BlockedPath;
 import no.flette.device.work.FolderContext;
 import no.flette.device.work.Generations;
@@ -66,8 +65,7 @@ final class IndexRebuild {
   /** Starts after the subscription, and after the first scan was requested. */
   void startRebuild() {
     if (index.getMetadata().isRebuilding()
-        && !index.getMetadata().isRootIntact()
-        && !index.getMetadata().isJoin()) {
+        && index.getMetadata().isRestore()) {
       engine.getRestoreDetector().expectFiles(rebuild.records().getTable());
     }
     lastRound.complete(null);
@@ -165,11 +163,7 @@ final class IndexRebuild {
       scans.startRenameSearch();
       scans.scanTree("", Lane.BULK, Generations.OLDEST);
     }
-    boolean hadLostChanges = proposer.hasLostChanges();
-    rebuild.replay().setChangeRecords(ShownVersionTable.EMPTY);
-    if (hadLostChanges) {
-      engine.requestSweep(Generations.OLDEST);
-    }
+    
     rebuild.scope().finishSearch(roots);
     index.getMoves().rebuildLookups().clearTables();
     rebuild.createdDirectories().clearPaths();
@@ -196,7 +190,7 @@ final class IndexRebuild {
                 _ -> {
                   rebuild
                       .replay()
-                      .showVersionsAfter(rebuild.matcher().getShownVersions().getModifiedMillis());
+                      .showVersionsAfter(rebuild.records().getTable().getModifiedMillis());
                   engine.requestSweep(Generations.OLDEST);
                 },
                 _ -> schedulePartialView());

@@ -1,5 +1,7 @@
 package no.flette.device;
 
+import no.flette.device.recovery.ForgottenSaves;
+
 import com.google.protobuf.ByteString;
 import java.util.List;
 import java.util.Map;
@@ -52,13 +54,22 @@ final class LogReceiver implements FolderLog.Listener {
     if (merger.isApplying(segment.getDots())) {
       return;
     }
-    boolean isSave = !committed.isImport();
-    boolean isUrgent = isSave && (isLive || engine.hasSpareInteractiveCapacity());
+    
     engine.getRestoreDetector().observeSegment(committed);
-    engine.getForgottenMoves().addSegment(committed);
+    boolean isForgotten = ForgottenSaves.isForgotten(context, committed);
     engine.observeSuccessors(committed);
     context.filterLoader().observeSegment(segment, isLive);
     replay.addSegment(segment, isLive);
+    mergeSegment(committed, isLive);
+    if (isForgotten) {
+      engine.getForgottenOperations().removePublished(committed);
+    }
+  }
+
+  private void mergeSegment(CommittedSegment committed, boolean isLive) {
+    Segment segment = committed.segment();
+    boolean isSave = !committed.isImport();
+    boolean isUrgent = isSave && (isLive || engine.hasSpareInteractiveCapacity());
     // A sweep follows the checkpoint, which the installs of an import would delay.
     if (!isSave && (index.isMergingCheckpoint() || (!isLive && postponed.tryPostpone(segment)))) {
       index.mergeSegment(committed, _ -> {});
@@ -81,6 +92,7 @@ final class LogReceiver implements FolderLog.Listener {
   public CompletableFuture<Void> mergeCheckpoint(CheckpointReader checkpoint) {
     Map<String, LatestDot> latestDots = checkpoint.getParsedCheckpoint().latestDotsByDevice();
     engine.getRestoreDetector().observeCheckpoint(latestDots);
+    engine.getForgottenOperations().addCheckpoint(latestDots);
     index.getKnowledgeTable().addLatestDots(latestDots);
     return merger.mergeCheckpoint(checkpoint);
   }

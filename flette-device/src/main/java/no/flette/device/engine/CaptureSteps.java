@@ -1,5 +1,10 @@
 package no.flette.device.engine;
 
+import no.flette.core.DirectoryMove;
+import no.flette.device.queue.SavedContent;
+import no.flette.device.index.FolderIndex;
+import no.flette.device.queue.UserAction;
+
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Map;
@@ -168,6 +173,20 @@ record CaptureSteps(EngineState state) {
     SavedContent content =
         kept == null || kept.item().getFileSize() == 0 ? null : SavedContent.ofStored(kept);
     commitAction(action, Lane.INTERACTIVE, context.getGeneration(), content, List.of());
+  }
+
+  /** Renames the directory that the projection has at {@code sourcePath}, and changes no row. */
+  void captureProjectedRename(String sourcePath, String targetPath) {
+    FolderIndex index = state.context().index();
+    RowCapture action = beginAction(state.context().environment().clock().getWallMillis(), _ -> false);
+    List<Entry> descendants = index.listDescendants(sourcePath, "", Integer.MAX_VALUE);
+    action.getTree().overrideView(sourcePath, index.getEntry(sourcePath).view());
+    action.getTree().overrideView(targetPath, PathView.EMPTY);
+    descendants.forEach(entry -> action.getTree().overrideView(entry.path(), entry.view()));
+    DirectoryMove move = action.getCapture().beginDirectoryMove(sourcePath, targetPath);
+    descendants.forEach(entry -> action.getCapture().keepDescendant(move, sourcePath, entry.path()));
+    action.getCapture().finishDirectoryMove(move, sourcePath);
+    commitAction(action, Lane.BULK, Generations.OLDEST);
   }
 
   /** See {@link RowTree} for {@code isActedOn}. No other action may begin before the commit. */

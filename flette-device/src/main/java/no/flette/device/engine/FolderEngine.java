@@ -1,5 +1,7 @@
 package no.flette.device.engine;
 
+import no.flette.device.queue.ForgottenOperations;
+
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
@@ -93,6 +95,10 @@ public final class FolderEngine {
 
   public RestoreDetector getRestoreDetector() {
     return state.restoreDetector();
+  }
+
+  public ForgottenOperations getForgottenOperations() {
+ return state.queue().getForgottenOperations();
   }
 
   public BlockedTargets getBlockedTargets() {
@@ -359,6 +365,11 @@ public final class FolderEngine {
       table.wakeTask(task);
     }
     return Objects.requireNonNull(task.install.proposal).result();
+  }
+
+  /** Captures the rename of a directory whose files a rebuild has found below {@code targetPath}. */
+  public void captureUnrecordedRename(String sourcePath, String targetPath) {
+    state.captures().captureProjectedRename(sourcePath, targetPath);
   }
 
   /** Decides again for the paths that wait for one of {@code conditions}. */

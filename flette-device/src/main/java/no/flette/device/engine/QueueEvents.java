@@ -52,4 +52,9 @@ record QueueEvents(EngineState state, IndexSweep sweep) implements QueueListener
   public boolean isMergingReachableLogs() {
     return state.catchUp().isMergingReachableLogs();
   }
+
+  @Override
+  public boolean isCatchingUp() {
+    return state.catchUp().isRunning();
+  }
 }

@@ -1,5 +1,7 @@
 package no.flette.device.engine;
 
+import no.flette.core.DotSet;
+
 import java.time.Duration;
 import java.util.HashSet;
 import java.util.Map;
@@ -7,15 +9,12 @@ import java.util.Objects;
 import java.util.Set;
 import no.flette.core.CommittedSegment;
 import no.flette.core.Dot;
-import no.flette.core.FileState;
 import no.flette.core.Hash;
 import no.flette.core.PathKeys;
 import no.flette.core.Version;
 import no.flette.device.index.Entry;
 import no.flette.device.index.LocalFile;
 import no.flette.device.index.Snapshot;
-import no.flette.device.index.SpooledFile;
-import no.flette.device.publish.Spool;
 import no.flette.device.rebuild.Rebuild;
 import no.flette.device.reconcile.DiskState;
 import no.flette.device.reconcile.HeuristicDelay;
@@ -52,7 +51,7 @@ public final class RestoreDetector {
 
   private final FolderContext context;
   private final Rebuild rebuild;
-  private final Spool spool;
+  
   private final FormerContents formerContents;
   private final RestoredBackup backup;
   private final ForgottenSaves forgottenSaves;
@@ -66,10 +65,10 @@ public final class RestoreDetector {
   private @Nullable RestoreBurst burst;
   private long lastBackupFileNanos = Long.MIN_VALUE;
 
-  RestoreDetector(FolderContext context, Rebuild rebuild, Spool spool) {
+  RestoreDetector(FolderContext context, Rebuild rebuild) {
     this.context = context;
     this.rebuild = rebuild;
-    this.spool = spool;
+    
     this.formerContents = new FormerContents(context);
     this.backup = new RestoredBackup(context);
     this.forgottenSaves = new ForgottenSaves(context);
@@ -109,28 +108,18 @@ public final class RestoreDetector {
   }
 
   /** Returns whether a save must wait for the log, because an earlier run may have published it. */
-  boolean awaitsLog(FileStat stat, CatchUp catchUp) {
+  private boolean awaitsLog(FileStat stat, CatchUp catchUp) {
     return (catchUp.isRunning() && forgottenSaves.predatesRun(stat))
         || (forgottenSaves.isAwaitingCheckpoint()
             && forgottenSaves.mayBeCollected(stat, Long.MIN_VALUE));
   }
 
-  boolean isPublished(SpooledFile spooled) {
-    return forgottenSaves.findDot(
-            spooled.path(),
-            spooled.removal() != null
-                ? spooled.getRemovedFile()
-                : context.index().getEntry(spooled.path()).local(),
-            spooled.snapshot().stat(),
-            spooled.snapshot().hash())
-        != null;
-  }
 
   /**
    * Returns whether a save of a restored image may have been published and then replaced. It was
    * not if its base is still live.
    */
-  boolean mayBeObsolete(PathTask task, Entry entry, FileStat stat, Hash hash) {
+  private boolean mayBeObsolete(PathTask task, Entry entry, FileStat stat, Hash hash) {
     if (task.getChange().renamedFrom != null
         || releasedPaths.contains(task.path)
         || !forgottenSaves.mayBeCollected(stat, task.createdNanos)) {
@@ -138,11 +127,7 @@ public final class RestoreDetector {
     }
     LocalFile row = entry.local();
     Version base = row == null ? null : row.version();
-    FileState file =
-        row == null || base == null
-            ? null
-            : context.index().findFile(base.getFileId(row.getOwnerPath(entry.path())));
-    return (file == null || base == null || !file.getDots().containsDot(base.dot()))
+    return (base == null || !context.index().getHomeState(base.node().homePath()).isLive(base.dot()))
         && entry.getLive().stream()
             .noneMatch(version -> Snapshot.getHash(version.item()).equals(hash));
   }
@@ -266,11 +251,11 @@ public final class RestoreDetector {
     Dot dot = replacesBase ? null : findBackupDot(task, present);
     if (dot == null) {
       dot = findForgottenDot(task, entry, present);
-      if (dot != null && !spool.listPredecessors(task.path).isEmpty()) {
-        return null; // The row is the base of the older saves, which would replace this version.
-      }
+      
     }
-    Step.Match match =
+    
+ for (Version live : entry.getLive()) { if (live.dot().equals(dot) && !present.isDirectory()) { return LocalFile.ofView(null, entry.view().selectVersions(DotSet.of(live.dot())), live, present.toSnapshot(), task.getChange().diskName); } }
+ Step.Match match =
         dot == null
             ? null
             : rebuild

@@ -497,7 +497,7 @@ public final class FolderIndex implements FolderState, Closeable {
   }
 
   /** Discards everything but the unacknowledged commits, which stay valid in any working copy. */
-  public void resetIndex() {
+  public void resetIndex(boolean keepsQueue) {
     entries.flushEntries();
     directories.flushCounts();
     digests.flushDeltas();
@@ -506,7 +506,7 @@ public final class FolderIndex implements FolderState, Closeable {
     guards.clearCache();
     mergedState.clearCache();
     Stream.of(Table.values())
-        .filter(table -> table.getRole() != Table.Role.PERMANENT)
+        .filter(table -> table.getRole() != Table.Role.PERMANENT).filter(table -> !keepsQueue || table.getRole() != Table.Role.QUEUED)
         .forEach(table -> table.clearRows(store));
     stagedCheckpoint.endMerge();
     unmatchedCopies.clearCopies();

@@ -154,6 +154,11 @@ public final class IndexMetadata {
     return isJoin;
   }
 
+  /** Returns whether it began in a restored backup. */
+  public boolean isRestore() {
+ return !isRootIntact && !isRootCurrentCopy && !isJoin;
+  }
+
   /** Returns the birth time of the root marker, which its renames keep; 0 if unknown. */
   public long getMarkerBirthNanos() {
     return markerBirthNanos;

@@ -18,12 +18,8 @@ final class LargeValues {
 
   /** Returns no bytes if there is no value. */
   static byte[] getValue(KeyValueStore store, byte[] key) {
-    return joinFragments(listFragments(store, key));
-  }
-
-  static byte[] joinFragments(List<KeyValueStore.Row> fragments) {
     ByteArrayOutputStream value = new ByteArrayOutputStream();
-    fragments.forEach(row -> value.writeBytes(row.value()));
+listFragments(store, key).forEach(row -> value.writeBytes(row.value()));
     return value.toByteArray();
   }
 

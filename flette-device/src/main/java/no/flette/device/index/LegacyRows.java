@@ -21,7 +21,7 @@ import no.flette.grid.proto.DotSetProto;
 import org.jspecify.annotations.Nullable;
 
 /** Decodes the rows of index versions 7 to 9, into the records that the log's decoder gives. */
-final class LegacyRows {
+public final class LegacyRows {
   /** The dot of a location that the device had yet to publish. */
   static final Dot UNPUBLISHED_DOT = new Dot(0, 1L << 61);
 
@@ -252,5 +252,11 @@ final class LegacyRows {
   private static @Nullable String readOptionalPath(RowReader row) throws FormatException {
     String path = row.readPath();
     return path.isEmpty() ? null : path;
+  }
+
+  /** Returns the path and the snapshot of a spooled file, with the kind of a save. */
+  public static SpooledFile readSpooledPrefix(byte[] bytes) throws IOException {
+    RowReader row = new RowReader(bytes);
+    return new SpooledFile(row.readText(), row.readText(), LocalFileRows.readSnapshot(row, null), null, SpooledFile.Kind.SAVE);
   }
 }

@@ -1,13 +1,11 @@
 package no.flette.device.index;
 
+import java.util.Objects;
+
 import java.io.IOException;
-import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
-import java.util.NavigableMap;
 import java.util.Set;
-import java.util.TreeMap;
 import java.util.function.Consumer;
 import no.flette.core.DotSet;
 import no.flette.device.proto.MetadataProto;
@@ -23,13 +21,16 @@ public final class MirroredRows {
           Table.IGNORE_STATE,
           Table.LOADED_DOCUMENTS,
           Table.UNMATCHED_RECORDS,
-          Table.PREVIOUS_INDEX,
-          Table.SPOOL);
+          Table.PREVIOUS_INDEX);
 
-  private final NavigableMap<byte[], byte[]> rows = new TreeMap<>(Arrays::compareUnsigned);
+/** Their keys are never reused, and their deleted rows stay for the earlier entries. */
+private static final List<Table> DICTIONARIES = List.of(Table.CHAINS, Table.PENDING_SETS);
 
-  /** Passes each entry that {@code changes} write or delete to {@code visitor}. */
-  public static void visitEntries(byte[] changes, Consumer<Entry> visitor) throws IOException {
+  private final MemoryStore store = new MemoryStore();
+private final EntryRows codec = new EntryRows(new PendingSets(store), new DirectoryTable(store));
+
+  /** Passes each entry that {@code changes} write or delete to {@code visitor}. Call after the last {@link #applyChanges}. */
+  public void visitEntries(byte[] changes, Consumer<Entry> visitor) throws IOException {
     RowChanges.visitChanges(
         changes,
         (key, value) -> {
@@ -38,7 +39,7 @@ public final class MirroredRows {
             visitor.accept(
                 value == null
                     ? Entry.ofEmpty(path)
-                    : RowCodec.decodeEntry(path, value, _ -> DotSet.EMPTY));
+                    : codec.decodeEntry(path, value));
           }
         });
   }
@@ -56,17 +57,17 @@ public final class MirroredRows {
   }
 
   public DotSet readKnowledge() throws IOException {
-    return KnowledgeTable.decodeKnowledge(listRows(Table.KNOWLEDGE));
+    return KnowledgeTable.decodeKnowledge(Table.KNOWLEDGE.scanAll(store));
   }
 
   public List<KeyValueStore.Row> listIgnoreRows() {
-    return listRows(Table.IGNORE_STATE);
+    return Table.IGNORE_STATE.scanAll(store);
   }
 
   /** Returns the paths of which an application has loaded an earlier version. */
   public Set<String> listPinnedPaths() throws IOException {
     Set<String> paths = new HashSet<>();
-    for (KeyValueStore.Row row : listRows(Table.LOADED_DOCUMENTS)) {
+    for (KeyValueStore.Row row : Table.LOADED_DOCUMENTS.scanAll(store)) {
       String path = Table.readText(row.key(), 1);
       if (RowCodec.decodeLoaded(path, row.value()).pinned() != null) {
         paths.add(path);
@@ -75,36 +76,23 @@ public final class MirroredRows {
     return paths;
   }
 
-  public List<SpooledFile> listSpooled() throws IOException {
-    List<SpooledFile> files = new ArrayList<>();
-    for (KeyValueStore.Row row : listRows(Table.SPOOL)) {
-      files.add(RowCodec.decodeSpooled(Table.readNumber(row.key()), row.value()));
-    }
-    return files;
-  }
 
   /** Returns what the mirrored index had kept of its own predecessor. */
   public PreviousIndex readPreviousIndex() throws IOException {
-    return PreviousIndex.decodeValues(
-        LargeValues.joinFragments(listRows(Table.UNMATCHED_RECORDS)),
-        LargeValues.joinFragments(listRows(Table.PREVIOUS_INDEX)));
+    return PreviousIndex.readRows(store);
   }
 
   byte[] getMetadataRow() {
-    return rows.getOrDefault(Table.METADATA.getStartKey(), new byte[0]);
+    return Objects.requireNonNullElse(store.getValue(Table.METADATA.getStartKey()), new byte[0]);
   }
 
   private void applyChange(byte[] key, byte @Nullable [] value) {
-    for (Table table : TABLES) {
-      if (table.containsKey(key)) {
-        rows.compute(key, (_, _) -> value);
-      }
+    boolean isKept = Table.containsKey(TABLES, key);
+    if (value != null && (isKept || Table.containsKey(DICTIONARIES, key))) {
+      store.putValue(key, value);
+    } else if (isKept) {
+      store.deleteKey(key);
     }
   }
 
-  private List<KeyValueStore.Row> listRows(Table table) {
-    return rows.subMap(table.getStartKey(), table.getEndKey()).entrySet().stream()
-        .map(row -> new KeyValueStore.Row(row.getKey(), row.getValue()))
-        .toList();
-  }
 }

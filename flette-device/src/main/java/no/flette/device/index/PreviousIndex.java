@@ -2,8 +2,6 @@ package no.flette.device.index;
 
 import java.io.IOException;
 import no.flette.core.DotSet;
-import no.flette.grid.format.WireTypes;
-import no.flette.grid.proto.DotSetProto;
 import no.flette.platform.store.KeyValueStore;
 
 /**
@@ -19,25 +17,20 @@ public record PreviousIndex(byte[] shownRecords, long modifiedMillis, DotSet kno
       new PreviousIndex(new byte[0], Long.MIN_VALUE, DotSet.EMPTY);
 
   static PreviousIndex readRows(KeyValueStore store) throws IOException {
-    return decodeValues(
-        LargeValues.getValue(store, Table.UNMATCHED_RECORDS.getStartKey()),
-        LargeValues.getValue(store, Table.PREVIOUS_INDEX.getStartKey()));
-  }
-
-  static PreviousIndex decodeValues(byte[] shownRecords, byte[] summary) throws IOException {
-    RowReader row = new RowReader(summary);
+    byte[] shownRecords = LargeValues.getValue(store, Table.UNMATCHED_RECORDS.getStartKey());
+RowReader row = new RowReader(LargeValues.getValue(store, Table.PREVIOUS_INDEX.getStartKey()));
     return row.hasRemaining()
         ? new PreviousIndex(
             shownRecords,
             row.readSignedNumber(),
-            WireTypes.fromProto(DotSetProto.parseFrom(row.readBytes())))
+            VersionRows.readDots(row))
         : new PreviousIndex(shownRecords, Long.MIN_VALUE, DotSet.EMPTY);
   }
 
   void writeRows(KeyValueStore store) {
     RowWriter summary = new RowWriter();
     summary.writeSignedNumber(modifiedMillis);
-    summary.writeBytes(WireTypes.toProto(knowledge).toByteArray());
+    VersionRows.writeDots(summary, knowledge);
     LargeValues.putValue(store, Table.UNMATCHED_RECORDS.getStartKey(), shownRecords);
     LargeValues.putValue(store, Table.PREVIOUS_INDEX.getStartKey(), summary.toBytes());
   }

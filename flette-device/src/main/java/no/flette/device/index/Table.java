@@ -92,7 +92,9 @@ enum Table {
   }
 
   static boolean isCacheKey(byte[] key) {
-    for (Table table : CACHES) {
+    return containsKey(CACHES, key); }
+
+static boolean containsKey(List<Table> tables, byte[] key) { for (Table table : tables) {
       if (table.containsKey(key)) {
         return true;
       }

@@ -1,5 +1,7 @@
 package no.flette.device.queue;
 
+import java.util.function.IntFunction;
+
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
@@ -147,16 +149,25 @@ final class EntryStore {
   /** Merges the segment that has one record for each of {@code entries}, and substitutes its dots. */
   void recordSeal(List<QueueEntry> entries, CommittedSegment committed, Consumer<String> onChange) {
     SegmentMerge merge = new SegmentMerge(committed, index.getKnowledge());
+    bindEntries(entries, committed.segment()::getDot, merge::getLiveRecord, () -> index.mergeSegment(committed, onChange), onChange);
+  }
+
+  /** Like {@link #recordSeal}, for an entry whose record is merged already. */
+  void recordPublication(QueueEntry entry, Dot dot, @Nullable LiveRecord record, Consumer<String> onChange) {
+    bindEntries(List.of(entry), _ -> dot, _ -> record, () -> {}, onChange);
+  }
+
+  private void bindEntries(List<QueueEntry> entries, IntFunction<Dot> getDot, IntFunction<@Nullable LiveRecord> getRecord, Runnable mergeRecords, Consumer<String> onChange) {
     Map<Dot, Version> versionsByDot = new HashMap<>();
     Set<QueueEntry> referrers = new LinkedHashSet<>();
     Set<FileId> nodes = new LinkedHashSet<>();
     for (int recordIndex = 0; recordIndex < entries.size(); recordIndex++) {
       QueueEntry entry = entries.get(recordIndex);
-      entry.sealedDot = committed.segment().getDot(recordIndex);
+      entry.sealedDot = getDot.apply(recordIndex);
       setUpload(entry, null);
       referrers.addAll(entry.referrers);
       nodes.add(entry.getNode());
-      LiveRecord record = merge.getLiveRecord(recordIndex);
+      LiveRecord record = getRecord.apply(recordIndex);
       if (record != null && record.change() instanceof Change.Save) {
         versionsByDot.put(record.dot(), Objects.requireNonNull(record.findVersion()));
       }
@@ -178,7 +189,7 @@ final class EntryStore {
     Map<String, LocalFile> rowsByPath = listRows(nodes);
     index.updateAtomically(
         () -> {
-          index.mergeSegment(committed, onChange);
+          mergeRecords.run();
           nodes.forEach(node -> setQueuedState(node, onChange));
         },
         onChange);

@@ -163,6 +163,10 @@ public final class OperationQueue {
     return withdrawals;
   }
 
+  public ForgottenOperations getForgottenOperations() {
+ return scheduler.getForgottenOperations();
+  }
+
   public QueueStatus getStatus() {
     return new QueueStatus(context, store, scheduler);
   }

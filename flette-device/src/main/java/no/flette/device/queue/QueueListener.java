@@ -29,4 +29,7 @@ void onAcknowledged(FileId node);
 
   /** Returns whether the reachable servers may have an ignore rule that is not merged yet. */
   boolean isMergingReachableLogs();
+
+/** Returns whether the log is being merged after an absence. That has a timeout. */
+boolean isCatchingUp();
 }

@@ -1,5 +1,7 @@
 package no.flette.device.queue;
 
+import no.flette.core.LiveRecord;
+
 import java.io.IOException;
 import java.nio.file.FileSystemException;
 import java.time.Duration;
@@ -57,6 +59,7 @@ final class UnitScheduler implements SegmentLane.Listener, Outbox.Listener {
   private final ContentUploader uploader;
   private final Outbox outbox;
   private final GuardedKeeps guardedKeeps;
+  private final ForgottenOperations forgotten;
   private final Map<Lane, SegmentLane> segmentLanes = new EnumMap<>(Lane.class);
   private final Set<Unit> deferredUnits = new LinkedHashSet<>();
   private final Map<Unit, BlockedPath> blockagesByUnit = new LinkedHashMap<>();
@@ -77,10 +80,15 @@ final class UnitScheduler implements SegmentLane.Listener, Outbox.Listener {
     this.uploader = new ContentUploader(context, store, spool, slots);
     this.outbox = new Outbox(context, this);
     this.guardedKeeps = new GuardedKeeps(context);
+    this.forgotten = new ForgottenOperations(context, store, this);
   }
 
   Outbox getOutbox() {
     return outbox;
+  }
+
+  ForgottenOperations getForgottenOperations() {
+    return forgotten;
   }
 
   /** Returns why the servers refused a change, if they have accepted none since. */
@@ -158,6 +166,15 @@ reportFinishedNodes(removed);
         retryUnit(entry.unit);
       }
     }
+  }
+
+  /** Removes {@code entry}, which an earlier run has published as {@code dot}. Its unit is idle. */
+  void removePublished(QueueEntry entry, Dot dot, @Nullable LiveRecord record) {
+    updateIndex(Lane.BULK, onChange -> store.recordPublication(entry, dot, record, onChange));
+    getListener().onSealed(store::resolveDot);
+    store.removeAcknowledged(List.of(entry));
+    closeEntry(entry);
+    context.getScheduler().execute(() -> retryUnit(entry.unit));
   }
 
   /**
@@ -342,7 +359,7 @@ private void openUnit(Unit unit) {
       if (unit.entries.isEmpty()) {
         setState(unit, Unit.State.FINISHED);
         graph.removeUnit(unit).stream().filter(next -> next.state == Unit.State.WAITING).forEach(units::add);
-      } else if (!canPublish()) {
+      } else if (!canPublish() || forgotten.mustWait(unit, getListener().isCatchingUp())) {
         deferUnit(unit, null);
       } else if (guardedKeeps.findRemainingWait(unit) instanceof Duration delay) {
         deferUnit(unit, delay);

@@ -1,36 +1,34 @@
 package no.flette.device.rebuild;
 
 import java.util.HashMap;
-import java.util.HashSet;
-import java.util.List;
-import java.util.Map;
-import java.util.Objects;
-import java.util.Set;
-import java.util.function.BiConsumer;
-import java.util.function.Function;
-import no.flette.core.CopyNames;
-import no.flette.core.Dot;
+import no.flette.device.index.StoredNode;
 import no.flette.core.DotSet;
-import no.flette.core.FileState;
-import no.flette.core.Item;
-import no.flette.core.PathKeys;
-import no.flette.core.Version;
-import no.flette.device.filter.PathFilter;
-import no.flette.device.index.Entry;
-import no.flette.device.index.FolderIndex;
-import no.flette.device.index.IndexMetadata;
-import no.flette.device.index.LocalFile;
-import no.flette.device.index.RootIdentity;
-import no.flette.device.index.Snapshot;
-import no.flette.device.reconcile.Step;
+import no.flette.core.PathView;
+import java.util.List;
 import no.flette.device.recovery.ShownVersion;
-import no.flette.device.recovery.ShownVersionTable;
-import no.flette.grid.format.LatestDot;
+import no.flette.core.PathKeys;
+import no.flette.device.index.FolderIndex;
 import org.jspecify.annotations.Nullable;
+import no.flette.device.index.RootIdentity;
+import java.util.Set;
+import no.flette.device.reconcile.Step;
+import java.util.function.BiConsumer;
+import java.util.Objects;
+import no.flette.device.index.Entry;
+import no.flette.grid.format.LatestDot;
+import no.flette.core.Version;
+import no.flette.core.Item;
+import no.flette.core.Dot;
+import no.flette.device.index.Snapshot;
+import no.flette.device.index.LocalFile;
+import java.util.HashSet;
+import no.flette.core.CopyNames;
+import java.util.Map;
 
 /** Finds the version that an unmatched file shows. Only reads the index. */
 public final class FileMatcher {
   private final FolderIndex index;
+  private final PreviousRecords records;
   private final LogReplay replay;
   private final String deviceName;
 
@@ -40,98 +38,41 @@ public final class FileMatcher {
   /** The versions that a conflict copy showed before the rebuild had installed any. */
   private final Set<Dot> conflictCopyDots = new HashSet<>();
 
-  private final PreviousRecords records;
-
   /** Whether the recorded permissions are those of these files. A copy may have lost them. */
   private final boolean isOriginalRoot;
 
   FileMatcher(FolderIndex index, PreviousRecords records, LogReplay replay, String deviceName) {
-    this.deviceName = deviceName;
-    this.replay = replay;
     this.index = index;
     this.records = records;
-    IndexMetadata metadata = index.getMetadata();
-    RootIdentity identity = metadata.getRootIdentity();
+    this.replay = replay;
+    this.deviceName = deviceName;
+    RootIdentity identity = index.getMetadata().getRootIdentity();
     this.isOriginalRoot =
-        metadata.isRootIntact() && identity != null && records.getTable().hasIdentity(identity);
-    if (metadata.isRootIntact() || metadata.isRootCurrentCopy()) {
-      replay.setChangeRecords(records.getTable());
-    }
-  }
-
-  public ShownVersionTable getShownVersions() {
-    return records.getTable();
-  }
-
-  /** Returns whether the file that the hashing has yet to reach had the live version. */
-  public boolean wasCurrent(Entry entry) {
-    return entry.local() == null
-        && index.getMetadata().isHashing()
-        && index.getMetadata().isRootIntact()
-        && entry.hasLiveFile()
-        && entry.getLive().size() == 1
-        && entry.childCount() == 0
-        && entry.copyPaths().isEmpty()
-        && entry.placement().sourcePaths().isEmpty()
-        && !entry.path().equals(PathFilter.IGNORE_FILE_PATH)
-        && getShownVersions().wasShowing(entry.path(), entry.getLive().getFirst().dot());
-  }
-
-  /** Returns the row that the lost index had for a file for which {@link #wasCurrent} holds. */
-  public @Nullable LocalFile findLostRow(Entry entry) {
-    if (!wasCurrent(entry) || !index.isLocalDirectory(PathKeys.getParent(entry.path()))) {
-      return null;
-    }
-    Version version = entry.getLive().getFirst();
-    return new LocalFile(
-        null,
-        DotSet.of(version.dot()),
-        version,
-        Snapshot.ofItem(version.item()).markRacy(),
-        null,
-        false);
+        index.getMetadata().isRootIntact() && identity != null && records.getTable().hasIdentity(identity);
   }
 
   /** Compares the file of {@code entry} with the live versions, and with what it last showed. */
   public Step.@Nullable Match findMatch(Entry entry) {
     LocalFile file = entry.local();
-    if (file == null || !file.hasUnknownBase()) {
+    if (file == null || !file.hasUnknownBase() || index.isProjecting(entry.path())) {
       return null;
-    }
-    if (replay.isHidingVersions() && getShownVersions().hasMoveRecord(entry)) {
+    } else if (replay.isHidingVersions() && records.getTable().hasMoveRecord(entry)) {
       return null; // The replay may be passing a state that had the file at this path before.
+    } else if (file.isDirectory() && !entry.view().listDirectories().isEmpty()) {
+      PathView view = entry.view().selectDirectories();
+      return createMatch(entry, null, view, view.listVersions().stream().findFirst().orElse(null));
     }
     Map<String, Step.Match> matches = new HashMap<>();
     BiConsumer<String, Step.Match> keepBest =
-        (path, match) ->
-            matches.merge(path, match, (first, second) -> second.isProven() ? second : first);
+        (path, match) -> matches.merge(path, match, (first, second) -> second.isProven() ? second : first);
     // The name of a copy does not tell its owner, because its stem may be shortened.
     List<Entry> owners =
         CopyNames.hasMarker(PathKeys.getName(entry.path()))
             ? index.listChildren(PathKeys.getParent(entry.path()))
             : List.of(entry);
-    owners.forEach(
-        owner -> owner.getLive().forEach(version -> findMatches(owner.path(), version, keepBest)));
+    owners.forEach(owner -> findMatches(owner.path(), owner.view(), keepBest));
     Step.Match match = matches.get(entry.path());
-    if (match != null
-        && !match.isProven()
-        && !file.isDirectory()
-        && replay.isHidingVersions()
-        && replay.hasHiddenDots()) {
-      return null; // The same, for a file that may be a removed one under a former name.
-    }
-    if (match != null
-        && replay.hasHiddenDots()
-        && getShownVersions().hasMoveRecord(entry)
-        && !match
-            .file()
-            .base()
-            .containsDot(Objects.requireNonNull(getShownVersions().findChangedDot(entry.path())))) {
-      return null; // The entry has replaced an equal one, as any directory does.
-    }
-    return match != null
-        ? match
-        : matchReplacedVersion(entry, file, findShownDot(entry.path(), file));
+    return match != null ? match : matchReplacedVersion(entry, file, findShownDot(entry.path(), file));
   }
 
   public void addMove(String sourcePath, String targetPath) {
@@ -140,78 +81,34 @@ public final class FileMatcher {
     }
   }
 
-  private String getRecordedPath(String path) {
-    String target = PathKeys.findAncestor(path, sourcesByTarget::containsKey);
-    return target == null
-        ? path
-        : PathKeys.replacePrefix(path, target, Objects.requireNonNull(sourcesByTarget.get(target)));
-  }
-
-  /** Omits a dot that a rename has left live at its old path. */
-  private @Nullable Dot findShownDot(String path, LocalFile file) {
-    Dot dot = getShownVersions().findDot(path, file.snapshot());
-    if (dot != null || sourcesByTarget.isEmpty()) {
-      return dot;
-    }
-    String oldPath = getRecordedPath(path);
-    Dot oldDot = getShownVersions().findDot(oldPath, file.snapshot());
-    return oldDot == null || findLiveVersion(index.getEntry(oldPath), oldDot) != null
-        ? null
-        : oldDot;
-  }
-
   /**
-   * Matches a file that no version in the history explains: an edit, or a file whose unpublished
-   * move is not recovered. A backup's move may have been published or undone since, so its file
-   * returns to the grid's path. A join leaves all but copies where they are.
-   *
-   * @param matchEdit returns the match of the file as an edit, if it is one
+   * Matches a file that no version in the history explains: an edit, or a file whose move was
+   * queued. A backup's move may have been published or undone since, so its file returns to the
+   * grid's path. A join leaves all but copies where they are.
    */
-  public Step.@Nullable Match findLastMatch(
-      Entry entry, Function<LocalFile, Step.@Nullable Match> matchEdit) {
+  public Step.@Nullable Match findLastMatch(Entry entry, EditMatcher edits) {
     LocalFile file = entry.local();
     if (file == null || !file.hasUnknownBase()) {
       return null;
     }
-    Dot movedDot =
-        getShownVersions().findDot(entry.path(), file.snapshot(), ShownVersion.Kind.MOVED);
-    if (CopyNames.hasMarker(PathKeys.getName(entry.path()))
-        || (movedDot != null && (isRestore() || hasMovedSuccessor(entry, movedDot)))) {
+    Dot movedDot = records.getTable().findDot(entry.path(), file.snapshot(), ShownVersion.Kind.MOVED);
+    if (CopyNames.hasMarker(PathKeys.getName(entry.path())) || (movedDot != null && !index.getMetadata().isJoin())) {
       return matchReplacedVersion(entry, file, movedDot);
     }
-    Step.Match edit = matchEdit.apply(file);
+    Step.Match edit = edits.matchEdit(entry, file);
     Version base = edit == null ? null : edit.file().version();
-    return base != null && hadConflictCopy(base.dot()) ? null : edit;
+    // A record of a copy's version at the owner's path predates the install of another file there.
+    return base != null && conflictCopyDots.contains(base.dot()) ? null : edit;
   }
 
-  /**
-   * Returns whether a matched file was a conflict copy of {@code dot}. A record that has that
-   * version at the owner's path then predates the install of another entry there.
-   */
-  public boolean hadConflictCopy(Dot dot) {
-    return conflictCopyDots.contains(dot);
-  }
-
-  /** Returns whether the move of {@code dot} has brought other content to {@code entry}. */
-  private static boolean hasMovedSuccessor(Entry entry, Dot dot) {
-    return entry.listFiles().stream()
-        .filter(file -> !file.isOrphan())
-        .flatMap(file -> file.listLocations().stream())
-        .anyMatch(location -> FileState.getMove(location).shownDots().containsDot(dot));
-  }
-
-  private boolean isRestore() {
-    IndexMetadata metadata = index.getMetadata();
-    return !metadata.isRootIntact() && !metadata.isRootCurrentCopy() && !metadata.isJoin();
-  }
-
-  /** Reports each unmatched file that shows {@code version} of {@code path}, with its own path. */
-  public void findMatches(String path, Version version, BiConsumer<String, Step.Match> onMatch) {
-    matchFile(path, null, version, onMatch);
-    if (!(version.item() instanceof Item.Directory)
-        && index.hasUnmatchedCopy(PathKeys.getParent(path))) {
-      LocalFile.Copy.listCopies(path, version)
-          .forEach((copyPath, copy) -> matchFile(copyPath, copy, version, onMatch));
+  /** Reports each unmatched file that shows a version of {@code view} at {@code path}, with its own path. */
+  public void findMatches(String path, PathView view, BiConsumer<String, Step.Match> onMatch) {
+    for (Version version : view.listVersions()) {
+      matchFile(path, null, view, version, onMatch);
+      if (!(version.item() instanceof Item.Directory) && index.hasUnmatchedCopy(PathKeys.getParent(path))) {
+        LocalFile.Copy.listCopies(path, version)
+            .forEach((copyPath, copy) -> matchFile(copyPath, copy, view, version, onMatch));
+      }
     }
   }
 
@@ -221,54 +118,9 @@ public final class FileMatcher {
     if (file == null || !file.hasUnknownBase() || file.isDirectory()) {
       return false;
     }
-
     long startMillis = Math.min(historyStartMillis, index.getMetadata().getRebuildStartMillis());
-    return getShownVersions().mustWithhold(entry.path(), file.snapshot(), startMillis)
-        || isCollectedSave(entry, file.snapshot(), historyStartMillis);
-  }
-
-  /**
-   * Returns whether {@code snapshot} is a save that a restored backup had queued, and this device
-   * has published segments after that backup which the history may lack. The save was not among
-   * them if its base is still live.
-   */
-  private boolean isCollectedSave(Entry entry, Snapshot snapshot, long historyStartMillis) {
-    if (historyStartMillis == Long.MIN_VALUE
-        || !getShownVersions().hasQueuedSave(entry.path(), snapshot)) {
-      return false;
-    }
-    Dot baseDot = getShownVersions().findUncheckedDot(entry.path());
-    LatestDot latest = index.getKnowledgeTable().getLatestDots().get(deviceName);
-    return isRestore()
-        && (baseDot == null || findLiveVersion(entry, baseDot) == null)
-        && latest != null
-        && !records.getKnowledge().containsDot(latest.dot());
-  }
-
-  private void matchFile(
-      String path,
-      LocalFile.@Nullable Copy copy,
-      Version version,
-      BiConsumer<String, Step.Match> onMatch) {
-    LocalFile file = index.getEntry(path).local();
-    if (file != null && file.hasUnknownBase() && file.snapshot().hasContentOf(version.item())) {
-      if (copy != null && !copy.isIncoming()) {
-        conflictCopyDots.add(version.dot());
-      }
-      onMatch.accept(
-          path,
-          new Step.Match(
-              new LocalFile(
-                  copy,
-                  DotSet.of(version.dot()),
-                  version,
-                  applyRecordedPermissions(path, file.snapshot(), version),
-                  file.diskName(),
-                  false),
-              // A directory is indexed from a listing, which can be stale.
-              !file.isDirectory()
-                  && version.dot().equals(getShownVersions().findDot(path, file.snapshot()))));
-    }
+    return records.getTable().mustWithhold(entry.path(), file.snapshot(), startMillis)
+        || (historyStartMillis != Long.MIN_VALUE && isCollectedSave(entry, file.snapshot()));
   }
 
   /**
@@ -276,30 +128,40 @@ public final class FileMatcher {
    * its version. During the replay, a move that is still missing can hide a live dot.
    */
   public Step.@Nullable Match matchReplacedVersion(Entry entry, LocalFile file, @Nullable Dot dot) {
-    if (dot == null
-        || replay.isRunning()
-        || !index.getKnowledge().containsDot(dot)
-        || findLiveVersion(entry, dot) != null) {
+    if (dot == null || replay.isRunning() || !index.getKnowledge().containsDot(dot) || isLive(entry, dot)) {
       return null;
     }
-    LocalFile.Copy copy = null;
-    String target = index.getMoves().rebuildLookups().findPath(dot);
-    Version moved = target == null ? null : findLiveVersion(index.getEntry(target), dot);
-    if (target != null && moved != null) {
-      copy = LocalFile.Copy.findCopy(entry.path(), moved, PathKeys.getName(target));
-      moved = moved.changePath(target, copy == null ? entry.path() : copy.ownerPath());
+    Entry target = findMovedEntry(entry.path(), dot);
+    if (target == null) {
+      return new Step.Match(
+          LocalFile.ofReplacedDot(entry.path(), dot, file.snapshot(), file.diskName()), !file.isDirectory());
+    } else if (replay.isHidingVersions()) {
+      return null;
     }
-    return moved != null && replay.isHidingVersions()
-        ? null
-        : new Step.Match(
-            new LocalFile(
-                copy,
-                DotSet.of(dot),
-                moved,
-                applyRecordedPermissions(entry.path(), file.snapshot(), moved),
-                file.diskName(),
-                false),
-            !file.isDirectory());
+    Version moved = target.getLive().stream().filter(live -> live.dot().equals(dot)).findAny().orElseThrow();
+    return new Step.Match(
+        LocalFile.ofView(
+            LocalFile.Copy.findCopy(entry.path(), moved, PathKeys.getName(target.path())),
+            selectVersion(target.view(), moved),
+            moved,
+            applyRecordedPermissions(entry.path(), file.snapshot(), moved),
+            file.diskName()),
+        !file.isDirectory());
+  }
+
+  /** Returns the part of {@code view} that a file or directory with {@code version} has applied. */
+  static PathView selectVersion(PathView view, Version version) {
+    return version.item() instanceof Item.Directory
+        ? view.selectDirectories()
+        : view.selectVersions(DotSet.of(version.dot()));
+  }
+
+  /** Returns the path that has the record of the file at {@code path}. */
+  String getRecordedPath(String path) {
+    String target = PathKeys.findAncestor(path, sourcesByTarget::containsKey);
+    return target == null
+        ? path
+        : PathKeys.replacePrefix(path, target, Objects.requireNonNull(sourcesByTarget.get(target)));
   }
 
   /**
@@ -307,17 +169,70 @@ public final class FileMatcher {
    * version}, so that the next read publishes a later chmod.
    */
   Snapshot applyRecordedPermissions(String path, Snapshot snapshot, @Nullable Version version) {
-    ShownVersion.Flags flags =
-        isOriginalRoot && version != null ? getShownVersions().findFlags(path, version) : null;
+    ShownVersion.Flags flags = isOriginalRoot && version != null ? records.getTable().findFlags(path, version) : null;
     return flags == null || flags.permissions().isPartial()
         ? snapshot
         : snapshot.withPermissions(flags.permissions());
   }
 
-  private static @Nullable Version findLiveVersion(Entry entry, Dot dot) {
-    return entry.getLive().stream()
-        .filter(version -> version.dot().equals(dot))
+  /** Omits a dot that a rename has left live at its old path. */
+  private @Nullable Dot findShownDot(String path, LocalFile file) {
+    Dot dot = records.getTable().findDot(path, file.snapshot());
+    if (dot != null || sourcesByTarget.isEmpty()) {
+      return dot;
+    }
+    String oldPath = getRecordedPath(path);
+    Dot oldDot = records.getTable().findDot(oldPath, file.snapshot());
+    return oldDot == null || isLive(index.getEntry(oldPath), oldDot) ? null : oldDot;
+  }
+
+  /** Returns the other entry that shows {@code dot}, if its node was created at {@code formerPath}. Any other moved file is downloaded again. */
+  private @Nullable Entry findMovedEntry(String formerPath, Dot dot) {
+    return index.listHomeNodes(formerPath).stream().map(StoredNode::path)
+        .filter(path -> !path.equals(formerPath))
+        .map(index::getEntry)
+        .filter(entry -> isLive(entry, dot))
         .findAny()
         .orElse(null);
+  }
+
+  /**
+   * Returns whether {@code snapshot} is a save that a restored backup had queued, and this device
+   * has published since that backup. The save was not among those records if its base is live.
+   */
+  private boolean isCollectedSave(Entry entry, Snapshot snapshot) {
+    if (!index.getMetadata().isRestore() || !records.getTable().hasQueuedSave(entry.path(), snapshot)) {
+      return false;
+    }
+    Dot baseDot = records.getTable().findUncheckedDot(entry.path());
+    LatestDot latest = index.getKnowledgeTable().getLatestDots().get(deviceName);
+    return (baseDot == null || !isLive(entry, baseDot))
+        && latest != null
+        && !records.getKnowledge().containsDot(latest.dot());
+  }
+
+  private void matchFile(
+      String path, LocalFile.@Nullable Copy copy, PathView view, Version version, BiConsumer<String, Step.Match> onMatch) {
+    Entry entry = index.getEntry(path);
+    LocalFile file = entry.local();
+    if (file != null && file.hasUnknownBase() && file.snapshot().hasContentOf(version.item())) {
+      if (copy != null && !copy.isIncoming()) {
+        conflictCopyDots.add(version.dot());
+      }
+      onMatch.accept(path, createMatch(entry, copy, selectVersion(view, version), version));
+    }
+  }
+
+  private Step.Match createMatch(Entry entry, LocalFile.@Nullable Copy copy, PathView view, @Nullable Version version) {
+    LocalFile file = Objects.requireNonNull(entry.local());
+    Snapshot snapshot = applyRecordedPermissions(entry.path(), file.snapshot(), version);
+    return new Step.Match(
+        LocalFile.ofView(copy, view, version, snapshot, file.diskName()),
+        // A directory is indexed from a listing, which can be stale.
+        !file.isDirectory() && version != null && version.dot().equals(records.getTable().findDot(entry.path(), snapshot)));
+  }
+
+  private static boolean isLive(Entry entry, Dot dot) {
+    return entry.view().getVersionDots().containsDot(dot);
   }
 }

@@ -1,5 +1,13 @@
 package no.flette.device.rebuild;
 
+import no.flette.core.NodeView;
+import no.flette.core.Chain;
+import no.flette.core.LegacyRecords;
+import no.flette.core.LiveRecord;
+import no.flette.core.Link;
+import no.flette.core.Change;
+import no.flette.core.PathView;
+
 import java.io.IOException;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
@@ -13,7 +21,6 @@ import java.util.stream.Stream;
 import no.flette.core.CommittedSegment;
 import no.flette.core.DotSet;
 import no.flette.core.FileId;
-import no.flette.core.Item;
 import no.flette.core.LogRecord;
 import no.flette.core.PathKeys;
 import no.flette.core.SegmentMerge;
@@ -36,8 +43,8 @@ public final class HistorySearch {
   private final FolderIndex index;
   private final LogSearch search;
   private final BooleanSupplier isNeeded;
-  private final BiConsumer<String, Version> onVersion;
-  private final BiConsumer<String, Version> onHomeVersion;
+  private final BiConsumer<String, PathView> onVersion;
+  
 
   /** The unmatched paths that files have moved to. A second pass visits their versions there. */
   private final Map<FileId, Set<String>> movedPathsById = new HashMap<>();
@@ -48,16 +55,15 @@ public final class HistorySearch {
   /**
    * Creates a search that ends early once {@code isNeeded} is false.
    *
-   * @param onVersion receives each content version with each path that may show it
-   * @param onHomeVersion receives each version, attributes included, with its home path
+   * @param onVersion receives each version, as the view of its node, with each path that may show it
+   
    */
   public HistorySearch(
       FolderContext context,
       LogSearch search,
       BooleanSupplier isNeeded,
-      BiConsumer<String, Version> onVersion,
-      BiConsumer<String, Version> onHomeVersion) {
-    this.onHomeVersion = onHomeVersion;
+      BiConsumer<String, PathView> onVersion) {
+    
     this.context = context;
     this.index = context.index();
     this.search = search;
@@ -151,35 +157,33 @@ public final class HistorySearch {
   }
 
   private void visitPage(CheckpointReader.Page page) {
-    page.entries()
-        .forEach(
-            entry -> entry.state().live().forEach(version -> visitVersion(entry.path(), version)));
+ page.entries().forEach(entry -> LegacyRecords.translateLive(entry.state().live()).forEach(record -> visitRecord(record, record.change() instanceof Change.Keep ? entry.path() : null)));
   }
 
   private void visitSegment(CommittedSegment committed) {
     SegmentMerge merge = new SegmentMerge(committed, index.getKnowledge());
     List<LogRecord> records = committed.segment().records();
     for (int position = 0; position < records.size(); position++) {
-      visitVersion(records.get(position).path(), merge.getVersion(position));
+      LiveRecord record = merge.getLiveRecord(position); if (record != null) { visitRecord(LegacyRecords.translateLive(List.of(record)).getFirst(), records.get(position).sourcePath()); }
     }
   }
 
-  private void visitVersion(String path, @Nullable Version version) {
-    if (version == null) {
-      return;
-    }
-    onHomeVersion.accept(path, version);
-    FileId id = version.getFileId(path);
-    String writtenPath = version.lineage().getWrittenPath(path);
-    if (version.item() instanceof Item.Location location) {
-      Stream.of(location.sourcePath(), writtenPath)
+  /** {@code formerPath} is a path that the node had before {@code record} moved it. */
+  private void visitRecord(LiveRecord record, @Nullable String formerPath) {
+    Chain chain = record.chain();
+    String sourcePath = record.change() instanceof Change.Location location ? location.sourcePath() : formerPath;
+    if (sourcePath != null) {
+      Stream.of(sourcePath, chain.getPath())
           .filter(this::mayBeUnmatched)
-          .forEach(
-              moved -> movedPathsById.computeIfAbsent(id, _ -> new LinkedHashSet<>()).add(moved));
-    } else if (!version.isAttribute()) {
-      Stream.concat(Stream.of(writtenPath), movedPathsById.getOrDefault(id, Set.of()).stream())
+          .forEach(path -> movedPathsById.computeIfAbsent(chain.getNode(), _ -> new LinkedHashSet<>()).add(path));
+    }
+    Version version = record.findVersion();
+    if (version != null) {
+      Version shown = version.withPermissions(Link.combinePermissions(List.of(chain.link())));
+      PathView view = PathView.of(NodeView.ofSave(chain.link(), chain.getParentNode(), shown));
+      Stream.concat(Stream.of(chain.getPath()), movedPathsById.getOrDefault(chain.getNode(), Set.of()).stream())
           .distinct()
-          .forEach(shownPath -> onVersion.accept(shownPath, version.changePath(path, shownPath)));
+          .forEach(path -> onVersion.accept(path, view));
     }
   }
 

@@ -1,20 +1,19 @@
 package no.flette.device.rebuild;
 
+import no.flette.core.Item;
+import no.flette.core.PathView;
+
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.Stream;
 import no.flette.core.Dot;
 import no.flette.core.DotSet;
-import no.flette.core.FileState;
-import no.flette.core.PathState;
 import no.flette.core.Segment;
 import no.flette.core.Version;
 import no.flette.device.index.Entry;
 import no.flette.device.index.FolderIndex;
 import no.flette.device.index.LocalFile;
-import no.flette.device.index.MergedMoves;
-import no.flette.device.recovery.ShownVersionTable;
 import no.flette.platform.Clock;
 
 /**
@@ -29,8 +28,8 @@ public final class LogReplay {
   private final FolderIndex index;
   private final long minTimeMillis;
   private DotSet newDots = DotSet.EMPTY;
-  private DotSet lastLiveDots = DotSet.EMPTY;
-  private ShownVersionTable changeRecords = ShownVersionTable.EMPTY;
+  
+  
   private long visibleAfterMillis = Long.MAX_VALUE;
   private boolean isFinished;
 
@@ -49,7 +48,7 @@ public final class LogReplay {
 
   /** Reports a segment before its merge. The time excludes an old commit that is sent again. */
   public void addSegment(Segment segment, boolean isLive) {
-    lastLiveDots = isLive ? segment.getDots() : DotSet.EMPTY;
+    
     if (!isFinished
         && ((isLive && isRecent(segment.records().getFirst().timeMillis()))
             || !newDots.computeDifference(segment.context()).equals(newDots))) {
@@ -79,16 +78,6 @@ public final class LogReplay {
     visibleAfterMillis = timeMillis;
   }
 
-  /**
-   * Returns whether {@code version}, which is being merged, may be older than the index. An empty
-   * working copy ends its rebuild before the log is merged, so this outlasts the replay.
-   */
-  boolean predatesIndex(Version version) {
-    return index.getMetadata().isAwaitingLog()
-        && version.timeMillis() < index.getMetadata().getRebuildStartMillis()
-        && !lastLiveDots.containsDot(version.dot())
-        && !version.dot().equals(FileState.UNPUBLISHED_DOT);
-  }
 
   public boolean isHidingVersions() {
     return !isFinished;
@@ -99,33 +88,12 @@ public final class LogReplay {
     isFinished = true;
   }
 
-  public boolean hasHiddenDots() {
-    return !changeRecords.getChangedDots().isEmpty();
-  }
 
-  /** Returns the records of the lost index; none if they may be those of a backup. */
-  public ShownVersionTable getChangeRecords() {
-    return changeRecords;
-  }
 
-  /** Sets the records of the versions that the user may have removed, which are not downloaded. */
-  public void setChangeRecords(ShownVersionTable records) {
-    changeRecords = records;
-  }
 
   /** Returns {@code entry} with only the versions that are safe to install or already shown. */
   public Entry hideVersions(Entry entry) {
-    LocalFile file = entry.local();
-    DotSet hiddenDots = changeRecords.getChangedDots();
-    // A directory that the rebuild has created for its children is not the one that the user had.
-    if (!hiddenDots.isEmpty()
-        && (file == null || (file.isDirectory() && file.base().isEmpty() && !file.isUnpublished()))
-        && entry.copyPaths().isEmpty()
-        && entry.getLive().stream().allMatch(version -> hiddenDots.containsDot(version.dot()))) {
-      return entry.withState(PathState.EMPTY);
-    }
-    if (isFinished) {
-      return hideResolvedVersions(entry);
+    if (isFinished) { return entry;
     }
     DotSet visibleDots =
         Stream.concat(Stream.of(entry.path()), entry.copyPaths().stream())
@@ -136,40 +104,17 @@ public final class LogReplay {
     List<Version> visible =
         entry.getLive().stream()
             .filter(version ->
-                visibleDots.containsDot(version.dot()) || version.timeMillis() > visibleAfterMillis)
+                visibleDots.containsDot(version.dot()) || version.dot().isProvisional() || version.timeMillis() > visibleAfterMillis)
             .toList();
-    boolean isMoved = new MergedMoves(index).findTarget(entry.path()) != null;
+    boolean isMoved = index.findTarget(entry.path()) != null;
     if (entry.childCount() == 0
         && (visible.isEmpty() ? isMoved || !entry.getLive().isEmpty() : isMoved && isRunning())) {
       // A file whose successor or new name is hidden stays until then, instead of being removed.
       return Entry.ofEmpty(entry.path());
     }
-    return entry.withState(new PathState(visible, entry.state().pending()));
+    PathView files = entry.view().selectVersions(Version.collectDots(visible));
+ boolean showsDirectory = entry.childCount() > 0 || visible.stream().anyMatch(version -> version.item() instanceof Item.Directory);
+ return entry.withView(showsDirectory ? files.mergeView(entry.view().selectDirectories()) : files);
   }
 
-  /**
-   * The user may have removed the conflict copy of such a version, or renamed it over the main
-   * file.
-   */
-  private Entry hideResolvedVersions(Entry entry) {
-    DotSet hiddenDots = changeRecords.getChangedDots();
-    if (hiddenDots.isEmpty() || entry.getLive().size() < 2) {
-      return entry;
-    }
-    DotSet missingDots =
-        hiddenDots.computeDifference(new MergedMoves(index).getShownDots(entry.path()));
-    LocalFile main = entry.getMain();
-    DotSet movedDots = main == null ? DotSet.EMPTY : hiddenDots.intersect(main.base());
-    List<Version> visible =
-        entry.getLive().stream()
-            .filter(version -> !missingDots.containsDot(version.dot()))
-            .filter(version ->
-                movedDots.isEmpty()
-                    || movedDots.containsDot(version.dot())
-                    || !changeRecords.wasShowing(entry.path(), version.dot()))
-            .toList();
-    return visible.isEmpty()
-        ? entry
-        : entry.withState(new PathState(visible, entry.state().pending()));
-  }
 }

@@ -2,7 +2,6 @@ package no.flette.device.rebuild;
 
 import java.io.IOException;
 import no.flette.device.index.FolderIndex;
-import no.flette.device.index.VacatedPaths;
 import no.flette.platform.Clock;
 
 /** The state of the rebuild of one folder's index, which is also how existing files join. */
@@ -18,17 +17,7 @@ public record Rebuild(
     PreviousRecords records = new PreviousRecords(index);
     LogReplay replay = new LogReplay(index, clock);
     FileMatcher matcher = new FileMatcher(index, records, replay, deviceName);
-    index
-        .getMoves()
-        .vacatedPaths()
-        .setMergeState(
-            new VacatedPaths.MergeState(
-                clock::getWallMillis,
-                index::isMergingCheckpoint,
-                replay::predatesIndex,
-                (path, dot) ->
-                    (index.getMetadata().isRootIntact() || index.getMetadata().isRootCurrentCopy())
-                        && matcher.getShownVersions().wasShowing(path, dot)));
+    
     return new Rebuild(
         new RebuildScope(index),
         records,

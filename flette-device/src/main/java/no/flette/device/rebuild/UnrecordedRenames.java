@@ -1,5 +1,8 @@
 package no.flette.device.rebuild;
 
+import no.flette.device.index.StoredNode;
+import no.flette.core.LiveRecord;
+
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -8,17 +11,11 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.function.BiConsumer;
 import java.util.stream.Stream;
-import no.flette.core.DotSet;
-import no.flette.core.FileId;
-import no.flette.core.FileMove;
-import no.flette.core.FileState;
 import no.flette.core.PathKeys;
-import no.flette.core.Version;
 import no.flette.device.filter.PathFilter;
 import no.flette.device.index.Entry;
 import no.flette.device.index.FolderIndex;
 import no.flette.device.index.LocalFile;
-import no.flette.device.index.SpooledFile;
 import no.flette.device.recovery.ShownVersionTable;
 import no.flette.device.work.FolderContext;
 import org.jspecify.annotations.Nullable;
@@ -50,7 +47,7 @@ public final class UnrecordedRenames {
   private final Map<String, Source> sourcesByPath = new LinkedHashMap<>();
   private final Map<String, Integer> fileCountsByTarget = new HashMap<>();
   private final Map<Rename, Integer> matchCountsByRename = new LinkedHashMap<>();
-  private final Map<String, String> recordedPathsByTarget = new HashMap<>();
+  
 
   public UnrecordedRenames(FolderContext context, Rebuild rebuild) {
     this.context = context;
@@ -106,29 +103,21 @@ public final class UnrecordedRenames {
   }
 
   /**
-   * Reports the moves of each unambiguous rename after the second pass, parents first. Returns
+   * Reports the source and target of each unambiguous rename after the second pass. Returns
    * whether there was one.
    */
-  public boolean visitMoves(BiConsumer<FileId, FileMove> onMove) {
+  public boolean visitMoves(BiConsumer<String, String> onMove) {
     List<Rename> candidates = matchCountsByRename.keySet().stream().filter(this::isLikely).toList();
     for (Rename rename : candidates) {
       if (candidates.stream().filter(rename::overlapsRename).count() == 1 && canMove(rename)) {
-        recordedPathsByTarget.put(rename.targetPath(), rename.source().recordedPath());
+        
         rebuild.matcher().addMove(rename.source().recordedPath(), rename.targetPath());
-        listTree(rename.source().path()).forEach(entry -> moveFiles(rename, entry, onMove));
+        onMove.accept(rename.source().path(), rename.targetPath());
       }
     }
     return !recordedPathsByTarget.isEmpty();
   }
 
-  /** Returns the path that has the record of the file at {@code path}. */
-  String getRecordedPath(String path) {
-    String target = PathKeys.findAncestor(path, recordedPathsByTarget::containsKey);
-    return target == null
-        ? path
-        : PathKeys.replacePrefix(
-            path, target, Objects.requireNonNull(recordedPathsByTarget.get(target)));
-  }
 
   private boolean isMissingDirectory(Entry entry) {
     return entry.hasLiveDirectory()
@@ -156,12 +145,10 @@ public final class UnrecordedRenames {
 
   /** Returns the path that showed the missing directory, unless the disk has had that one since. */
   private @Nullable String findRecordedPath(Entry entry) {
-    for (FileState file : entry.listFiles()) {
+    for (StoredNode node : entry.listNodes()) {
       Stream<String> formerPaths =
           Stream.concat(
-                  file.listLocations().stream()
-                      .map(location -> FileState.getMove(location).sourcePath()),
-                  Stream.of(file.id().homePath()))
+                  node.published().stream().map(record -> record.chain().getPath()), Stream.of(node.id().homePath()))
               .filter(path ->
                   index.getEntry(path).local() == null
                       && !rebuild.records().isReplaced(path)
@@ -169,11 +156,11 @@ public final class UnrecordedRenames {
       String recordedPath =
           Stream.concat(Stream.of(entry.path()), formerPaths)
               .filter(path ->
-                  file.listContentVersions().stream()
+                  node.published().stream().map(LiveRecord::findVersion).filter(Objects::nonNull)
                       .anyMatch(version -> records.wasShowing(path, version.dot())))
               .findFirst()
               .orElse(null);
-      if (file.isDirectory() && recordedPath != null) {
+      if (node.state().isDirectory() && recordedPath != null) {
         return recordedPath;
       }
     }
@@ -200,11 +187,7 @@ public final class UnrecordedRenames {
     Source source = rename.source();
     return isMissingDirectory(index.getEntry(source.path()))
         && isUnknownDirectory(rename.targetPath())
-        && index.getJournal().listSpooled().stream()
-            .map(SpooledFile::path)
-            .noneMatch(path ->
-                PathKeys.isWithin(path, source.path())
-                    || PathKeys.isWithin(path, source.recordedPath()))
+        
         && listTree(source.path()).stream()
             .noneMatch(entry ->
                 hasQueuedChange(entry) || PathKeys.findProblem(mapPath(rename, entry)).isPresent());
@@ -212,10 +195,7 @@ public final class UnrecordedRenames {
 
   private boolean hasQueuedChange(Entry entry) {
     LocalFile row = entry.local();
-    return entry.hasUnpublishedMove()
-        || (row != null && (row.isUnpublished() || row.isRemoved()))
-        || entry.getLive().stream()
-            .anyMatch(version -> records.getChangedDots().containsDot(version.dot()));
+    return entry.nodes().stream().anyMatch(node -> !node.queued().isEmpty()) || (row != null && (row.isUnpublished() || row.isRemoved())) || entry.getLive().stream().anyMatch(version -> records.getChangedDots().containsDot(version.dot()));
   }
 
   private List<Entry> listTree(String root) {
@@ -228,14 +208,4 @@ public final class UnrecordedRenames {
     return PathKeys.replacePrefix(entry.path(), rename.source().path(), rename.targetPath());
   }
 
-  private static void moveFiles(Rename rename, Entry entry, BiConsumer<FileId, FileMove> onMove) {
-    int depth = PathKeys.countLevels(entry.path()) - PathKeys.countLevels(rename.source().path());
-    for (FileState file : entry.listFiles()) {
-      // A file that conflicts with the directory itself is not inside it.
-      if (depth == 0 ? file.isDirectory() : !file.isOrphan()) {
-        DotSet dots = DotSet.ofDots(file.listContentVersions().stream().map(Version::dot).toList());
-        onMove.accept(file.id(), new FileMove(entry.path(), mapPath(rename, entry), depth, dots));
-      }
-    }
-  }
 }

@@ -1,5 +1,7 @@
 package no.flette.device.recovery;
 
+import no.flette.core.Change;
+
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
@@ -9,7 +11,6 @@ import no.flette.core.CommittedSegment;
 import no.flette.core.Dot;
 import no.flette.core.FileId;
 import no.flette.core.Hash;
-import no.flette.core.Item;
 import no.flette.core.LogRecord;
 import no.flette.core.Version;
 import no.flette.device.index.IndexMetadata;
@@ -67,31 +68,14 @@ public final class ForgottenSaves {
     }
     List<LogRecord> records = committed.segment().records();
     for (int index = 0; index < records.size() && dotsByPath.size() < MAX_PATH_COUNT; index++) {
-      Item item = records.get(index).item();
-      if (item != null && !(item instanceof Item.Attribute)) {
-        dotsByPath
-            .computeIfAbsent(records.get(index).getWrittenPath(), _ -> HashMap.newHashMap(1))
-            .put(Snapshot.getHash(item), committed.segment().getDot(index));
-        LogRecord record = records.get(index);
-        Dot creationDot = record.lineage().creationDot();
-        if (creationDot != null) {
-          dotsById
-              .computeIfAbsent(new FileId(record.path(), creationDot), _ -> HashMap.newHashMap(1))
-              .put(Snapshot.getHash(item), committed.segment().getDot(index));
-        }
-      }
-    }
-  }
+      LogRecord record = records.get(index);
+ if (record.change() instanceof Change.Save save) { Hash hash = Snapshot.getHash(save.item()); Dot dot = committed.segment().getDot(index);
+ dotsByPath.computeIfAbsent(record.getWrittenPath(), _ -> HashMap.newHashMap(1)).put(hash, dot);
+ dotsById.computeIfAbsent(record.getNode(), _ -> HashMap.newHashMap(1)).put(hash, dot); } } }
 
   /** Notes the latest dots of a checkpoint that is about to be merged. */
   public void addCheckpoint(Map<String, LatestDot> latestDotsByDevice) {
-    LatestDot latest = latestDotsByDevice.get(context.deviceName());
-    IndexMetadata metadata = context.index().getMetadata();
-    if (latest != null
-        && checkpointDot == null
-        && !metadata.isRebuilding()
-        && !metadata.isAwaitingLog()
-        && !context.index().getKnowledge().containsDot(latest.dot())) {
+    LatestDot latest = findForgottenDot(context, latestDotsByDevice); if (latest != null && checkpointDot == null) {
       checkpointDot = latest;
       context
           .getScheduler()
@@ -127,10 +111,17 @@ public final class ForgottenSaves {
   /**
    * Returns whether this device wrote {@code committed}, and an index that it has kept lacks it.
    */
-  static boolean isForgotten(FolderContext context, CommittedSegment committed) {
+  public static boolean isForgotten(FolderContext context, CommittedSegment committed) {
     return committed.author().equals(context.deviceName())
         && !context.index().getMetadata().isRebuilding()
         && !context.index().getKnowledge().containsAll(committed.segment().getDots());
+  }
+
+  /** Returns the latest dot of this device in a checkpoint, if an index that it has kept lacks that. */
+  public static @Nullable LatestDot findForgottenDot(FolderContext context, Map<String, LatestDot> latestDotsByDevice) {
+    LatestDot latest = latestDotsByDevice.get(context.deviceName());
+    IndexMetadata metadata = context.index().getMetadata();
+    return latest == null || metadata.isRebuilding() || metadata.isAwaitingLog() || context.index().getKnowledge().containsDot(latest.dot()) ? null : latest;
   }
 
   /** Returns whether the file was written before this run, and so can be part of a rollback. */
@@ -142,7 +133,7 @@ public final class ForgottenSaves {
     return dotsByPath.containsKey(path)
         || checkpointDot != null
         || (!dotsById.isEmpty()
-            && !getEditDots(path, context.index().getEntry(path).local()).isEmpty());
+            && !getEditDots( context.index().getEntry(path).local()).isEmpty());
   }
 
   /**
@@ -155,11 +146,11 @@ public final class ForgottenSaves {
       return null;
     }
     Dot dot = dotsByPath.getOrDefault(path, Map.of()).get(hash);
-    return dot != null ? dot : getEditDots(path, base).get(hash);
+    return dot != null ? dot : getEditDots( base).get(hash);
   }
 
-  private Map<Hash, Dot> getEditDots(String path, @Nullable LocalFile base) {
+  private Map<Hash, Dot> getEditDots( @Nullable LocalFile base) {
     Version version = base == null || base.copy() != null ? null : base.version();
-    return version == null ? Map.of() : dotsById.getOrDefault(version.getFileId(path), Map.of());
+    return version == null ? Map.of() : dotsById.getOrDefault(version.node(), Map.of());
   }
 }

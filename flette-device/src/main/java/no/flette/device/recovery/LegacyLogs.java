@@ -1,5 +1,7 @@
 package no.flette.device.recovery;
 
+import no.flette.device.index.LegacyRows;
+
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -50,17 +52,16 @@ public final class LegacyLogs {
   }
 
   public static PreviousState readState(FileSystem root) throws IOException {
-    List<SpooledFile> spooled = readSpooledFiles(root);
+    
     ShownVersionTable shown = readShownVersions(root);
     ByteArrayOutputStream records = new ByteArrayOutputStream();
     if (!shown.isEmpty()) {
       records.writeBytes(shown.getBytes());
-      records.writeBytes(PreviousState.encodeQueuedSaves(spooled));
+      records.writeBytes(ShownVersionTable.encodeBlock(readSpooledFiles(root).stream().map(file -> ShownVersion.fromQueuedSave(file.path(), file.snapshot().hash())).toList()));
     }
     return new PreviousState(
         new PreviousIndex(records.toByteArray(), shown.getModifiedMillis(), DotSet.EMPTY),
-        readIgnoreRows(root),
-        spooled);
+        readIgnoreRows(root));
   }
 
   private static ShownVersionTable readShownVersions(FileSystem root) throws IOException {
@@ -90,7 +91,7 @@ public final class LegacyLogs {
       if (row.length == 0) {
         filesBySequence.remove(sequence);
       } else {
-        filesBySequence.put(sequence, SpooledFile.decodeRow(sequence, row));
+        filesBySequence.put(sequence, LegacyRows.readSpooledPrefix(row));
       }
     }
     return List.copyOf(filesBySequence.values());

@@ -1,5 +1,10 @@
 package no.flette.device.recovery;
 
+import java.util.TreeMap;
+import no.flette.device.index.LocalFile;
+import no.flette.device.index.Entry;
+import java.util.Map;
+
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -8,7 +13,6 @@ import java.util.Set;
 import no.flette.device.index.MirroredRows;
 import no.flette.device.index.PreviousIndex;
 import no.flette.device.index.RootIdentity;
-import no.flette.device.index.SpooledFile;
 import no.flette.device.journal.StoredJournal;
 import no.flette.platform.fs.FileSystem;
 import no.flette.platform.store.KeyValueStore;
@@ -21,7 +25,7 @@ import org.jspecify.annotations.Nullable;
  * @param ignoreRows the argument of {@link IgnoreTable#importRows}
  */
 public record PreviousState(
-    PreviousIndex index, List<KeyValueStore.Row> ignoreRows, List<SpooledFile> spooledFiles) {
+    PreviousIndex index, List<KeyValueStore.Row> ignoreRows) {
   /** Returns the versions that the files in {@code root} showed, and changes nothing. */
   public static ShownVersionTable readShownVersions(FileSystem root) throws IOException {
     PreviousIndex index = readState(root, StoredJournal.readJournal(root)).index();
@@ -36,63 +40,44 @@ public record PreviousState(
     }
     MirroredRows rows = journal.getRows();
     PreviousIndex inherited = rows.readPreviousIndex();
-    List<SpooledFile> spooled = rows.listSpooled();
+    
     ByteArrayOutputStream records = new ByteArrayOutputStream();
     records.writeBytes(inherited.shownRecords());
     records.writeBytes(encodeLocalRows(journal));
-    records.writeBytes(encodeQueuedSaves(spooled));
+    
     records.writeBytes(ShownVersionTable.encodeBlock(listMarkers(journal, inherited)));
     return new PreviousState(
         new PreviousIndex(
             records.toByteArray(),
             rows.isRebuilding() ? inherited.modifiedMillis() : journal.getModifiedMillis(),
             rows.isRebuilding() ? inherited.knowledge() : rows.readKnowledge()),
-        rows.listIgnoreRows(),
-        spooled);
+        rows.listIgnoreRows());
   }
 
   /** Returns the part that is safe even if later transactions are missing. */
   public PreviousState keepIgnoreRows() {
-    return new PreviousState(PreviousIndex.UNKNOWN, ignoreRows, List.of());
+    return new PreviousState(PreviousIndex.UNKNOWN, ignoreRows);
   }
 
-  /** Returns this state without the spooled saves whose copies are missing in {@code root}. */
-  public PreviousState removeMissingSaves(FileSystem root) throws IOException {
-    List<SpooledFile> files = new ArrayList<>();
-    for (SpooledFile file : spooledFiles) {
-      if (file.isDelete() || root.statPath(file.spoolPath()) != null) {
-        files.add(file);
-      }
-    }
-    return new PreviousState(index, ignoreRows, files);
-  }
 
-  static byte[] encodeQueuedSaves(List<SpooledFile> files) {
-    return ShownVersionTable.encodeBlock(
-        files.stream()
-            .filter(file -> !file.isDelete())
-            .map(file -> ShownVersion.fromQueuedSave(file.path(), file.snapshot().hash()))
-            .toList());
-  }
 
   private static byte[] encodeLocalRows(StoredJournal journal) throws IOException {
     Set<String> pinnedPaths = journal.getRows().listPinnedPaths();
-    IndirectRemovals removals = new IndirectRemovals();
-    journal.getRows().listSpooled().forEach(removals::addSpooledFile);
+    Map<String, ShownVersion> queuedSavesByPath = new TreeMap<>();
     ByteArrayOutputStream log = new ByteArrayOutputStream();
     journal.visitRecords(changes -> {
       List<ShownVersion> records = new ArrayList<>();
-      MirroredRows.visitEntries(
+      journal.getRows().visitEntries(
           changes,
           entry -> {
-            removals.updateEntry(entry);
-            records.add(ShownVersion.fromEntry(entry, entry, pinnedPaths.contains(entry.path())));
+            queuedSavesByPath.compute(entry.path(), (_, _) -> findQueuedSave(entry));
+            records.add(ShownVersion.fromEntry(entry, pinnedPaths.contains(entry.path())));
           });
       log.writeBytes(ShownVersionTable.encodeBlock(records));
     });
     ShownVersionTable table = ShownVersionTable.parseLog(log.toByteArray(), Long.MIN_VALUE);
     log.reset();
-    log.writeBytes(ShownVersionTable.encodeBlock(removals.listRecords()));
+    log.writeBytes(ShownVersionTable.encodeBlock(List.copyOf(queuedSavesByPath.values())));
     log.writeBytes(table.encodePresentRecords());
     return log.toByteArray();
   }
@@ -112,4 +97,7 @@ public record PreviousState(
     }
     return markers;
   }
+
+private static @Nullable ShownVersion findQueuedSave(Entry entry) { LocalFile file = entry.local();
+ return file != null && !file.isDirectory() && file.version() != null && file.version().dot().isProvisional() ? ShownVersion.fromQueuedSave(entry.path(), file.snapshot().hash()) : null; }
 }

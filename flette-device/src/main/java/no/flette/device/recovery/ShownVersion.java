@@ -1,5 +1,9 @@
 package no.flette.device.recovery;
 
+import no.flette.core.DotSet;
+import no.flette.core.LiveRecord;
+import no.flette.core.BaseRecord;
+
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.nio.ByteBuffer;
@@ -7,7 +11,6 @@ import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import no.flette.core.Dot;
 import no.flette.core.Hash;
-import no.flette.core.Item;
 import no.flette.core.Permissions;
 import no.flette.device.index.Entry;
 import no.flette.device.index.LocalFile;
@@ -69,32 +72,42 @@ public record ShownVersion(
     }
   }
 
-  /** Returns the record of {@code entry}, whose file belongs to {@code owner} if it is a copy. */
-  static ShownVersion fromEntry(Entry entry, Entry owner, boolean isUnread) {
+  /** Returns the record of {@code entry}. For a queued save it has the version that this replaces. */
+  static ShownVersion fromEntry(Entry entry, boolean isUnread) {
     LocalFile local = entry.local();
+    String path = entry.path();
     if (local != null && local.isWithheld()) {
-      return new ShownVersion(entry.path(), Kind.WITHHELD, WITHHELD_DOT, local.snapshot());
-    } else if (local != null
-        && local.isDirectory()
-        && local.version() != null
-        && !(local.version().item() instanceof Item.Directory)) {
-      // The directory's first version is also the delete of the file that had its path.
-      return new ShownVersion(
-          entry.path(),
-          Kind.REMOVED,
-          local.version().dot(),
-          Snapshot.ofItem(local.version().item()));
-    } else if (local == null || !local.isPublished()) {
-      return new ShownVersion(entry.path(), Kind.SHOWN, null, null);
+      return new ShownVersion(path, Kind.WITHHELD, WITHHELD_DOT, local.snapshot());
     }
-    var interval = local.base().getInterval(0);
-    Dot dot =
-        local.version() != null
-            ? local.version().dot()
-            : new Dot(interval.replicaId(), interval.first());
-    Kind kind =
-        owner.hasUnpublishedMove() ? Kind.MOVED : local.isRemoved() ? Kind.REMOVED : Kind.SHOWN;
-    return new ShownVersion(entry.path(), kind, dot, local.snapshot(), isUnread);
+    ShownVersion absent = new ShownVersion(path, Kind.SHOWN, null, null);
+    if (local == null || !local.isPublished()) {
+      return absent;
+    }
+    DotSet.Interval interval = local.base().getInterval(0);
+    Dot dot = local.version() != null ? local.version().dot() : new Dot(interval.replicaId(), interval.first());
+    Kind kind = hasQueuedMove(entry, local) ? Kind.MOVED : local.isRemoved() ? Kind.REMOVED : Kind.SHOWN;
+    if (!dot.isProvisional()) {
+      return new ShownVersion(path, kind, dot, local.snapshot(), isUnread);
+    }
+    return entry.nodes().stream()
+        .filter(node -> local.view().findNode(node.id()) != null)
+        .flatMap(node -> node.published().stream().filter(record -> node.queued().replacedDots().containsDot(record.dot())))
+        .map(LiveRecord::findVersion)
+        .filter(Objects::nonNull)
+        .findFirst()
+        .map(base -> new ShownVersion(path, kind, base.dot(), Snapshot.ofItem(base.item()), isUnread))
+        .orElse(absent);
+  }
+
+  /** A choice among the versions of a conflict also queues a KEEP, but at a published path. */
+  private static boolean hasQueuedMove(Entry entry, LocalFile local) {
+    return local.view().nodes().stream()
+            .flatMap(node -> node.records().stream())
+            .anyMatch(record -> record.kind() == BaseRecord.Kind.KEEP && record.dot().isProvisional())
+        && entry.nodes().stream()
+            .filter(node -> local.view().findNode(node.id()) != null)
+            .flatMap(node -> node.published().stream())
+            .noneMatch(record -> record.chain().getPath().equals(entry.path()));
   }
 
   /** Returns the record that ties a log to the working copy with {@code identity}. */

@@ -251,14 +251,7 @@ public final class ShownVersionTable {
     return shownDot != null ? shownDot : findChangedDot(path);
   }
 
-  /** Returns whether {@code path} has had a published file since the log was last rewritten. */
-  boolean containsPath(String path) {
-    return findOffset(path) != 0;
-  }
 
-  boolean hasShownRecord(String path) {
-    return isShown(findSlot(path));
-  }
 
   /** Returns whether the record of {@code path} has {@code kind} and {@code version}. */
   public boolean hasRecord(String path, ShownVersion.Kind kind, Version version) {

@@ -1,0 +1,45 @@
+package no.flette.device.index;
+
+import org.jspecify.annotations.Nullable;
+import java.util.List;
+import java.util.TreeMap;
+import java.util.NavigableMap;
+import no.flette.platform.store.KeyValueStore;
+import java.util.Arrays;
+
+/** A store on the heap, through which the tables' own readers decode {@link MirroredRows}. */
+final class MemoryStore implements KeyValueStore {
+  private final NavigableMap<byte[], byte[]> rows = new TreeMap<>(Arrays::compareUnsigned);
+
+  @Override
+  public byte @Nullable [] getValue(byte[] key) {
+    return rows.get(key);
+  }
+
+  @Override
+  public List<Row> scanRows(byte[] fromKey, byte[] toKey, int limit) {
+    return rows.subMap(fromKey, toKey).entrySet().stream().limit(limit).map(row -> new Row(row.getKey(), row.getValue())).toList();
+  }
+
+  @Override
+  public void putValue(byte[] key, byte[] value) {
+    rows.put(key, value);
+  }
+
+  @Override
+  public void deleteKey(byte[] key) {
+    rows.remove(key);
+  }
+
+  @Override
+  public void commitWrites() {}
+
+  @Override
+  public void markDamaged() {}
+
+  @Override
+  public void syncCommits() {}
+
+  @Override
+  public void close() {}
+}
