@@ -6,8 +6,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import no.flette.core.CopyNames;
-import no.flette.core.DotSet;
-import no.flette.core.PathState;
+import no.flette.core.PathView;
 import no.flette.core.Version;
 import no.flette.device.Versions;
 import no.flette.device.index.Entry;
@@ -53,9 +52,9 @@ class PlannerTest {
       copiesByPath.put(copy.getPath(version, 0), Versions.createLocalFile(version, copy));
     }
     Entry entry =
-        new Entry(
+        Entry.ofView(
             "f",
-            new PathState(parseVersions(live), DotSet.EMPTY),
+            createView(parseVersions(live)),
             0,
             main == 0 ? null : Versions.createLocalFile(Versions.createVersion(main), null),
             List.copyOf(copiesByPath.keySet()));
@@ -72,9 +71,9 @@ class PlannerTest {
   void copyAvoidsATakenName() {
     String taken = CopyNames.getConflictPath("f", Versions.createVersion(1));
     Entry entry =
-        new Entry(
+        Entry.ofView(
             "f",
-            new PathState(parseVersions("12"), DotSet.EMPTY),
+            createView(parseVersions("12")),
             0,
             Versions.createLocalFile(Versions.createVersion(2), null),
             List.of());
@@ -95,17 +94,22 @@ class PlannerTest {
   void downloadOfAReplacedVersionIsFinishedOnlyIfTheFileDiffers() {
     Version replaced = Versions.createVersion(2);
     Operation.Target target =
-        new Operation.Target(null, DotSet.of(replaced.dot()), replaced, false);
+        new Operation.Target(null, createView(List.of(replaced)), replaced, false);
     for (Version shown : parseVersions("12")) {
       LocalFile file = Versions.createLocalFile(shown, null);
-      Entry entry =
-          new Entry("f", new PathState(parseVersions("3"), DotSet.EMPTY), 0, file, List.of());
+      Entry entry = Entry.ofView("f", createView(parseVersions("3")), 0, file, List.of());
       Plan plan =
           Planner.planPath(
               new Planner.Input(entry, Map.of(), "d9", Planner.HoldReason.NONE, null, _ -> false));
       assertThat(Planner.isWorthFinishing(new Operation("f", file, target), file, entry, plan))
           .isEqualTo(!shown.equals(replaced));
     }
+  }
+
+  private static PathView createView(List<Version> versions) {
+    return versions.stream()
+        .map(version -> Versions.createLocalFile(version, null).view())
+        .reduce(PathView.EMPTY, PathView::mergeView);
   }
 
   private static List<Version> parseVersions(String digits) {
@@ -121,6 +125,8 @@ class PlannerTest {
             operation.previous() == null
                 ? 0
                 : operation.previous().base().getInterval(0).replicaId(),
-            operation.target() == null ? 0 : operation.target().base().getInterval(0).replicaId());
+            operation.target() == null
+                ? 0
+                : operation.target().getVersionDots().getInterval(0).replicaId());
   }
 }
