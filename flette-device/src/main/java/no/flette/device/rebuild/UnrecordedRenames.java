@@ -55,7 +55,7 @@ public final class UnrecordedRenames {
     this.rebuild = rebuild;
     this.records =
         index.getMetadata().isRebuilding() && !index.getMetadata().isJoin()
-            ? rebuild.matcher().getShownVersions()
+            ? rebuild.records().getTable()
             : ShownVersionTable.EMPTY;
   }
 
@@ -108,14 +108,16 @@ public final class UnrecordedRenames {
    */
   public boolean visitMoves(BiConsumer<String, String> onMove) {
     List<Rename> candidates = matchCountsByRename.keySet().stream().filter(this::isLikely).toList();
+    boolean hasRename = false;
     for (Rename rename : candidates) {
       if (candidates.stream().filter(rename::overlapsRename).count() == 1 && canMove(rename)) {
         
+        hasRename = true;
         rebuild.matcher().addMove(rename.source().recordedPath(), rename.targetPath());
         onMove.accept(rename.source().path(), rename.targetPath());
       }
     }
-    return !recordedPathsByTarget.isEmpty();
+    return hasRename;
   }
 
 
