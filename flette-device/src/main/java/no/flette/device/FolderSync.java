@@ -54,8 +54,7 @@ final class FolderSync implements Closeable {
     this.context = context;
     this.scans = new ScanQueue(context);
     this.uncoveredPaths = new UncoveredPaths(context, scans, search);
-    this.engine =
-        new FolderEngine(context, scans, rebuildState, search, uploadSlots, downloadSlots);
+    this.engine = new FolderEngine(context, scans, rebuildState, uploadSlots, downloadSlots);
     this.monitor = new ChangeMonitor(context, engine, scans);
     this.receiver = new LogReceiver(context, engine, rebuildState);
     DisplacedFileRecovery displacedFiles = engine.createDisplacedFileRecovery(search);

@@ -1,7 +1,5 @@
 package no.flette.device;
 
-import no.flette.device.recovery.ForgottenSaves;
-
 import com.google.protobuf.ByteString;
 import java.util.List;
 import java.util.Map;
@@ -15,6 +13,7 @@ import no.flette.device.engine.FolderEngine;
 import no.flette.device.index.FolderIndex;
 import no.flette.device.rebuild.LogReplay;
 import no.flette.device.rebuild.Rebuild;
+import no.flette.device.recovery.ForgottenSaves;
 import no.flette.device.work.FolderContext;
 import no.flette.device.work.SaveTrace;
 import no.flette.grid.checkpoint.CheckpointReader;
@@ -54,10 +53,10 @@ final class LogReceiver implements FolderLog.Listener {
     if (merger.isApplying(segment.getDots())) {
       return;
     }
-    
+
     engine.getRestoreDetector().observeSegment(committed);
     boolean isForgotten = ForgottenSaves.isForgotten(context, committed);
-    engine.observeSuccessors(committed);
+
     context.filterLoader().observeSegment(segment, isLive);
     replay.addSegment(segment, isLive);
     mergeSegment(committed, isLive);

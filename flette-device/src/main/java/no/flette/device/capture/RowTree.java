@@ -91,8 +91,7 @@ public final class RowTree implements WorkingTree {
 
   @Override
   public NodeState getState(FileId node) {
-    StoredNode stored = index.findNode(node);
-    return stored == null ? NodeState.ofEmpty(node) : stored.state();
+    return index.getState(node);
   }
 
   @Override

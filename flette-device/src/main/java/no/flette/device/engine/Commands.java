@@ -7,7 +7,6 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import no.flette.core.CopyNames;
-import no.flette.core.DotSet;
 import no.flette.core.NodeState;
 import no.flette.core.PathKeys;
 import no.flette.core.PathView;
@@ -177,7 +176,7 @@ public final class Commands {
       if (file != null && file.isWithheld() && isPublished) {
         table.setRow(
             table.requestRead(path, Lane.BULK, context.getGeneration()),
-            file.markUnpublished(DotSet.EMPTY));
+            file.markUnpublished(PathView.EMPTY));
       } else if (file != null && file.isWithheld()) {
         removals.add(
             runOperation(new Operation(path, file, null), Lane.BULK)

@@ -40,7 +40,7 @@ record Resolution(LocalFile kept, PathView shown) {
     } else if (expected != null && !current.hasContentOf(expected.item())) {
       throw new IOException(
           "%s no longer has the version by %s; choose again"
-              .formatted(keepPath, expected.getSaveAuthor()));
+              .formatted(keepPath, expected.author()));
     }
   }
 

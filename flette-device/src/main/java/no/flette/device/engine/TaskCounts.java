@@ -47,15 +47,14 @@ final class TaskCounts {
     }
   }
 
-  /** One task's generations, its groups as a bit set, and its content in memory. */
+  /** One task's generations, and its groups as a bit set. */
   record Share(
       long listing,
       long detection,
       long examination,
       long publication,
       long installation,
-      int groups,
-      int unsentBytes) {
+      int groups) {
     static final Share NONE =
         new Share(
             Generations.NONE,
@@ -63,7 +62,6 @@ final class TaskCounts {
             Generations.NONE,
             Generations.NONE,
             Generations.NONE,
-            0,
             0);
 
     boolean isIn(Group group) {
@@ -78,14 +76,12 @@ final class TaskCounts {
   private final SharedBudget.Account changes;
   private final SharedBudget.Account installs;
   private final SharedBudget.Account bulkSteps;
-  private final SharedBudget.Account unsentBytes;
 
   TaskCounts(Generations generations, QueueBudgets budgets) {
     this.generations = generations;
     this.changes = budgets.changes().openAccount();
     this.installs = budgets.tasks().openAccount();
     this.bulkSteps = budgets.bulkJobs().openAccount();
-    this.unsentBytes = budgets.unsentBytes().openAccount();
   }
 
   int getCount(Group group) {
@@ -109,7 +105,7 @@ final class TaskCounts {
     task.share = share;
     generations.moveWork(Generations.Kind.LISTING, previous.listing(), share.listing());
     generations.moveWork(DETECTION, previous.detection(), share.detection());
-    unsentBytes.addUsage(share.unsentBytes() - previous.unsentBytes());
+
     generations.moveWork(EXAMINATION, previous.examination(), share.examination());
     generations.moveWork(
         Generations.Kind.QUEUE_EXAMINATION, previous.examination(), share.examination());
@@ -141,8 +137,7 @@ final class TaskCounts {
         Math.min(task.rescanGeneration, getAwaited(task, EXAMINATION, changeGeneration)),
         Math.min(task.rescanGeneration, getAwaited(task, PUBLICATION, changeGeneration)),
         getAwaited(task, INSTALLATION, task.installGeneration),
-        groups,
-        task.change == null || task.change.draft == null ? 0 : task.change.draft.getUnsentBytes());
+        groups);
   }
 
   /** The tasks of one such group affect waits alike, so that each can stand for the others. */
