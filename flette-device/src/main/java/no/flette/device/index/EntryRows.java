@@ -2,13 +2,10 @@ package no.flette.device.index;
 
 import java.io.IOException;
 import java.util.List;
-import java.util.function.Function;
 import no.flette.core.Chain;
 import no.flette.core.Dot;
 import no.flette.core.DotSet;
 import no.flette.core.FileId;
-import no.flette.core.Hash;
-import no.flette.core.Link;
 import no.flette.core.LiveRecord;
 import no.flette.core.NodePosition;
 import no.flette.core.NodeState;
@@ -37,11 +34,6 @@ record EntryRows(PendingSets pendingSets, DirectoryTable directories) {
   private static final int IS_IMPLIED = 1 << 4;
   private static final int IS_DISPLACED = 1 << 5;
   private static final int HAS_OWNER_ONLY_SOURCE = 1 << 6;
-
-  /** Returns the chain with a number other than that of the root. */
-  private interface ChainSource {
-    Chain getChain(long number) throws IOException;
-  }
 
   byte[] encodeEntry(Entry entry) {
     RowWriter row = new RowWriter(entry.path());
@@ -72,7 +64,7 @@ record EntryRows(PendingSets pendingSets, DirectoryTable directories) {
     if ((flags & HAS_CHILDREN) != 0) {
       row.writeNumber(entry.childCount());
     }
-    LocalFileRows.writeLocal(row, entry.local(), getReferenceView(entry.view(), flags));
+    LocalFileRows.writeLocal(row, entry.local(), entry.view());
     if ((flags & HAS_COPIES) != 0) {
       row.writeList(entry.copyPaths(), RowWriter::writePath);
     }
@@ -80,31 +72,14 @@ record EntryRows(PendingSets pendingSets, DirectoryTable directories) {
   }
 
   Entry decodeEntry(String path, byte[] bytes) throws IOException {
-    return readEntry(path, bytes, pendingSets::getDots, directories::getChain);
-  }
-
-  /**
-   * Decodes a row without the other tables, as from a recovery journal. The result has no pending
-   * or departed dots, and its nodes have placeholders for their ancestors.
-   */
-  static Entry decodeDetachedEntry(String path, byte[] bytes) throws IOException {
-    return readEntry(
-        path,
-        bytes,
-        _ -> DotSet.EMPTY,
-        number -> new Chain(null, Link.ofNewNode(FileId.ofRandom("", number), "")));
-  }
-
-  private static Entry readEntry(
-      String path, byte[] bytes, Function<Hash, DotSet> getDots, ChainSource chains)
-      throws IOException {
     RowReader row = new RowReader(bytes, path);
     int flags = row.readInt();
-    List<StoredNode> nodes = row.readList(_ -> readNode(row, chains));
-    DotSet pending = (flags & HAS_PENDING) != 0 ? getDots.apply(row.readHash()) : DotSet.EMPTY;
+    List<StoredNode> nodes = row.readList(this::readNode);
+    DotSet pending =
+        (flags & HAS_PENDING) != 0 ? pendingSets.getDots(row.readHash()) : DotSet.EMPTY;
     DotSet departed =
         (flags & HAS_DEPARTED) != 0
-            ? getDots.apply(row.readHash())
+            ? pendingSets.getDots(row.readHash())
             : (flags & PENDING_IS_DEPARTED) != 0 ? pending : DotSet.EMPTY;
     List<String> shownPaths =
         (flags & HAS_SHOWN_PATHS) != 0 ? row.readList(RowReader::readPath) : List.of();
@@ -119,7 +94,7 @@ record EntryRows(PendingSets pendingSets, DirectoryTable directories) {
         departed,
         childCount,
         new HomeLinks(pending, shownPaths, localPaths),
-        LocalFileRows.readLocal(row, getReferenceView(view, flags)),
+        LocalFileRows.readLocal(row, view),
         (flags & HAS_COPIES) != 0 ? row.readList(RowReader::readPath) : List.of());
   }
 
@@ -159,12 +134,12 @@ record EntryRows(PendingSets pendingSets, DirectoryTable directories) {
     }
   }
 
-  private static StoredNode readNode(RowReader row, ChainSource chains) throws IOException {
+  private StoredNode readNode(RowReader row) throws IOException {
     int flags = row.readInt();
-    List<LiveRecord> published = row.readList(_ -> readRecord(row, chains));
+    List<LiveRecord> published = row.readList(this::readRecord);
     QueuedState queued =
         (flags & HAS_QUEUED_STATE) != 0
-            ? new QueuedState(row.readList(_ -> readRecord(row, chains)), VersionRows.readDots(row))
+            ? new QueuedState(row.readList(this::readRecord), VersionRows.readDots(row))
             : QueuedState.NONE;
     List<LiveRecord> records = StoredNode.listProjectedRecords(published, queued);
     NodeState state =
@@ -180,10 +155,10 @@ record EntryRows(PendingSets pendingSets, DirectoryTable directories) {
     NodePosition position =
         (flags & IS_IMPLIED) != 0
             ? new NodePosition(
-                chains.getChain(row.readNumber()),
+                readChainNumber(row),
                 RecordRows.readModes(row),
                 row.readInt(),
-                row.readList(_ -> chains.getChain(row.readNumber())))
+                row.readList(this::readChainNumber))
             : NodePosition.ofRecords(state);
     FileId parent =
         (flags & IS_DISPLACED) != 0
@@ -203,7 +178,7 @@ record EntryRows(PendingSets pendingSets, DirectoryTable directories) {
     RecordRows.writeChange(row, record.change(), record.timeMillis());
   }
 
-  private static LiveRecord readRecord(RowReader row, ChainSource chains) throws IOException {
+  private LiveRecord readRecord(RowReader row) throws IOException {
     Dot dot = VersionRows.readDot(row);
     String author = row.readText();
     long timeMillis = row.readNumber();
@@ -212,7 +187,8 @@ record EntryRows(PendingSets pendingSets, DirectoryTable directories) {
         author,
         timeMillis,
         VersionRows.readHolders(row),
-        readChain(row, chains),
+        new Chain(
+            directories.findChain(row.readNumber()), RecordRows.readLink(row, row.getRowPath())),
         RecordRows.readChange(row, timeMillis));
   }
 
@@ -220,15 +196,7 @@ record EntryRows(PendingSets pendingSets, DirectoryTable directories) {
     row.writeNumber(directories.getNumber(chain));
   }
 
-  private static Chain readChain(RowReader row, ChainSource chains) throws IOException {
-    long number = row.readNumber();
-    return new Chain(
-        number == DirectoryTable.ROOT_NUMBER ? null : chains.getChain(number),
-        RecordRows.readLink(row, row.getRowPath()));
-  }
-
-  /** Returns the view that the local file may refer to. It must not depend on another table. */
-  private static PathView getReferenceView(PathView view, int flags) {
-    return (flags & (HAS_DEPARTED | PENDING_IS_DEPARTED)) == 0 ? view : PathView.EMPTY;
+  private Chain readChainNumber(RowReader row) throws IOException {
+    return directories.getChain(row.readNumber());
   }
 }
