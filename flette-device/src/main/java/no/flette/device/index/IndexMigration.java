@@ -71,7 +71,7 @@ final class IndexMigration {
     }
     if (store.getValue(UNFINISHED_KEY) != null) {
       visitPages(page -> index.updateAtomically(() -> page.forEach(this::addRecords), _ -> {}));
-      LegacyQueue queue = new LegacyQueue(store);
+      LegacyQueue queue = new LegacyQueue(index, store);
       unpublishedLocations.forEach((id, location) -> {
         FileId node = translateNode(id);
         movedNodes.add(node);
@@ -85,7 +85,7 @@ final class IndexMigration {
       convertIntents();
       convertLoadedDocuments();
       convertVacatedPaths();
-      queue.finishMigration(index);
+      queue.finishMigration();
       OBSOLETE_PREFIXES
           .chars()
           .forEach(prefix -> listRows((byte) prefix).forEach(row -> store.deleteKey(row.key())));

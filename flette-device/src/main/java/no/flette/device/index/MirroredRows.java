@@ -1,10 +1,9 @@
 package no.flette.device.index;
 
-import java.util.Objects;
-
 import java.io.IOException;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.Consumer;
 import no.flette.core.DotSet;

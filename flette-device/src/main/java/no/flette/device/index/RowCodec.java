@@ -3,13 +3,10 @@ package no.flette.device.index;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.List;
-import java.util.Objects;
 import no.flette.core.Dot;
-import no.flette.core.DotSet;
 import no.flette.core.PathView;
 import no.flette.grid.format.WireTypes;
 import no.flette.grid.proto.DotSetProto;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Converts index rows to and from bytes. A scan or merge converts every row on the event loop, so
@@ -26,10 +23,7 @@ final class RowCodec {
   private static final int IS_LAST_COPY = 1 << 1;
   private static final int HAS_VIEW = 4;
 
-  // The optional flags of a spooled file.
-  private static final int IS_IMPORT = 1;
-  private static final int HAS_REMOVAL = 1 << 1;
-  private static final int IS_DELETE = 1 << 2;
+  
 
   private RowCodec() {}
 
@@ -63,52 +57,6 @@ final class RowCodec {
         row.readText(),
         LocalFileRows.readLocal(row, PathView.EMPTY),
         LocalFileRows.readLocal(row, PathView.EMPTY));
-  }
-
-  static byte[] encodeSpooled(SpooledFile file) {
-    RowWriter row = new RowWriter();
-    row.writeText(file.path());
-    row.writeText(file.spoolPath());
-    LocalFileRows.writeSnapshot(row, file.snapshot(), null);
-    row.writeText(Objects.requireNonNullElse(file.diskName(), ""));
-    row.writeNumber(file.displacedBase() == null ? 0 : 1);
-    if (file.displacedBase() != null) {
-      row.writeBytes(WireTypes.toProto(file.displacedBase()).toByteArray());
-    }
-    SpooledFile.Removal removal = file.removal();
-    int flags =
-        (file.isImport() ? IS_IMPORT : 0)
-            | (removal != null ? HAS_REMOVAL : 0)
-            | (file.isDelete() ? IS_DELETE : 0);
-    if (flags != 0) {
-      row.writeNumber(flags);
-    }
-    if (removal != null) {
-      LocalFileRows.writeLocal(row, removal.file(), PathView.EMPTY);
-    }
-    return row.toBytes();
-  }
-
-  static SpooledFile decodeSpooled(long sequence, byte[] bytes) throws IOException {
-    RowReader row = new RowReader(bytes);
-    String path = row.readText();
-    String spoolPath = row.readText();
-    Snapshot snapshot = LocalFileRows.readSnapshot(row, null);
-    String diskName = toNullIfEmpty(row.readText());
-    DotSet displacedBase =
-        row.readNumber() == 0 ? null : WireTypes.fromProto(DotSetProto.parseFrom(row.readBytes()));
-    int flags = row.hasRemaining() ? row.readInt() : 0;
-    LocalFile removed =
-        (flags & HAS_REMOVAL) != 0 ? LocalFileRows.readLocal(row, PathView.EMPTY) : null;
-    return new SpooledFile(
-        sequence,
-        path,
-        spoolPath,
-        snapshot,
-        diskName,
-        displacedBase,
-        (flags & IS_IMPORT) != 0,
-        removed == null ? null : new SpooledFile.Removal(removed, (flags & IS_DELETE) != 0));
   }
 
   static byte[] encodeRetained(RetainedFile file) {
@@ -159,7 +107,5 @@ final class RowCodec {
     return new LoadedDocument(path, row.readNumber(), LocalFileRows.readLocal(row, PathView.EMPTY));
   }
 
-  private static @Nullable String toNullIfEmpty(String text) {
-    return text.isEmpty() ? null : text;
-  }
+  
 }

@@ -1,7 +1,5 @@
 package no.flette.device.recovery;
 
-import no.flette.device.index.LegacyRows;
-
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -17,6 +15,7 @@ import no.flette.core.PathKeys;
 import no.flette.device.disk.ChecksummedRecords;
 import no.flette.device.disk.RootMarker;
 import no.flette.device.index.IgnoreTable;
+import no.flette.device.index.LegacyRows;
 import no.flette.device.index.PreviousIndex;
 import no.flette.device.index.SpooledFile;
 import no.flette.grid.format.FormatException;

@@ -1,15 +1,15 @@
 package no.flette.device.recovery;
 
-import java.util.TreeMap;
-import no.flette.device.index.LocalFile;
-import no.flette.device.index.Entry;
-import java.util.Map;
-
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
+import no.flette.device.index.Entry;
+import no.flette.device.index.IgnoreTable;
+import no.flette.device.index.LocalFile;
 import no.flette.device.index.MirroredRows;
 import no.flette.device.index.PreviousIndex;
 import no.flette.device.index.RootIdentity;
