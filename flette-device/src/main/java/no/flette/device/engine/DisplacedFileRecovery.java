@@ -24,6 +24,7 @@ import no.flette.device.index.FolderIndex;
 import no.flette.device.index.IndexCursor;
 import no.flette.device.index.LocalFile;
 import no.flette.device.index.Snapshot;
+import no.flette.device.index.StoredNode;
 import no.flette.device.work.FolderContext;
 import no.flette.grid.history.LogSearch;
 import no.flette.platform.Errors;

@@ -9,6 +9,7 @@ import no.flette.device.filter.PathFilter;
 import no.flette.device.index.Entry;
 import no.flette.device.index.FolderIndex;
 import no.flette.device.index.LocalFile;
+import no.flette.device.index.StoredNode;
 import no.flette.device.reconcile.InstallFacts.Move;
 import no.flette.device.reconcile.LocalState;
 import no.flette.device.reconcile.Operation;

@@ -12,7 +12,6 @@ import no.flette.device.filter.PathFilter;
 import no.flette.device.index.Entry;
 import no.flette.device.index.FolderIndex;
 import no.flette.device.index.LocalFile;
-import no.flette.device.index.MergedMoves;
 import no.flette.device.rebuild.Rebuild;
 import no.flette.device.reconcile.Operation;
 import no.flette.device.reconcile.Outcome;
@@ -135,7 +134,7 @@ final class PathPlans {
               || table.listDependents(entry.path()).stream()
                   .anyMatch(child -> PathKeys.getParent(child.path).equals(entry.path())));
     }
-    String sourcePath = new MergedMoves(index).findSource(entry);
+    String sourcePath = index.findSource(entry);
     return sourcePath != null
         && !index.isLocalDirectory(sourcePath)
         && !hasIgnoredObstacle(entry.path())

@@ -12,6 +12,7 @@ import no.flette.device.index.Entry;
 import no.flette.device.index.FolderIndex;
 import no.flette.device.index.Intent;
 import no.flette.device.index.LocalFile;
+import no.flette.device.index.StoredNode;
 import no.flette.device.work.FolderContext;
 import org.jspecify.annotations.Nullable;
 

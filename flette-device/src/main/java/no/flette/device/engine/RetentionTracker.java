@@ -16,6 +16,7 @@ import no.flette.device.index.FolderIndex;
 import no.flette.device.index.IndexCursor;
 import no.flette.device.index.LocalFile;
 import no.flette.device.index.ReplacedDots;
+import no.flette.device.index.StoredNode;
 import no.flette.device.work.FolderContext;
 import org.jspecify.annotations.Nullable;
 
