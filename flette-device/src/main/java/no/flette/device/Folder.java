@@ -28,8 +28,8 @@ import no.flette.device.index.Counter;
 import no.flette.device.index.Entry;
 import no.flette.device.index.FolderIndex;
 import no.flette.device.index.IndexCursor;
-import no.flette.device.index.Journal;
 import no.flette.device.index.LocalFile;
+import no.flette.device.index.QueueTable;
 import no.flette.device.journal.IndexRecovery;
 import no.flette.device.journal.RecoveryJournal;
 import no.flette.device.transfer.FolderTransfers;
@@ -187,23 +187,21 @@ final class Folder implements Closeable {
    * @param readsRows whether to read the whole index, since no counter covers queued deletes
    */
   private static long countStoredChanges(FolderIndex index, boolean readsRows) {
-    Journal journal = index.getJournal();
+    QueueTable queue = index.getJournal().getQueueTable();
     Set<String> paths = new HashSet<>();
-    journal.listSpooled().forEach(file -> paths.add(file.path()));
-    journal.listCommits().forEach(commit -> paths.addAll(commit.paths()));
+    queue.listOperations().forEach(queued -> paths.add(queued.operation().chain().getPath())); queue.listCommits().forEach(commit -> paths.addAll(commit.paths()));
     IndexCursor cursor = new IndexCursor(index, PAGE_SIZE);
     while (readsRows && !cursor.isExhausted()) {
       for (Entry entry : cursor.readPage()) {
         LocalFile file = entry.local();
-        if (entry.hasUnpublishedMove()
-            || (file != null && (file.isRemoved() || file.isUnpublished()))) {
+        if (file != null && (file.isRemoved() || file.isUnpublished())) {
           paths.add(entry.path());
         }
       }
     }
     return Math.max(
         paths.size(),
-        Math.max(index.getCount(Counter.UNPUBLISHED), index.getCount(Counter.UNPUBLISHED_MOVES)));
+        index.getCount(Counter.UNPUBLISHED));
   }
 
   /** Throws with the reason if the folder is not running. */

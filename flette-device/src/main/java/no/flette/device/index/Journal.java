@@ -26,9 +26,7 @@ public final class Journal {
     return new RestoreTable(store, transactions);
   }
 
-  public UnverifiedSaves getUnverifiedSaves() {
-    return new UnverifiedSaves(store, transactions);
-  }
+  
 
   public void putIntent(Intent intent) {
     putRow(Table.INTENTS.getKey(intent.stagedPath()), RowCodec.encodeIntent(intent));

@@ -108,7 +108,7 @@ final class Operations {
     Change change =
         switch (operation.change().mapDots(mapDot)) {
           case Change.Save save ->
-              new Change.Save(save.item(), save.rank(), save.editCount(), mapSet.apply(save.spared()), save.sourceNode(), save.lineage());
+              new Change.Save(save.item(), save.rank(), save.editCount(), mapSet.apply(save.spared()), save.absorbed(), save.lineage());
           case Change.Keep keep ->
               new Change.Keep(
                   keep.version(),

@@ -173,8 +173,7 @@ public final class Withdrawals {
 
   /** The REMOVE of a rename's target or of a choice shares its unit with a KEEP. */
   private boolean isSharedDelete(QueueEntry entry) {
-    return entry.getOperation().change() instanceof Change.Remove(boolean isResolution)
-        && !isResolution
+    return entry.getOperation().change() instanceof Change.Remove remove && !remove.isResolution()
         && isShared(entry.getNode())
         && entry.unit.entries.stream().noneMatch(other -> other.getOperation().change() instanceof Change.Keep);
   }
