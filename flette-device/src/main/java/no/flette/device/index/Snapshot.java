@@ -56,7 +56,6 @@ public record Snapshot(FileStat stat, Hash hash, boolean isRacy) {
       case Item.File file -> file.content().hash();
       case Item.Symlink symlink -> hashSymlink(symlink.target());
       case Item.Directory _ -> DIRECTORY_HASH;
-      case Item.Attribute _ -> throw new IllegalArgumentException(item + " has no content");
     };
   }
 
@@ -69,7 +68,6 @@ public record Snapshot(FileStat stat, Hash hash, boolean isRacy) {
       case Item.File _ -> FileStat.Type.FILE;
       case Item.Symlink _ -> FileStat.Type.SYMLINK;
       case Item.Directory _ -> FileStat.Type.DIRECTORY;
-      case Item.Attribute _ -> throw new IllegalArgumentException(item + " has no content");
     };
   }
 

@@ -120,7 +120,6 @@ class InstallRulesTest {
           facts.move = new InstallFacts.Move.Incoming("source", name.startsWith("busy"));
       case "removed-source" -> facts.move = new InstallFacts.Move.RemovedAtSource("source");
       case "moved-away" -> facts.move = new InstallFacts.Move.Outgoing("target");
-      case "lost-delete" -> facts.move = new InstallFacts.Move.Deleted(true);
       case "name-free" -> facts.name = InstallFacts.Name.FREE;
       case "name-taken" -> facts.name = InstallFacts.Name.TAKEN;
       case "illegal-name" -> facts.nameProblem = "reserved";
