@@ -215,8 +215,8 @@ public final class FolderView {
       versions.add(
           new ConflictVersion(
               version.dot().toString(),
-              version.getSaveAuthor(),
-              version.getSaveMillis(),
+              version.author(),
+              version.timeMillis(),
               version.item().getFileSize(),
               file));
     }
@@ -257,8 +257,8 @@ public final class FolderView {
         entry.path(),
         version.item() instanceof Item.Directory,
         version.item().getFileSize(),
-        version.getSaveAuthor(),
-        version.getSaveMillis(),
+        version.author(),
+        version.timeMillis(),
         entry.isConflict(),
         isOnDevice,
         verdict);
