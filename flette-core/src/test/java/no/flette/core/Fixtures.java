@@ -20,7 +20,8 @@ final class Fixtures {
   static Item createFile(String text) {
     byte[] bytes = text.getBytes(StandardCharsets.UTF_8);
     Hash hash = Hash.readHash(ByteBuffer.wrap(Arrays.copyOf(bytes, Hash.BYTES)));
-    return new Item.File(new Content(bytes.length, hash, List.of(), List.of()), 0, false);
+    ChunkRef chunk = new ChunkRef(new PackRange(new PackId(1, 1), 0, 1), 0, bytes.length, hash);
+    return new Item.File(new Content(bytes.length, hash, List.of(chunk), List.of()), 0, false);
   }
 
   /** Returns the first version of a replica; its author is "d" followed by the replica ID. */

@@ -39,6 +39,10 @@ final class TreeHistory {
     }
   }
 
+  List<CommittedSegment> listSegments() {
+    return allSegments;
+  }
+
   /** Runs {@code script}, whose syntax is in {@code tree-outcomes.txt}, and returns the outcome. */
   String runScript(String script) {
     addDevices(3);

@@ -39,9 +39,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Segments arrive in any order, and keeping a context per path would take too much memory. So
  * the first pass keeps each record that no later arrival replaces. A path that keeps one record is
- * decided. For the other paths a second pass reads only the kept records again, which suffices
- * because replacement is transitive. A path at which a merged record follows an omitted one is
- * computed again from all its {@link PathRecords}.
+ * decided. For the other paths a second pass applies all their records again. A path at which a
+ * merged record follows an omitted one is computed again from all its {@link PathRecords}.
  *
  * <p>If nothing was at the path, and the entry that moved there later already existed, the result
  * is that entry's tree under the later name.
@@ -81,6 +80,7 @@ public final class PointInTime implements LogSearch.Visitor {
   private final int maxPathCount;
   private final NavigableSet<String> pagePaths = new TreeSet<>();
   private final Map<String, List<PathChange>> candidatesByPath = new HashMap<>();
+  private final Map<String, List<Dot>> mergedDotsByPath = new HashMap<>();
   private final Map<String, DotSet> pendingByPath = new HashMap<>();
   private final Map<Dot, Integer> listingCountByDot = new HashMap<>();
   private final Set<FileId> undeletedFiles = new HashSet<>();
@@ -94,7 +94,7 @@ public final class PointInTime implements LogSearch.Visitor {
   private DotSet burstContext = DotSet.EMPTY;
   private @Nullable String nextPath;
 
-  /** The candidates of undecided paths. Empty during the first pass. */
+  /** The merged records of undecided paths. Empty during the first pass. */
   private final NavigableSet<Dot> undecidedDots = new TreeSet<>();
 
   private PointInTime(
@@ -277,6 +277,9 @@ public final class PointInTime implements LogSearch.Visitor {
     if (!isInScope(change.getNode())) {
       return;
     }
+    mergedDotsByPath
+        .computeIfAbsent(change.getHomePath(), _ -> new ArrayList<>(1))
+        .add(change.getDot());
     partialTree.addAncestors(change.record().chain());
     candidatesByPath.computeIfAbsent(change.getHomePath(), _ -> new ArrayList<>(1)).add(change);
     if (isInPage(change.getHomePath())
@@ -285,6 +288,7 @@ public final class PointInTime implements LogSearch.Visitor {
       nextPath = pagePaths.removeLast();
       if (!isRead(nextPath)) {
         candidatesByPath.remove(nextPath);
+        mergedDotsByPath.remove(nextPath);
       }
     }
   }
@@ -331,11 +335,11 @@ public final class PointInTime implements LogSearch.Visitor {
   }
 
   private CompletableFuture<Void> runSecondPass() {
-    for (List<PathChange> candidates : candidatesByPath.values()) {
-      if (candidates.size() > 1) {
-        candidates.forEach(candidate -> undecidedDots.add(candidate.getDot()));
+    mergedDotsByPath.forEach((homePath, dots) -> {
+      if (candidatesByPath.getOrDefault(homePath, List.of()).size() > 1) {
+        undecidedDots.addAll(dots);
       }
-    }
+    });
     return undecidedDots.isEmpty()
         ? CompletableFuture.completedFuture(null)
         : history.searchSegments(this);

@@ -13,19 +13,19 @@ import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
-import no.flette.core.Causality;
 import no.flette.core.CheckpointEntry;
 import no.flette.core.CommittedSegment;
 import no.flette.core.Dot;
 import no.flette.core.DotSet;
 import no.flette.core.Item;
+import no.flette.core.LiveRecord;
 import no.flette.core.LogRecord;
 import no.flette.core.PathKeys;
 import no.flette.core.PathState;
 import no.flette.core.Segment;
 import no.flette.core.SegmentMerge;
 import no.flette.core.ServerSet;
-import no.flette.core.Version;
+import no.flette.grid.format.Samples;
 import no.flette.platform.AsyncLoop;
 import no.flette.platform.Scheduler;
 import no.flette.simulation.SimulatedWorld;
@@ -46,7 +46,7 @@ class LogReplayTest {
       SegmentMerge merge = new SegmentMerge(committed, knowledge);
       List<LogRecord> records = committed.segment().records();
       for (int index = 0; index < records.size(); index++) {
-        String path = records.get(index).path();
+        String path = records.get(index).getHomePath();
         states.put(path, merge.applyRecord(index, states.getOrDefault(path, PathState.EMPTY)));
       }
       knowledge = merge.getKnowledge();
@@ -137,9 +137,9 @@ class LogReplayTest {
 
   private LogRecord sealRecord(Writer writer, String path) {
     PathState state = writer.states.getOrDefault(path, PathState.EMPTY);
-    DotSet base = DotSet.ofDots(state.live().stream().map(Version::dot).toList());
+    DotSet base = DotSet.ofDots(state.live().stream().map(LiveRecord::dot).toList());
     Item item = random.nextInt(4) == 0 ? null : new Item.Symlink("target");
-    return Causality.sealRecord(path, item, base, state, writer.knowledge, 0);
+    return Samples.sealRecord(path, item, base, state, writer.knowledge, 0);
   }
 
   private static Writer mergeAll(List<CommittedSegment> segments) {

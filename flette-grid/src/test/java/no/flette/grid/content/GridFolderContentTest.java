@@ -19,6 +19,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import no.flette.core.Content;
 import no.flette.core.Dot;
+import no.flette.core.FileId;
 import no.flette.core.Hash;
 import no.flette.core.Item;
 import no.flette.core.ServerSet;
@@ -396,6 +397,14 @@ class GridFolderContentTest {
   }
 
   private static Version createVersion(Content content, ServerSet holders) {
-    return new Version(new Dot(1, 1), "device", 0, 0, new Item.File(content, 0, false), holders);
+    return new Version(
+        new Dot(1, 1),
+        "device",
+        0,
+        0,
+        new Item.File(content, 0, false),
+        holders,
+        FileId.ofRandom("file", 1),
+        0);
   }
 }

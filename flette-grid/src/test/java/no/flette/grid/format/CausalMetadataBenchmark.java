@@ -8,17 +8,16 @@ import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.Random;
-import no.flette.core.Causality;
 import no.flette.core.CommittedSegment;
 import no.flette.core.Dot;
 import no.flette.core.DotSet;
 import no.flette.core.Item;
+import no.flette.core.LiveRecord;
 import no.flette.core.LogRecord;
 import no.flette.core.PathState;
 import no.flette.core.Segment;
 import no.flette.core.SegmentMerge;
-import no.flette.core.Version;
-import no.flette.grid.proto.VersionProto;
+import no.flette.grid.proto.DotProto;
 
 /**
  * Prints the encoded size of causal metadata under three schemes, and the cost of merging. All
@@ -99,8 +98,8 @@ final class CausalMetadataBenchmark {
     path.previousVector = path.vector;
     path.lastDot = getNextDot(path.vector, writerId);
     path.vector = path.vector.computeUnion(DotSet.of(path.lastDot));
-    DotSet base = DotSet.ofDots(path.state.live().stream().map(Version::dot).toList());
-    LogRecord record = Causality.sealRecord("f" + file, item, base, path.state, knowledge, 0);
+    DotSet base = DotSet.ofDots(path.state.live().stream().map(LiveRecord::dot).toList());
+    LogRecord record = Samples.sealRecord("f" + file, item, base, path.state, knowledge, 0);
     SegmentMerge merge =
         createMerge(new Segment(getNextDot(knowledge, writerId), knowledge, List.of(record)));
     path.state = merge.applyRecord(0, path.state);
@@ -178,7 +177,7 @@ final class CausalMetadataBenchmark {
   }
 
   private static int getSize(Dot dot) {
-    return VersionProto.newBuilder()
+    return DotProto.newBuilder()
         .setReplicaId(dot.replicaId())
         .setCounter(dot.counter())
         .build()

@@ -14,13 +14,12 @@ import no.flette.core.Dot;
 import no.flette.core.DotSet;
 import no.flette.core.Hash;
 import no.flette.core.Item;
-import no.flette.core.LogRecord;
+import no.flette.core.LiveRecord;
 import no.flette.core.PackId;
 import no.flette.core.PackRange;
 import no.flette.core.PathState;
 import no.flette.core.Segment;
 import no.flette.core.ServerSet;
-import no.flette.core.Version;
 import no.flette.grid.FolderId;
 import no.flette.grid.trust.Checkpoints;
 import no.flette.grid.trust.Identity;
@@ -50,7 +49,24 @@ class CheckpointFormatTest {
   }
 
   @Test
+  void everyKindOfLiveRecordRoundTrips() throws FormatException {
+    List<CheckpointEntry> entries = List.of(Samples.createEntryOfAllKinds());
+
+    assertThat(PageCodec.decodeEntries(PageCodec.encodeEntries(entries), VECTOR))
+        .isEqualTo(entries);
+  }
+
+  @Test
+  void referencesIncludeTheContentOfAGuardedKeep() {
+    assertThat(PageCodec.listReferences(List.of(Samples.createEntryOfAllKinds())))
+        .flatExtracting(PageCodec.ReferenceGroup::ranges)
+        .containsExactly(
+            Samples.createChunk(1, 4096).range(), Samples.createChunk(2, 4096).range());
+  }
+
+  @Test
   void rejectsInvalidPages() {
+    assertPageRejected("home path", new CheckpointEntry("g", createEntry("f", 1).state()));
     assertPageRejected("index order", createEntry("a/f", 1), createEntry("z", 2));
     assertPageRejected("index order", createEntry("f", 1), createEntry("f", 2));
     assertPageRejected("not in the vector", createEntry("f", 11));
@@ -92,7 +108,7 @@ class CheckpointFormatTest {
           new Segment(
               new Dot(99, 1),
               base.computeUnion(createDots(random)),
-              List.of(new LogRecord("f", null, 0, 0, DotSet.EMPTY, DotSet.EMPTY)));
+              List.of(Samples.createRecord("f", null)));
       BaseVector vector = new BaseVector(List.of(createChunk(0)), base);
 
       SegmentCodec.Parsed parsed =
@@ -120,8 +136,8 @@ class CheckpointFormatTest {
     ChunkRef chunk = createChunk(10 * counter);
     Item item =
         new Item.File(new Content(chunk.size(), chunk.hash(), List.of(chunk), List.of()), 0, false);
-    Version version = new Version(new Dot(7, counter), "author", 0, 0, item, HOLDERS);
-    return new CheckpointEntry(path, new PathState(List.of(version), DotSet.EMPTY));
+    LiveRecord record = Samples.createLiveRecord(new Dot(7, counter), path, item, HOLDERS);
+    return new CheckpointEntry(path, new PathState(List.of(record), DotSet.EMPTY));
   }
 
   private static ParsedCheckpoint createCheckpoint(String device, DotSet vector)

@@ -18,10 +18,10 @@ import no.flette.core.Dot;
 import no.flette.core.DotSet;
 import no.flette.core.Hash;
 import no.flette.core.Item;
+import no.flette.core.LiveRecord;
 import no.flette.core.LogRecord;
 import no.flette.core.PathState;
 import no.flette.core.Segment;
-import no.flette.core.Version;
 import no.flette.grid.coding.ChunkDecoder;
 import no.flette.grid.coding.PackBuilder;
 import no.flette.grid.coding.ShareSlice;
@@ -57,9 +57,9 @@ class DecoderFuzzTest {
 
   @Test
   void fuzzSegment() throws IOException {
-    List<LogRecord> records = new ArrayList<>();
+    List<LogRecord> records = new ArrayList<>(Samples.listRecordsOfAllKinds());
     for (Item item : Samples.listItems()) {
-      records.add(new LogRecord("d/\u00e5" + records.size(), item, 1, 2, VECTOR, VECTOR));
+      records.add(Samples.createRecord("d/\u00e5" + records.size(), item));
     }
     Segment segment = new Segment(new Dot(7, 100), VECTOR, records);
     DotSet base = DotSet.ofRange(7, 1, 50);
@@ -86,13 +86,13 @@ class DecoderFuzzTest {
 
   @Test
   void fuzzCheckpointPages() throws IOException {
-    List<CheckpointEntry> entries = new ArrayList<>();
+    List<CheckpointEntry> entries = new ArrayList<>(List.of(Samples.createEntryOfAllKinds()));
     for (Item item : Samples.listItems()) {
-      Version version =
-          new Version(new Dot(7, entries.size() + 1), "alice", 1, 2, item, Samples.HOLDERS);
+      String path = "d/f" + entries.size();
+      LiveRecord record =
+          Samples.createLiveRecord(new Dot(7, entries.size() + 1), path, item, Samples.HOLDERS);
       entries.add(
-          new CheckpointEntry(
-              "d/f" + entries.size(), new PathState(List.of(version), DotSet.ofRange(8, 1, 2))));
+          new CheckpointEntry(path, new PathState(List.of(record), DotSet.ofRange(8, 1, 2))));
     }
     fuzzEnvelope(
         PageCodec.encodeEntries(entries),

@@ -12,14 +12,25 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.Random;
 import java.util.zip.CRC32C;
+import no.flette.core.Chain;
+import no.flette.core.Change;
+import no.flette.core.CommittedSegment;
 import no.flette.core.Content;
 import no.flette.core.Dot;
 import no.flette.core.DotSet;
 import no.flette.core.Item;
+import no.flette.core.LegacyRecords;
 import no.flette.core.Lineage;
 import no.flette.core.LogRecord;
 import no.flette.core.Permissions;
+import no.flette.core.RandomLogs;
 import no.flette.core.Segment;
+import no.flette.grid.proto.ChainProto;
+import no.flette.grid.proto.ChangeProto;
+import no.flette.grid.proto.LegacyRecordProto;
+import no.flette.grid.proto.LineageProto;
+import no.flette.grid.proto.LocationProto;
+import no.flette.grid.proto.NodeProto;
 import no.flette.grid.proto.RecordProto;
 import no.flette.grid.proto.SegmentProto;
 import org.junit.jupiter.api.Test;
@@ -77,8 +88,12 @@ class SegmentCodecTest {
                 011a010132100a0805000000000000001201061a01037dcfc385
                 """
                     .replace("\n", ""));
-    assertThat(Samples.decodeSegment(fixture))
-        .isEqualTo(new Segment(SEGMENT.firstDot(), SEGMENT.context(), SEGMENT.records(), true));
+    Segment segment = Samples.decodeSegment(fixture);
+
+    assertThat(segment.isLegacy()).isTrue();
+    assertThat(segment.getDots()).isEqualTo(SEGMENT.getDots());
+    assertThat(segment.context()).isEqualTo(SEGMENT.context());
+    assertThat(segment.records()).isEqualTo(SEGMENT.records());
   }
 
   @Test
@@ -124,10 +139,10 @@ class SegmentCodecTest {
   @Test
   void rejectsUnknownVersion() {
     byte[] bytes = ENCODED.clone();
-    bytes[0] = 3;
+    bytes[0] = 4;
     assertRejected(
         () -> Samples.decodeSegment(updateChecksum(bytes)),
-        "format version 3, but this release reads version 2");
+        "format version 4, but this release reads version 3");
   }
 
   @ParameterizedTest(name = "{index}")
@@ -137,29 +152,80 @@ class SegmentCodecTest {
   }
 
   @Test
-  void roundTripsMovesAndTouchesOfOneHomePath() throws FormatException {
-    Lineage lineage = new Lineage(new Dot(-4, 9), "b/c");
-    DotSet dots = DotSet.ofRange(3, 1, 2);
-    Item move = new Item.Location("d", 2, 1, dots);
-    Item touch = new Item.ModifiedTime(new Dot(5, 6), -7);
-    Segment segment =
-        new Segment(
-            new Dot(1, 1),
-            dots,
-            List.of(
-                new LogRecord("a", move, 1, 2, DotSet.EMPTY, dots, lineage, dots, false),
-                new LogRecord("a", touch, 1, 2, DotSet.EMPTY, dots, lineage, dots, false),
-                new LogRecord("a", null, 1, 2, dots, dots, lineage, DotSet.EMPTY, true)));
+  void roundTripsEveryKindOfRecord() throws FormatException {
+    Segment segment = new Segment(new Dot(1, 1), DotSet.EMPTY, Samples.listRecordsOfAllKinds());
     assertThat(Samples.decodeSegment(SegmentCodec.encodeSegment(segment))).isEqualTo(segment);
+  }
+
+  @Test
+  void roundTripsTheSegmentsOfRandomHistories() throws FormatException {
+    for (int seed = 0; seed < 20; seed++) {
+      for (CommittedSegment committed : RandomLogs.generateLog(seed)) {
+        Segment segment = committed.segment();
+        assertThat(Samples.decodeSegment(SegmentCodec.encodeSegment(segment))).isEqualTo(segment);
+      }
+    }
+  }
+
+  @Test
+  void storesEachAncestorOnce() throws FormatException {
+    byte[] bytes =
+        SegmentCodec.encodeSegment(Samples.createImportSegment(new Dot(1, 1), DotSet.EMPTY, 1000));
+
+    assertThat(SegmentCodec.parseSegment(bytes).proto().getAncestorsCount()).isEqualTo(41);
+    assertThat(bytes.length).isLessThan(1000 * 115);
+  }
+
+  @ParameterizedTest(name = "{index}")
+  @ValueSource(strings = {"", "..", "a\0", "a\u030a", ".Flette"})
+  void rejectsInvalidNames(String name) {
+    assertChainRejected(ChainProto.newBuilder().setName(name), "chain: ");
+  }
+
+  @Test
+  void rejectsInvalidChains() {
+    NodeProto.Builder parent = NodeProto.newBuilder().setHomePath("parent");
+    assertChainRejected(ChainProto.newBuilder().setName("a/b"), "contains '/'");
+    assertChainRejected(ChainProto.newBuilder().setName("a").setParentNumber(2), "parent number");
+    assertChainRejected(
+        ChainProto.newBuilder().setName("a").setParentNumber(1).setNode(parent), "same node twice");
+    assertChainRejected(ChainProto.newBuilder().setName("a").setMoveCount(-1), "move count");
+    assertChainRejected(
+        ChainProto.newBuilder().setName("a").setNode(parent.setHomePath("..")), "home path");
+  }
+
+  @Test
+  void refusesToEncodeAProvisionalDot() {
+    DotSet dots = DotSet.of(Dot.ofSequence(1));
+    LogRecord record =
+        new LogRecord(
+            Samples.createChain("a"),
+            new Change.Collect(),
+            0,
+            false,
+            DotSet.EMPTY,
+            dots,
+            DotSet.EMPTY,
+            DotSet.EMPTY,
+            null);
+
+    assertThatIllegalArgumentException()
+        .isThrownBy(() ->
+            SegmentCodec.encodeSegment(new Segment(new Dot(1, 1), DotSet.EMPTY, List.of(record))))
+        .withMessageContaining("provisional");
   }
 
   @ParameterizedTest
   @ValueSource(strings = {"../a", "/a", ".Flette/a"})
   void rejectsInvalidPathsOfAMove(String path) {
     assertRejected(
-        () -> ItemCodec.fromProto(ItemCodec.toProto(new Lineage(null, path))), "written path");
+        () -> LegacyCodec.decodeLineage(LineageProto.newBuilder().setWrittenPath(path).build()),
+        "written path");
     assertRejected(
-        () -> ItemCodec.fromProto(ItemCodec.toProto(new Item.Location(path, 0, 0, DotSet.EMPTY))),
+        () -> LegacyCodec.decodeLocation(LocationProto.newBuilder().setSourcePath(path).build(), 0),
+        "source path");
+    assertRecordRejected(
+        RecordProto.newBuilder().setChain(ChainProto.newBuilder().setName("a")).setSourcePath(path),
         "source path");
   }
 
@@ -183,10 +249,21 @@ class SegmentCodecTest {
     assertThatIllegalArgumentException().isThrownBy(() -> SegmentCodec.encodeSegment(segment));
   }
 
+  private static void assertChainRejected(ChainProto.Builder chain, String expectedCause) {
+    assertRecordRejected(RecordProto.newBuilder().setChain(chain), expectedCause);
+  }
+
+  private static void assertRecordRejected(RecordProto.Builder record, String expectedCause) {
+    List<ChainProto> ancestors = List.of(ChainProto.newBuilder().setName("parent").build());
+    record.setChange(ChangeProto.newBuilder().setCollect(true));
+    assertRejected(
+        () -> new RecordDecoder(ancestors).decodeRecord(record.build(), 0), expectedCause);
+  }
+
   private static Segment decodeDeletes(long firstCounter, List<String> paths)
       throws FormatException {
     SegmentProto.Builder proto = SegmentProto.newBuilder().setFirstCounter(firstCounter);
-    paths.forEach(path -> proto.addRecords(RecordProto.newBuilder().setPath(path)));
+    paths.forEach(path -> proto.addLegacyRecords(LegacyRecordProto.newBuilder().setPath(path)));
     return Samples.decodeSegment(
         new Envelope("segment", 1, Integer.MAX_VALUE).wrapMessage(proto.build()));
   }
@@ -201,16 +278,36 @@ class SegmentCodecTest {
   private static Segment createSegmentWithAllFields() {
     List<LogRecord> records = new ArrayList<>();
     for (Item item : Samples.listItems()) {
-      records.add(Samples.createRecord("Blå/" + records.size(), item));
+      Change save =
+          new Change.Save(item, Samples.TIME_MILLIS, 0, DotSet.EMPTY, List.of(), Lineage.NONE);
+      Chain chain =
+          LegacyRecords.createChain(
+              "Blå/" + records.size(), new Dot(-3, 100 + records.size()), Lineage.NONE, save);
+      records.add(
+          new LogRecord(
+              chain,
+              save,
+              Samples.TIME_MILLIS,
+              true,
+              DotSet.EMPTY,
+              DotSet.EMPTY,
+              DotSet.EMPTY,
+              DotSet.EMPTY,
+              null));
     }
+    Change remove = new Change.Remove(false, Long.MAX_VALUE);
+    DotSet survivors = DotSet.ofRange(4, 2, 2);
     records.add(
         new LogRecord(
-            "deleted",
-            null,
+            LegacyRecords.createChain("deleted", new Dot(-3, 106), Lineage.NONE, remove),
+            remove,
             Long.MIN_VALUE,
-            Long.MAX_VALUE,
-            DotSet.ofRange(4, 2, 2),
-            DotSet.ofRange(5, 7, 9)));
+            true,
+            survivors,
+            DotSet.ofRange(5, 7, 9),
+            survivors,
+            DotSet.EMPTY,
+            null));
     DotSet context = DotSet.ofRange(-3, 1, 99).computeUnion(DotSet.ofRange(4, 2, 300));
     return new Segment(new Dot(-3, 100), context, records);
   }

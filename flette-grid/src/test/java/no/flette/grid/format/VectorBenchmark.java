@@ -29,8 +29,7 @@ public final class VectorBenchmark {
 
   private static final int MERGE_COUNT = 2000;
 
-  private static final List<LogRecord> RECORDS =
-      List.of(new LogRecord("plan.dwg", null, 0, 0, DotSet.EMPTY, DotSet.EMPTY));
+  private static final List<LogRecord> RECORDS = List.of(Samples.createRecord("plan.dwg", null));
 
   private final RandomGenerator random = new SplittableRandom(1);
   private final List<DotSet> retained = new ArrayList<>();

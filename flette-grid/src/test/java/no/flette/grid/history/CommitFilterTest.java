@@ -12,6 +12,7 @@ import no.flette.core.Hash;
 import no.flette.core.LogRecord;
 import no.flette.core.Segment;
 import no.flette.grid.coding.FolderKeys;
+import no.flette.grid.format.Samples;
 import no.flette.grid.proto.ChunkProto;
 import no.flette.grid.proto.Commit;
 import org.junit.jupiter.api.Test;
@@ -67,10 +68,7 @@ class CommitFilterTest {
 
   private static Commit createCommit(long counter, int epoch, List<String> paths)
       throws IOException {
-    List<LogRecord> records =
-        paths.stream()
-            .map(path -> new LogRecord(path, null, 0, 0, DotSet.EMPTY, DotSet.EMPTY))
-            .toList();
+    List<LogRecord> records = paths.stream().map(path -> Samples.createRecord(path, null)).toList();
     Segment segment = new Segment(new Dot(7, counter), DotSet.EMPTY, records);
     return Commit.newBuilder()
         .setReplicaId(7)

@@ -14,22 +14,25 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Gatherers;
-import no.flette.core.Causality;
 import no.flette.core.CheckpointEntry;
 import no.flette.core.CommittedSegment;
 import no.flette.core.Dot;
 import no.flette.core.DotSet;
 import no.flette.core.Hash;
 import no.flette.core.Item;
+import no.flette.core.LiveRecord;
 import no.flette.core.LogRecord;
 import no.flette.core.PathKeys;
 import no.flette.core.PathState;
+import no.flette.core.RandomLogs;
 import no.flette.core.Segment;
 import no.flette.core.SegmentMerge;
 import no.flette.core.ServerSet;
+import no.flette.core.TreeProjection;
 import no.flette.core.Version;
 import no.flette.grid.FolderId;
 import no.flette.grid.format.ParsedCheckpoint;
+import no.flette.grid.format.Samples;
 import no.flette.grid.format.SignedCheckpoint;
 import no.flette.grid.proto.Signed;
 import org.junit.jupiter.api.Test;
@@ -50,8 +53,11 @@ class PointInTimeTest {
 
     void mergeSegment(CommittedSegment committed) {
       SegmentMerge merge = new SegmentMerge(committed, knowledge);
-      String path = committed.segment().records().getFirst().path();
-      statesByPath.put(path, merge.applyRecord(0, getState(path)));
+      List<LogRecord> records = committed.segment().records();
+      for (int index = 0; index < records.size(); index++) {
+        String path = records.get(index).getHomePath();
+        statesByPath.put(path, merge.applyRecord(index, getState(path)));
+      }
       knowledge = merge.getKnowledge();
     }
   }
@@ -65,7 +71,9 @@ class PointInTimeTest {
       MergedState merged = new MergedState();
       log.subList(0, time + 1).forEach(merged::mergeSegment);
       Map<String, Set<Version>> expected = new TreeMap<>();
-      merged.statesByPath.forEach((path, state) -> expected.put(path, Set.copyOf(state.live())));
+      merged.statesByPath.forEach((path, state) ->
+          expected.put(
+              path, Set.copyOf(state.live().stream().map(LiveRecord::findVersion).toList())));
       expected.values().removeIf(Set::isEmpty);
 
       FakeSearch search = new FakeSearch(log, random);
@@ -91,13 +99,44 @@ class PointInTimeTest {
   }
 
   @Test
+  void equalsTheProjectionAfterRandomRenamesChoicesAndDeletes() {
+    for (int seed = 0; seed < 100; seed++) {
+      List<CommittedSegment> log = RandomLogs.generateLog(seed);
+      FakeSearch search = new FakeSearch(log, new SplittableRandom(seed));
+      MergedState merged = new MergedState();
+      for (int time = 0; time < log.size(); time++) {
+        merged.mergeSegment(log.get(time));
+        if (time == seed) {
+          search.addBase(merged, time);
+        }
+        TreeProjection tree = TreeProjection.projectStates(merged.statesByPath, merged.knowledge);
+        Map<String, List<Version>> expected = new TreeMap<>();
+        tree.listPaths()
+            .forEach(path -> expected.put(path, tree.getView(path, DotSet.EMPTY).listVersions()));
+        expected.values().removeIf(List::isEmpty);
+
+        PointInTime.Page page =
+            PointInTime.readPage(search, new FileScope(""), time, null, "", 1000).resultNow();
+
+        assertThat(page.versionsByPath().keySet())
+            .as("seed %d at %d", seed, time)
+            .isEqualTo(expected.keySet());
+        for (String path : expected.keySet()) {
+          assertThat(page.versionsByPath().get(path))
+              .as("seed %d at %d: %s", seed, time, path)
+              .isEqualTo(expected.get(path));
+        }
+      }
+    }
+  }
+
+  @Test
   void findsExactlyTheEntriesOfASubtreeInABase() {
     List<String> paths =
         List.of("a", "a b", "a b/x", "a.txt", "a/b", "a/b/c", "a/z", "a0", "a0/x", "b", "b/a");
     MergedState state = new MergedState();
     for (int index = 0; index < paths.size(); index++) {
-      LogRecord record =
-          new LogRecord(paths.get(index), new Item.Directory(), 0, 0, DotSet.EMPTY, DotSet.EMPTY);
+      LogRecord record = Samples.createRecord(paths.get(index), new Item.Directory());
       state.mergeSegment(
           new CommittedSegment(
               new Segment(new Dot(1, index + 1), DotSet.EMPTY, List.of(record)),
@@ -192,6 +231,10 @@ class PointInTimeTest {
     public CompletableFuture<List<String>> searchSegments(String path, Visitor visitor) {
       Collections.shuffle(log, random);
       log.stream()
+          .filter(committed ->
+              committed.segment().records().stream()
+                  .flatMap(record -> record.listPaths().stream())
+                  .anyMatch(other -> PathKeys.isWithin(other, path)))
           .filter(committed -> visitor.needsSegment(committed.segment().getDots()))
           .forEach(visitor::onSegment);
       return CompletableFuture.completedFuture(List.of());
@@ -216,9 +259,12 @@ class PointInTimeTest {
       PathState state = writer.getState(path);
       DotSet base =
           DotSet.ofDots(
-              state.live().stream().map(Version::dot).filter(_ -> random.nextInt(4) > 0).toList());
+              state.live().stream()
+                  .map(LiveRecord::dot)
+                  .filter(_ -> random.nextInt(4) > 0)
+                  .toList());
       Item item = random.nextInt(4) == 0 ? null : new Item.Symlink("target" + time);
-      LogRecord record = Causality.sealRecord(path, item, base, state, writer.knowledge, time);
+      LogRecord record = Samples.sealRecord(path, item, base, state, writer.knowledge, time);
       Segment segment =
           new Segment(new Dot(replica, ++counters[replica]), writer.knowledge, List.of(record));
       log.add(new CommittedSegment(segment, "d" + replica, ServerSet.EMPTY));

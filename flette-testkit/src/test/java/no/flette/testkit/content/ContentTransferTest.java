@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import no.flette.core.Content;
 import no.flette.core.Dot;
+import no.flette.core.FileId;
 import no.flette.core.Hash;
 import no.flette.core.Item;
 import no.flette.core.ServerSet;
@@ -179,7 +180,15 @@ class ContentTransferTest {
   }
 
   private static Version createVersion(Content content, ServerSet holders) {
-    return new Version(new Dot(1, 1), "d000", 0, 0, new Item.File(content, 0, false), holders);
+    return new Version(
+        new Dot(1, 1),
+        "d000",
+        0,
+        0,
+        new Item.File(content, 0, false),
+        holders,
+        FileId.ofRandom("file", 1),
+        0);
   }
 
   private static byte[] overwriteBytes(byte[] original) {

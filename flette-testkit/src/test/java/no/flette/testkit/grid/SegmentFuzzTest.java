@@ -14,6 +14,10 @@ import no.flette.core.Item;
 import no.flette.grid.format.Envelope;
 import no.flette.grid.format.ItemCodec;
 import no.flette.grid.format.WireTypes;
+import no.flette.grid.proto.ChainProto;
+import no.flette.grid.proto.ChangeProto;
+import no.flette.grid.proto.LegacyRecordProto;
+import no.flette.grid.proto.NodeProto;
 import no.flette.grid.proto.RecordProto;
 import no.flette.grid.proto.SegmentProto;
 import no.flette.grid.trust.Replica;
@@ -22,16 +26,22 @@ import no.flette.simulation.FileSystemProfile;
 import no.flette.simulation.fuzz.Mutator;
 import no.flette.testkit.simulator.SimulatedCluster;
 import no.flette.testkit.simulator.SimulatedDevice;
+import org.junit.jupiter.params.Parameter;
+import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A device with write access signs records that no correct device writes. */
+@ParameterizedClass
+@ValueSource(booleans = {false, true})
 class SegmentFuzzTest {
-  private static final Envelope ENVELOPE = new Envelope("segment", 1, 1 << 26);
   private static final List<String> PATHS = List.of("a", "A", "a/b", "A/b", "a/b/c", "f.dwg");
 
   private static final List<FileSystemProfile> PROFILES = List.of(FileSystemProfile.values());
+
+  @Parameter boolean isLegacy;
 
   private SimulatedCluster cluster;
   private SimulatedDevice reader;
@@ -76,7 +86,7 @@ class SegmentFuzzTest {
       } catch (IOException _) {
         mutated = segment.build();
       }
-      writer.commitBody(replica, lastCounter, ENVELOPE.wrapMessage(mutated));
+      writer.commitBody(replica, lastCounter, encodeSegment(mutated));
       cluster.getWorld().runFor(Duration.ofMillis(random.nextInt(300)));
     }
 
@@ -139,27 +149,48 @@ class SegmentFuzzTest {
             .segment()
             .records()
             .getFirst()
-            .item();
+            .findItem();
     writer = new RawWriter(cluster, 1);
     replica = Replica.generateReplica("d001", cluster.getWorld().forkRandom());
   }
 
   private SegmentProto.Builder createSegment(String path, Item item) {
-    RecordProto.Builder record =
+    SegmentProto.Builder segment =
+        SegmentProto.newBuilder().setReplicaId(replica.getId()).setFirstCounter(++lastCounter);
+    if (isLegacy) {
+      return segment.addLegacyRecords(
+          LegacyRecordProto.newBuilder()
+              .setPath(path)
+              .setItem(ItemCodec.toProto(item))
+              .setTimeDeltaMillis(1)
+              .setRankDelta(1));
+    }
+    ChainProto.Builder chain = null;
+    for (String name : path.split("/", -1)) {
+      if (chain != null) {
+        segment.addAncestors(chain);
+      }
+      chain = ChainProto.newBuilder().setParentNumber(segment.getAncestorsCount()).setName(name);
+    }
+    if (!(item instanceof Item.Directory)) {
+      chain.setNode(NodeProto.newBuilder().setNonce(lastCounter));
+    }
+    ChangeProto.Save.Builder save =
+        ChangeProto.Save.newBuilder().setItem(ItemCodec.toProto(item)).setRankDelta(1);
+    return segment.addRecords(
         RecordProto.newBuilder()
-            .setPath(path)
-            .setItem(ItemCodec.toProto(item))
-            .setTimeDeltaMillis(1)
-            .setRankDelta(1);
-    return SegmentProto.newBuilder()
-        .setReplicaId(replica.getId())
-        .setFirstCounter(++lastCounter)
-        .addRecords(record);
+            .setChain(chain)
+            .setChange(ChangeProto.newBuilder().setSave(save))
+            .setTimeDeltaMillis(1));
+  }
+
+  private byte[] encodeSegment(SegmentProto segment) {
+    return new Envelope("segment", isLegacy ? 1 : 3, 1 << 26).wrapMessage(segment);
   }
 
   private void commitRecord(String path, Item item) throws IOException {
     SegmentProto segment = createSegment(path, item).build();
-    writer.commitBody(replica, lastCounter, ENVELOPE.wrapMessage(segment));
+    writer.commitBody(replica, lastCounter, encodeSegment(segment));
   }
 
   private void assertStillSyncing() throws IOException {

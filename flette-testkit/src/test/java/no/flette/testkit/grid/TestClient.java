@@ -12,12 +12,17 @@ import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
+import no.flette.core.Chain;
+import no.flette.core.Change;
 import no.flette.core.CommittedSegment;
 import no.flette.core.Dot;
 import no.flette.core.DotSet;
+import no.flette.core.FileId;
 import no.flette.core.Hash;
 import no.flette.core.Item;
+import no.flette.core.LegacyRecords;
 import no.flette.core.LogRecord;
+import no.flette.core.SegmentMerge;
 import no.flette.core.Version;
 import no.flette.grid.FolderId;
 import no.flette.grid.Priority;
@@ -84,13 +89,14 @@ final class TestClient implements FolderLog.Listener, CommitStore {
   }
 
   static LogRecord createRecord(String path, Item item) {
-    return new LogRecord(path, item, 0, 0, DotSet.EMPTY, DotSet.EMPTY);
+    Change change = item == null ? new Change.Remove(false) : new Change.Save(item, 0);
+    Chain chain = LegacyRecords.createChain(FileId.ofRandom(path, 1), path);
+    return new LogRecord(
+        chain, change, 0, true, DotSet.EMPTY, DotSet.EMPTY, DotSet.EMPTY, DotSet.EMPTY, null);
   }
 
   static Version getVersion(CommittedSegment committed, int index) {
-    Item item = committed.segment().records().get(index).item();
-    return new Version(
-        committed.segment().getDot(index), committed.author(), 0, 0, item, committed.holders());
+    return new SegmentMerge(committed, DotSet.EMPTY).getLiveRecord(index).findVersion();
   }
 
   @Override

@@ -7,41 +7,30 @@ import java.io.IOException;
 import java.util.List;
 import no.flette.core.ChunkRef;
 import no.flette.core.Content;
-import no.flette.core.Dot;
 import no.flette.core.Item;
 import no.flette.core.PackRange;
-import no.flette.core.Version;
 import no.flette.grid.proto.FileItemProto;
 import no.flette.grid.proto.ItemProto;
-import no.flette.grid.proto.VersionProto;
+import no.flette.grid.proto.LegacyVersionProto;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
-class VersionCodecTest {
+class ItemCodecTest {
   @ParameterizedTest(name = "{index}")
   @MethodSource("no.flette.grid.format.Samples#listItems")
-  void roundTripsVersion(Item item) throws IOException {
-    Version version = new Version(new Dot(-9, 1), "Åse", -5, Long.MAX_VALUE, item, Samples.HOLDERS);
-    byte[] bytes = ItemCodec.toProto(version).toByteArray();
-    assertThat(ItemCodec.fromProto(VersionProto.parseFrom(bytes))).isEqualTo(version);
+  void roundTripsItem(Item item) throws IOException {
+    byte[] bytes = ItemCodec.toProto(item).toByteArray();
+    assertThat(ItemCodec.fromProto(ItemProto.parseFrom(bytes))).isEqualTo(item);
   }
 
   @Test
   void storesSizeAndHashOfSingleChunkFileOnce() {
-    VersionProto proto =
-        ItemCodec.toProto(
-            new Version(
-                new Dot(-9, 50_000),
-                "d002",
-                Samples.TIME_MILLIS,
-                Samples.TIME_MILLIS,
-                Samples.createSmallFile(1000),
-                Samples.HOLDERS));
-    FileItemProto file = proto.getItem().getFile();
+    ItemProto proto = ItemCodec.toProto(Samples.createSmallFile(1000));
+    FileItemProto file = proto.getFile();
     assertThat(file.getSize()).isZero();
     assertThat(file.getHash()).isEmpty();
-    assertThat(proto.getSerializedSize()).isLessThanOrEqualTo(120);
+    assertThat(proto.getSerializedSize()).isLessThanOrEqualTo(80);
   }
 
   @Test
@@ -67,7 +56,9 @@ class VersionCodecTest {
   @Test
   void rejectsMissingFields() {
     assertRejected(() -> ItemCodec.fromProto(ItemProto.getDefaultInstance()), "no known kind");
-    assertRejected(() -> ItemCodec.fromProto(VersionProto.getDefaultInstance()), "dot counter");
+    assertRejected(
+        () -> LegacyCodec.decodeVersion(LegacyVersionProto.getDefaultInstance(), "a"),
+        "dot counter");
   }
 
   private static void assertContentRejected(Content content, String expectedCause) {
