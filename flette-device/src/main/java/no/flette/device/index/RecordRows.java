@@ -215,7 +215,7 @@ public final class RecordRows {
             row.readList(VersionRows::readNode),
             row.readOptional(RecordRows::readLineage))
         : new Change.Save(
-            item, rank, editCount, DotSet.EMPTY, null, kind == SAVE ? null : Lineage.NONE);
+            item, rank, editCount, DotSet.EMPTY, List.of(), kind == SAVE ? null : Lineage.NONE);
   }
 
   private static void writeLineage(RowWriter row, Lineage lineage) {
