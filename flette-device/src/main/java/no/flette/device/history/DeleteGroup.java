@@ -92,7 +92,7 @@ record DeleteGroup(
     return new PointInTime.DeleteBurst(
         dots,
         change ->
-            containsDelete(change.author(), change.dot(), change.timeMillis())
+            containsDelete(change.record().author(), change.getDot(), change.record().timeMillis())
                 && (change.getPath().equals(directory)
                     || !omittedNames.contains(getChildName(change.getPath()))));
   }

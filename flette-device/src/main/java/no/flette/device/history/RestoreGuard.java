@@ -14,6 +14,7 @@ import no.flette.core.PathKeys;
 import no.flette.core.Version;
 import no.flette.device.index.Entry;
 import no.flette.device.index.LocalFile;
+import no.flette.device.index.StoredNode;
 import no.flette.device.work.FolderContext;
 import no.flette.grid.history.FileLifetimes;
 import no.flette.grid.history.FileScope;
