@@ -32,7 +32,6 @@ import no.flette.grid.history.PathChange;
 import no.flette.grid.history.PointInTime;
 import no.flette.grid.history.RecentChanges;
 import no.flette.platform.Scheduler;
-import no.flette.testkit.simulator.History;
 import org.bouncycastle.asn1.x509.Time;
 import org.jspecify.annotations.Nullable;
 
