@@ -69,7 +69,7 @@ final class ReplacedDirectories {
 
   /** Adds the model of the directory that {@code applied} has installed to {@code garbage}. */
   void releaseModel(Intent applied, List<String> garbage) {
-    InstallAccess.Predecessor model = modelsById.remove(findDirectoryId(applied, applied.next()));
+    InstallAccess.Predecessor model = modelsById.remove(findDirectoryId(applied.next()));
     if (model != null) {
       garbage.add(model.diskPath());
     }
