@@ -1,34 +1,138 @@
 # Open bugs and violations
 
-## Expected failures
+One table has every bug and lead that was known on ccf6866, or found since. The sections after it have the sweeps that found them.
 
-In the order of the README's known issues. Scripts are in `regressions/`.
-
-| Bug | Test |
+| Result | Evidence |
 |---|---|
-| A save through a hidden handle | `RetainedFileLimitScenarioTest#*LowDiskSpace` |
-| An editor that shows no sign of its document | Three in `LocklessEditorScenarioTest` |
-| Opposite choices and a new extension; a kept version of a renamed conflict | `CopyChangeScenarioTest#choiceWhileStoppedSurvives*`, `#copyKeptAfterARenameSurvivesADeleteThatArrives*`. The checkpoint and the directory rename have none. |
-| A rename over a renamed file, or in a renamed directory | None for the remaining variants. |
-| An offline copy delete; a version at an intermediate name | `ConcurrentRepublicationScenarioTest#offlineCopyDeleteYieldsToAThirdUsersEdit*`. The second has none. |
-| A `chmod 600` that stays local or is lost | `QueuedRestrictionScenarioTest#chmodOfACopyAppliesTo*`; `MissedRestrictionScenarioTest#editedFileWithANewExtension*AfterARestart` |
-| An interrupted rename, or a replaced directory | None for the remaining variants. |
-| A partial or slow restore | Three in `StalledRestoreScenarioTest` |
-| A slow removal of the root | Two in `UnintendedDeleteScenarioTest`; `slow_root_removal.py` |
-| Changes around a lost index | Two in `UnrecordedChangeScenarioTest`; two in `LostResolutionScenarioTest`; `LostQueueScenarioTest#directoryDeleteDuring*`; `lost_index_deletes_file_renamed_back.py`. The renamed directory, the deleted copy and the cases beyond the retention have none. |
-| A deleted file returns | `UndoneDeleteScenarioTest#deleteFollowsTheRename*`. The conflict copy has none. |
-| An ignored file after a restore | `UncoveredFileScenarioTest#editAfterARestoreReleasesNothingAfterTheRetention` |
-| Local modes after a swap or a late re-creation | Two in `RenamedAccessScenarioTest` |
-| A lifted `chmod 600` | `MissedRestrictionScenarioTest#liftThat*` |
-| A sync wait beside written-off or cut-off servers | `RemovedServerScenarioTest#syncWaitIncludes*`; `sync_wait_after_added_server.py force` |
-| A save against its predecessor | `ExcludedSaveScenarioTest#closedFileOfAnotherType*`; `read_through_outside_hard_link.py`; `UnrecordedChangeScenarioTest#fileThatIsEmptied*`. The checkpoint has none. |
-| Excluded files and edits of 0.1.0 at an old name | `LateDirectoryRenameScenarioTest#excludedFilesFollow*`; `rename_against_edit_before_upgrade.py checkpoint` |
-| Reads from only 3 servers | `ThreeServersScenarioTest#holdersOfTheContent*` |
-| A skipped restore | `RestoreIdentityScenarioTest#*UploadedAgainAndEdited` |
-| A non-blocking open | `nonblocking_open_fails.py`, a race |
-| Only excluded files under invalid rules; a vanishing directory; delays behind a backlog | None for the remaining variants. |
+| Open | The README's known issues list it, unless it is a lead. |
+| Fixed | The cause of its whole kind is gone, and the test fails without the fix. |
+| Undecidable | The test shows two user histories that leave the same evidence and need different outcomes, or that no reachable server has the data. [undecidable-cases.md](undecidable-cases.md) has the argument, and `docs/limits.md` the advice. It is *awaiting refutation* until someone other than its author has tried to refute it. |
+| Not reproduced | For leads and old seeds only. The row says what was tried. |
+
+An item's letter is its class, by root cause. The classes are model-labelled, and a lead's class is a guess.
+
+| Class | Root cause |
+|---|---|
+| A | Renames, choices and `chmod` need content to be published again |
+| B | Locations are whole paths |
+| C | A lost index is reconstructed from partial logs |
+| D | Queued work has several forms, all keyed by path |
+| E | Detection: rename or save, open documents, file systems |
+| F | Restored backups, removal of the root |
+| G | Ignore rules, selection |
+| H | History, restore, undo |
+| I | Servers, membership, retention, backlogs |
+| J | Commands, web page, other |
+| U | Not traced |
+
+## Items
+
+*Loss*: a version leaves the working copies, or never arrives, although no user removed it. *Leak*: an ignored file is published. *Access*: rights
+are widened. *Wrong*: another wrong tree or answer. *Stall*: a delay beyond 60 s, or unbounded work. *Text*: a misleading command or page. *Lead*: no
+confirmed cause. Scripts are in `regressions/`.
+
+| Item | Harm | Outcome | Test | Result |
+|---|---|---|---|---|
+| A1 | Loss | Two users choose different versions of a conflict, and one changes the extension. The other's version vanishes. | `CopyChangeScenarioTest#choiceWhileStoppedSurvives*`; none for the checkpoint | Open |
+| A2 | Loss | The kept version of a renamed conflict vanishes against a delete of the whole conflict. | `CopyChangeScenarioTest#copyKeptAfterARenameSurvivesADeleteThatArrives*`; none for the checkpoint and the directory rename | Open |
+| A3 | Loss | A rename of over 1,024 entries is interrupted, and loses files to a concurrent delete until the renamer returns. | None | Open |
+| A4 | Wrong | An offline delete of a conflict copy brings back the kept version beside its edit. | `ConcurrentRepublicationScenarioTest#offlineCopyDeleteYieldsToAThirdUsersEdit*` | Open |
+| A5 | Wrong | A version that is renamed out of a conflict, and then over another file, also stays at the intermediate name. | None | Open |
+| A6 | Wrong | A deleted conflict copy returns after two concurrent renames or `chmod`s. | None | Open |
+| A7 | Access | A `chmod 600` of a conflict's version stays local if another device has kept that version or changed its mode. | `QueuedRestrictionScenarioTest#chmodOfACopyAppliesTo*` | Open |
+| A8 | Access | A `chmod 600` stays local if a colleague renames another file over that file. | None | Open |
+| A9 | Access | A `chmod 600` is lost against an edit with a new extension and a restart or, for a conflict copy, against a new extension. | `MissedRestrictionScenarioTest#editedFileWithANewExtension*AfterARestart` | Open |
+| A10 | Wrong | A `chmod 600` that a colleague lifted with an edit stays after a restart or a checkpoint. | `MissedRestrictionScenarioTest#liftThat*` | Open |
+| A11 | Wrong | An edit conflicts with its predecessor after two users removed the same version of a conflict. | None | Open |
+| A12 | Wrong | An edit that release 0.1.0 saved stays at the old name if the renamer learns of it from a checkpoint. | `rename_against_edit_before_upgrade.py checkpoint` | Open |
+| A13 | Wrong | A deleted conflict copy returns after a colleague's directory rename. Deleting it again gives a lasting false conflict. | None | Open |
+| A14 | Wrong | While a copy's delete settles, a colleague's edit appears as a conflict with its predecessor. | None | Open |
+| A15 | Wrong | After an absence beyond the retention, an offline rename revives a conflict copy that a colleague deleted. | None | Open |
+| A16 | Lead | Amid directory moves, a colleague deleted a version's conflict copy, and its author edited it 1.1 s later. It returned beside its successor on six devices. | None | Open |
+| A17 | Lead | A laptop returned with offline saves of two versions of a conflict, and showed a version that it had replaced as a copy. | None | Open |
+| A18 | Lead | Two replaced versions returned after racing renames and deletes of copies. | None | Open |
+| A19 | Lead | After a colleague's rename and a sync wait, a device briefly showed a version that it had replaced. | None | Open |
+| A20 | Lead | A backup file stayed readable after a concurrent `chmod 600`. | None | Open |
+| A21 | Stall | After a resolved conflict, each directory rename delays an edit by another 30 s. | None | Open |
+| B1 | Wrong | A deleted file returns if a colleague renames its directory, and that directory once survived a delete. | `UndoneDeleteScenarioTest#deleteFollowsTheRename*` | Open |
+| B2 | Wrong | A file that is renamed over another stays at the old path if a colleague renames its directory and reuses the name. | None | Open |
+| B3 | Wrong | A directory that survived a delete vanishes with its last file. | None | Open |
+| C1 | Wrong | A file that is deleted or renamed while the index is missing returns. | `UnrecordedChangeScenarioTest#deleteWhileTheIndexIsMissing*` | Open |
+| C2 | Wrong | A file that arrived within 50 ms of the index's loss (150 ms with a power loss) returns or appears twice. | `UnrecordedChangeScenarioTest#collectedVersionThatArrived*` | Open |
+| C3 | Wrong | A directory that is renamed while the index is missing keeps both names. | None | Open |
+| C4 | Wrong | After a lost index, a queued delete of a conflict's main file is undone if the copy or that version was edited. | Two in `LostResolutionScenarioTest` | Open |
+| C5 | Wrong | A directory that is deleted before the rebuild reaches the servers returns. | `LostQueueScenarioTest#directoryDeleteDuring*` | Open |
+| C6 | Wrong | After a lost index, a file that a queued rename overwrote returns. | `LostQueueScenarioTest#fileThatARenameAndItsReversal*`; `lost_index_deletes_file_renamed_back.py` | Open |
+| C7 | Wrong | After a lost index, a deleted conflict copy returns. | None | Open |
+| C8 | Wrong | After a lost index and an absence beyond the retention, a renamed version that a colleague replaced or deleted returns. | None | Open |
+| C9 | Loss | After a lost index, a rename over a file replaces that file although a colleague has renamed it. | None | Open |
+| C10 | Wrong | A file that is emptied, or cut to a multiple of 512 bytes, while the index is missing conflicts with its predecessor. | `UnrecordedChangeScenarioTest#fileThatIsEmptied*` | Open |
+| C11 | Loss | Copying a home to a new disk after an absence beyond the retention withholds its offline saves. No conflict is flagged, and both waits exit with 0. | None | Open |
+| C12 | Lead | A conflict copy was edited and deleted, and the index was lost before the acknowledgement. The file returned. | None | Open |
+| E1 | Loss | A save through a hidden handle to a replaced file is lost once such files exceed a tenth of the free space, or 250,000. | `RetainedFileLimitScenarioTest#*LowDiskSpace` | Open |
+| E2 | Loss | An application that shows no sign of an open document saves over a colleague's version with no conflict. | `LocklessEditorScenarioTest#staleSaveOfAnotherType*`, `#staleSaveWhereNoReadIsReported*` | Open |
+| E3 | Loss | So does one whose save leaves the name vacant for over 30 s. | `LocklessEditorScenarioTest#saveThatVacatesTheName*` | Open |
+| E4 | Loss | So does, except on Linux, one whose save drops its lock file for over 2 s. | None | Open |
+| E5 | Loss | A rename over a file that a colleague renames replaces it if the source is unpublished, is a conflict copy or has another extension. | None | Open |
+| E6 | Loss | Without inode numbers and events, a renamed directory that is replaced at once loses files to a concurrent delete. | None | Open |
+| E7 | Access | Local modes such as 0750 stay with the names if a colleague swaps two directories, or replaces an entry by a rename, within 1 s. | `RenamedAccessScenarioTest#directoryThatReplacesADeletedOne*` | Open |
+| E8 | Access | A file that is deleted, and created again over 30 s later, gets the rights of a new file. | `RenamedAccessScenarioTest#fileThatIsCreatedAgainLater*` | Open |
+| E9 | Wrong | A lockless document that was loaded through a hard link outside the folder conflicts with its predecessor. | `read_through_outside_hard_link.py` | Open |
+| E10 | Wrong | On Linux, opening a synced file for writing with `O_NONBLOCK` can give `EAGAIN`. | `nonblocking_open_fails.py`, a race | Open |
+| E11 | Wrong | An install clears the setgid bit of a read-only directory. | None | Open |
+| E12 | Access | On macOS, a replaced file loses its inherited ACL entries. Read from the code. | None | Open |
+| E13 | Stall | At the inotify watch limit, each save rescans every unwatched directory. | None | Open |
+| E14 | Lead | After `mv E D/T; mv D Q; cp -a Q D` within 1 s, a file got a time from before the move. | None | Open |
+| E15 | Lead | One reused file name makes a replaced directory count as a saved bundle. Read from the code. | None | Open |
+| F1 | Loss | Files that are restored without `.flette` are published as edits. | `StalledRestoreScenarioTest#restoreWithoutThePrivateDirectory*` | Open |
+| F2 | Loss | A restore with `--delete-before` publishes its deletes. | `StalledRestoreScenarioTest#restoreThatDeletesFirst*` | Open |
+| F3 | Loss | A slow restore into a running folder publishes its files, possibly half-written. | `StalledRestoreScenarioTest#halfWrittenFileBefore*` | Open |
+| F4 | Loss | Removing the root at up to 100 files in 30 s deletes those files elsewhere. | Two in `UnintendedDeleteScenarioTest`; `slow_root_removal.py` | Open |
+| F5 | Wrong | A directory that is renamed between a restore and the daemon's start can keep both names. | None | Open |
+| F6 | Wrong | A backup that is older than the retention publishes its queued saves again if it is restored without modification times, and otherwise withholds saves that were never published. | None | Open |
+| F7 | Loss | After the restore of an old backup, a new file with an old modification time is withheld, and a wait exits with 0. | None | Open |
+| F8 | Wrong | A restore that keeps birth times, as Robocopy's does, is not recognized. Read from the code. | None | Open |
+| F9 | Lead | A delete that was made while the daemon was down had no effect, amid a rename over a file and a restored backup. | None | Open |
+| G1 | Leak | Ignore rules with an absolute path, an invisible character or another tool's prefix match nothing, and their files are published. | None | Open |
+| G2 | Leak | A colleague restores or deletes `.fletteignore`, and then edits it. A device that is absent beyond the retention publishes a file that the earlier rules ignored. | `UncoveredFileScenarioTest#editAfterARestoreReleasesNothingAfterTheRetention` | Open |
+| G3 | Wrong | Outside the selection, a save conflicts with its predecessor if the file was closed between them. | `ExcludedSaveScenarioTest#closedFileOfAnotherType*` | Open |
+| G4 | Wrong | Excluded files stay under a renamed directory's old name if that gets the same file names within 1 s. | `LateDirectoryRenameScenarioTest#excludedFilesFollow*` | Open |
+| G5 | Wrong | A directory of only excluded files stays at its old name if it is renamed under invalid rules, offline or without inode numbers. | None | Open |
+| H1 | Wrong | A restore skips, as another file, one that an earlier restore brought back after a failed commit, if it was edited since. | `RestoreIdentityScenarioTest#*UploadedAgainAndEdited` | Open |
+| H2 | Text | After a restore has removed ransomware's files, other devices advise undoing that. After a partial undo, they still offer all of it. | None | Open |
+| H3 | Text | "Undo delete" in a directory that is not synced here restores 0 files, and leaves a warning that the page cannot clear. | None | Open |
+| H4 | Text | "Restore" refuses the earlier version of a file that was deleted and exported again. A directory restore duplicates moved files without a preview, and the page accepts a future time. | None | Open |
+| H5 | Lead | `restore --remove-new` does not restore a directory's owner-only mode, keeps an emptied new directory at a file's former name, and skips a hard-linked sibling until it is repeated. | None | Open |
+| H6 | Lead | One `restore --at` differed from the recorded tree, on b7462c8. It did not recur in 11 snapshots on ccf6866. | None | Open |
+| H7 | Lead | One intermediate save that 0.1.0 had queued was missing from the history after the upgrade. | None | Open |
+| I1 | Wrong | `wait --until synced` omits, with a warning, the saves that only written-off servers hold. | `RemovedServerScenarioTest#syncWaitIncludes*` | Open |
+| I2 | Wrong | It misses the newest saves in a cut-off site if a server was added elsewhere with `--force`, `--offline` or `--replace`. | `sync_wait_after_added_server.py force` | Open |
+| I3 | Wrong | With only 3 servers reachable, a file has its old name if it was renamed while they were down. | `ThreeServersScenarioTest#holdersOfTheContent*` | Open |
+| I4 | Stall | A new, far-behind or rebuilding device, or one whose disk an import saturates, takes over 60 s to show an older import or to remove deleted files. | None | Open |
+| I5 | Stall | A new file at a renamed file's old name waits for such a backlog. The renamed file is missing if its rename stays unreadable for 30 s. | None | Open |
+| I6 | Stall | When 30,000 unreadable files become readable, an unrelated save is missing after 200 s. | None | Open |
+| I7 | Stall | A version that cannot be installed is downloaded again every 15 s. | None | Open |
+| I8 | Lead | Under load, a new grid with 10 of 23 servers up did not acknowledge its first save within 120 s, in 1 of 4 runs. | `lost_segment_with_draining_servers.py` | Open |
+| I9 | Lead | One server was unreachable for 60 s, once, at a load average of 150. | `undo_revives_rejected_conflict_versions.py` | Open |
+| I10 | Lead | `refusedPageKeys` is volatile, so a full server that restarts often may block collection. Read from the code. | None | Open |
+| I11 | Lead | Deletes that were queued shortly before `retire-folder` were undone once. Five directed variants kept them. | None | Open |
+| J1 | Wrong | A root in quotes or with `$HOME` is taken literally. A no-break space in a folder's name gives "not shared". | None | Open |
+| J2 | Wrong | The folder index loses its SQLite lock, so another client unlinks its WAL. | None | Open |
+| J3 | Wrong | The start-up cache runs old classes after a jar changes. | None | Open |
+| J4 | Text | `--include FILE` downloads its whole directory. A retired folder is reported as "not shared" or unreachable. A join into an empty directory shows queued changes. A full disk shows "0 problems" in `admin devices`. Incompatible builds all report `0.1.0`. | None | Open |
+| J5 | Text | With 2 of 12 servers down, the page is green although one more failure stops all saving. A resumed upload shows eight times its rate. | None | Open |
+| J6 | Lead | The page's test of an undo fails under load. | The page's undo that leaves out an earlier delete | Open |
+| J7 | Lead | A daemon exits at its start with `SQLITE_CANTOPEN` on a disk without free inodes. | None | Open |
+| U1 | Lead | Simulator seeds 378, 1142 and 1655 on a46bd17. | [Simulator](#simulator) | Open |
+| U2 | Lead | Simulator seeds 813274, 813841, 814548, 818319, 813382 and 818795 on ccf6866. | [Simulator](#simulator) | Open |
+| U3 | Lead | The untraced seeds of older commits. | [Simulator](#simulator), [earlier sweeps](#earlier-sweeps) | Open |
+| U4 | Lead | Versions that were briefly absent or shown too long, and deleted files that returned, in the promise checker's runs. | [One machine](#promise-checker), [several](#promise-checker-on-several-machines) | Open |
+| U5 | Lead | Late deliveries and acknowledgements in those runs, under load. | The same | Open |
+| U6 | Lead | The independent recorders' untraced reports. | [Other runs](#other-runs) | Open |
 
 ## Simulator
+
+On ccf6866, 6 of seeds 810,001 to 820,000 fail: 813274, 813841, 814548 and 818319 (I10), 813382 (P2), and 818795 (a delete precedes its new name).
 
 On a46bd17, 3 of seeds 1 to 10,000 fail. None has an expected failure. On b7462c8, 407 and 9630 failed too (I10). Since then the oracle
 knows that a rename over a file deletes it, and accepts the republication of a colleague's renamed file.
@@ -75,21 +179,11 @@ Other sweeps left these seeds, none of which has an expected failure. Replay eac
 ## Other runs
 
 An independent tester (a model) recorded 1,868 operations under 67 faults on 13477fa. No acknowledged version was missing, but the checker gave
-77 reports, most of them untraced. These leads have no script and no confirmed cause:
-
-- A conflict copy is edited and deleted, and the index is lost before the acknowledgement. The file returns.
-- After a colleague's rename and a sync wait, a device briefly shows a version that it had replaced.
+77 reports, most of them untraced. Its leads are A19 and C12.
 
 Another recorded 5,530 operations under 218 faults on f8beba9, and traced the reports. No acknowledged version was missing. Of 270 statements of the manual, 73 held,
 12 were broken by bugs that now have a file or a known issue, and 185 were not observable in that record. Its checker accepts the return of a deleted version that was renamed within 60 s
-or chosen by another user. Leads of the testers of that commit, without scripts:
-
-- A delete that was made while the daemon was down had no effect, amid a rename over a file and a restored backup. Two replaced versions returned after racing renames and deletes of copies.
-- Deletes that were queued shortly before `retire-folder` were undone once; five directed variants kept them.
-- One intermediate save that 0.1.0 had queued was missing from the history after the upgrade.
-- A daemon exits at its start with `SQLITE_CANTOPEN` on a disk without free inodes.
-- `restore --remove-new` does not restore a directory's owner-only mode, keeps an emptied new directory at a file's former name, and skips a hard-linked sibling until it is repeated.
-- After `mv E D/T; mv D Q; cp -a Q D` within 1 s, a file got a time from before the move. A backup file stayed readable after a concurrent `chmod 600`.
+or chosen by another user. The testers of that commit left the leads A18, A20, E14, F9, H5, H7, I11 and J7.
 
 The same recorder, with seed 11 on b7462c8 and at a load average of 150 to 240, **failed**: 1,060 operations under 38 faults gave 11 versions missing at the end, 7 after a sync,
 15 differing trees, 5 unsynced folders, 1 wrong conflict flag and 1 differing `restore --at`. Each of the 11 was a file that its device kept and reported as withheld, in a folder with a retention of 20 s. That is probably
@@ -98,10 +192,12 @@ the cost of b7462c8, which withholds the queued saves of an old backup; the five
 The page's test below failed again on 9cf3209, at a load average of 130 to 190. Its cause is still unknown. At the same time `large_move_publishes_deletes.py` and
 `large_delete_stalls_folder.py` timed out while they imported their files; the other 281 `long` scripts passed.
 
-Read from the code by such testers, and not reproduced: `refusedPageKeys` is volatile, so a full server that restarts often may block collection. One reused file name makes a replaced directory count as a saved bundle.
-
 Two tests failed once each at a load average of 150, for unknown reasons. In `undo_revives_rejected_conflict_versions.py`, one server was
 unreachable for 60 s. The page's test of an undo that leaves out an earlier delete did not see "restored 150 items"; three repetitions with the command gave that count.
+
+On ccf6866, a new recorder with the default retention saw no lost version of 19,652, no missed conflict of 348, and no delivery over 60 s of 119,390.
+It saw 4 false conflicts in 4,762 saves and 476 deletes of conflict copies (A13, A14). Three runs of the earlier recorder gave A15, C11 and F7; 97 reports that
+its checker classed as known were reviewed, but not fully traced. F7 probably explains the 11 versions of seed 11, and C11 its flag.
 
 ## Earlier sweep, commit 237013b
 
