@@ -18,7 +18,7 @@ The spool publishes the retained file in place, which needs no disk space. Each 
 with the original base, a database would add a conflict copy in every poll. The budget does not evict strictly by age, because
 one mass delete or one huge file would then expire everything else. Files of the bulk lane go first, and an oversized file goes alone.
 Among bulk files the least recently modified go first, since the order of an import says nothing about use. A fixed age of 7 days lost the
-save of a descriptor that stayed open longer, so age now counts only after a reboot. Some bound on space must remain.
+save of a descriptor that stayed open longer, so age now counts only after a reboot. [So does space](bugs/hidden-handle-after-many-installs.md).
 
 ## Lock files
 

@@ -10,11 +10,21 @@ although the disk was nearly empty.
 **Fix.** That limit now applies only to memory. The other files keep their index rows; each poll reads one page of them, and a wait reads all.
 A save restarts its file's retention. Sizes count in whole blocks.
 
-**Open.** A file is still dropped beyond a tenth of the free space, or 250,000 files. Some bound must exist: a device cannot tell a replaced file with an idle
-hidden handle from one without. The first must stay, and keeping all of the second kind fills the disk, which loses other saves.
-Truncating the file would give its program wrong reads. Linux reports the last close of an unlinked inode only when its data is gone.
+**Second fix.** A file was still dropped beyond a tenth of the free space, or 250,000 files. That had been called unavoidable, because a device cannot tell a
+replaced file with an idle hidden handle from one without. But it can wait for a proof: a reboot closes every local handle. The limits now apply only to
+files that were replaced before the boot, and `status` asks for a restart while the others exceed them.
+
+| Rejected | Why |
+|---|---|
+| Truncate the file | Its program would get wrong reads. |
+| Wait for the last close | Linux reports that for an unlinked inode only when its data is gone. |
+| Install nothing more beyond the budget | Breaks P5 on a disk that is 90% free. |
+
+The price is space. A Mac, where no file is known to be closed, keeps every replaced version until it restarts. If the warning is ignored, downloads stop at the disk's
+reserve, and an application's save can fail. Both are reported, whereas the dropped file lost a save that had succeeded. A handle on another client of a network
+drive outlives this machine's reboot; what its write does after the delete is up to the file server, and was not tested.
 
 **Cost.** On macOS and network drives the retained files use their space budget more often. A start and a wait examine each of them, and a lost index hashes them.
 Without a wait, a save to one of 250,000 files can take 41 minutes to be found. If the file was renamed meanwhile, the save can appear at the old name.
 
-**Test.** `RetainedFileLimitScenarioTest`, whose case with low disk space is an expected failure, and `RetentionBudgetTest`.
+**Test.** `RetainedFileLimitScenarioTest` and `RetentionBudgetTest`.

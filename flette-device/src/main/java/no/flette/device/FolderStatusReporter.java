@@ -51,6 +51,7 @@ final class FolderStatusReporter {
     List<PathWarning> folderWarnings =
         new ArrayList<>(isLogMerged ? filterLoader.listSelectionWarnings() : List.of());
     engine.findDiscardWarning().ifPresent(folderWarnings::add);
+    engine.findRetentionWarning().ifPresent(folderWarnings::add);
     // A large upload on a working link is no failure of the folder.
     boolean isWritable = engine.findWriteProblem().isEmpty();
     Optional<String> spoolProblem = engine.findSpoolProblem();

@@ -47,6 +47,11 @@ public final class EngineStatus {
         || (task != null && task.share.isIn(TaskCounts.Group.QUEUED));
   }
 
+  /** Returns the warning about replaced files whose space only a reboot frees. */
+  public Optional<PathWarning> findRetentionWarning() {
+    return state.retainedFiles().findWarning();
+  }
+
   /** Returns the warning about files that the device has moved to {@code .flette/discarded}. */
   public Optional<PathWarning> findDiscardWarning() {
     return state.automaticBackups().findWarning();

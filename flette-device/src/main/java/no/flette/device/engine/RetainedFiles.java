@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.UnaryOperator;
@@ -14,6 +15,7 @@ import no.flette.core.PathKeys;
 import no.flette.core.Version;
 import no.flette.device.disk.DiscardedFiles;
 import no.flette.device.disk.Orphans;
+import no.flette.device.filter.PathWarning;
 import no.flette.device.index.RetainedFile;
 import no.flette.device.index.Snapshot;
 import no.flette.device.install.SwapExecutor;
@@ -53,6 +55,7 @@ final class RetainedFiles {
   private final AutomaticBackups backups;
   private boolean isPollScheduled;
   private boolean isBackingUp;
+  private boolean isOverBudget;
 
   RetainedFiles(FolderContext context, PathTable table, Spool spool, AutomaticBackups backups) {
     this.backups = backups;
@@ -76,7 +79,7 @@ final class RetainedFiles {
             displaced.path(),
             displaced.snapshot(),
             base,
-            context.environment().clock().getWallMillis(),
+            getUseMillis(),
             task.lane == Lane.BULK,
             isLastCopy));
   }
@@ -90,13 +93,7 @@ final class RetainedFiles {
             PathKeys.getName(orphan.orphanPath()));
     RetainedFile file =
         new RetainedFile(
-            path,
-            privatePath,
-            orphan.snapshot(),
-            DotSet.EMPTY,
-            context.environment().clock().getWallMillis(),
-            true,
-            isLastCopy);
+            path, privatePath, orphan.snapshot(), DotSet.EMPTY, getUseMillis(), true, isLastCopy);
     // A start deletes each private file that has no row, and a poll each row that has no file.
     rows.storeRow(file);
     pendingOrphanPaths.add(privatePath);
@@ -111,6 +108,23 @@ final class RetainedFiles {
                 () -> context.getFileSystem().renamePath(orphan.orphanPath(), privatePath)))
         .whenComplete((_, _) -> pendingOrphanPaths.remove(privatePath))
         .thenRun(() -> addFile(file));
+  }
+
+  Optional<PathWarning> findWarning() {
+    RetentionBudget.Usage usage = rows.getUsage();
+    return !isOverBudget
+        ? Optional.empty()
+        : Optional.of(
+            new PathWarning(
+                PathKeys.METADATA_DIRECTORY,
+                "%d replaced file(s) take %d MiB, because programs may still have them open; restart the computer to free the space"
+                    .formatted(usage.fileCount(), Math.ceilDiv(usage.allocatedBytes(), 1 << 20))));
+  }
+
+  /** Returns the current time, which no step of the wall clock moves before the boot. */
+  private long getUseMillis() {
+    return Math.max(
+        context.environment().clock().getWallMillis(), context.lockNames().getBootMillis());
   }
 
   private void addFile(RetainedFile file) {
@@ -310,6 +324,9 @@ final class RetainedFiles {
             wallMillis,
             context.lockNames().getBootMillis());
     expired.forEach(rows::removeFile);
+    isOverBudget =
+        !expendable.observations().isEmpty()
+            && RetentionBudget.isExceeded(rows.getUsage(), expendable.usableBytes());
     rows.evictInactiveFiles(wallMillis);
     context.discardAfterSync(expired.stream().map(RetainedFile::privatePath).toList());
   }
@@ -319,7 +336,7 @@ final class RetainedFiles {
     if (current.hasContentOf(file.snapshot())) {
       rows.putFile(updated);
     } else {
-      rows.putFile(updated.markSaved(context.environment().clock().getWallMillis()));
+      rows.putFile(updated.markSaved(getUseMillis()));
       spool.addDisplaced(file.path(), file.privatePath(), current, file.base());
       table.requestRead(file.path(), Lane.INTERACTIVE, Generations.OLDEST);
     }

@@ -7,7 +7,10 @@ import java.util.List;
 import java.util.concurrent.TimeUnit;
 import no.flette.device.index.RetainedFile;
 
-/** Decides which displaced files are no longer kept. Pure. */
+/**
+ * Decides which displaced files are no longer kept. Only a reboot proves that a file has no
+ * descriptor, so the limits apply only to files that were displaced before it. Pure.
+ */
 public final class RetentionBudget {
   /** Bounds the duration of a start and of a wait, which examine every file. */
   static final int MAX_FILE_COUNT = 250_000;
@@ -15,7 +18,6 @@ public final class RetentionBudget {
   /** The number of files that stay in memory and are part of every poll. */
   static final int ACTIVE_FILE_COUNT = 1024;
 
-  /** A file expires at this age only after a reboot, which has closed every descriptor. */
   static final Duration MAX_AGE = Duration.ofDays(7);
 
   /** The files take at most a tenth of the space that would be free without them. */
@@ -40,8 +42,7 @@ public final class RetentionBudget {
    */
   public static List<RetainedFile> listExpired(
       List<RetainedFile> files, Usage usage, long usableBytes, long wallMillis, long bootMillis) {
-    long remainingBytes =
-        usableBytes / FREE_SPACE_DIVISOR + usage.allocatedBytes() / FREE_SPACE_DIVISOR;
+    long remainingBytes = getMaxBytes(usage, usableBytes);
     long unlistedBytes =
         usage.allocatedBytes() - files.stream().mapToLong(RetentionBudget::getAllocatedBytes).sum();
     long maxKeptCount =
@@ -50,9 +51,10 @@ public final class RetentionBudget {
     List<RetainedFile> expired = new ArrayList<>();
     for (RetainedFile file : sortByPriority(files, wallMillis)) {
       long availableBytes = remainingBytes - (keptCount < ACTIVE_FILE_COUNT ? 0 : unlistedBytes);
-      if (keptCount == maxKeptCount
-          || getAllocatedBytes(file) > availableBytes
-          || (isOld(file, wallMillis) && file.displacedMillis() < bootMillis)) {
+      if (file.displacedMillis() < bootMillis
+          && (keptCount >= maxKeptCount
+              || getAllocatedBytes(file) > availableBytes
+              || isOld(file, wallMillis))) {
         expired.add(file);
       } else {
         keptCount++;
@@ -65,6 +67,15 @@ public final class RetentionBudget {
   /** Returns the {@code files} that rank below the first {@link #ACTIVE_FILE_COUNT}. */
   public static List<RetainedFile> listInactive(List<RetainedFile> files, long wallMillis) {
     return sortByPriority(files, wallMillis).stream().skip(ACTIVE_FILE_COUNT).toList();
+  }
+
+  public static boolean isExceeded(Usage usage, long usableBytes) {
+    return usage.fileCount() > MAX_FILE_COUNT
+        || usage.allocatedBytes() > getMaxBytes(usage, usableBytes);
+  }
+
+  private static long getMaxBytes(Usage usage, long usableBytes) {
+    return usableBytes / FREE_SPACE_DIVISOR + usage.allocatedBytes() / FREE_SPACE_DIVISOR;
   }
 
   private static List<RetainedFile> sortByPriority(List<RetainedFile> files, long wallMillis) {

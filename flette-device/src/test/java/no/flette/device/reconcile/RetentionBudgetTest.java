@@ -3,6 +3,7 @@ package no.flette.device.reconcile;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import no.flette.core.DotSet;
 import no.flette.device.index.RetainedFile;
@@ -20,13 +21,21 @@ class RetentionBudgetTest {
     for (int index = 1; index <= RetentionBudget.MAX_FILE_COUNT; index++) {
       files.add(createFile(10, index, true));
     }
-    assertThat(listExpired(files, Long.MAX_VALUE, 5000, 0)).containsExactly(files.get(1));
+    assertThat(listExpired(files, Long.MAX_VALUE, 5000, 5000)).containsExactly(files.get(1));
   }
 
   @Test
   void oversizedFileExpiresAlone() {
     RetainedFile oversized = createFile(500_000, 1, false);
-    assertThat(listExpired(List.of(SAVED, oversized), 1_000_000, 2, 0)).containsExactly(oversized);
+    assertThat(listExpired(List.of(SAVED, oversized), 1_000_000, 2, 2)).containsExactly(oversized);
+  }
+
+  @Test
+  void noLimitExpiresAFileBeforeAReboot() {
+    List<RetainedFile> files =
+        Collections.nCopies(RetentionBudget.MAX_FILE_COUNT + 1, createFile(500_000, 1, true));
+
+    assertThat(listExpired(files, 0, 2 * RetentionBudget.MAX_AGE.toMillis(), 1)).isEmpty();
   }
 
   @Test
@@ -46,8 +55,8 @@ class RetentionBudgetTest {
     long usedBytes = 1L << 30;
     Usage usage = new Usage(5000, usedBytes);
 
-    assertThat(RetentionBudget.listExpired(files, usage, 10 * usedBytes, 5000, 0)).isEmpty();
-    assertThat(RetentionBudget.listExpired(files, usage, usedBytes, 5000, 0))
+    assertThat(RetentionBudget.listExpired(files, usage, 10 * usedBytes, 5000, 5000)).isEmpty();
+    assertThat(RetentionBudget.listExpired(files, usage, usedBytes, 5000, 5000))
         .containsExactly(files.getFirst());
     assertThat(
             RetentionBudget.listExpired(
@@ -55,7 +64,7 @@ class RetentionBudgetTest {
                 new Usage(2L * RetentionBudget.MAX_FILE_COUNT, usedBytes),
                 Long.MAX_VALUE,
                 5000,
-                0))
+                5000))
         .containsExactly(files.getFirst());
   }
 

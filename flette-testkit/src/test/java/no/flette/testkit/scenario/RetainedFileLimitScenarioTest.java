@@ -11,7 +11,6 @@ import java.util.Set;
 import java.util.TreeMap;
 import no.flette.platform.fs.FileHandle;
 import no.flette.platform.fs.FileSystem;
-import no.flette.testkit.ExpectedFailure;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -80,7 +79,6 @@ class RetainedFileLimitScenarioTest extends BaseScenarioTest {
   }
 
   @Test
-  @ExpectedFailure(messagePart = "contents after the late save")
   void saveToAReplacedFileSurvivesLowDiskSpace() throws IOException {
     writeAndSync(alpha, "plan", "x".repeat(500_000));
     runFor(5);
@@ -96,6 +94,30 @@ class RetainedFileLimitScenarioTest extends BaseScenarioTest {
     syncAfterDelay();
 
     assertLateSaveIsPublished();
+  }
+
+  @Test
+  void rebootFreesTheReplacedFilesBeyondTheBudget() throws IOException {
+    writeAndSync(alpha, "plan", "x".repeat(500_000));
+    runFor(5);
+    beta.getDisk().setWritersUnknown(true);
+    writeAndSync(alpha, "plan", "second");
+    beta.getDisk().setUsableBytes(1_000_000);
+    beta.restartProcess();
+    runFor(60);
+    assertThat(beta.getFolderStatus().warnings())
+        .singleElement()
+        .asString()
+        .contains("restart the computer");
+
+    // The commit makes the recorded uptime durable.
+    writeAndSync(beta, "notes", "text");
+    beta.getNode().losePower();
+    beta.startProcess();
+    runFor(60);
+
+    assertThat(beta.getFolderStatus().warnings()).isEmpty();
+    assertThat(beta.getDisk().listRecursively().values()).noneMatch(stat -> stat.size() == 500_000);
   }
 
   private static void writeLateSave(FileHandle file) throws IOException {
