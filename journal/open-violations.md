@@ -69,7 +69,7 @@ confirmed cause. Scripts are in `regressions/`.
 | C10 | Wrong | A file that is emptied, or cut to a multiple of 512 bytes, while the index is missing conflicts with its predecessor. | `UnrecordedChangeScenarioTest#fileThatIsEmptied*` | Open |
 | C11 | Loss | Copying a home to a new disk after an absence beyond the retention withholds its offline saves. No conflict is flagged, and both waits exit with 0. | None | Open |
 | C12 | Lead | A conflict copy was edited and deleted, and the index was lost before the acknowledgement. The file returned. | None | Open |
-| E1 | Loss | A save through a hidden handle to a replaced file is lost once such files exceed a tenth of the free space, or 250,000. | `RetainedFileLimitScenarioTest#*LowDiskSpace` | Open |
+| E1 | Loss | A save through a hidden handle to a replaced file is lost once such files exceed a tenth of the free space, or 250,000. | `RetainedFileLimitScenarioTest#*LowDiskSpace`, `#rebootFrees*` | Fixed: [kept until a reboot](bugs/hidden-handle-after-many-installs.md) |
 | E2 | Loss | An application that shows no sign of an open document saves over a colleague's version with no conflict. | `LocklessEditorScenarioTest#staleSaveOfAnotherType*`, `#staleSaveWhereNoReadIsReported*` | Open |
 | E3 | Loss | So does one whose save leaves the name vacant for over 30 s. | `LocklessEditorScenarioTest#saveThatVacatesTheName*` | Open |
 | E4 | Loss | So does, except on Linux, one whose save drops its lock file for over 2 s. | None | Open |
@@ -93,8 +93,8 @@ confirmed cause. Scripts are in `regressions/`.
 | F7 | Loss | After the restore of an old backup, a new file with an old modification time is withheld, and a wait exits with 0. | None | Open |
 | F8 | Wrong | A restore that keeps birth times, as Robocopy's does, is not recognized. Read from the code. | None | Open |
 | F9 | Lead | A delete that was made while the daemon was down had no effect, amid a rename over a file and a restored backup. | None | Open |
-| G1 | Leak | Ignore rules with an absolute path, an invisible character or another tool's prefix match nothing, and their files are published. | None | Open |
-| G2 | Leak | A colleague restores or deletes `.fletteignore`, and then edits it. A device that is absent beyond the retention publishes a file that the earlier rules ignored. | `UncoveredFileScenarioTest#editAfterARestoreReleasesNothingAfterTheRetention` | Open |
+| G1 | Leak | Ignore rules with an absolute path, an invisible character or another tool's prefix match nothing, and their files are published. | `PathFilterTest` | Fixed: [pasted text](bugs/pasted-rules-and-paths.md) |
+| G2 | Leak | A colleague restores or deletes `.fletteignore`, and then edits it. A device that is absent beyond the retention publishes a file that the earlier rules ignored. | `UncoveredFileScenarioTest#editAfterARestoreReleasesNothingAfterTheRetention` | Fixed: [a collected history proves no edit](bugs/restore-hidden-by-merge-order.md) |
 | G3 | Wrong | Outside the selection, a save conflicts with its predecessor if the file was closed between them. | `ExcludedSaveScenarioTest#closedFileOfAnotherType*` | Open |
 | G4 | Wrong | Excluded files stay under a renamed directory's old name if that gets the same file names within 1 s. | `LateDirectoryRenameScenarioTest#excludedFilesFollow*` | Open |
 | G5 | Wrong | A directory of only excluded files stays at its old name if it is renamed under invalid rules, offline or without inode numbers. | None | Open |
@@ -116,7 +116,7 @@ confirmed cause. Scripts are in `regressions/`.
 | I9 | Lead | One server was unreachable for 60 s, once, at a load average of 150. | `undo_revives_rejected_conflict_versions.py` | Open |
 | I10 | Lead | `refusedPageKeys` is volatile, so a full server that restarts often may block collection. Read from the code. | None | Open |
 | I11 | Lead | Deletes that were queued shortly before `retire-folder` were undone once. Five directed variants kept them. | None | Open |
-| J1 | Wrong | A root in quotes or with `$HOME` is taken literally. A no-break space in a folder's name gives "not shared". | None | Open |
+| J1 | Wrong | A root in quotes or with `$HOME` is taken literally. A no-break space in a folder's name gives "not shared". | `DeviceSettingsTest`, `PastedNameScenarioTest` | Fixed: [pasted text](bugs/pasted-rules-and-paths.md) |
 | J2 | Wrong | The folder index loses its SQLite lock, so another client unlinks its WAL. | None | Open |
 | J3 | Wrong | The start-up cache runs old classes after a jar changes. | None | Open |
 | J4 | Text | `--include FILE` downloads its whole directory. A retired folder is reported as "not shared" or unreachable. A join into an empty directory shows queued changes. A full disk shows "0 problems" in `admin devices`. Incompatible builds all report `0.1.0`. | None | Open |

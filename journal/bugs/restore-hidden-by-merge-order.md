@@ -19,6 +19,9 @@ after a plain edit. It now skips the dots that were known when the rules were la
 
 **Cost.** A rule that was edited away ends only when the earlier segments are merged or, after a checkpoint, when all but 9 servers have answered that search.
 
-**Open.** A device that was absent for longer than the retention finds no such history, and takes both changes for an edit.
+**After the retention.** A device that was absent for longer found no such history, and took both changes for an edit: the search treated an empty result as proof.
+It now lists the servers' bases afterwards. If one covers a dot that the device had not merged while its rules were current, the rules count as lost.
+A plain edit in such an absence therefore withholds the uncovered files too, until `flette folder withheld --publish`. So does a restart between an edit's merge and its download, if
+the log was ever truncated. The file ID would identify a delete, but not a restore.
 
 **Test.** `UncoveredFileScenarioTest#editAfterARestore*` and `#successiveEditsPublishInEveryOrder`.

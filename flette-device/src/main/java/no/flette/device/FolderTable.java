@@ -23,6 +23,7 @@ import no.flette.grid.FolderId;
 import no.flette.grid.trust.FolderAccess;
 import no.flette.grid.trust.Identity;
 import no.flette.grid.trust.MembershipStore;
+import no.flette.grid.trust.Names;
 import no.flette.platform.fs.FileSystem;
 import no.flette.platform.store.KeyValueStore;
 import org.jspecify.annotations.Nullable;
@@ -82,7 +83,10 @@ final class FolderTable {
       throw new IOException(
           findAccessProblem(name)
               .filter(_ -> pendingFolders.containsKey(name))
-              .orElse("this device has no folder " + name));
+              .orElse(
+                  "this device has no folder "
+                      + name
+                      + Names.describeSimilarName(name, openFolders.keySet())));
     }
     return folder;
   }
@@ -152,7 +156,11 @@ final class FolderTable {
     return accessByName.containsKey(name)
         ? shared.grid().findRefusal()
         : Optional.of(
-            "folder '%s' is not shared with device '%s'".formatted(name, shared.deviceName()));
+            "folder '%s' is not shared with device '%s'%s"
+                .formatted(
+                    name,
+                    shared.deviceName(),
+                    Names.describeSimilarName(name, accessByName.keySet())));
   }
 
   private void applyMembership() {

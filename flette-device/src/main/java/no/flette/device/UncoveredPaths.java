@@ -29,7 +29,7 @@ import no.flette.platform.Scheduler;
 /** Finds the paths that ended ignore rules have uncovered, and forgets those that are deleted. */
 final class UncoveredPaths {
   private static final String REASON =
-      "the path was ignored until a rename, a restore or the absence of .fletteignore ended its rule; ignore it again, or publish it with 'flette folder withheld'";
+      "the path was ignored until a rename, a restore, the absence of .fletteignore or a change that is older than the history ended its rule; ignore it again, or publish it with 'flette folder withheld'";
 
   /** A path is forgotten if two polls find it absent, which outlasts a save and a rename. */
   private static final Duration POLL_INTERVAL = Duration.ofSeconds(10);
@@ -110,7 +110,16 @@ final class UncoveredPaths {
         };
     Scheduler scheduler = context.getScheduler();
     scheduler.observeFuture(
-        search.searchSegments(PathFilter.IGNORE_FILE_PATH, visitor),
+        search
+            .searchSegments(PathFilter.IGNORE_FILE_PATH, visitor)
+            // The bases are listed last, because a server can truncate its log during the search.
+            .thenCompose(problems ->
+                search
+                    .listBases()
+                    .thenApply(bases -> {
+                      bases.forEach(base -> loader.observeTruncation(base.vector()));
+                      return problems;
+                    })),
         problems -> {
           if (problems.isEmpty()) {
             isSearching = false;

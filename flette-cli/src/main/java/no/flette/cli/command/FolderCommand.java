@@ -7,12 +7,15 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.stream.Collectors;
+import no.flette.cli.home.FolderRoots;
 import no.flette.cli.setup.FolderJoiner;
 import no.flette.cli.setup.JoinComparison;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.ITypeConverter;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
+import picocli.CommandLine.TypeConversionException;
 
 @Command(
     name = "folder",
@@ -65,7 +68,11 @@ final class FolderCommand {
     @Parameters(index = "0", paramLabel = "FOLDER", description = "The folder's name.")
     String folderName;
 
-    @Parameters(index = "1", paramLabel = "DIRECTORY", description = "Created if it is missing.")
+    @Parameters(
+        index = "1",
+        paramLabel = "DIRECTORY",
+        description = "Created if it is missing.",
+        converter = RootConverter.class)
     Path directory;
 
     @Option(
@@ -144,6 +151,17 @@ final class FolderCommand {
           wasJoined
               ? "left folder '%s'; its directory is no longer synced".formatted(folderName)
               : "folder '%s' is not joined".formatted(folderName));
+    }
+  }
+
+  static final class RootConverter implements ITypeConverter<Path> {
+    @Override
+    public Path convert(String text) {
+      try {
+        return FolderRoots.resolveRoot(Path.of(""), text);
+      } catch (IllegalArgumentException error) {
+        throw new TypeConversionException(error.getMessage());
+      }
     }
   }
 }

@@ -13,6 +13,7 @@ import java.util.Map;
 import java.util.function.Function;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import no.flette.platform.PastedText;
 import no.flette.platform.TextFiles;
 
 /**
@@ -157,9 +158,9 @@ final class ConfigFile {
         : stripSpaces(text.replaceFirst("(^|\\h)#(\\h.*)?$", ""));
   }
 
-  /** Unlike {@link String#strip}, also removes no-break spaces. */
+  /** Unlike {@link String#strip}, also removes no-break spaces and leading invisible characters. */
   private static String stripSpaces(String text) {
-    return text.replaceAll("^\\h+|(?<!\\h)\\h++$", "");
+    return text.replaceAll("^[\\h\\p{Cf}]+|(?<!\\h)\\h++$", "");
   }
 
   private static String normalizeKey(String key) {
@@ -182,6 +183,7 @@ final class ConfigFile {
   }
 
   private IOException createError(int lineNumber, String message) {
-    return new IOException("%s:%d: %s".formatted(file, lineNumber, message));
+    return new IOException(
+        "%s:%d: %s".formatted(file, lineNumber, PastedText.escapeInvisibleCharacters(message)));
   }
 }

@@ -250,8 +250,8 @@ public record DeviceSettings(
         Stream.concat(included.keySet().stream(), excluded.keySet().stream()).toList()) {
       if (!folderNames.contains(name)) {
         throw new IOException(
-            "%s: there is a selection for '%s', but no key 'folder.%s'"
-                .formatted(file, name, name));
+            "%s: there is a selection for '%s', but no key 'folder.%s'%s"
+                .formatted(file, name, name, Names.describeSimilarName(name, folderNames)));
       }
       selections.put(
           name,

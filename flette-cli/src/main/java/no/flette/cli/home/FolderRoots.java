@@ -5,8 +5,10 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import no.flette.core.PathKeys;
+import no.flette.platform.PastedText;
 import no.flette.platform.fs.FileSystems;
 
 /** The rules for the directory of a working copy. */
@@ -14,7 +16,39 @@ public final class FolderRoots {
   /** A '#' before a digit is a number sign, as in "Disk #2". */
   private static final Pattern POSSIBLE_COMMENT = Pattern.compile(" #(?!\\d)");
 
+  private static final Pattern HOME_PREFIX =
+      Pattern.compile("^(~|\\$HOME|\\$\\{HOME}|(?i:%USERPROFILE%))([/\\\\]|$)");
+
+  /** The start of a variable, a URL, another system's absolute path or an unbalanced quotation. */
+  private static final Pattern UNSUPPORTED_PREFIX =
+      Pattern.compile("^([$~\\\\\"'`“”„‘«]|%\\w+%|\\w+:[/\\\\])");
+
   private FolderRoots() {}
+
+  /**
+   * Resolves a root as a user pastes it: in quotes, or starting with the home directory. Earlier
+   * releases took such a {@code value} literally, so a working copy at that path has precedence.
+   *
+   * @throws IllegalArgumentException if {@code value} has another notation of a shell
+   */
+  public static Path resolveRoot(Path baseDirectory, String value) {
+    Path literalRoot = baseDirectory.resolve(value);
+    if (Path.of(value).isAbsolute()
+        || Files.isDirectory(literalRoot.resolve(PathKeys.METADATA_DIRECTORY))) {
+      return literalRoot;
+    }
+    String text = PastedText.removeQuotes(value.replaceAll("^\\p{Cf}++|\\p{Cf}$", ""));
+    Matcher homePrefix = HOME_PREFIX.matcher(text);
+    if (homePrefix.find()) {
+      return Path.of(System.getProperty("user.home"), text.substring(homePrefix.end()));
+    }
+    if (!Path.of(text).isAbsolute() && UNSUPPORTED_PREFIX.matcher(text).find()) {
+      throw new IllegalArgumentException(
+          "the path %s starts with a variable, a quotation mark, a URL scheme or another system's root; write the absolute path, or './' before such a name"
+              .formatted(value));
+    }
+    return baseDirectory.resolve(text);
+  }
 
   static Path parseRoot(Home home, String value, boolean isQuoted) {
     // Resolving the links in a root takes time quadratic in its depth.
@@ -22,10 +56,7 @@ public final class FolderRoots {
       throw new IllegalArgumentException(
           "the path has more than " + PathKeys.MAX_DEPTH + " components");
     }
-    Path root =
-        value.startsWith("~/")
-            ? Path.of(System.getProperty("user.home"), value.substring(2))
-            : home.directory().resolve(value);
+    Path root = resolveRoot(home.directory(), value);
     if (!isQuoted && POSSIBLE_COMMENT.matcher(value).find() && !Files.isDirectory(root)) {
       throw new IllegalArgumentException(
           "no directory '%s' exists; a comment needs a space after its '#', and such a path needs double quotes"

@@ -210,8 +210,12 @@ public record FolderJoiner(Home home) {
     List<String> names = shared.folders().stream().map(FolderAccess::name).toList();
     if (!names.contains(name)) {
       throw new IOException(
-          "folder '%s' is not shared with this device; its folders are %s%s"
-              .formatted(name, names, shared.failure().map(text -> "; " + text).orElse("")));
+          "folder '%s' is not shared with this device; its folders are %s%s%s"
+              .formatted(
+                  name,
+                  names,
+                  Names.describeSimilarName(name, names),
+                  shared.failure().map(text -> "; " + text).orElse("")));
     }
     return shared.folders().get(names.indexOf(name));
   }

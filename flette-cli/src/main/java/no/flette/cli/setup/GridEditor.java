@@ -427,7 +427,16 @@ public final class GridEditor {
 
   private FolderAccess getAnyFolder(String name) throws IOException {
     return findFolder(Names.normalizeFolderName(name))
-        .orElseThrow(() -> new IOException("no folder is named '" + name + "'"));
+        .orElseThrow(() ->
+            new IOException(
+                "no folder is named '%s'%s"
+                    .formatted(
+                        name,
+                        Names.describeSimilarName(
+                            name,
+                            administrator.listFolders(membership).stream()
+                                .map(FolderAccess::name)
+                                .toList()))));
   }
 
   private Optional<FolderAccess> findFolder(String normalizedName) {

@@ -82,7 +82,7 @@ final class JoinPreview {
     if (directory.statPath(PathFilter.IGNORE_FILE_PATH) != null) {
       contents.add(FileOperations.readAll(directory, PathFilter.IGNORE_FILE_PATH));
     }
-    PathFilter filter = PathFilter.parseIgnoreFiles(contents);
+    PathFilter filter = PathFilter.parseIgnoreFiles(contents, directory.getRootPath());
     Optional<String> problem = filter.getProblem();
     if (problem.isPresent()) {
       throw new IOException(problem.get());

@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import no.flette.device.filter.Selection;
 import no.flette.device.filter.SelectionSetting;
+import no.flette.platform.fs.FileSystems;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -34,6 +35,8 @@ class DeviceSettingsTest {
         "  VERSION=1\r\tFolder.Bla\u030Abær\t=  \"mine filer/Ø\"  ",
         "version\u00A0=\u00A01  # checked\nfolder.Blåbær = \"mine filer/Ø\" # moved\n",
         "folder.Blåbær = ./mine filer/Ø/\nversion = 1",
+        "version = 1\nfolder.Blåbær = 'mine filer/Ø'",
+        "version = 1\n\ufefffolder.Blåbær = \u200e“mine filer/Ø”",
       })
   void readsEquivalentSpellings(String text) throws IOException {
     assertThat(readSettings(text).rootsByFolderName())
@@ -45,6 +48,25 @@ class DeviceSettingsTest {
   void acceptsUnavailableRoot(String value, String expectedPath) throws IOException {
     assertThat(readSettings("version = 1\nfolder.a = " + value).rootsByFolderName())
         .isEqualTo(Map.of("a", home.directory().resolve(expectedPath)));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"~/x y", "$HOME/x y", "\"${HOME}/x y\"", "'~/x y'"})
+  void expandsTheHomeDirectory(String value) throws IOException {
+    assertThat(readSettings("version = 1\nfolder.a = " + value).rootsByFolderName())
+        .isEqualTo(
+            Map.of(
+                "a",
+                FileSystems.canonicalizePath(Path.of(System.getProperty("user.home"), "x y"))));
+  }
+
+  @Test
+  void keepsAWorkingCopyAtTheLiteralPath() throws IOException {
+    Path root = home.directory().resolve("$HOME/x");
+    Files.createDirectories(root.resolve(".flette"));
+
+    assertThat(readSettings("version = 1\nfolder.a = $HOME/x").rootsByFolderName())
+        .isEqualTo(Map.of("a", root));
   }
 
   @Test
@@ -81,6 +103,9 @@ class DeviceSettingsTest {
           version = 1;folder.a = x;folder.b = x/y | folder roots must not be equal or nested
           version = 1;folder.a = x/y;folder.b = x | folder roots must not be equal or nested
           version = 1;folder.a = ..               | overlaps the device's private directory
+          version = 1;folder.a = $DATA/x          | starts with a variable
+          version = 1;folder.a = file:///data/x   | a URL scheme
+          version = 1;upload\u200b_limit = 1      | unknown key 'upload<U+200B>_limit'
           version = 1;lockless_types = a/*.psd    | expected extensions such as
           version = 1;exclude.a = x               | no key 'folder.a'
           version = 1;folder.a = x;include.a = .. | include.a: invalid path '..'

@@ -176,6 +176,11 @@ public final class SharedFileSystem implements FileSystem {
   }
 
   @Override
+  public String getRootPath() {
+    return delegate.getRootPath();
+  }
+
+  @Override
   public long getUsableBytes() throws IOException {
     return delegate.getUsableBytes();
   }

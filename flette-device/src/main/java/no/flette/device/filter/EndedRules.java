@@ -135,6 +135,13 @@ final class EndedRules {
     }
   }
 
+  /** Sees that records which this device never read are collected. Any may have been a restore. */
+  void observeUnreadableRecords() {
+    if (hasUndecidedSource()) {
+      setLostVersion(true);
+    }
+  }
+
   /** Returns whether {@code record} is no edit of a version with {@code previousNanos}. */
   private boolean losesVersion(LogRecord record, long previousNanos) {
     if (record.lineage().keptSave() != null || record.lineage().originalDot() != null) {

@@ -219,6 +219,13 @@ public final class FilterLoader {
                 && loadedEntry.getLive().stream().noneMatch(version -> version.dot().equals(dot)));
   }
 
+  /** Reports that the search cannot find the records with {@code truncatedDots}. */
+  public void observeTruncation(DotSet truncatedDots) {
+    if (!examinedDots.containsAll(truncatedDots)) {
+      endedRules.observeUnreadableRecords();
+    }
+  }
+
   /** Ends a complete search. If another checkpoint has overtaken it, it is needed again. */
   public void endSearch() {
     if (historyState == HistoryState.SEARCHING) {
@@ -417,7 +424,9 @@ public final class FilterLoader {
         boolean isOpen =
             stat.type() == FileStat.Type.FILE && fileSystem.isOpenForWriting(IGNORE_FILE_PATH);
         if (!isOpen || diskFiles.isEmpty()) {
-          setDiskFile(IgnoreFile.parseRules(FileOperations.readAll(fileSystem, IGNORE_FILE_PATH)));
+          setDiskFile(
+              IgnoreFile.parseRules(
+                  FileOperations.readAll(fileSystem, IGNORE_FILE_PATH), fileSystem.getRootPath()));
           diskModifiedNanos = stat.modifiedNanos();
         }
         return !isOpen;

@@ -3,6 +3,7 @@ package no.flette.device.filter;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.regex.Pattern;
 import no.flette.core.IgnoreRules;
 import no.flette.core.IgnoreRules.Tier;
 import no.flette.core.PathKeys;
@@ -19,6 +20,8 @@ import org.jspecify.annotations.Nullable;
  */
 record IgnoreFile(List<Rule> rules, @Nullable String problem) {
   static final int MAX_BYTES = 64 << 10;
+
+  private static final Pattern INNER_BYTE_ORDER_MARK = Pattern.compile("[^\\s\\ufeff]\\ufeff\\S");
 
   /** A rule, with its normalized {@code pattern} without the negation sign. */
   record Rule(String pattern, FastIgnoreRule matcher) {
@@ -65,7 +68,8 @@ record IgnoreFile(List<Rule> rules, @Nullable String problem) {
     return ofProblem("the file has " + size + " bytes; the limit is " + MAX_BYTES);
   }
 
-  static IgnoreFile parseRules(byte[] bytes) {
+  /** {@code rootPath} is the absolute path of the working copy, or empty if it has none. */
+  static IgnoreFile parseRules(byte[] bytes, String rootPath) {
     List<String> lines;
     try {
       lines = TextFiles.decodeLines(bytes);
@@ -76,9 +80,15 @@ record IgnoreFile(List<Rule> rules, @Nullable String problem) {
     String problem = null;
     for (int index = lines.size() - 1; index >= 0; index--) {
       String line = Selection.foldPath(lines.get(index));
-      if (!line.isBlank() && !line.stripLeading().startsWith("#")) {
+      if (INNER_BYTE_ORDER_MARK.matcher(lines.get(index)).find()) {
+        problem =
+            "line "
+                + (index + 1)
+                + " has a byte-order mark where two files were joined; start a new line there";
+      }
+      if (IgnoreSyntax.isRule(line)) {
         try {
-          rules.add(IgnoreSyntax.parseRule(line));
+          rules.add(IgnoreSyntax.parseRule(line, Selection.foldPath(rootPath)));
         } catch (IOException e) {
           problem = "line " + (index + 1) + " " + e.getMessage();
           IgnoreSyntax.parseLiteralRule(line).ifPresent(rules::add);

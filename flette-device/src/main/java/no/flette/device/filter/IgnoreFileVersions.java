@@ -88,7 +88,9 @@ final class IgnoreFileVersions {
       try {
         if (snapshot.hasContentOf(file) && isUnchanged(path, snapshot)) {
           byte[] bytes = FileOperations.readAll(fileSystem, path);
-          return isUnchanged(path, snapshot) ? IgnoreFile.parseRules(bytes) : null;
+          return isUnchanged(path, snapshot)
+              ? IgnoreFile.parseRules(bytes, fileSystem.getRootPath())
+              : null;
         }
       } catch (IOException _) {
         return null;
@@ -112,7 +114,7 @@ final class IgnoreFileVersions {
         content.downloadBatch(Priority.SMALL_SAVE, List.of(version)).getFirst(),
         bytes -> {
           downloadError = null;
-          filesByHash.put(hash, IgnoreFile.parseRules(bytes));
+          filesByHash.put(hash, IgnoreFile.parseRules(bytes, fileSystem.getRootPath()));
           endDownload.run();
         },
         error -> {

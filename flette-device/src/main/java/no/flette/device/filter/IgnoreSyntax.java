@@ -4,10 +4,10 @@ import java.io.IOException;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
-import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import no.flette.core.PathKeys;
+import no.flette.platform.PastedText;
 import org.eclipse.jgit.ignore.FastIgnoreRule;
 
 /**
@@ -24,7 +24,11 @@ final class IgnoreSyntax {
    */
   private static final int MAX_BACKTRACKING_WILDCARDS = 3;
 
-  private static final Pattern QUOTED = Pattern.compile("(?s)[\"'“‘«](.+)[\"'”’»](/?)");
+  /** Syncthing's flags for letter case and deletion. Neither changes what a rule matches here. */
+  private static final Pattern SYNCTHING_FLAGS =
+      Pattern.compile("^(!?)(?:\\(\\?[di]{1,2}\\)){1,2}");
+
+  private static final Pattern INCLUDE_DIRECTIVE = Pattern.compile("#include [^\\s.]*+\\.\\S++");
 
   /** The escapes in which the backslash cannot be a Windows separator. */
   private static final Pattern ESCAPE =
@@ -36,6 +40,9 @@ final class IgnoreSyntax {
 
   private static final Pattern CHARACTER_CLASS_START = Pattern.compile("\\[:[a-z]{2}");
 
+  private static final String ABSOLUTE_PATH_MESSAGE =
+      "looks like an absolute path; write the path from the folder's root without a leading '/', such as 'Render/cache/'";
+
   private record Ambiguity(Pattern pattern, String message) {
     Ambiguity(String regex, String message) {
       this(Pattern.compile(regex), message);
@@ -46,8 +53,17 @@ final class IgnoreSyntax {
       List.of(
           new Ambiguity("\\\\", "has a backslash; separate directories with '/'"),
           new Ambiguity(
-              "^([a-z]:|~)/|//|(^|/)\\.\\.?(/|$)",
+              "^([a-z]:|~|\\$(home|pwd|env:\\w++|\\{\\w++})|%\\w++%)/|//|(^|/)\\.\\.?(/|$)",
               "is not a path relative to the folder's root, such as 'Render/cache/'"),
+          new Ambiguity(
+              "^/(home|users|volumes|mnt|srv|(run/)?media/[^/]++/[^/]++)/[^/*]++/[^/]",
+              ABSOLUTE_PATH_MESSAGE),
+          new Ambiguity(
+              "^([-+•–—] |--(ex|in)clude\\b|ignore ?=|syntax:|(glob|re|regexp|path|sh|fm|pp):\\S|[]^]|#include )",
+              "starts with a list marker or another tool's prefix; write only the pattern, or put '**/' before such a name"),
+          new Ambiguity(
+              "[\\p{Cc}\\p{Zl}\\p{Zp}\\ufffd&&[^\\t]]",
+              "has a control or replacement character; type the rule again"),
           new Ambiguity(
               "\\s#(?!\\d)",
               "has a comment after the rule; move it to its own line, or write '\\#' in a name"),
@@ -58,16 +74,25 @@ final class IgnoreSyntax {
 
   private IgnoreSyntax() {}
 
+  /** Returns whether the case-folded {@code line} is neither blank nor a comment. */
+  static boolean isRule(String line) {
+    String text = line.strip();
+    return !text.isEmpty() && (!text.startsWith("#") || INCLUDE_DIRECTIVE.matcher(text).matches());
+  }
+
   /**
-   * Parses a case-folded {@code line} that is neither blank nor a comment.
+   * Parses a case-folded {@code line} that {@link #isRule}.
    *
+   * @param rootPath the case-folded absolute path of the working copy, or empty if it has none
    * @throws IOException with a message that continues "line N"
    */
-  static IgnoreFile.Rule parseRule(String line) throws IOException {
-    String text = removeQuotes(line.strip());
+  static IgnoreFile.Rule parseRule(String line, String rootPath) throws IOException {
+    String text =
+        SYNCTHING_FLAGS.matcher(PastedText.removeQuotes(line.strip())).replaceFirst("$1").strip();
     boolean isNegation = text.startsWith("!");
     String pattern =
-        (isNegation ? removeQuotes(text.substring(1).strip()) : text).replaceFirst("^\\./", "/");
+        (isNegation ? PastedText.removeQuotes(text.substring(1).strip()) : text)
+            .replaceFirst("^\\./", "/");
     if (pattern.endsWith("\\") && line.contains(pattern + " ")) {
       pattern += " ";
     }
@@ -77,6 +102,11 @@ final class IgnoreSyntax {
       if (ambiguity.pattern().matcher(unescaped).find()) {
         throw new IOException(ambiguity.message());
       }
+    }
+    if (!rootPath.isEmpty()
+        && pattern.startsWith(rootPath + "/")
+        && pattern.length() > rootPath.length() + 1) {
+      throw new IOException(ABSOLUTE_PATH_MESSAGE);
     }
     checkWildcards(pattern);
     checkCharacterClasses(unescaped);
@@ -147,11 +177,6 @@ final class IgnoreSyntax {
       throw new IOException(
           "has a character class that is unknown or lacks its outer brackets; write it like '[[:digit:]]'");
     }
-  }
-
-  private static String removeQuotes(String text) {
-    Matcher matcher = QUOTED.matcher(text);
-    return matcher.matches() ? matcher.group(1) + matcher.group(2) : text;
   }
 
   private static void checkWildcards(String pattern) throws IOException {

@@ -78,8 +78,9 @@ public final class PathFilter {
   }
 
   /** Returns the filter without a selection that these versions of the ignore file define. */
-  public static PathFilter parseIgnoreFiles(List<byte[]> contents) {
-    return ofIgnoreFiles(contents.stream().map(IgnoreFile::parseRules).toList());
+  public static PathFilter parseIgnoreFiles(List<byte[]> contents, String rootPath) {
+    return ofIgnoreFiles(
+        contents.stream().map(bytes -> IgnoreFile.parseRules(bytes, rootPath)).toList());
   }
 
   static PathFilter ofIgnoreFiles(List<IgnoreFile> files) {

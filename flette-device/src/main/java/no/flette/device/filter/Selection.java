@@ -10,6 +10,7 @@ import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import no.flette.core.PathKeys;
+import no.flette.platform.PastedText;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -211,6 +212,6 @@ public final class Selection {
   }
 
   static String foldPath(String path) {
-    return PathKeys.normalizePath(path).toLowerCase(Locale.ROOT).replace('\u00a0', ' ');
+    return PathKeys.normalizePath(PastedText.normalizeText(path)).toLowerCase(Locale.ROOT);
   }
 }

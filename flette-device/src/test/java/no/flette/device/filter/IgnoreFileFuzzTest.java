@@ -69,7 +69,7 @@ class IgnoreFileFuzzTest {
             .map(text -> text.getBytes(UTF_8))
             .toList(),
         Mutator::mutateBytes,
-        bytes -> matchPaths(IgnoreFile.parseRules(bytes)));
+        bytes -> matchPaths(IgnoreFile.parseRules(bytes, "/data/a")));
   }
 
   /** Byte mutations rarely pass the syntax checks, so most of them never reach the matcher. */
@@ -85,10 +85,10 @@ class IgnoreFileFuzzTest {
                 .mapToObj(SYNTAX_TOKENS::get)
                 .collect(Collectors.joining())
                 .getBytes(UTF_8);
-        assertThatCode(() -> matchPaths(IgnoreFile.parseRules(rule)))
+        assertThatCode(() -> matchPaths(IgnoreFile.parseRules(rule, "/data/a")))
             .as("seed %d, rule %s", seed, new String(rule, UTF_8))
             .doesNotThrowAnyException();
-        acceptedCount += IgnoreFile.parseRules(rule).rules().size();
+        acceptedCount += IgnoreFile.parseRules(rule, "/data/a").rules().size();
       }
       assertThat(acceptedCount).isGreaterThan(RULES_PER_SEED / 4);
     }

@@ -14,9 +14,29 @@ class PathFilterTest {
   @ParameterizedTest
   @ValueSource(
       strings = {
-        "Bygg A/", "    Bygg A/", "\tBygg A/ \t", "./Bygg A/", "\"Bygg A/\"", "\"Bygg A\"/",
-        "'Bygg A'", "“Bygg A”", "«Bygg A»", "Bygg\\ A/", "BYGG\u00a0A/*", "  # note\n*.dwg",
-        "plan #2*", "plan \\#2*", "*\\[old\\].dwg"
+        "Bygg A/",
+        "    Bygg A/",
+        "\tBygg A/ \t",
+        "./Bygg A/",
+        "\"Bygg A/\"",
+        "\"Bygg A\"/",
+        "'Bygg A'",
+        "“Bygg A”",
+        "«Bygg A»",
+        "Bygg\\ A/",
+        "BYGG\u00a0A/*",
+        "  # note\n*.dwg",
+        "plan #2*",
+        "plan \\#2*",
+        "*\\[old\\].dwg",
+        "*.bak\n\ufeffBygg A/",
+        "\u200eBygg A/\u200b",
+        "By\u00adgg\u202fA",
+        "(?d)*.dwg",
+        "(?i)(?d)bygg a",
+        "`Bygg A`",
+        "„Bygg A“",
+        "#include drawings\n/Bygg A/*.dwg"
       })
   void appliesRulesAsPeopleTypeThem(String rules) {
     PathFilter filter = createFilter(rules);
@@ -39,6 +59,23 @@ class PathFilterTest {
         "C:/Flette/a/Payroll => relative",
         "~/Flette/a/Payroll => relative",
         "../Payroll => relative",
+        "$HOME/Flette/a/Payroll => relative",
+        "%USERPROFILE%/a/Payroll => relative",
+        "file:///data/a/Payroll => relative",
+        "/data/Prosjekt Øya/Payroll/ => absolute",
+        "!\"/DATA/prosjekt øya/a.tmp\" => absolute",
+        "/home/colleague/a/Payroll => absolute",
+        "/Volumes/Work/a/Payroll => absolute",
+        "- *.bak => prefix",
+        "• Payroll => prefix",
+        "--exclude=Payroll => prefix",
+        "ignore = Name Payroll => prefix",
+        "glob:*.bak => prefix",
+        "^Payroll => prefix",
+        "#include .stglobalignore => prefix",
+        "Payroll\u2028Private => control",
+        "*.bak\ufeffPayroll/ => byte-order mark",
+        "# note\ufeffPayroll/ => byte-order mark",
         "Payroll//2027 => relative",
         "Payroll/ # confidential => comment",
         "*.bak #backups => comment",
@@ -108,6 +145,24 @@ class PathFilterTest {
     assertThat(filter.classifyPath("Option A/fees.pdf", false)).isEqualTo(Verdict.SYNCED);
   }
 
+  @ParameterizedTest
+  @CsvSource({
+    "/tmp/cache/, tmp/cache/a",
+    "/media/uploads/2027/, media/uploads/2027/a",
+    "/Users/*/private, Users/a/private",
+    "Users/a/private, Users/a/private",
+    "$RECYCLE.BIN/, $RECYCLE.BIN/a",
+    "**/- old, d/- old",
+    "* copy.dwg, a copy.dwg",
+    "a\u200cb, a\u200cb"
+  })
+  void appliesRuleThatResemblesAnotherNotation(String rule, String path) {
+    PathFilter filter = createFilter(rule);
+
+    assertThat(filter.getProblem()).isEmpty();
+    assertThat(filter.classifyPath(path, false)).isEqualTo(Verdict.IGNORED);
+  }
+
   @Test
   void reportsBracketExpressionThatWouldOverflowTheStack() {
     PathFilter filter = createFilter("[" + "a-cøæ".repeat(6000) + "]*");
@@ -139,7 +194,9 @@ class PathFilterTest {
     return new PathFilter(
         Selection.ALL,
         true,
-        Stream.of(versions).map(text -> IgnoreFile.parseRules(text.getBytes(UTF_8))).toList(),
+        Stream.of(versions)
+            .map(text -> IgnoreFile.parseRules(text.getBytes(UTF_8), "/data/Prosjekt Øya"))
+            .toList(),
         false);
   }
 }

@@ -3,7 +3,9 @@ package no.flette.grid.trust;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.text.Normalizer;
+import java.util.Collection;
 import java.util.regex.Pattern;
+import no.flette.platform.PastedText;
 
 /** Validates names that become part of file names on every platform. */
 public final class Names {
@@ -51,6 +53,26 @@ public final class Names {
       throw new IOException("folder name '" + name + "' is reserved on Windows");
     }
     return normalized;
+  }
+
+  /**
+   * Returns the suffix for a message that no folder has {@code name}. It is empty unless one of
+   * {@code folderNames} looks the same.
+   */
+  public static String describeSimilarName(String name, Collection<String> folderNames) {
+    return folderNames.stream()
+        .filter(other ->
+            !other.equals(name)
+                && PastedText.normalizeText(other)
+                    .equalsIgnoreCase(
+                        PastedText.removeQuotes(PastedText.normalizeText(name).strip())))
+        .findFirst()
+        .map(other ->
+            "; '%s' differs from '%s' in letter case, quotes or an invisible character"
+                .formatted(
+                    PastedText.escapeInvisibleCharacters(name),
+                    PastedText.escapeInvisibleCharacters(other)))
+        .orElse("");
   }
 
   static String toNfc(String name) {

@@ -159,6 +159,11 @@ public interface FileSystem {
 
   long getUsableBytes() throws IOException;
 
+  /** Returns the absolute path of the root, or an empty string if the tree is not the host's. */
+  default String getRootPath() {
+    return "";
+  }
+
   /** Starts a watcher that delivers batches of events on the event loop. */
   Watcher createWatcher(Scheduler scheduler, Consumer<List<Watcher.Event>> listener)
       throws IOException;

@@ -235,6 +235,11 @@ final class LinuxFileSystem implements FileSystem {
   }
 
   @Override
+  public String getRootPath() {
+    return root.getPath();
+  }
+
+  @Override
   public long getUsableBytes() throws IOException {
     try (Descriptor directory = root.openPath("", Descriptor.LOOKUP_FLAGS)) {
       return Statfs.readDescriptor(directory).usableBytes();

@@ -102,4 +102,8 @@ final class LinuxRoot {
       return mount;
     }
   }
+
+  String getPath() {
+    return rootPath;
+  }
 }

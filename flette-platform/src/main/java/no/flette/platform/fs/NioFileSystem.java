@@ -211,6 +211,11 @@ final class NioFileSystem implements FileSystem {
   }
 
   @Override
+  public String getRootPath() {
+    return root.toString();
+  }
+
+  @Override
   public long getUsableBytes() throws IOException {
     return Files.getFileStore(root).getUsableSpace();
   }

@@ -65,7 +65,8 @@ final class DeleteScripts {
   }
 
   /**
-   * The deletes of {@code expiredPaths} are expected failures; see journal/bugs/slow-root-removal.md.
+   * The deletes of {@code expiredPaths} are expected failures; see
+   * journal/bugs/slow-root-removal.md.
    */
   private void checkTreeAfterRemoval(ShownTree tree, Set<String> expiredPaths) throws IOException {
     Set<String> shownPaths = observer.device.listEntries().keySet();

@@ -80,7 +80,9 @@ class StalledRestoreScenarioTest extends BaseScenarioTest {
     assertHalfWrittenFileIsNotPublished(true);
   }
 
-  /** It cannot be told from an undo beside an open document; see journal/bugs/slow-root-removal.md. */
+  /**
+   * It cannot be told from an undo beside an open document; see journal/bugs/slow-root-removal.md.
+   */
   @Test
   @ExpectedFailure(messagePart = "files on d000")
   void halfWrittenFileBeforeThePrivateDirectoryIsNotPublished() throws IOException {

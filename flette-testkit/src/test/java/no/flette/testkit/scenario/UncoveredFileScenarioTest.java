@@ -12,7 +12,6 @@ import no.flette.simulation.DelayRange;
 import no.flette.simulation.FileSystemProfile;
 import no.flette.simulation.OperationHook;
 import no.flette.simulation.OperationHook.Operation;
-import no.flette.testkit.ExpectedFailure;
 import no.flette.testkit.simulator.SimulatedCluster;
 import no.flette.testkit.simulator.SimulatedDevice;
 import org.junit.jupiter.api.BeforeEach;
@@ -287,14 +286,18 @@ class UncoveredFileScenarioTest extends BaseHistoryScenarioTest {
     }
   }
 
-  @Test
-  @ExpectedFailure(messagePart = "published texts")
-  void editAfterARestoreReleasesNothingAfterTheRetention() throws IOException {
+  /** The collected log cannot tell the two histories apart, so a plain edit needs a release too. */
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void editAfterARestoreReleasesNothingAfterTheRetention(boolean isDeletedFirst)
+      throws IOException {
     startCluster(
         new SimulatedCluster(1, SERVER_COUNT, 3, Duration.ofSeconds(8)), FileSystemProfile.LINUX);
     createIgnoredFile();
     beta.getNode().crashNode();
-    deleteIgnoreFile(alpha);
+    if (isDeletedFirst) {
+      deleteIgnoreFile(alpha);
+    }
     writeAndSync(alpha, IGNORE_FILE, "*.cache\n");
     runFor(120);
 
@@ -302,6 +305,27 @@ class UncoveredFileScenarioTest extends BaseHistoryScenarioTest {
 
     syncAfterDelay();
     assertThat(alpha.readAllTexts()).as("published texts").doesNotContainValue(SECRET);
+    assertWithheld(DIRECTORY);
+    releaseFiles(true);
+    assertPublished(PATH);
+  }
+
+  @Test
+  void editWithinTheRetentionPublishesBesideATruncatedLog() throws IOException {
+    startCluster(
+        new SimulatedCluster(1, SERVER_COUNT, 3, Duration.ofMinutes(10)), FileSystemProfile.LINUX);
+    createIgnoredFile();
+    runFor(3000);
+    beta.getNode().crashNode();
+    alpha.writeText(IGNORE_FILE, "*.bak\n");
+    for (int index = 0; index < 400; index++) {
+      alpha.writeText("Import/" + index, "text");
+    }
+    runFor(200);
+
+    beta.startProcess();
+
+    assertPublished(PATH);
   }
 
   @Test

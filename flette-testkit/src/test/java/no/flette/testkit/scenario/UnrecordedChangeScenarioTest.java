@@ -135,7 +135,9 @@ class UnrecordedChangeScenarioTest extends BaseScenarioTest {
         .hasSize(path.equals("d") ? 1 : 200);
   }
 
-  /** It cannot be told from a file that was lost with the index; see journal/bugs/lost-deletes.md. */
+  /**
+   * It cannot be told from a file that was lost with the index; see journal/bugs/lost-deletes.md.
+   */
   @Test
   void ownerOnlySaveAroundALostIndexStaysOwnerOnly() throws IOException {
     writeAndSync(alpha, "salaries", "template");
