@@ -37,6 +37,7 @@ import no.flette.grid.proto.Share;
 import no.flette.grid.trust.Membership;
 import no.flette.simulation.SimulatedNetwork;
 import no.flette.simulation.SimulatedNode;
+import no.flette.testkit.simulator.Violation.Invariant;
 
 /** Decrypts each segment when its commit is first sent, and submits its records to the oracle. */
 final class PublicationMonitor implements SimulatedNetwork.FrameObserver {
