@@ -11,6 +11,7 @@ import no.flette.core.Item;
 import no.flette.core.Link;
 import no.flette.core.NodeOperation;
 import no.flette.core.NodeView;
+import no.flette.core.PathKeys;
 import no.flette.core.PathView;
 import no.flette.core.Permissions;
 import no.flette.core.Version;
@@ -101,6 +102,7 @@ public final class RowCapture {
       if (row.isDirectory()) {
         removeDirectory(path);
       }
+      removeVanishedAncestors(path);
     }
     ownRowsByPath.put(path, null);
   }
@@ -222,6 +224,19 @@ public final class RowCapture {
     }
   }
 
+  /**
+   * A directory's delete arrives no later than those of its children. Otherwise a device that has
+   * renamed it concurrently would remove its files until that delete enables their KEEPs.
+   */
+  private void removeVanishedAncestors(String path) {
+    String parent = PathKeys.getParent(path);
+    LocalFile row = parent.isEmpty() ? null : index.getEntry(parent).getMain();
+    if (row != null && row.isRemoved() && !isDuplicate(index, parent, row)) {
+      removeDirectory(parent);
+      removeVanishedAncestors(parent);
+    }
+  }
+
   private void removeDirectory(String path) {
     if (getView(path).listDirectories().stream().anyMatch(node -> !node.getBase().isEmpty())) {
       capture.removeDirectory(path);
@@ -242,7 +257,7 @@ public final class RowCapture {
                     && !node.isHidden()
                     && !node.path().equals(row.getOwnerPath(path))
                     && tree.getView(node.path()).findNode(node.id()) != null
-                    && (row.copy() == null
+                    && (row.isDirectory()
                         || tree.getView(node.path()).getVersionDots().containsAll(row.base())));
   }
 

@@ -1,10 +1,5 @@
 package no.flette.device.engine;
 
-import no.flette.core.DirectoryMove;
-import no.flette.device.queue.SavedContent;
-import no.flette.device.index.FolderIndex;
-import no.flette.device.queue.UserAction;
-
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Map;
@@ -12,6 +7,7 @@ import java.util.Objects;
 import java.util.function.Predicate;
 import no.flette.core.Capture;
 import no.flette.core.Content;
+import no.flette.core.DirectoryMove;
 import no.flette.core.FileId;
 import no.flette.core.Item;
 import no.flette.core.NodeOperation;
@@ -23,10 +19,12 @@ import no.flette.device.capture.RowTree;
 import no.flette.device.capture.Save;
 import no.flette.device.filter.PathFilter;
 import no.flette.device.index.Entry;
+import no.flette.device.index.FolderIndex;
 import no.flette.device.index.LocalFile;
 import no.flette.device.publish.Draft;
 import no.flette.device.queue.SavedContent;
 import no.flette.device.queue.UserAction;
+import no.flette.device.reconcile.DeleteRules;
 import no.flette.device.reconcile.DiskState;
 import no.flette.device.reconcile.Step;
 import no.flette.device.work.FolderContext;
@@ -105,9 +103,7 @@ record CaptureSteps(EngineState state) {
     long timeMillis = SaveTimes.estimateSaveMillis(state, task, getRow(task.path), null);
     RowCapture action = beginAction(timeMillis, task.path::equals);
     action.addDelete(task.path);
-    new RecreatedDirectories(state.context())
-        .takeAncestors(task.path)
-        .forEach(action::addRecreation);
+    addRecreations(action, task.path);
     commitAction(action, task.lane, task.getChange().generation, null, listNewNames(task));
     endChange(task);
   }
@@ -178,13 +174,15 @@ record CaptureSteps(EngineState state) {
   /** Renames the directory that the projection has at {@code sourcePath}, and changes no row. */
   void captureProjectedRename(String sourcePath, String targetPath) {
     FolderIndex index = state.context().index();
-    RowCapture action = beginAction(state.context().environment().clock().getWallMillis(), _ -> false);
+    RowCapture action =
+        beginAction(state.context().environment().clock().getWallMillis(), _ -> false);
     List<Entry> descendants = index.listDescendants(sourcePath, "", Integer.MAX_VALUE);
     action.getTree().overrideView(sourcePath, index.getEntry(sourcePath).view());
     action.getTree().overrideView(targetPath, PathView.EMPTY);
     descendants.forEach(entry -> action.getTree().overrideView(entry.path(), entry.view()));
     DirectoryMove move = action.getCapture().beginDirectoryMove(sourcePath, targetPath);
-    descendants.forEach(entry -> action.getCapture().keepDescendant(move, sourcePath, entry.path()));
+    descendants.forEach(
+        entry -> action.getCapture().keepDescendant(move, sourcePath, entry.path()));
     action.getCapture().finishDirectoryMove(move, sourcePath);
     commitAction(action, Lane.BULK, Generations.OLDEST);
   }
@@ -203,6 +201,11 @@ record CaptureSteps(EngineState state) {
             context.environment().random()::nextLong));
   }
 
+  /** Adds the {@link RecreatedDirectories} above {@code path}, whose change has settled. */
+  void addRecreations(RowCapture action, String path) {
+    new RecreatedDirectories(state.context()).takeAncestors(path).forEach(action::addRecreation);
+  }
+
   /** Stores the rows and the operations of an action that has no new content. */
   void commitAction(RowCapture action, Lane lane, long generation) {
     commitAction(action, lane, generation, null, List.of());
@@ -216,6 +219,7 @@ record CaptureSteps(EngineState state) {
       List<Long> dependencies) {
     List<NodeOperation> operations = action.getCapture().listOperations();
     Map<String, @Nullable LocalFile> rowsByPath = action.computeRows();
+    operations.forEach(operation -> SaveTrace.recordOperation(state.context(), operation));
     rowsByPath.forEach((path, row) -> storeRow(path, row, lane, generation));
     UserAction queued = UserAction.of(operations, lane, generation).withDependencies(dependencies);
     if (action.getSavedDots().isEmpty()) {
@@ -256,6 +260,11 @@ record CaptureSteps(EngineState state) {
         beginAction(
             draft.saveMillis(),
             path -> path.equals(task.path) || (source != null && path.equals(source.path)));
+    LocalFile row = getRow(task.path);
+    if ((row == null || row.hasUnknownBase())
+        && state.context().hasElapsed(task.getChange().startNanos, DeleteRules.SETTLE_DELAY)) {
+      addRecreations(action, task.path);
+    }
     action.addSave(save);
     if (source != null) {
       action.addDelete(source.path);

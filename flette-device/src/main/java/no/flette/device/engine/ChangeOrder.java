@@ -32,7 +32,9 @@ record ChangeOrder(EngineState state, PathTask task, Entry entry) {
                     && !state.table().awaitsTask(other, task))
             .map(other -> other.path)
             .findFirst()
-            .orElse(null));
+            .orElse(null),
+        (entry.local() == null || entry.local().hasUnknownBase())
+            && new RecreatedDirectories(state.context()).mayHaveAncestor(task.path));
   }
 
   /** Returns the new name of the task's absent entry. */

@@ -87,6 +87,17 @@ record RecreatedDirectories(FolderContext context) {
     return directories;
   }
 
+  /** Returns whether the next second may show that {@code path} is below such a directory. */
+  boolean mayHaveAncestor(String path) {
+    return PathKeys.findAncestor(PathKeys.getParent(path), this::hasLostFile) != null;
+  }
+
+  private boolean hasLostFile(String directory) {
+    return getFormerFiles().getSample(directory).keySet().stream()
+        .map(path -> context.index().getEntry(path).getMain())
+        .anyMatch(file -> file != null && file.isRemoved());
+  }
+
   /** Returns the outermost such directory above {@code path}. */
   private @Nullable String findAncestor(String path) {
     String outermost = null;

@@ -73,6 +73,9 @@ final class RowMover {
   void moveRows(Request request, Runnable onDone) {
     String sourcePath = request.move().sourcePath();
     String targetPath = request.move().targetPath();
+    RowCapture recreations = beginAction(_ -> false);
+    state.captures().addRecreations(recreations, targetPath);
+    commitAction(recreations, Lane.INTERACTIVE, request);
     if (!request.isDirectory()) {
       followRename(request);
       LocalFile row = getRow(sourcePath);

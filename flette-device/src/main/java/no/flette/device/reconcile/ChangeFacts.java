@@ -84,9 +84,14 @@ public sealed interface ChangeFacts {
    * @param unsettledSourcePath that path, while its absence has not settled
    * @param precedingPath a path whose change must be captured first: the new name of the replaced
    *     file, or an ancestor that replaces a file
+   * @param mayHaveNewParent whether it is new, and an ancestor may have been deleted and created
+   *     again
    */
   record Origin(
-      boolean isRenamed, @Nullable String unsettledSourcePath, @Nullable String precedingPath) {}
+      boolean isRenamed,
+      @Nullable String unsettledSourcePath,
+      @Nullable String precedingPath,
+      boolean mayHaveNewParent) {}
 
   /**
    * What a rebuild of the index or the restore of a backup implies for a present entry.

@@ -90,12 +90,18 @@ final class SaveRules {
     ChangeFacts.Origin origin = present.origin();
     // Other devices would have a version under neither name (P1), or a false conflict (P2).
     if (origin.precedingPath() != null && present.age().compareTo(HeuristicDelay.MAX_DELAY) < 0) {
-      Step wait = DeleteRules.pollPath(WaitCondition.NEW_NAME, origin.precedingPath());
-      return present.age().compareTo(COPY_DELAY) < 0 ? wait : copyBefore(wait, facts, present);
+      return copyIfOld(
+          DeleteRules.pollPath(WaitCondition.NEW_NAME, origin.precedingPath()), facts, present);
+    } else if (origin.mayHaveNewParent() && present.age().compareTo(DeleteRules.SETTLE_DELAY) < 0) {
+      return copyIfOld(new Step.Wait(WaitCondition.SETTLING, COPY_DELAY), facts, present);
     } else if (origin.unsettledSourcePath() != null) {
       return new Step.Wait(WaitCondition.RENAME_PARTNER, List.of(origin.unsettledSourcePath()));
     }
     return present.hasNewBytes() ? new Step.Upload() : new Step.CaptureSave(present.content());
+  }
+
+  private static Step copyIfOld(Step wait, PathFacts facts, ChangeFacts.Present present) {
+    return present.age().compareTo(COPY_DELAY) < 0 ? wait : copyBefore(wait, facts, present);
   }
 
   /** Returns {@code wait} once a later save can no longer destroy the bytes of this one. */

@@ -1,5 +1,6 @@
 package no.flette.device.work;
 
+import no.flette.core.NodeOperation;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -38,6 +39,13 @@ public enum SaveTrace {
   public static void recordStep(FolderContext context, String path, Object step) {
     if (isTraced(path)) {
       LOGGER.debug("step {} {} {}: {}", context.deviceName(), context.folderName(), path, step);
+    }
+  }
+
+  /** The same for a captured operation. */
+  public static void recordOperation(FolderContext context, NodeOperation operation) {
+    if (PATH_PREFIX != null) {
+      recordStep(context, operation.chain().getPath(), operation);
     }
   }
 

@@ -77,6 +77,8 @@ class ReconcilerTest {
           edited restored                                       | UpdateRow
           edited young preceding-path uncopied                  | Wait NEW_NAME
           edited preceding-path                                 | Upload
+          no-row edited young new-parent                        | Wait SETTLING
+          no-row edited new-parent                              | Upload
           no-row same renamed unsettled-source                  | Wait RENAME_PARTNER
           no-row same renamed                                   | CaptureSave
           edited invalid-rules                                  | Upload
@@ -250,7 +252,8 @@ class ReconcilerTest {
           new ChangeFacts.Origin(
               hasName("renamed"),
               selectIf("unsettled-source", "source"),
-              selectIf("preceding-path", "backup")),
+              selectIf("preceding-path", "backup"),
+              hasName("new-parent")),
           new ChangeFacts.Recovery(
               selectConstant(RebuildPhase.DONE, ""),
               false,
