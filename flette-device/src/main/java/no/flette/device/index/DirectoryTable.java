@@ -36,10 +36,16 @@ final class DirectoryTable {
   /** One chain that ends with a directory, and its counts other than 0. */
   private record ChainUse(long number, Chain chain, NavigableMap<Integer, Long> counts) {}
 
+  /** The cached, mutable row of one directory. */
+  private static final class Directory {
+    final List<ChainUse> uses = new ArrayList<>(1);
+    long childCount;
+  }
+
   private final KeyValueStore store;
   private final SequencedMap<Long, Chain> cachedChains = new LinkedHashMap<>();
-  private final SequencedMap<FileId, List<ChainUse>> cachedUses = new LinkedHashMap<>();
-  private final SequencedMap<FileId, List<ChainUse>> dirtyUses = new LinkedHashMap<>();
+  private final SequencedMap<FileId, Directory> cachedDirectories = new LinkedHashMap<>();
+  private final SequencedMap<FileId, Directory> dirtyDirectories = new LinkedHashMap<>();
 
   DirectoryTable(KeyValueStore store) {
     this.store = store;
@@ -85,10 +91,24 @@ final class DirectoryTable {
     return count == 0 || count == delta;
   }
 
+  /**
+   * Counts a shown node with the resolved parent {@code id}. Returns whether {@link #hasChildren}
+   * changes.
+   */
+  boolean addChildren(FileId id, int delta) {
+    Directory directory = editDirectory(id);
+    directory.childCount += delta;
+    return directory.childCount == 0 || directory.childCount == delta;
+  }
+
+  boolean hasChildren(FileId id) {
+    return getDirectory(id).childCount > 0;
+  }
+
   /** Returns the position that the votes give {@code node}; null if it has none. */
   @Nullable NodePosition findImpliedPosition(NodeState node) {
     NavigableMap<Integer, List<Chain>> chainsByDistance = new TreeMap<>();
-    for (ChainUse use : listUses(node.id())) {
+    for (ChainUse use : getDirectory(node.id()).uses) {
       Integer distance = use.counts().higherKey(REFERENCES);
       if (distance != null) {
         chainsByDistance.computeIfAbsent(distance, _ -> new ArrayList<>()).add(use.chain());
@@ -102,12 +122,12 @@ final class DirectoryTable {
 
   /** Writes the counts, and deletes the unused chains. Call it after the entries are flushed. */
   void flushCounts() {
-    while (!dirtyUses.isEmpty()) {
-      Map.Entry<FileId, List<ChainUse>> dirty = dirtyUses.pollLastEntry();
-      List<ChainUse> uses = dirty.getValue();
+    while (!dirtyDirectories.isEmpty()) {
+      Map.Entry<FileId, Directory> dirty = dirtyDirectories.pollLastEntry();
+      List<ChainUse> uses = dirty.getValue().uses;
       List<ChainUse> unused = uses.stream().filter(use -> use.counts().isEmpty()).toList();
       uses.removeIf(use -> use.counts().isEmpty());
-      writeUses(dirty.getKey(), uses);
+      writeDirectory(dirty.getKey(), dirty.getValue());
       for (ChainUse use : unused) {
         store.deleteKey(Table.CHAINS.getKey(use.number()));
         cachedChains.remove(use.number());
@@ -119,19 +139,19 @@ final class DirectoryTable {
   /** Call it after {@link #flushCounts}. */
   void clearCache() {
     cachedChains.clear();
-    cachedUses.clear();
+    cachedDirectories.clear();
   }
 
   private long addCount(Chain chain, int key, int delta) {
     ChainUse use = getUse(chain);
-    dirtyUses.put(chain.getNode(), listUses(chain.getNode()));
+    editDirectory(chain.getNode());
     Long count =
         use.counts().merge(key, (long) delta, (old, _) -> old + delta == 0 ? null : old + delta);
     return count == null ? 0 : count;
   }
 
   private ChainUse getUse(Chain chain) {
-    for (ChainUse use : listUses(chain.getNode()).reversed()) {
+    for (ChainUse use : getDirectory(chain.getNode()).uses.reversed()) {
       if (use.chain().equals(chain)) {
         return use;
       }
@@ -142,9 +162,7 @@ final class DirectoryTable {
     RecordRows.writeLink(row, chain.link(), RecordRows.getHomePath(chain.parent()));
     ChainUse use = new ChainUse(allocateNumber(), chain, new TreeMap<>());
     store.putValue(Table.CHAINS.getKey(use.number()), row.toBytes());
-    List<ChainUse> uses = listUses(chain.getNode());
-    uses.add(use);
-    dirtyUses.put(chain.getNode(), uses);
+    editDirectory(chain.getNode()).uses.add(use);
     return use;
   }
 
@@ -156,28 +174,38 @@ final class DirectoryTable {
     return number;
   }
 
-  /** The result is the cached, mutable list. */
-  private List<ChainUse> listUses(FileId directory) {
-    List<ChainUse> uses = dirtyUses.getOrDefault(directory, cachedUses.get(directory));
-    if (uses == null) {
-      byte[] value = store.getValue(getKey(directory));
-      uses =
-          new ArrayList<>(
-              value == null
-                  ? List.of()
-                  : RowCodec.parseRow(() -> new RowReader(value).readList(this::readUse)));
-      addToCache(cachedUses, directory, uses);
-    }
-    return uses;
+  private Directory editDirectory(FileId id) {
+    return dirtyDirectories.computeIfAbsent(id, this::getDirectory);
   }
 
-  private void writeUses(FileId directory, List<ChainUse> uses) {
-    if (uses.isEmpty()) {
-      store.deleteKey(getKey(directory));
+  private Directory getDirectory(FileId id) {
+    Directory directory = dirtyDirectories.getOrDefault(id, cachedDirectories.get(id));
+    if (directory == null) {
+      byte[] value = store.getValue(getKey(id));
+      directory =
+          value == null
+              ? new Directory()
+              : RowCodec.parseRow(() -> readDirectory(new RowReader(value)));
+      addToCache(cachedDirectories, id, directory);
+    }
+    return directory;
+  }
+
+  private Directory readDirectory(RowReader row) throws IOException {
+    Directory directory = new Directory();
+    directory.uses.addAll(row.readList(this::readUse));
+    directory.childCount = row.readNumber();
+    return directory;
+  }
+
+  private void writeDirectory(FileId id, Directory directory) {
+    if (directory.uses.isEmpty() && directory.childCount == 0) {
+      store.deleteKey(getKey(id));
     } else {
       RowWriter row = new RowWriter();
-      row.writeList(uses, DirectoryTable::writeUse);
-      store.putValue(getKey(directory), row.toBytes());
+      row.writeList(directory.uses, DirectoryTable::writeUse);
+      row.writeNumber(directory.childCount);
+      store.putValue(getKey(id), row.toBytes());
     }
   }
 

@@ -152,19 +152,17 @@ public record Entry(
   }
 
   Entry withNodes(List<StoredNode> newNodes) {
-    PathView newView = projectNodes(newNodes, departed, childCount);
+    PathView newView = projectNodes(newNodes, departed);
     return new Entry(path, newNodes, newView, departed, childCount, home, local, copyPaths);
   }
 
   Entry withDeparted(DotSet newDeparted) {
-    PathView newView = projectNodes(nodes, newDeparted, childCount);
+    PathView newView = projectNodes(nodes, newDeparted);
     return new Entry(path, nodes, newView, newDeparted, childCount, home, local, copyPaths);
   }
 
   Entry withChildCount(int newCount) {
-    PathView newView =
-        newCount > 0 && childCount > 0 ? view : projectNodes(nodes, departed, newCount);
-    return new Entry(path, nodes, newView, departed, newCount, home, local, copyPaths);
+    return new Entry(path, nodes, view, departed, newCount, home, local, copyPaths);
   }
 
   Entry withHome(HomeLinks newHome) {
@@ -179,11 +177,10 @@ public record Entry(
     return new Entry(path, nodes, view, departed, childCount, home, local, newCopyPaths);
   }
 
-  /** An implied directory is shown only while the path has a live child. */
-  static PathView projectNodes(List<StoredNode> nodes, DotSet departed, int childCount) {
+  static PathView projectNodes(List<StoredNode> nodes, DotSet departed) {
     List<PlacedNode> placed = new ArrayList<>(nodes.size());
     for (StoredNode node : nodes) {
-      if (node.placed() instanceof PlacedNode shown && (childCount > 0 || !node.isImplied())) {
+      if (node.placed() instanceof PlacedNode shown) {
         placed.add(shown);
       }
     }

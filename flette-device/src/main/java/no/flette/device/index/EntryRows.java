@@ -34,6 +34,7 @@ record EntryRows(PendingSets pendingSets, DirectoryTable directories) {
   private static final int IS_IMPLIED = 1 << 4;
   private static final int IS_DISPLACED = 1 << 5;
   private static final int HAS_OWNER_ONLY_SOURCE = 1 << 6;
+  private static final int IS_HIDDEN = 1 << 7;
 
   byte[] encodeEntry(Entry entry) {
     RowWriter row = new RowWriter(entry.path());
@@ -86,7 +87,7 @@ record EntryRows(PendingSets pendingSets, DirectoryTable directories) {
     List<String> localPaths =
         (flags & HAS_LOCAL_PATHS) != 0 ? row.readList(RowReader::readPath) : shownPaths;
     int childCount = (flags & HAS_CHILDREN) != 0 ? row.readInt() : 0;
-    PathView view = Entry.projectNodes(nodes, departed, childCount);
+    PathView view = Entry.projectNodes(nodes, departed);
     return new Entry(
         path,
         nodes,
@@ -108,7 +109,8 @@ record EntryRows(PendingSets pendingSets, DirectoryTable directories) {
             | (node.unappliedKeeps().isEmpty() ? 0 : HAS_UNAPPLIED_KEEPS)
             | (node.isImplied() ? IS_IMPLIED : 0)
             | (node.isDisplaced() ? IS_DISPLACED : 0)
-            | (node.state().hasOwnerOnlySource() ? HAS_OWNER_ONLY_SOURCE : 0));
+            | (node.state().hasOwnerOnlySource() ? HAS_OWNER_ONLY_SOURCE : 0)
+            | (node.isHidden() ? IS_HIDDEN : 0));
     row.writeList(node.published(), this::writeRecord);
     if (!node.queued().isEmpty()) {
       row.writeList(node.queued().records(), this::writeRecord);
@@ -165,7 +167,14 @@ record EntryRows(PendingSets pendingSets, DirectoryTable directories) {
             ? row.readOptional(VersionRows::readNode)
             : position == null ? null : position.chain().getParentNode();
     return new StoredNode(
-        row.getRowPath(), published, queued, state, unappliedKeeps, position, parent);
+        row.getRowPath(),
+        published,
+        queued,
+        state,
+        unappliedKeeps,
+        position,
+        parent,
+        (flags & IS_HIDDEN) != 0);
   }
 
   private void writeRecord(RowWriter row, LiveRecord record) {

@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Predicate;
+import no.flette.core.Change;
 import no.flette.core.Dot;
 import no.flette.core.DotSet;
 import no.flette.core.FileId;
@@ -77,6 +78,12 @@ final class HomeDraft {
 
   boolean isMerged() {
     return isMerged;
+  }
+
+  boolean hasKeep() {
+    return nodes.values().stream()
+        .flatMap(node -> node.state().records().stream())
+        .anyMatch(record -> record.change() instanceof Change.Keep);
   }
 
   void setQueued(FileId id, QueuedState queued) {

@@ -127,7 +127,7 @@ final class IncrementalProjection {
     }
     while (!unplacedHomes.isEmpty()) {
       HomeDraft home = unplacedHomes.remove();
-      home.listNodes().forEach(node -> home.putNode(placeNode(node)));
+      home.listNodes().forEach(node -> replacePlacement(home, node, placeNode(node)));
     }
     followMoves();
     for (HomeDraft home : homes.values()) {
@@ -167,7 +167,7 @@ final class IncrementalProjection {
    */
   private void evaluateVotes(FileId id) {
     StoredNode node = getNode(id);
-    if (node.isHidden() || node.isImplied()) {
+    if (node.position() == null || node.isImplied()) {
       NodePosition position = directories.findImpliedPosition(node.state());
       if (!Objects.equals(position, node.position())) {
         replaceNode(openHome(id.homePath()), node.withPosition(position));
@@ -180,12 +180,14 @@ final class IncrementalProjection {
     home.putNode(node);
     dependents.replaceNode(previous.state(), node.state());
     if (previous.state().isOwnerOnly() != node.state().isOwnerOnly()) {
+      unevaluatedHomes.add(home); // It can have a dependent that is not listed yet.
+
       dependents
           .listDependents(node.id())
           .forEach(id -> unevaluatedHomes.add(openHome(id.homePath())));
     }
     if (!Objects.equals(previous.position(), node.position())) {
-      hasDirectoryChange |= previous.isShownDirectory() || node.isShownDirectory();
+      hasDirectoryChange |= previous.isPositionedDirectory() || node.isPositionedDirectory();
       addVotes(node.position(), 1);
       addVotes(previous.position(), -1);
     }
@@ -205,7 +207,7 @@ final class IncrementalProjection {
     NodePosition position = node.position();
     DotSet unappliedKeeps = findUnappliedKeeps(node.state());
     if (position == null) {
-      return node.withPlacement(node.id().homePath(), null, unappliedKeeps);
+      return node.withPlacement(null, null, unappliedKeeps);
     }
     FileId parent = position.chain().getParentNode();
     if (node.state().isDirectory()) {
@@ -217,8 +219,27 @@ final class IncrementalProjection {
       parent = Objects.requireNonNull(findChain(node.id())).getParentNode();
     }
     String path = PathKeys.joinPath(placeDirectory(parent), position.chain().link().name());
-    return node.withPlacement(
-        path.equals(node.path()) ? node.path() : path, parent, unappliedKeeps);
+    boolean isShown = !position.isImplied() || directories.hasChildren(node.id());
+    return node.withPlacement(isShown ? path : null, parent, unappliedKeeps);
+  }
+
+  private void replacePlacement(HomeDraft home, StoredNode previous, StoredNode node) {
+    home.putNode(node);
+    if (previous.isHidden() != node.isHidden()
+        || !Objects.equals(previous.parent(), node.parent())) {
+      addChildren(node, 1);
+      addChildren(previous, -1);
+    }
+  }
+
+  /** The child that implies a directory can be displaced, so a vote alone does not show it. */
+  private void addChildren(StoredNode child, int delta) {
+    if (!child.isHidden()
+        && child.parent() instanceof FileId parent
+        && directories.addChildren(parent, delta)
+        && getNode(parent).isImplied()) {
+      unplacedHomes.add(openHome(parent.homePath()));
+    }
   }
 
   /**
@@ -247,7 +268,10 @@ final class IncrementalProjection {
     for (HomeDraft home : homes.values()) {
       for (StoredNode before : home.listStoredNodes()) {
         StoredNode after = home.getSuccessor(before);
-        if (before.isShownDirectory() && !after.isHidden() && !after.path().equals(before.path())) {
+        if (!after.path().equals(before.path())
+            && !before.isHidden()
+            && !after.isHidden()
+            && before.state().isDirectory()) {
           cursors.addMove(before.path(), after.path());
           if (!Objects.equals(before.parent(), after.parent())
               || !PathKeys.getName(before.path()).equals(PathKeys.getName(after.path()))) {

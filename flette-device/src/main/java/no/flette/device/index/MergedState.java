@@ -9,7 +9,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import no.flette.core.Causality;
-import no.flette.core.Change;
 import no.flette.core.CheckpointEntry;
 import no.flette.core.CommittedSegment;
 import no.flette.core.DotSet;
@@ -123,12 +122,12 @@ final class MergedState {
 
   void mergeCheckpointEntry(CheckpointEntry remote) {
     DotSet vector = Objects.requireNonNull(stagedCheckpoint.getVector());
-    PathState local = projection.getHome(remote.path()).getPublished();
+    HomeDraft home = projection.getHome(remote.path());
+    PathState local = home.getPublished();
     PathState merged =
         Causality.mergeStates(local, knowledgeTable.getKnowledge(), remote.state(), vector);
     // The vector alone can reveal that the version of a KEEP is dead.
-    if (!merged.equals(local)
-        || merged.live().stream().anyMatch(record -> record.change() instanceof Change.Keep)) {
+    if (!merged.equals(local) || home.hasKeep()) {
       projection.openHome(remote.path()).setPublished(merged);
     }
     writer.addDepartedDots(remote.path(), remote.departed(), changedPaths::add);

@@ -23,6 +23,8 @@ import org.jspecify.annotations.Nullable;
  * @param unappliedKeeps the guarded KEEPs whose rename the projection does not show yet
  * @param position null if the node is neither enabled nor implied
  * @param parent the parent after cycles are broken; null for a child of the root or a hidden node
+ * @param isHidden whether no path shows it: it has no position, or is implied and has no shown
+ *     child
  */
 public record StoredNode(
     String path,
@@ -31,7 +33,8 @@ public record StoredNode(
     NodeState state,
     DotSet unappliedKeeps,
     @Nullable NodePosition position,
-    @Nullable FileId parent) {
+    @Nullable FileId parent,
+    boolean isHidden) {
   static StoredNode ofEmpty(FileId id) {
     return new StoredNode(
         id.homePath(),
@@ -40,7 +43,8 @@ public record StoredNode(
         NodeState.ofEmpty(id),
         DotSet.EMPTY,
         null,
-        null);
+        null,
+        true);
   }
 
   /** Returns the records that the projection reads for a node with these stored ones. */
@@ -62,11 +66,7 @@ public record StoredNode(
 
   /** Returns null if the node is hidden. */
   public @Nullable PlacedNode placed() {
-    return position == null ? null : PlacedNode.of(state, position, parent);
-  }
-
-  public boolean isHidden() {
-    return position == null;
+    return position == null || isHidden ? null : PlacedNode.of(state, position, parent);
   }
 
   public boolean isImplied() {
@@ -79,28 +79,38 @@ public record StoredNode(
 
   /** Returns whether only a COLLECT would remove the node's records. */
   public boolean isCollectable() {
-    return position == null && queued.isEmpty();
+    return isHidden && !published.isEmpty() && queued.isEmpty();
   }
 
-  boolean isShownDirectory() {
+  boolean isPositionedDirectory() {
     return position != null && state.isDirectory();
   }
 
   boolean isEmpty() {
-    return position == null && published.isEmpty() && queued.isEmpty();
+    return position == null && isHidden && published.isEmpty() && queued.isEmpty();
   }
 
   StoredNode withRecords(List<LiveRecord> newPublished, QueuedState newQueued, NodeState newState) {
     return new StoredNode(
-        path, newPublished, newQueued, newState, unappliedKeeps, position, parent);
+        path, newPublished, newQueued, newState, unappliedKeeps, position, parent, isHidden);
   }
 
   StoredNode withPosition(@Nullable NodePosition newPosition) {
-    return new StoredNode(path, published, queued, state, unappliedKeeps, newPosition, parent);
+    return new StoredNode(
+        path, published, queued, state, unappliedKeeps, newPosition, parent, isHidden);
   }
 
-  StoredNode withPlacement(String newPath, @Nullable FileId newParent, DotSet newUnappliedKeeps) {
+  /** {@code shownPath} is null for a hidden node. */
+  StoredNode withPlacement(
+      @Nullable String shownPath, @Nullable FileId newParent, DotSet newUnappliedKeeps) {
     return new StoredNode(
-        newPath, published, queued, state, newUnappliedKeeps, position, newParent);
+        Objects.requireNonNullElse(shownPath, id().homePath()),
+        published,
+        queued,
+        state,
+        newUnappliedKeeps,
+        position,
+        newParent,
+        shownPath == null);
   }
 }

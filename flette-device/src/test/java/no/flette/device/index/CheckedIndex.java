@@ -22,7 +22,6 @@ import no.flette.core.DotSet;
 import no.flette.core.FileId;
 import no.flette.core.LogRecord;
 import no.flette.core.NodeOperation;
-import no.flette.core.NodeView;
 import no.flette.core.PathKeys;
 import no.flette.core.PathState;
 import no.flette.core.PathView;
@@ -150,11 +149,10 @@ final class CheckedIndex {
     }
     TreeProjection tree = TreeProjection.projectStates(queuedStates, knowledge);
     Map<String, PathView> expected = new TreeMap<>();
-    Set<String> parents = new HashSet<>();
-    for (String path : tree.listPaths().reversed()) {
+
+    for (String path : tree.listPaths()) {
       PathView view = tree.getView(path, index.getEntry(path).departed());
-      if (parents.contains(path) || !view.listVersions().isEmpty()) {
-        parents.add(PathKeys.getParent(path));
+      if (!view.isEmpty()) {
         expected.put(path, view);
       }
       view.nodes()
@@ -163,9 +161,9 @@ final class CheckedIndex {
     }
     Map<String, PathView> actual = new TreeMap<>();
     listEntries().stream()
-        .filter(Entry::isLive)
+        .filter(entry -> !entry.view().isEmpty())
         .forEach(entry -> actual.put(entry.path(), entry.view()));
-    assertThat(omitChildlessImpliedNodes(actual)).isEqualTo(omitChildlessImpliedNodes(expected));
+    assertThat(actual).isEqualTo(expected);
     homeStates.forEach(
         (path, state) -> assertThat(index.getHomeState(path).live()).isEqualTo(state.live()));
     verifyReportedPaths(actual);
@@ -178,29 +176,6 @@ final class CheckedIndex {
         .isSubsetOf(reportedPaths);
     previousViews = views;
     reportedPaths.clear();
-  }
-
-  /**
-   * The index shows an implied node while its path has a child, and the pure projection while the
-   * node has one, even a departed one.
-   */
-  private static Map<String, PathView> omitChildlessImpliedNodes(Map<String, PathView> views) {
-    Set<FileId> parents = new HashSet<>();
-    Map<String, PathView> result = new TreeMap<>();
-    new TreeMap<>(views)
-        .reversed()
-        .forEach((path, view) -> {
-          List<NodeView> nodes =
-              view.nodes().stream()
-                  .filter(shown ->
-                      !shown.isDerived()
-                          || !shown.versions().isEmpty()
-                          || parents.contains(shown.getId()))
-                  .toList();
-          nodes.forEach(shown -> parents.add(shown.parent()));
-          result.put(path, new PathView(nodes));
-        });
-    return result;
   }
 
   private void updateOverlay(FileId id) {

@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
 import java.util.List;
-import no.flette.core.DotSet;
+import no.flette.core.PathView;
 import no.flette.device.work.QueueBudgets;
 import no.flette.platform.fs.FileStat;
 import no.flette.simulation.SimulatedNode;
@@ -15,13 +15,8 @@ import org.junit.jupiter.api.Test;
 class DirectoryDigestsTest {
   private static final FileStat STAT = new FileStat(FileStat.Type.FILE, 1, 2, 3, 4, false, false);
   private static final LocalFile LOCAL =
-      new LocalFile(
-          null,
-          DotSet.EMPTY,
-          null,
-          new Snapshot(STAT, Snapshot.DIRECTORY_HASH, false),
-          null,
-          false);
+      LocalFile.ofView(
+          null, PathView.EMPTY, null, new Snapshot(STAT, Snapshot.DIRECTORY_HASH, false), null);
 
   private final SimulatedNode node = new SimulatedWorld(1).addNode("device");
 
@@ -53,7 +48,7 @@ class DirectoryDigestsTest {
     index.setLocal("d/\u00e5", LOCAL.withDiskName("a\u030a"));
     assertThat(index.getDirectoryDigest("d"))
         .isEqualTo(hashChild("b", STAT) + hashChild("a\u030a", STAT));
-    index.resetIndex();
+    index.resetIndex(false);
     assertThat(index.getDirectoryDigest("d")).isZero();
   }
 
@@ -62,7 +57,8 @@ class DirectoryDigestsTest {
     FolderIndex index = openIndex();
     for (LocalFile local :
         List.of(
-            LOCAL.withSnapshot(LOCAL.snapshot().markRacy()), LOCAL.markUnpublished(DotSet.EMPTY))) {
+            LOCAL.withSnapshot(LOCAL.snapshot().markRacy()),
+            LOCAL.markUnpublished(PathView.EMPTY))) {
       index.setLocal("a", local);
       assertThat(index.getDirectoryDigest("")).isNotIn(0L, hashChild("a", STAT));
     }

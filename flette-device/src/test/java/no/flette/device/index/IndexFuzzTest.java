@@ -101,16 +101,17 @@ class IndexFuzzTest {
   void fuzzSpooledFiles() throws IOException {
     List<SpooledFile> files =
         List.of(
-            new SpooledFile(4, "f", "spool", MAIN.snapshot(), null, null),
-            new SpooledFile(4, "f", "spool", MAIN.snapshot(), "F", DotSet.EMPTY),
-            new SpooledFile(4, "f", "spool", MAIN.snapshot(), null, MAIN.base()));
+            new SpooledFile("f", "spool", MAIN.snapshot(), null, SpooledFile.Kind.SAVE),
+            new SpooledFile("f", "spool", MAIN.snapshot(), "F", SpooledFile.Kind.IMPORT),
+            new SpooledFile("f", "spool", MAIN.snapshot(), null, SpooledFile.Kind.DISPLACED));
     for (SpooledFile file : files) {
-      assertThat(RowCodec.decodeSpooled(4, RowCodec.encodeSpooled(file))).isEqualTo(file);
+      assertThat(QueueRows.readSpooled(new RowReader(QueueRows.encodeSpooled(file))))
+          .isEqualTo(file);
     }
     Fuzzer.fuzzDecoder(
-        files.stream().map(RowCodec::encodeSpooled).toList(),
+        files.stream().map(QueueRows::encodeSpooled).toList(),
         Mutator::mutateBytes,
-        bytes -> RowCodec.decodeSpooled(4, bytes));
+        bytes -> QueueRows.readSpooled(new RowReader(bytes)));
   }
 
   @Test
