@@ -18,6 +18,7 @@ public final class BlockedPathsException extends IOException {
             .formatted(
                 folderName,
                 paths.getFirst().kind() == BlockedPath.Kind.UNSAVED
+                        || paths.getFirst().kind() == BlockedPath.Kind.WITHHELD
                     ? "may have unacknowledged changes"
                     : "is incomplete",
                 paths.size(),

@@ -7,7 +7,10 @@ import static no.flette.platform.Futures.composeCancellable;
 
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import no.flette.device.engine.FolderEngine;
+import no.flette.device.filter.PathFilter;
+import no.flette.device.index.PathSet;
 import no.flette.device.scan.ChangeMonitor;
 import no.flette.device.work.BlockedPath;
 import no.flette.device.work.FolderContext;
@@ -26,11 +29,11 @@ record FolderWaits(
   }
 
   CompletableFuture<Void> awaitAcknowledged() {
-    return composeCancellable(awaitUnblockedChanges(), this::requireNone);
+    return composeCancellable(awaitUnblockedChanges(), this::requireSaved);
   }
 
   CompletableFuture<Void> awaitSynced() {
-    return composeCancellable(awaitUnblockedSynced(), this::requireNone);
+    return composeCancellable(awaitUnblockedSynced(), this::requireSaved);
   }
 
   /** Fails if versions are missing because the disk is full. */
@@ -81,6 +84,16 @@ record FolderWaits(
               context.generations().awaitWork(ACKNOWLEDGEMENT),
               _ -> CompletableFuture.completedFuture(unsaved));
         });
+  }
+
+  /** A withheld file may be a save that exists nowhere else (P6). */
+  private CompletableFuture<Void> requireSaved(List<BlockedPath> unsaved) {
+    Stream<BlockedPath> withheld =
+        context.index().listPaths(PathSet.WITHHELD_FILES, "", Integer.MAX_VALUE).stream()
+            .filter(path -> context.filter().classifyPath(path, false) == PathFilter.Verdict.SYNCED)
+            .map(path ->
+                new BlockedPath(path, BlockedPath.WITHHELD_REASON, BlockedPath.Kind.WITHHELD));
+    return requireNone(Stream.concat(unsaved.stream(), withheld).toList());
   }
 
   private CompletableFuture<Void> requireNone(List<BlockedPath> blocked) {

@@ -52,7 +52,7 @@ enum Table {
   QUEUE('Q', Role.QUEUED),
   LEGACY_SPOOL('s'),
   DELAYED_SAVES('S'),
-  UNVERIFIED_SAVES('v'),
+
   RETAINED_FILES('h'),
   RETAINED_PATHS('H'),
   REPLACED_DOTS('D'),
@@ -62,6 +62,7 @@ enum Table {
   IGNORE_STATE('W', Role.PERMANENT),
   UNMATCHED_RECORDS('U'),
   PREVIOUS_INDEX('J'),
+  WITHHELD_FILES('j'),
   UNREAD_ROOTS('u');
 
   /** What the recovery journal and a rebuild do with a table. */
@@ -93,9 +94,11 @@ enum Table {
   }
 
   static boolean isCacheKey(byte[] key) {
-    return containsKey(CACHES, key); }
+    return containsKey(CACHES, key);
+  }
 
-static boolean containsKey(List<Table> tables, byte[] key) { for (Table table : tables) {
+  static boolean containsKey(List<Table> tables, byte[] key) {
+    for (Table table : tables) {
       if (table.containsKey(key)) {
         return true;
       }

@@ -32,9 +32,6 @@ final class InstallRules {
   /** A failing path is reported after this many attempts. */
   private static final int BLOCKED_FAILURE_COUNT = 6;
 
-  private static final String WITHHELD_REASON =
-      "the file is older than the folder's history, and may have been deleted or replaced; publish or discard it with 'flette folder withheld'";
-
   private static final Duration BACKUP_POLL_INTERVAL = Duration.ofSeconds(5);
 
   private static final String BACKUP_REASON =
@@ -68,7 +65,7 @@ final class InstallRules {
     }
     if (operation == null && facts.getLocalState() instanceof LocalState.Withheld) {
       return new Step.Wait(WaitCondition.USER_DECISION)
-          .withBlockage(facts.getPath(), WITHHELD_REASON, BlockedPath.Kind.WITHHELD);
+          .withBlockage(facts.getPath(), BlockedPath.WITHHELD_REASON, BlockedPath.Kind.WITHHELD);
     }
     if (operation == null) {
       return facts.getPlan().isComplete() ? new Step.Done() : new Step.Wait(WaitCondition.COPIES);

@@ -186,7 +186,7 @@ final class DeviceChecks {
             : Long.MAX_VALUE;
     context.wire.checkAcknowledged(
         workstation.name, workstation.indexResetSequence, coveredSequence);
-    // A withheld file fails no wait. Only a write that predates the index may be withheld.
+    // A formerly ignored file fails no wait. Only a write that predates the index may be withheld.
     List<String> withheldPaths =
         workstation.device.getProgram().listWithheldPaths(SimulatedCluster.FOLDER);
     context.acknowledgedCount +=

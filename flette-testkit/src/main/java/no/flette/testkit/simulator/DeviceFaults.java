@@ -9,10 +9,13 @@ import java.util.Objects;
 import java.util.Set;
 import no.flette.core.PathKeys;
 import no.flette.device.DeviceApi;
+import no.flette.device.disk.RootMarker;
 import no.flette.device.disk.WorkingCopy;
 import no.flette.device.index.Snapshot;
+import no.flette.device.journal.StoredJournal;
 import no.flette.device.recovery.PreviousState;
 import no.flette.device.recovery.ShownVersionTable;
+import no.flette.grid.FolderId;
 import no.flette.simulation.DelayRange;
 import no.flette.simulation.SimulatedDisk;
 import no.flette.simulation.SimulatedDisk.Action;
@@ -56,9 +59,11 @@ final class DeviceFaults {
         "device index loss with an unreadable entry",
         () ->
             applyToIdleStation(workstation -> {
-              loseIndex(workstation);
+              loseIndexAndJournal(workstation);
               makeEntryUnreadable(workstation);
             }));
+    faults.put(
+        "device index and journal loss", () -> applyToIdleStation(this::loseIndexAndJournal));
     faults.put("device rollback", () -> applyToIdleStation(this::scheduleRollback));
     faults.put("device clone", () -> applyToIdleStation(this::cloneDevice));
     faults.put("damaged index", () -> applyToIdleStation(this::damageIndex));
@@ -169,7 +174,11 @@ final class DeviceFaults {
           () -> {
             if (workstation.isAccessible()) {
               workstation.finishApplications();
-              loseIndex(workstation);
+              if (context.drawChance(0.5)) {
+                loseIndex(workstation);
+              } else {
+                loseIndexAndJournal(workstation);
+              }
             }
           });
     });
@@ -177,14 +186,31 @@ final class DeviceFaults {
 
   /** The store reports the damage at its next open. */
   private void damageIndex(Workstation workstation) throws IOException {
-    recordIndexLoss(workstation);
+    recordUnlessReplayable(workstation);
     workstation.device.getNode().damageStores();
     workstation.device.getNode().crashNode();
   }
 
   private void loseIndex(Workstation workstation) throws IOException {
-    recordIndexLoss(workstation);
+    recordUnlessReplayable(workstation);
     workstation.device.getNode().wipeStores();
+  }
+
+  private void loseIndexAndJournal(Workstation workstation) throws IOException {
+    workstation.device.wipeIndexAndJournal();
+    recordIndexLoss(workstation);
+  }
+
+  /** Beside a current journal, the loss of the index excuses no more than a crash. */
+  private void recordUnlessReplayable(Workstation workstation) throws IOException {
+    StoredJournal journal = StoredJournal.readJournal(workstation.disk);
+    FolderId folderId = context.cluster.getInitialMembership().listFolders().getFirst().id();
+    if (journal == null
+        || !journal.describesRoot(RootMarker.readEvidence(workstation.disk, folderId))) {
+      recordIndexLoss(workstation);
+    } else {
+      context.world.traceMessage(workstation.name + " loses its index beside a current journal");
+    }
   }
 
   /** A save that an install has displaced must then be published, or be a reported orphan. */

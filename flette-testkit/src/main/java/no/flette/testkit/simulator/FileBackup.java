@@ -11,13 +11,13 @@ import no.flette.platform.fs.FileSystem.OpenMode;
 import no.flette.simulation.SimulatedDisk;
 
 /** A file-by-file copy of a disk, as tar or cp makes it. It keeps no inode and no change time. */
-final class FileBackup {
+public final class FileBackup {
   private final SimulatedDisk disk;
   private final SortedMap<String, FileStat> statsByPath;
   private final Map<String, byte[]> contentsByPath = new HashMap<>();
   private final Map<String, String> symlinkTargetsByPath = new HashMap<>();
 
-  FileBackup(SimulatedDisk disk) throws IOException {
+  public FileBackup(SimulatedDisk disk) throws IOException {
     this.disk = disk;
     statsByPath = disk.listRecursively();
     for (Map.Entry<String, FileStat> entry : statsByPath.entrySet()) {
@@ -30,7 +30,7 @@ final class FileBackup {
   }
 
   /** Writes the backup over the present files, in place. Other files stay. */
-  void restoreFiles(boolean keepsTimestamps) throws IOException {
+  public void restoreFiles(boolean keepsTimestamps) throws IOException {
     for (Map.Entry<String, FileStat> entry : statsByPath.entrySet()) {
       String path = entry.getKey();
       FileStat stat = entry.getValue();

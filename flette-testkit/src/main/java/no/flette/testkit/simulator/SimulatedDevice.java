@@ -14,6 +14,8 @@ import no.flette.device.Device;
 import no.flette.device.DeviceApi;
 import no.flette.device.DeviceConfig;
 import no.flette.device.FolderView;
+import no.flette.device.journal.RecoveryJournal;
+import no.flette.platform.fs.FileOperations;
 import no.flette.platform.fs.FileStat;
 import no.flette.simulation.SimulatedDisk;
 
@@ -116,6 +118,30 @@ public final class SimulatedDevice extends SimulatedHost<Device> {
   public boolean isAdopting() {
     return getFolderStatus().problems().stream()
         .anyMatch(problem -> problem.contains("being compared"));
+  }
+
+  /** Crashes the device, whose next start rebuilds its index without any record of the files. */
+  public void wipeIndexAndJournal() throws IOException {
+    getNode().wipeStores();
+    getDisk()
+        .runDurably(() -> {
+          FileOperations.deleteIfExists(getDisk(), RecoveryJournal.PATH);
+          FileOperations.deleteIfExists(getDisk(), RecoveryJournal.PATH + ".new");
+        });
+  }
+
+  /** The same with the journal's records, as after a copy of the working copy to a new machine. */
+  public void wipeIndexOfCopiedRoot() throws IOException {
+    getNode().wipeStores();
+    for (String path : getDisk().listRecursively().keySet()) {
+      if (path.startsWith(PRIVATE_DIRECTORY + "/identity-")) {
+        getDisk()
+            .runDurably(() -> {
+              getDisk().deleteFile(path);
+              getDisk().writeFile(path, new byte[0]);
+            });
+      }
+    }
   }
 
   /** Runs the world until every change made so far on this device is acknowledged. */

@@ -1,6 +1,7 @@
 package no.flette.testkit.scenario;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -12,9 +13,11 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
+import no.flette.device.BlockedPathsException;
 import no.flette.device.DeviceApi;
 import no.flette.device.DeviceConfig;
 import no.flette.device.filter.Selection;
+import no.flette.device.work.BlockedPath;
 import no.flette.grid.FolderId;
 import no.flette.grid.proto.Frame;
 import no.flette.simulation.FileSystemProfile;
@@ -24,6 +27,7 @@ import no.flette.testkit.process.TestFiles;
 import no.flette.testkit.simulator.SimulatedCluster;
 import no.flette.testkit.simulator.SimulatedDevice;
 import no.flette.testkit.simulator.SimulatedServer;
+import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.BeforeEach;
 
 /** Three synced devices on a simulated grid, and the actions and checks that scenarios share. */
@@ -78,6 +82,23 @@ abstract class BaseScenarioTest {
     cluster.awaitSynced();
   }
 
+  /** Lets timers run, and asserts that exactly {@code paths} are withheld and fail both waits. */
+  final void assertWithheld(SimulatedDevice device, String... paths) throws IOException {
+    for (int round = 0; round < 2; round++) {
+      for (ThrowingCallable wait :
+          List.<ThrowingCallable>of(device::awaitAcknowledged, device::awaitSynced)) {
+        assertThat(catchThrowableOfType(BlockedPathsException.class, wait))
+            .as("failure of a wait")
+            .isNotNull()
+            .extracting(error -> error.getPaths().stream().map(BlockedPath::path).toList())
+            .isEqualTo(List.of(paths));
+      }
+      runFor(30);
+    }
+    assertThat(device.getProgram().listWithheldPaths(SimulatedCluster.FOLDER))
+        .containsExactly(paths);
+  }
+
   static void restartWithSelection(
       SimulatedDevice device, List<String> includedPaths, List<String> excludedPaths)
       throws IOException {
@@ -91,9 +112,7 @@ abstract class BaseScenarioTest {
     cluster.getWorld().runFor(Duration.ofSeconds(seconds));
   }
 
-  /**
-   * A rewrite of the log of shown versions follows the start, and on a full disk it frees space.
-   */
+  /** A rewrite of the recovery journal can follow the start, and on a full disk it frees space. */
   final void fillDiskAfterStartup(SimulatedDevice device) {
     runFor(1);
     device.getDisk().setUsableBytes(0);

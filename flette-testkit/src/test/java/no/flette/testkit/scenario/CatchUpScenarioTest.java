@@ -7,6 +7,7 @@ import java.time.Duration;
 import java.util.HexFormat;
 import java.util.Map;
 import java.util.TreeMap;
+import no.flette.device.journal.RecoveryJournal;
 import no.flette.simulation.FileSystemProfile;
 import org.junit.jupiter.api.Test;
 
@@ -55,7 +56,7 @@ class CatchUpScenarioTest extends BaseScenarioTest {
   void newVersionPrecedesTheCheckpointDuringARebuild() throws IOException {
     writeExpected("plan", "first");
     cluster.awaitSynced();
-    gamma.getNode().wipeStores();
+    gamma.wipeIndexOfCopiedRoot();
     writeBacklog();
     runFor(200);
 
@@ -81,7 +82,7 @@ class CatchUpScenarioTest extends BaseScenarioTest {
     alpha.getDisk().deleteFile("plan");
     cluster.awaitSynced();
     alpha.getNode().crashNode();
-    gamma.getNode().wipeStores();
+    gamma.wipeIndexOfCopiedRoot();
 
     startOnSlowLink();
     beta.writeText("plan", "concurrent");
@@ -105,8 +106,8 @@ class CatchUpScenarioTest extends BaseScenarioTest {
     runFor(200);
     alpha.getDisk().deleteFile("deleted");
     cluster.awaitSynced();
-    gamma.getNode().wipeStores();
-    gamma.getDisk().deleteFile(".flette/shown-v1");
+    gamma.wipeIndexOfCopiedRoot();
+    gamma.getDisk().deleteFile(RecoveryJournal.PATH);
 
     gamma.startProcess();
     waitUntil(() -> gamma.getFolderStatus().fileCount() > 0);
@@ -123,7 +124,7 @@ class CatchUpScenarioTest extends BaseScenarioTest {
     startCluster(1, 14, FileSystemProfile.LINUX);
     writeAndSync(alpha, "kept", "kept");
     runFor(5);
-    gamma.getNode().wipeStores();
+    gamma.wipeIndexOfCopiedRoot();
     cluster.getServers().subList(10, 14).forEach(server -> server.getNode().crashNode());
     runFor(5);
     writeExpected("new", "created");
@@ -143,9 +144,9 @@ class CatchUpScenarioTest extends BaseScenarioTest {
     setPaused(gamma, true);
     writeExpected("plan", "second");
     runFor(5);
-    gamma.getNode().wipeStores();
+    gamma.wipeIndexOfCopiedRoot();
     // The log of shown versions is then newer than the successor.
-    gamma.getDisk().writeFile(".flette/shown-v1", gamma.getDisk().readFile(".flette/shown-v1"));
+    gamma.getDisk().writeFile(RecoveryJournal.PATH, gamma.getDisk().readFile(RecoveryJournal.PATH));
     cluster.getServers().subList(3, 10).forEach(server -> server.getNode().crashNode());
 
     gamma.startProcess();

@@ -6,13 +6,18 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import no.flette.platform.fs.FileHandle;
+import no.flette.platform.fs.FileSystem;
 import no.flette.simulation.FileSystemProfile;
 import no.flette.simulation.SimulatedDisk;
+import no.flette.simulation.SimulatedNode;
+import no.flette.testkit.simulator.FileBackup;
 import no.flette.testkit.simulator.SimulatedCluster;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** {@code gamma} rebuilds its index beside queued changes that are older than the retention. */
 class CollectedQueueScenarioTest extends BaseSpoolScenarioTest {
@@ -35,8 +40,7 @@ class CollectedQueueScenarioTest extends BaseSpoolScenarioTest {
     restoreBackup(backup);
 
     assertThat(alpha.readAllTexts()).isEqualTo(Map.of("plan", "second"));
-    assertThat(gamma.getProgram().listWithheldPaths(SimulatedCluster.FOLDER))
-        .containsExactly("notes", "plan");
+    assertWithheld(gamma, "notes", "plan");
   }
 
   @Test
@@ -51,6 +55,46 @@ class CollectedQueueScenarioTest extends BaseSpoolScenarioTest {
 
     assertThat(alpha.readAllTexts().values()).contains("queued edit", "queued file");
     assertThat(gamma.getProgram().listWithheldPaths(SimulatedCluster.FOLDER)).isEmpty();
+  }
+
+  @Test
+  void copiedHomePublishesItsOfflineSaves() throws IOException {
+    writeAndSync(gamma, "plan", "first");
+    setPaused(gamma, true);
+    gamma.writeText("notes", "queued file");
+    gamma.writeText("plan", "queued edit");
+    alpha.writeText("plan", "concurrent edit");
+    runFor(COLLECTION_SECONDS);
+
+    restoreHome(new FileBackup(gamma.getDisk()), gamma.getNode().takeSnapshot(), true);
+    startGamma();
+
+    assertConflictEverywhere("plan", "queued edit", "concurrent edit", "queued file");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void oldBackupWithholdsOnlyTheSavesThatItHadQueued(boolean keepsTimestamps) throws IOException {
+    long oldModifiedNanos = Duration.ofDays(365).toNanos();
+    var _ = backUpQueuedSaves();
+    FileBackup files = new FileBackup(gamma.getDisk());
+    SimulatedNode.Snapshot state = gamma.getNode().takeSnapshot();
+    setPaused(gamma, false);
+    cluster.awaitSynced();
+    alpha.getDisk().deleteFile("notes");
+    writeAndSync(alpha, "plan", "second");
+    runFor(COLLECTION_SECONDS);
+
+    restoreHome(files, state, keepsTimestamps);
+    gamma.writeText("scan", "added after the restore");
+    try (FileHandle file = gamma.getDisk().openFile("scan", FileSystem.OpenMode.READ_WRITE)) {
+      file.setAttributes(oldModifiedNanos, false);
+    }
+    startGamma();
+
+    assertWithheld(gamma, "notes", "plan");
+    assertThat(alpha.readAllTexts())
+        .isEqualTo(Map.of("plan", "second", "scan", "added after the restore"));
   }
 
   @ParameterizedTest
@@ -100,9 +144,20 @@ class CollectedQueueScenarioTest extends BaseSpoolScenarioTest {
     runFor(COLLECTION_SECONDS);
     gamma.getNode().crashNode();
     gamma.getDisk().restoreSnapshot(backup);
+    startGamma();
+  }
+
+  private void restoreHome(FileBackup files, SimulatedNode.Snapshot state, boolean keepsTimestamps)
+      throws IOException {
+    gamma.getNode().restoreStores(state);
+    gamma.getDisk().replaceRoot();
+    files.restoreFiles(keepsTimestamps);
+  }
+
+  private void startGamma() throws IOException {
     gamma.startProcess();
     setPaused(gamma, false);
-    syncAfterDelay();
+    runFor(60);
   }
 
   private void queueRename(String source, String target) throws IOException {

@@ -7,7 +7,7 @@ import java.time.Duration;
 import java.util.Arrays;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import no.flette.platform.fs.FileStat;
+import no.flette.device.journal.RecoveryJournal;
 import no.flette.simulation.DelayRange;
 import no.flette.simulation.FileSystemProfile;
 import no.flette.simulation.SimulatedNode;
@@ -18,11 +18,10 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** {@code gamma} loses its index, and the grid collects the versions that its files show. */
+/** {@code gamma} rebuilds its index, and the grid collects the versions that its files show. */
 class CollectedVersionScenarioTest extends BaseScenarioTest {
   private static final Duration RETENTION = Duration.ofSeconds(8);
   private static final int COLLECTION_SECONDS = 45;
-  private static final String LOG_PATH = ".flette/shown-v1";
 
   @BeforeEach
   void startShortRetentionCluster() throws IOException {
@@ -86,18 +85,17 @@ class CollectedVersionScenarioTest extends BaseScenarioTest {
   }
 
   @Test
-  void orderlyStopBeforeTheDelayedSyncCausesNoRewrite() throws IOException {
+  void orderlyStopCausesNoRewrite() throws IOException {
     runFor(5);
     writeAndSync(alpha, "plan", "1");
-    runFor(1);
-    FileStat expected = gamma.getDisk().statPath(LOG_PATH);
+    long expectedInode = gamma.getDisk().statPath(RecoveryJournal.PATH).inode();
 
     gamma.getProgram().close();
     gamma.getNode().crashNode();
     gamma.startProcess();
     runFor(5);
 
-    assertThat(gamma.getDisk().statPath(LOG_PATH)).isNotNull().isEqualTo(expected);
+    assertThat(gamma.getDisk().statPath(RecoveryJournal.PATH).inode()).isEqualTo(expectedInode);
   }
 
   @Test
@@ -143,7 +141,7 @@ class CollectedVersionScenarioTest extends BaseScenarioTest {
     writeAndSync(alpha, "file", "text");
     runFor(10);
     gamma.getNode().crashNode();
-    gamma.getDisk().deleteFile(LOG_PATH);
+    gamma.getDisk().deleteFile(RecoveryJournal.PATH);
     gamma.startProcess();
     loseIndex();
     alpha.getDisk().deleteFile("file");
@@ -158,9 +156,9 @@ class CollectedVersionScenarioTest extends BaseScenarioTest {
   void damagedLogDestroysNoFile() throws IOException {
     alpha.writeText("file", "text");
     loseIndex();
-    byte[] log = gamma.getDisk().readFile(LOG_PATH);
-    log[log.length - 1] ^= 1;
-    gamma.getDisk().writeFile(LOG_PATH, log);
+    byte[] log = gamma.getDisk().readFile(RecoveryJournal.PATH);
+    log[0] ^= 1;
+    gamma.getDisk().writeFile(RecoveryJournal.PATH, log);
     alpha.getDisk().deleteFile("file");
     runFor(COLLECTION_SECONDS);
 
@@ -170,7 +168,6 @@ class CollectedVersionScenarioTest extends BaseScenarioTest {
     assertEverywhere(Map.of("file", "text"));
   }
 
-  /** The last block has 36 bytes. */
   @ParameterizedTest
   @CsvSource({"1, false", "20, false", "34, false", "20, true", "36, true"})
   void tornAppendKeepsTheEarlierRecords(int lostByteCount, boolean isZeroed) throws IOException {
@@ -178,9 +175,11 @@ class CollectedVersionScenarioTest extends BaseScenarioTest {
     runFor(5);
     alpha.writeText("kept", "2");
     loseIndex();
-    byte[] log = gamma.getDisk().readFile(LOG_PATH);
+    byte[] log = gamma.getDisk().readFile(RecoveryJournal.PATH);
     byte[] written = Arrays.copyOf(log, log.length - lostByteCount);
-    gamma.getDisk().writeFile(LOG_PATH, isZeroed ? Arrays.copyOf(written, log.length) : written);
+    gamma
+        .getDisk()
+        .writeFile(RecoveryJournal.PATH, isZeroed ? Arrays.copyOf(written, log.length) : written);
     alpha.getDisk().deleteFile("deleted");
     runFor(COLLECTION_SECONDS);
 
@@ -190,17 +189,17 @@ class CollectedVersionScenarioTest extends BaseScenarioTest {
   }
 
   @Test
-  void damagedRecordCountIsNoTornAppend() throws IOException {
+  void damagedRecordLengthIsNoTornAppend() throws IOException {
     writeAndSync(alpha, "file", "only copy");
     runFor(5);
-    int withdrawalOffset = gamma.getDisk().readFile(LOG_PATH).length;
+    int withdrawalOffset = gamma.getDisk().readFile(RecoveryJournal.PATH).length;
     gamma.getDisk().renamePath("file", ".flette/outside");
     runFor(5);
     alpha.writeText("later", "later");
     loseIndex();
-    byte[] log = gamma.getDisk().readFile(LOG_PATH);
+    byte[] log = gamma.getDisk().readFile(RecoveryJournal.PATH);
     log[withdrawalOffset] ^= 1;
-    gamma.getDisk().writeFile(LOG_PATH, log);
+    gamma.getDisk().writeFile(RecoveryJournal.PATH, log);
     runFor(COLLECTION_SECONDS);
     gamma.getDisk().renamePath(".flette/outside", "file");
 
@@ -242,15 +241,13 @@ class CollectedVersionScenarioTest extends BaseScenarioTest {
     runFor(COLLECTION_SECONDS);
     gamma.writeText("new", "new");
     gamma.startProcess();
-    cluster.awaitSynced();
+    assertWithheld(gamma, "d/deleted", "plan");
     gamma.restartProcess();
-    syncAfterDelay();
+    assertWithheld(gamma, "d/deleted", "plan");
 
     Map<String, String> expected = Map.of("plan", "second", "same", "same", "new", "new");
     assertThat(alpha.listEntries()).containsOnlyKeys(expected.keySet());
     assertThat(gamma.readAllTexts()).containsValues("deleted", "first", "second");
-    assertThat(gamma.getProgram().listWithheldPaths(SimulatedCluster.FOLDER))
-        .containsExactly("d/deleted", "plan");
 
     CompletableFuture<Void> released =
         gamma.getProgram().releaseWithheldFiles(SimulatedCluster.FOLDER, isPublished);
@@ -276,18 +273,16 @@ class CollectedVersionScenarioTest extends BaseScenarioTest {
     alpha.getDisk().deleteFile("deleted");
     runFor(COLLECTION_SECONDS);
     gamma.startProcess();
-    cluster.awaitSynced();
+    assertWithheld(gamma, "deleted");
 
     gamma.writeText("deleted", text);
-    syncAfterDelay();
+    assertWithheld(gamma, "deleted");
 
     assertThat(alpha.listEntries().keySet()).isEmpty();
-    assertThat(gamma.getProgram().listWithheldPaths(SimulatedCluster.FOLDER))
-        .containsExactly("deleted");
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {".flette", LOG_PATH})
+  @ValueSource(strings = {".flette", RecoveryJournal.PATH})
   void withheldFileSurvivesAnotherLostIndex(String lostPath) throws IOException {
     writeFiles(alpha, Map.of("d/deleted", "1", "kept", "2"));
     loseIndex();
@@ -298,7 +293,7 @@ class CollectedVersionScenarioTest extends BaseScenarioTest {
     loseIndex();
     gamma.startProcess();
 
-    cluster.awaitSynced();
+    assertWithheld(gamma, "d/deleted");
     assertThat(alpha.listEntries()).containsOnlyKeys("kept");
     publishWithheldFiles("d/deleted");
     assertEverywhere(Map.of("d/deleted", "1", "kept", "2"));
@@ -316,7 +311,7 @@ class CollectedVersionScenarioTest extends BaseScenarioTest {
     gamma.getNode().setWorkDelay(DelayRange.of(workDelay, workDelay));
     gamma.startProcess();
     runFor(20);
-    gamma.getNode().wipeStores();
+    gamma.wipeIndexOfCopiedRoot();
     gamma.startProcess();
     runFor(10);
     gamma.writeText("new", "3");
@@ -329,16 +324,15 @@ class CollectedVersionScenarioTest extends BaseScenarioTest {
   }
 
   private void publishWithheldFiles(String expectedPath) throws IOException {
-    cluster.awaitSynced();
+    assertWithheld(gamma, expectedPath);
     assertThat(alpha.listEntries()).doesNotContainKey(expectedPath);
-    assertThat(gamma.getProgram().listWithheldPaths(SimulatedCluster.FOLDER))
-        .containsExactly(expectedPath);
+
     gamma.awaitResult(() -> gamma.getProgram().releaseWithheldFiles(SimulatedCluster.FOLDER, true));
   }
 
   private void loseIndex() throws IOException {
     cluster.awaitSynced();
     runFor(5);
-    gamma.getNode().wipeStores();
+    gamma.wipeIndexOfCopiedRoot();
   }
 }

@@ -20,7 +20,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** A lost index together with a second fault: an interrupted install, or unreadable files. */
+/** A rebuild together with a second fault: an interrupted install, or unreadable files. */
 class LostIndexScenarioTest extends BaseScenarioTest {
   @ParameterizedTest
   @EnumSource(FileSystemProfile.class)
@@ -30,6 +30,22 @@ class LostIndexScenarioTest extends BaseScenarioTest {
     crashAfterSwap(Operation.REPLACE, true);
     alpha.writeText("d/f", "remote");
     restartAfterIndexLoss();
+    assertConflictEverywhere("d/f", "remote", "racing save");
+    assertNoOrphans();
+  }
+
+  @ParameterizedTest
+  @EnumSource(FileSystemProfile.class)
+  void replayedIntentPublishesItsDisplacedSave(FileSystemProfile profile) throws IOException {
+    startCluster(1, SERVER_COUNT, profile);
+    writeAndSync(alpha, "d/f", "original");
+    crashAfterSwap(Operation.REPLACE, true);
+    alpha.writeText("d/f", "remote");
+    waitUntil(() -> !beta.isRunning());
+
+    beta.getNode().wipeStores();
+    beta.startProcess();
+
     assertConflictEverywhere("d/f", "remote", "racing save");
     assertNoOrphans();
   }
@@ -46,7 +62,7 @@ class LostIndexScenarioTest extends BaseScenarioTest {
         .getWorld()
         .getNetwork()
         .setLatency(DelayRange.of(Duration.ofMillis(100), Duration.ofMillis(100)));
-    beta.getNode().wipeStores();
+    beta.wipeIndexOfCopiedRoot();
     beta.startProcess();
     assertConflictEverywhere("d/f", "remote", "racing save", "later save");
   }
@@ -123,7 +139,7 @@ class LostIndexScenarioTest extends BaseScenarioTest {
     for (String file : List.of("d/same", "d/e/stale", "d/deleted")) {
       writeAndSync(alpha, file, file);
     }
-    beta.getNode().wipeStores();
+    beta.wipeIndexOfCopiedRoot();
     beta.getDisk().runDurably(() -> beta.writeText("d/e/new", "new"));
     beta.getDisk().makeUnreadable(path);
     alpha.writeText("d/e/stale", "updated");
@@ -142,7 +158,7 @@ class LostIndexScenarioTest extends BaseScenarioTest {
   void fileThatStaysUnreadableDelaysNoOtherFile() throws IOException {
     alpha.writeText("d/locked", "original");
     writeAndSync(alpha, "d/stale", "stale");
-    beta.getNode().wipeStores();
+    beta.wipeIndexOfCopiedRoot();
     beta.writeText("d/new", "new");
     beta.getDisk().makeUnreadable("d");
     alpha.writeText("d/locked", "updated");
@@ -163,7 +179,7 @@ class LostIndexScenarioTest extends BaseScenarioTest {
   void directoryThatIsIgnoredAndUnreadableIsMatchedLater(boolean isIgnoreFileDeleted)
       throws IOException {
     writeAndSync(alpha, "d/file", "first");
-    beta.getNode().wipeStores();
+    beta.wipeIndexOfCopiedRoot();
     beta.getDisk().makeUnreadable("d");
     alpha.writeText("d/file", "second");
     alpha.awaitAcknowledged();
@@ -201,7 +217,7 @@ class LostIndexScenarioTest extends BaseScenarioTest {
     }
     writeFiles(alpha, Map.of("z/y/edited", "2", "z/y/x/deleted", "3"));
     runFor(5);
-    beta.getNode().wipeStores();
+    beta.wipeIndexOfCopiedRoot();
     alpha.writeText("z/y/edited", "4");
     alpha.getDisk().deleteFile("z/y/x/deleted");
     runFor(200);
@@ -224,7 +240,7 @@ class LostIndexScenarioTest extends BaseScenarioTest {
   @Test
   void missedSaveIsInstalledBeforeAMissedImport() throws IOException {
     writeAndSync(alpha, "z/kept", "1");
-    beta.getNode().wipeStores();
+    beta.wipeIndexOfCopiedRoot();
     for (int index = 0; index < 3000; index++) {
       alpha.writeText("a/" + index, "2");
     }
@@ -268,7 +284,7 @@ class LostIndexScenarioTest extends BaseScenarioTest {
 
   private void restartAfterIndexLoss() throws IOException {
     waitUntil(() -> !beta.isRunning());
-    beta.getNode().wipeStores();
+    beta.wipeIndexOfCopiedRoot();
     beta.startProcess();
   }
 

@@ -15,7 +15,6 @@ import no.flette.platform.fs.FileHandle;
 import no.flette.platform.fs.FileSystem.OpenMode;
 import no.flette.simulation.FileSystemProfile;
 import no.flette.simulation.SimulatedNode;
-import no.flette.testkit.ExpectedFailure;
 import no.flette.testkit.simulator.SimulatedDevice;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -43,6 +42,14 @@ class LostQueueScenarioTest extends BaseSpoolScenarioTest {
           "rm D/a.txt; mv D/b.txt D/a.txt",
           "rm D; mv G D",
           "truncate D/a.txt",
+          "mv D/a.txt D/c.txt; rm D/c.txt; mv D/b.txt D/a.txt",
+          "rm D/a.txt; revert D/a.txt",
+          "mv D/b.txt D/a.txt; mv D/a.txt D/b.txt",
+          "mv D/b.txt D/a.txt; save D/b.txt",
+          "mv D E",
+          "mv D E; save E/a.txt",
+          "mv D E; save D/a.txt",
+          "rm D",
           "chmod D/a.txt",
           "chmod D",
           "chmod D/a.txt; save D/a.txt",
@@ -51,30 +58,52 @@ class LostQueueScenarioTest extends BaseSpoolScenarioTest {
   private static final List<String> REMOTE_SCRIPTS =
       List.of("save other.txt", "save D/a.txt", "rm D/a.txt", "mv D/a.txt D/z.txt", "mv D F");
 
+  /** Further pairs of a local and a remote script. */
+  private static final List<String> SCRIPT_PAIRS =
+      List.of(
+          "mv D E, mv D/a.txt G/z.txt",
+          "mv D E, mv D/a.txt D/y.txt; mv D/y.txt D/z.txt",
+          "mv D E, mv D/a.txt D/z.txt; save D/z.txt",
+          "mv D E, mv D/a.txt D/z.txt; save D/a.txt",
+          "mv D E; save E/a.txt, mv D/a.txt G/z.txt",
+          "mv D E, mv D/S D/T",
+          "mv D E; save E/S/s.txt, mv D/S G/S",
+          "save D/a.txt, chmod D/a.txt",
+          "save D/a.txt; save D/a.txt, chmod D/a.txt",
+          "save D/a.txt, chmod D/a.txt; mv D/a.txt D/z.txt",
+          "save D/a.txt, chmod D/a.txt; save D/a.txt",
+          "mv D/a.txt D/c.txt; save D/c.txt, chmod D/a.txt");
+
   private static final String RENAME_OVER_AND_BACK = "mv D/b.txt D/a.txt; mv D/a.txt D/b.txt";
 
   enum Fault {
     NONE,
     LOST_INDEX,
     DAMAGED_INDEX,
-    RESTART_IN_REBUILD
+    OFFLINE_RECOVERY
   }
 
   private int saveCount;
 
   static Stream<Arguments> streamCases() {
-    return LOCAL_SCRIPTS.stream()
-        .flatMap(local ->
-            Stream.concat(
-                Stream.of(Fault.DAMAGED_INDEX, Fault.RESTART_IN_REBUILD)
-                    .map(fault -> Arguments.of(local, REMOTE_SCRIPTS.getFirst(), fault)),
-                REMOTE_SCRIPTS.stream()
-                    .map(remote -> Arguments.of(local, remote, Fault.LOST_INDEX))));
+    Stream<Arguments> pairs =
+        SCRIPT_PAIRS.stream()
+            .map(pair -> pair.split(", ", -1))
+            .map(scripts -> Arguments.of(scripts[0], scripts[1], Fault.LOST_INDEX));
+    return Stream.concat(
+        pairs,
+        LOCAL_SCRIPTS.stream()
+            .flatMap(local ->
+                Stream.concat(
+                    Stream.of(Fault.DAMAGED_INDEX, Fault.OFFLINE_RECOVERY)
+                        .map(fault -> Arguments.of(local, REMOTE_SCRIPTS.getFirst(), fault)),
+                    REMOTE_SCRIPTS.stream()
+                        .map(remote -> Arguments.of(local, remote, Fault.LOST_INDEX)))));
   }
 
   @ParameterizedTest
   @MethodSource("streamCases")
-  void rebuildDoesNotChangeTheOutcome(String localScript, String remoteScript, Fault fault)
+  void indexLossDoesNotChangeTheOutcome(String localScript, String remoteScript, Fault fault)
       throws IOException {
     List<String> expected = runCase(localScript, remoteScript, Fault.NONE);
     startCluster(1, SERVER_COUNT, FileSystemProfile.LINUX);
@@ -84,48 +113,6 @@ class LostQueueScenarioTest extends BaseSpoolScenarioTest {
         .containsExactlyInAnyOrderElementsOf(expected);
   }
 
-  @ParameterizedTest
-  @CsvSource({
-    "save D/a.txt; mv D E; save E/a.txt, mv D/a.txt D/z.txt",
-    "mv D E, mv D/a.txt D/z.txt",
-    "mv D E, mv D/a.txt G/z.txt",
-    "mv D E, mv D/a.txt D/y.txt; mv D/y.txt D/z.txt",
-    "mv D E, mv D/a.txt D/z.txt; save D/z.txt",
-    "mv D E, mv D/a.txt D/z.txt; save D/a.txt",
-    "mv D E; save E/a.txt, mv D/a.txt G/z.txt",
-    "mv D E, mv D/S D/T",
-    "mv D E; save E/S/s.txt, mv D/S G/S"
-  })
-  void recoveredDirectoryRenameKeepsAConcurrentRenameOfItsChild(
-      String localScript, String remoteScript) throws IOException {
-    rebuildDoesNotChangeTheOutcome(localScript, remoteScript, Fault.LOST_INDEX);
-  }
-
-  @ParameterizedTest
-  @CsvSource({
-    "save other.txt, LOST_INDEX",
-    "save other.txt, DAMAGED_INDEX",
-    "save other.txt, RESTART_IN_REBUILD",
-    "rm D/a.txt, LOST_INDEX",
-    "mv D/a.txt D/z.txt, LOST_INDEX",
-    "mv D F, LOST_INDEX"
-  })
-  void renamedAndDeletedFileStaysDeletedIfAnotherTakesItsName(String remoteScript, Fault fault)
-      throws IOException {
-    rebuildDoesNotChangeTheOutcome(
-        "mv D/a.txt D/c.txt; rm D/c.txt; mv D/b.txt D/a.txt", remoteScript, fault);
-  }
-
-  @ParameterizedTest
-  @CsvSource({
-    "rm D/a.txt; revert D/a.txt, save other.txt",
-    "rm D/a.txt; revert D/a.txt, rm D/a.txt"
-  })
-  void fileThatReturnsAfterItsQueuedDeleteStays(String localScript, String remoteScript)
-      throws IOException {
-    rebuildDoesNotChangeTheOutcome(localScript, remoteScript, Fault.LOST_INDEX);
-  }
-
   @Test
   void fileThatIsRenamedOverAnotherAndBackStays() throws IOException {
     assertThat(runCase(RENAME_OVER_AND_BACK, "save other.txt", Fault.LOST_INDEX))
@@ -133,17 +120,6 @@ class LostQueueScenarioTest extends BaseSpoolScenarioTest {
   }
 
   @Test
-  @ExpectedFailure(messagePart = "D/a.txt=a mode")
-  void fileThatARenameAndItsReversalOverwroteStaysDeleted() throws IOException {
-    rebuildDoesNotChangeTheOutcome(RENAME_OVER_AND_BACK, "save other.txt", Fault.LOST_INDEX);
-  }
-
-  @Test
-  void restartInARebuildKeepsARenameOverAnotherFile() throws IOException {
-    rebuildDoesNotChangeTheOutcome(
-        "mv D/b.txt D/a.txt; save D/b.txt", "save other.txt", Fault.RESTART_IN_REBUILD);
-  }
-
   @ParameterizedTest
   @CsvSource({
     "rm D/a.txt, save other.txt, false, D/b.txt other.txt",
@@ -156,12 +132,12 @@ class LostQueueScenarioTest extends BaseSpoolScenarioTest {
     "mv D E, rm D/a.txt, false, E/b.txt",
     "mv D E, save D/a.txt, true, E/a.txt E/b.txt"
   })
-  void changeDuringAnOfflineRebuildIsPublished(
+  void changeAfterAnOfflineRecoveryIsPublished(
       String localScript, String remoteScript, boolean restartsDevice, String expectedPaths)
       throws IOException {
     writeFiles(alpha, Map.of("D/a.txt", "a", "D/b.txt", "b"));
     runFor(SETTLE_SECONDS);
-    startOfflineRebuild();
+    recoverOffline();
     runScript(gamma, localScript);
     runScript(alpha, remoteScript);
     if (restartsDevice) {
@@ -178,9 +154,8 @@ class LostQueueScenarioTest extends BaseSpoolScenarioTest {
   }
 
   @Test
-  @ExpectedFailure(messagePart = "files after 'rm D'")
-  void directoryDeleteDuringAnOfflineRebuildIsPublished() throws IOException {
-    changeDuringAnOfflineRebuildIsPublished("rm D", "save other.txt", false, "other.txt");
+  void directoryDeleteAfterAnOfflineRecoveryIsPublished() throws IOException {
+    changeAfterAnOfflineRecoveryIsPublished("rm D", "save other.txt", false, "other.txt");
   }
 
   @Test
@@ -195,19 +170,6 @@ class LostQueueScenarioTest extends BaseSpoolScenarioTest {
     syncAfterDelay();
 
     assertEverywhere(Map.of("E/a.txt", "a"));
-  }
-
-  @ParameterizedTest
-  @CsvSource({
-    "save D/a.txt, chmod D/a.txt",
-    "save D/a.txt; save D/a.txt, chmod D/a.txt",
-    "save D/a.txt, chmod D/a.txt; mv D/a.txt D/z.txt",
-    "save D/a.txt, chmod D/a.txt; save D/a.txt",
-    "mv D/a.txt D/c.txt; save D/c.txt, chmod D/a.txt"
-  })
-  void recoveredEditReplacesItsBaseAfterAConcurrentChmod(String localScript, String remoteScript)
-      throws IOException {
-    rebuildDoesNotChangeTheOutcome(localScript, remoteScript, Fault.LOST_INDEX);
   }
 
   @Test
@@ -370,7 +332,7 @@ class LostQueueScenarioTest extends BaseSpoolScenarioTest {
       case NONE -> {}
       case LOST_INDEX -> gamma.getNode().wipeStores();
       case DAMAGED_INDEX -> gamma.getNode().damageStores();
-      case RESTART_IN_REBUILD -> startOfflineRebuild();
+      case OFFLINE_RECOVERY -> recoverOffline();
     }
     gamma.getNode().crashNode();
     runFor(SETTLE_SECONDS);
@@ -383,14 +345,11 @@ class LostQueueScenarioTest extends BaseSpoolScenarioTest {
     outcome.addAll(describeEntries(alpha));
     outcome.addAll(describeEntries(gamma));
     outcome.add("history " + readHistoryTexts("").stream().distinct().sorted().toList());
-    // The copy of a renamed file is not queued, and the grid has its content.
-    if (!localScript.startsWith("mv D/b.txt")) {
-      outcome.addAll(gamma.getFolderStatus().problems());
-    }
+    outcome.addAll(gamma.getFolderStatus().problems());
     return outcome;
   }
 
-  private void startOfflineRebuild() throws IOException {
+  private void recoverOffline() throws IOException {
     gamma.getNode().wipeStores();
     gamma.setIsolated(true);
     gamma.startProcess();

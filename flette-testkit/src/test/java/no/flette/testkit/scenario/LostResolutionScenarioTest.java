@@ -7,7 +7,6 @@ import java.util.ArrayList;
 import java.util.List;
 import no.flette.core.CopyNames;
 import no.flette.simulation.FileSystemProfile;
-import no.flette.testkit.ExpectedFailure;
 import no.flette.testkit.simulator.SimulatedDevice;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -45,13 +44,11 @@ class LostResolutionScenarioTest extends BaseSpoolScenarioTest {
   }
 
   @Test
-  @ExpectedFailure(messagePart = "'rm main; rm copy' against")
   void deleteOfAWholeConflictSurvivesAnEditOfOneVersion() throws IOException {
     rebuildDoesNotChangeTheOutcome("rm main; rm copy", "save main");
   }
 
   @Test
-  @ExpectedFailure(messagePart = "'save copy; rm main' against")
   void deleteOfTheMainFileBesideAnEditedCopyIsPublished() throws IOException {
     rebuildDoesNotChangeTheOutcome("save copy; rm main", "save other");
   }

@@ -66,7 +66,7 @@ class RenameDuringRebuildScenarioTest extends BaseScenarioTest {
     String text = HexFormat.of().formatHex(createRandomBytes(100_000, 1));
     writeAndSync(alpha, "plan.dwg", text);
     runFor(5);
-    gamma.getNode().wipeStores();
+    gamma.wipeIndexOfCopiedRoot();
     String target = "e/".repeat(100) + "plan.dwg";
     alpha.getDisk().createDirectories(PathKeys.getParent(target));
     alpha.awaitAcknowledged();
@@ -110,7 +110,7 @@ class RenameDuringRebuildScenarioTest extends BaseScenarioTest {
     String deletedPath = "old/" + DEEP_PATH;
     writeFiles(alpha, Map.of("old/plan", "text", deletedPath, "deleted"));
     runFor(5);
-    gamma.getNode().wipeStores();
+    gamma.wipeIndexOfCopiedRoot();
     alpha.getDisk().deleteFile(deletedPath);
     alpha.writeText("old/plan", "edited");
     alpha.awaitAcknowledged();
@@ -126,7 +126,7 @@ class RenameDuringRebuildScenarioTest extends BaseScenarioTest {
   private void startSlowRebuild() throws IOException {
     writeAndSync(alpha, DEEP_PATH, "deep");
     runFor(5);
-    gamma.getNode().wipeStores();
+    gamma.wipeIndexOfCopiedRoot();
     gamma.getNode().setWorkDelay(DelayRange.of(WORK_DELAY, WORK_DELAY));
     gamma.startProcess();
     runFor(15);

@@ -29,7 +29,7 @@ class SlowRebuildScenarioTest extends BaseScenarioTest {
     writeAndSync(alpha, "history", "history");
     alpha.getDisk().deleteRecursively("history");
     cluster.awaitSynced();
-    gamma.getNode().wipeStores();
+    gamma.wipeIndexOfCopiedRoot();
     alpha.getDisk().deleteRecursively("gone");
     expected.remove("gone");
     writeExpected(DEEP_PATH, "changed before the rebuild");

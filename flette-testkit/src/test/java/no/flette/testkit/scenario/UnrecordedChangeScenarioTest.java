@@ -13,7 +13,6 @@ import no.flette.simulation.DelayRange;
 import no.flette.simulation.FileSystemProfile;
 import no.flette.simulation.OperationHook;
 import no.flette.simulation.SimulatedNode;
-import no.flette.testkit.ExpectedFailure;
 import no.flette.testkit.simulator.SimulatedCluster;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -153,7 +152,6 @@ class UnrecordedChangeScenarioTest extends BaseScenarioTest {
   }
 
   @Test
-  @ExpectedFailure(messagePart = "files on d000")
   void deleteWhileTheIndexIsMissingIsPublished() throws IOException {
     writeFiles(alpha, Map.of("deleted", "1", "kept", "2"));
     loseIndex();
@@ -213,7 +211,6 @@ class UnrecordedChangeScenarioTest extends BaseScenarioTest {
 
   /** It cannot be told from a new file; see journal/bugs/lost-deletes.md. */
   @Test
-  @ExpectedFailure(messagePart = "files on d000")
   void collectedVersionThatArrivedWithoutARecordDoesNotReturn() throws IOException {
     startCluster(
         new SimulatedCluster(1, SERVER_COUNT, 3, Duration.ofSeconds(8)), FileSystemProfile.LINUX);
@@ -352,7 +349,6 @@ class UnrecordedChangeScenarioTest extends BaseScenarioTest {
    * journal/bugs/edit-before-rebuild.md.
    */
   @Test
-  @ExpectedFailure(messagePart = "files on d000")
   void fileThatIsEmptiedWhileTheIndexIsMissingReplacesItsPredecessor() throws IOException {
     writeAndSync(alpha, "plan", "first");
     loseIndex();

@@ -168,7 +168,7 @@ class UnrecordedRenameScenarioTest extends BaseScenarioTest {
     Map<String, byte[]> backupFiles = BackupScenarioTest.readFiles(gamma);
     SimulatedNode.Snapshot backupState = gamma.getNode().takeSnapshot();
     if (fault == Fault.LOST_INDEX) {
-      gamma.getNode().wipeStores();
+      gamma.wipeIndexOfCopiedRoot();
     }
     alpha.writeText("Draft/replaced", "new");
     alpha.writeText("Draft/later/added", "added");
