@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Random;
 import java.util.stream.Stream;
 import no.flette.core.DotSet;
+import no.flette.core.PathKeys;
 import no.flette.core.PathView;
 import no.flette.core.Permissions;
 import no.flette.core.Version;
@@ -74,7 +75,7 @@ class IndexFuzzTest {
         Mutator::mutateBytes,
         bytes -> {
           try {
-            codec.decodeEntry("f", bytes);
+            codec.decodeEntry("f".repeat(PathKeys.MAX_NAME_BYTES), bytes);
           } catch (UncheckedIOException missingPendingSet) {
             throw missingPendingSet.getCause();
           }

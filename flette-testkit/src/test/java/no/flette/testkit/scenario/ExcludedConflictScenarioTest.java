@@ -74,8 +74,10 @@ class ExcludedConflictScenarioTest extends BaseScenarioTest {
   void refusesToResolveAnIgnoredFileThatANewIndexHasNotMatched() throws IOException {
     writeAndSync(alpha, ".fletteignore", "/archive/");
     beta.writeText(PATH, "ignored edit");
+    beta.getNode().crashNode();
     beta.getNode().damageStores();
-    beta.restartProcess();
+    beta.getDisk().deleteFile(".flette/journal-v1");
+    beta.startProcess();
     syncAfterDelay();
     assertThatThrownBy(() -> resolveConflict(beta, PATH, PATH))
         .hasMessageContaining("has not been compared");

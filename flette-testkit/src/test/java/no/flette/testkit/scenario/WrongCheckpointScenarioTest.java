@@ -257,7 +257,7 @@ class WrongCheckpointScenarioTest extends BaseScenarioTest {
   }
 
   private static byte[] getEntryKey(String path) {
-    return ("e" + PathKeys.getIndexKey(path)).getBytes(StandardCharsets.UTF_8);
+    return ("t" + PathKeys.getIndexKey(path)).getBytes(StandardCharsets.UTF_8);
   }
 
   private void saveOnBetaAlone() throws IOException {
