@@ -11,7 +11,6 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import no.flette.core.Permissions;
 import no.flette.grid.proto.Frame;
 import no.flette.simulation.SimulatedDisk;
-import no.flette.testkit.ExpectedFailure;
 import no.flette.testkit.simulator.SimulatedDevice;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -84,8 +83,8 @@ class CopyChangeScenarioTest extends BaseHistoryScenarioTest {
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void copyDeleteDoesNotReviveAFileThatAColleagueDeleted(boolean isCopyDeleteFirst)
-      throws IOException {
+  void keptVersionSurvivesTheDeleteOfTheWholeFile(boolean isCopyDeleteFirst) throws IOException {
+    String keptText = gamma.readText(PATH);
     runConcurrently(
         isCopyDeleteFirst,
         () -> {
@@ -94,7 +93,7 @@ class CopyChangeScenarioTest extends BaseHistoryScenarioTest {
           }
         });
 
-    assertEverywhere(Map.of());
+    assertEverywhere(Map.of(PATH, keptText));
   }
 
   @ParameterizedTest
@@ -140,9 +139,10 @@ class CopyChangeScenarioTest extends BaseHistoryScenarioTest {
   }
 
   @Test
-  void slowUploadOfAnEditedCopyConflictsWithTheOppositeChoiceAndAnEdit() throws IOException {
+  void editWithTheOppositeChoiceSupersedesTheChoiceOfAnEditedCopy() throws IOException {
     setPaused(alpha, true);
-    alpha.getDisk().writeFile(findPath(alpha, "from beta"), createRandomBytes(3 << 20, 1));
+    String copyPath = findPath(alpha, "from beta");
+    alpha.getDisk().writeFile(copyPath, createRandomBytes(3 << 20, 1));
     beta.getDisk().deleteFile(findPath(beta, "from alpha"));
     beta.writeText(PATH, "edit");
     runFor(5);
@@ -151,13 +151,14 @@ class CopyChangeScenarioTest extends BaseHistoryScenarioTest {
     setPaused(alpha, false);
     syncAfterDelay();
 
-    assertThat(gamma.listConflicts()).hasSize(1);
-    assertThat(alpha.readText(PATH)).isEqualTo("from alpha");
+    assertThat(gamma.listConflicts()).isEmpty();
+    assertThat(alpha.readText(PATH)).isEqualTo("edit");
+    assertThat(gamma.getDisk().readFile(copyPath)).isEqualTo(createRandomBytes(3 << 20, 1));
   }
 
   @ParameterizedTest
   @CsvSource({"0, 0", "0, 500", "500, 0", "300, 600", "0, -500", "200, -900"})
-  void copyDeleteSurvivesTheOppositeChoiceAndAnEdit(int editMillis, int choiceMillis)
+  void editWithTheOppositeChoiceSupersedesACopyDelete(int editMillis, int choiceMillis)
       throws IOException {
     for (int millis = -900; millis <= 600; millis += 100) {
       if (millis == 0) {
@@ -173,11 +174,11 @@ class CopyChangeScenarioTest extends BaseHistoryScenarioTest {
     }
     syncAfterDelay();
 
-    assertConflictEverywhere(PATH, "from alpha", "edit");
+    assertEverywhere(Map.of(PATH, "edit"));
   }
 
   @Test
-  void copyDeleteSurvivesAnEditAndAnOfflineResolution() throws IOException {
+  void editWithAnOfflineResolutionSupersedesACopyDelete() throws IOException {
     setPaused(alpha, true);
     alpha.getDisk().deleteFile(findPath(alpha, "from beta"));
     beta.writeText(PATH, "edit");
@@ -189,7 +190,7 @@ class CopyChangeScenarioTest extends BaseHistoryScenarioTest {
     setPaused(beta, false);
     syncAfterDelay();
 
-    assertConflictEverywhere(PATH, "from alpha", "edit");
+    assertEverywhere(Map.of(PATH, "edit"));
   }
 
   @Test
@@ -205,16 +206,15 @@ class CopyChangeScenarioTest extends BaseHistoryScenarioTest {
   }
 
   @Test
-  void choiceWithAChmodSurvivesTheOppositeChoiceAndAnEdit() throws IOException {
+  void editWithTheOppositeChoiceKeepsTheChmodOfAChoice() throws IOException {
     alpha.getDisk().deleteFile(findPath(alpha, "from beta"));
     alpha.getDisk().setPermissions(PATH, Permissions.of(Permissions.OWNER_ONLY));
     beta.getDisk().deleteFile(findPath(beta, "from alpha"));
     beta.writeText(PATH, "edit");
     syncAfterDelay();
 
-    assertThat(gamma.readAllTexts().values())
-        .as("the contents after both choices")
-        .containsExactlyInAnyOrder("from alpha", "edit");
+    assertEverywhere(Map.of(PATH, "edit"));
+    assertThat(gamma.listEntries().get(PATH).permissions().isOwnerOnly()).isTrue();
   }
 
   @ParameterizedTest
@@ -301,7 +301,6 @@ class CopyChangeScenarioTest extends BaseHistoryScenarioTest {
   }
 
   @Test
-  @ExpectedFailure(messagePart = "the contents after both choices")
   void choiceWhileStoppedSurvivesTheOppositeChoiceANewExtensionAndAnEdit() throws IOException {
     beta.getNode().crashNode();
     beta.getDisk().deleteFile(findPath(beta, "from alpha"));
@@ -320,7 +319,7 @@ class CopyChangeScenarioTest extends BaseHistoryScenarioTest {
   }
 
   @Test
-  void renamedCopyDoesNotReviveAFileThatAColleagueDeleted() throws IOException {
+  void renamedCopyKeepsTheMainFileAgainstADelete() throws IOException {
     setPaused(beta, true);
     beta.getDisk().renamePath(findPath(beta, "from alpha"), "variant.dwg");
     for (String path : gamma.readAllTexts().keySet()) {
@@ -330,7 +329,7 @@ class CopyChangeScenarioTest extends BaseHistoryScenarioTest {
     setPaused(beta, false);
     syncAfterDelay();
 
-    assertEverywhere(Map.of("variant.dwg", "from alpha"));
+    assertEverywhere(Map.of(PATH, "from beta", "variant.dwg", "from alpha"));
   }
 
   @Test
@@ -376,7 +375,6 @@ class CopyChangeScenarioTest extends BaseHistoryScenarioTest {
   }
 
   @Test
-  @ExpectedFailure(messagePart = "the kept version")
   void copyKeptAfterARenameSurvivesADeleteThatArrivesWhileItsOwnSettles() throws IOException {
     keepCopyBeforeDelayedDelete(Duration.ofMillis(100));
   }

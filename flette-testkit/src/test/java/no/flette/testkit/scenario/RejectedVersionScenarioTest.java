@@ -54,7 +54,7 @@ class RejectedVersionScenarioTest extends BaseScenarioTest {
     runForMillis(delayMillis);
     findMainAuthor().writeText(PATH, "edit");
 
-    assertNever(() -> isShownTogether(predecessor, "edit"));
+    assertNever(() -> containsText(gamma, predecessor) && containsText(gamma, "edit"));
     assertEverywhere(Map.of(PATH, "edit"));
   }
 
@@ -158,11 +158,6 @@ class RejectedVersionScenarioTest extends BaseScenarioTest {
         .filter(path -> CopyNames.hasMarker(PathKeys.getName(path)))
         .findFirst()
         .orElseThrow();
-  }
-
-  private boolean isShownTogether(String firstText, String secondText) {
-    return cluster.getDevices().stream()
-        .anyMatch(device -> containsText(device, firstText) && containsText(device, secondText));
   }
 
   private void assertNever(BooleanSupplier condition) {

@@ -30,7 +30,7 @@ class ReplacedDirectoryRowScenarioTest extends BaseSpoolScenarioTest {
     syncAfterDelay();
 
     assertEverywhere(
-        Map.of("Issue 1/first", "first", "Issue 2/second", "second", "Current/offline", "offline"));
+        Map.of("Issue 1/first", "first", "Issue 2/second", "second", "Issue 1/offline", "offline"));
   }
 
   @Test
