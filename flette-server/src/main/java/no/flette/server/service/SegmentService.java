@@ -1,7 +1,6 @@
 package no.flette.server.service;
 
 import static no.flette.grid.format.FormatException.checkRange;
-
 import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -104,7 +103,9 @@ final class SegmentService {
             .setTimeMillis(context.clock().getWallMillis())
             .build();
     long lossCount = store.getExtents().getLossCount();
-    WriteOrigin origin = WriteOrigin.ofRequest(peer.fingerprint(), header.references());
+    // Pinning stored content takes no space, so only the segment's own packs decide.
+List<PackRange> reclamationRanges = header.references().stream().filter(range -> range.packId().isForReclamation()).toList();
+WriteOrigin origin = WriteOrigin.ofRequest(peer.fingerprint(), reclamationRanges.isEmpty() ? header.references() : supplied);
     CompletableFuture<Void> write =
         isPinned || !missing.isEmpty()
             ? store.putShares(Lane.INTERACTIVE, origin, folderId, shares)
