@@ -12,13 +12,14 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
-import java.util.stream.Collectors;
+import java.util.function.Consumer;
 import no.flette.core.PathKeys;
 import no.flette.core.Permissions;
 import no.flette.device.filter.PathFilter;
 import no.flette.device.index.FolderIndex;
 import no.flette.device.index.LocalFile;
 import no.flette.device.index.SpooledFile;
+import no.flette.device.publish.SyncIsolation;
 import no.flette.device.publish.UploadBatch;
 import no.flette.device.reconcile.DiskState;
 import no.flette.device.reconcile.LocalState;
@@ -223,31 +224,36 @@ final class PublishSteps {
   /** Starts the uploads of a batch. Completes when they and its spool copies have ended. */
   CompletableFuture<Void> startUploads(Priority priority) {
     List<CompletableFuture<Void>> futures = new ArrayList<>(spoolCopies);
-    // After a failure of the disk each file is synced alone, so that one cannot fail the others.
-    Map<String, List<UploadBatch.Source>> groups =
-        sources.stream()
-            .collect(
-                Collectors.groupingBy(
-                    source ->
-                        getTask(source.path()).getChange().readFailureCount > 0
-                            ? source.path()
-                            : "",
-                    LinkedHashMap::new,
-                    Collectors.toList()));
-    for (List<UploadBatch.Source> group : groups.values()) {
-      Set<String> pathsToSync = new LinkedHashSet<>();
-      group.forEach(source -> addPathsToSync(getTask(source.path()), source, pathsToSync));
-      Object attempt = new Object();
-      group.forEach(source -> attemptsByPath.put(source.path(), attempt));
+    Object attempt = new Object();
+    Consumer<UploadBatch.Result> listener =
+        result -> {
+          if (attemptsByPath.remove(result.path(), attempt)) {
+            recordUpload(result);
+          }
+        };
+    List<UploadBatch.Source> group = new ArrayList<>();
+    Set<String> pathsToSync = new LinkedHashSet<>();
+    Map<UploadBatch.Source, Set<String>> pathsByFailedSource = new LinkedHashMap<>();
+    for (UploadBatch.Source source : sources) {
+      attemptsByPath.put(source.path(), attempt);
+      PathTask task = getTask(source.path());
+      if (task.getChange().readFailureCount > 0) {
+        addPathsToSync(
+            task, source, pathsByFailedSource.computeIfAbsent(source, _ -> new LinkedHashSet<>()));
+      } else {
+        group.add(source);
+        addPathsToSync(task, source, pathsToSync);
+      }
+    }
+    if (!group.isEmpty()) {
       boolean isRetry =
           group.stream().anyMatch(source -> getTask(source.path()).getChange().failureCount > 0);
       for (var results : UploadBatch.storeChanges(context, priority, group, pathsToSync, isRetry)) {
-        futures.add(
-            results.thenAccept(list ->
-                list.stream()
-                    .filter(result -> attemptsByPath.remove(result.path(), attempt))
-                    .forEach(this::recordUpload)));
+        futures.add(results.thenAccept(list -> list.forEach(listener)));
       }
+    }
+    if (!pathsByFailedSource.isEmpty()) {
+      futures.add(SyncIsolation.storeChanges(context, priority, pathsByFailedSource, listener));
     }
     sources.clear();
     spoolCopies.clear();

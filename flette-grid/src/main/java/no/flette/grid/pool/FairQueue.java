@@ -5,6 +5,7 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.NavigableSet;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
@@ -20,8 +21,11 @@ public final class FairQueue<T> {
 
   private final Map<T, Entry<T>> entriesByValue = new HashMap<>();
 
-  /** A group ends before the next one starts, so a small share still completes something. */
-  private final NavigableSet<Entry<T>> entriesByAge =
+  /**
+   * The oldest entry of each order, by age. A group ends before the next one starts, so a small
+   * share still completes something.
+   */
+  private final NavigableSet<Entry<T>> headsByAge =
       new TreeSet<>(
           Comparator.<Entry<T>>comparingLong(Entry::group).thenComparingLong(Entry::sequence));
 
@@ -29,7 +33,7 @@ public final class FairQueue<T> {
       new TreeSet<>(
           Comparator.comparing((Entry<T> entry) -> entry.order().priority())
               .thenComparingLong(entry -> entry.order().rank())
-              .thenComparing(entriesByAge.comparator()));
+              .thenComparing(headsByAge.comparator()));
   private long nextSequence;
   private long overtakingBytes;
 
@@ -37,8 +41,11 @@ public final class FairQueue<T> {
   public void addValue(T value, TransferOrder order, long group, int byteCount) {
     Entry<T> entry = new Entry<>(value, order, group, nextSequence++, byteCount);
     entriesByValue.put(value, entry);
-    entriesByAge.add(entry);
     entriesByOrder.add(entry);
+    if (!hasSameOrder(entry, entriesByOrder.lower(entry))) {
+      headsByAge.add(entry);
+      findSuccessor(entry).ifPresent(headsByAge::remove);
+    }
   }
 
   /** Removes values and passes them to {@code start}, while the next satisfies {@code canStart}. */
@@ -68,18 +75,25 @@ public final class FairQueue<T> {
   }
 
   private @Nullable Entry<T> findOldestOvertaken(TransferOrder firstOrder) {
-    return entriesByOrder.getLast().order().equals(firstOrder)
-        ? null
-        : entriesByAge.stream()
-            .filter(entry -> !entry.order().equals(firstOrder))
-            .findFirst()
-            .orElseThrow();
+    Entry<T> oldest = headsByAge.getFirst();
+    return oldest.order().equals(firstOrder) ? headsByAge.higher(oldest) : oldest;
+  }
+
+  private Optional<Entry<T>> findSuccessor(Entry<T> entry) {
+    return Optional.ofNullable(entriesByOrder.higher(entry))
+        .filter(next -> hasSameOrder(entry, next));
+  }
+
+  private boolean hasSameOrder(Entry<T> entry, @Nullable Entry<T> other) {
+    return other != null && other.order().equals(entry.order());
   }
 
   void removeValue(T value) {
     Entry<T> entry = entriesByValue.remove(value);
     if (entry != null) {
-      entriesByAge.remove(entry);
+      if (headsByAge.remove(entry)) {
+        findSuccessor(entry).ifPresent(headsByAge::add);
+      }
       entriesByOrder.remove(entry);
     }
   }

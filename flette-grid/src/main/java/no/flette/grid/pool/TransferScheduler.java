@@ -52,6 +52,12 @@ public final class TransferScheduler {
 
   private record Route(Destination destination, Lane lane) {}
 
+  /** A route with slices that timed out. It gets no further slice until all of them have ended. */
+  private static final class Stall {
+    final Set<Job> jobs = new LinkedHashSet<>();
+    int sliceCount;
+  }
+
   private sealed interface Entry {}
 
   /** The position of a group that has not chosen its servers yet. */
@@ -83,10 +89,7 @@ public final class TransferScheduler {
   private final FairQueue<Entry> queue = new FairQueue<>();
   private final Map<Long, List<Job>> jobsByGroup = new HashMap<>();
 
-  /** Has one element per slice that timed out. These routes get no slice until they answer. */
-  private final List<Route> stalledRoutes = new ArrayList<>();
-
-  private final Set<Job> stalledJobs = new LinkedHashSet<>();
+  private final Map<Route, Stall> stallsByRoute = new HashMap<>();
   private LinkController controller = new LinkController();
   private long flightBytes;
   private long interactiveFlightBytes;
@@ -115,8 +118,8 @@ public final class TransferScheduler {
   /** Returns the number of jobs that wait for an overdue answer from {@code destination}. */
   int countStalledJobs(Destination destination) {
     int count = 0;
-    for (Job job : stalledJobs) {
-      count += job.route.destination().equals(destination) ? 1 : 0;
+    for (Map.Entry<Route, Stall> stall : stallsByRoute.entrySet()) {
+      count += stall.getKey().destination().equals(destination) ? stall.getValue().jobs.size() : 0;
     }
     return count;
   }
@@ -187,7 +190,10 @@ public final class TransferScheduler {
 
   private void failJob(Job job, IOException error) {
     queue.removeValue(job);
-    stalledJobs.remove(job);
+    Stall stall = stallsByRoute.get(job.route);
+    if (stall != null) {
+      stall.jobs.remove(job);
+    }
     job.result.completeExceptionally(error);
   }
 
@@ -218,7 +224,8 @@ public final class TransferScheduler {
         entry -> {
           switch (entry) {
             case Reservation reservation -> reservation.submitJobs().run();
-            case Job job when stalledRoutes.contains(job.route) -> stalledJobs.add(job);
+            case Job job when stallsByRoute.containsKey(job.route) ->
+                Objects.requireNonNull(stallsByRoute.get(job.route)).jobs.add(job);
             case Job job -> new Slice(job).sendSlice();
           }
         });
@@ -256,7 +263,7 @@ public final class TransferScheduler {
     void sendSlice() {
 
       countFlightBytes(length);
-      hadStalledRoute = !stalledRoutes.isEmpty();
+      hadStalledRoute = !stallsByRoute.isEmpty();
       long startFlightBytes = flightBytes;
       long startNanos = environment.clock().getMonotonicNanos();
       Scheduler scheduler = environment.scheduler();
@@ -317,7 +324,7 @@ public final class TransferScheduler {
 
     private void handleTimeout() {
       hasTimedOut = true;
-      stalledRoutes.add(job.route);
+      stallsByRoute.computeIfAbsent(job.route, _ -> new Stall()).sliceCount++;
       countFlightBytes(-length);
       fillWindow();
     }
@@ -325,9 +332,11 @@ public final class TransferScheduler {
     private void finishSlice(Scheduler.Timer timer) {
       timer.cancel();
       if (hasTimedOut) {
-        stalledRoutes.remove(job.route);
-        stalledJobs.forEach(TransferScheduler.this::enqueueJob);
-        stalledJobs.clear();
+        Stall stall = Objects.requireNonNull(stallsByRoute.get(job.route));
+        if (--stall.sliceCount == 0) {
+          stallsByRoute.remove(job.route);
+          stall.jobs.forEach(TransferScheduler.this::enqueueJob);
+        }
       } else {
         countFlightBytes(-length);
       }

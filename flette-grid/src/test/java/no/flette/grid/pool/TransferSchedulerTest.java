@@ -5,7 +5,9 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
 import java.time.Duration;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Deque;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
@@ -17,6 +19,7 @@ import no.flette.platform.Environment;
 import no.flette.platform.Futures;
 import no.flette.simulation.SimulatedWorld;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -213,6 +216,49 @@ class TransferSchedulerTest {
     assertThatThrownBy(() -> fixture.world.awaitResult(upload)).hasMessageContaining("disk full");
     fixture.world.runFor(Duration.ofSeconds(10));
     assertThat(offsets).hasSizeLessThan(5);
+  }
+
+  /** Quadratic work would need several minutes. */
+  @Test
+  @Timeout(value = 30, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+  void lateAnswersCostNoWorkPerStalledJob() {
+    Fixture fixture = createSlowLink(Direction.UPLOAD);
+    Deque<CompletableFuture<Response>> requests = new ArrayDeque<>();
+    List<CompletableFuture<Response>> jobs = new ArrayList<>();
+    for (int index = 0; index < 200_000; index++) {
+      jobs.add(
+          fixture.scheduler.submitJob(
+              fixture.servers.get(index % SERVER_COUNT),
+              IMPORT,
+              index,
+              14,
+              (_, _) -> {
+                requests.add(new CompletableFuture<>());
+                return requests.getLast();
+              }));
+    }
+    fixture.world.runFor(Duration.ofSeconds(30));
+    while (!requests.isEmpty()) {
+      while (!requests.isEmpty()) {
+        requests.remove().complete(Response.getDefaultInstance());
+      }
+      fixture.world.runFor(Duration.ofMillis(50));
+    }
+    assertThat(jobs).allMatch(CompletableFuture::isDone);
+  }
+
+  @Test
+  @Timeout(value = 30, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+  void overtakenValueIsFoundWithoutASearchOfTheQueue() {
+    FairQueue<Integer> queue = new FairQueue<>();
+    int saveCount = 400_000;
+    for (int index = 0; index < saveCount; index++) {
+      queue.addValue(index, TransferOrder.of(Priority.SMALL_SAVE, 1), index, 1);
+    }
+    queue.addValue(saveCount, IMPORT, saveCount, 1 << 20);
+    List<Integer> values = new ArrayList<>();
+    queue.drainValues(_ -> true, values::add);
+    assertThat(values).hasSize(saveCount + 1).isSorted();
   }
 
   private static Fixture createSlowLink(Direction direction) {
