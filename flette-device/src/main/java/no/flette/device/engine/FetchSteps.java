@@ -18,6 +18,7 @@ import no.flette.device.reconcile.Outcome;
 import no.flette.device.reconcile.Step;
 import no.flette.device.reconcile.WaitCondition;
 import no.flette.device.transfer.FileStager;
+import no.flette.device.transfer.PostponedDownloads;
 import no.flette.device.transfer.TransferQueue;
 import no.flette.device.transfer.TransferSlots;
 import no.flette.device.work.FolderContext;
@@ -37,11 +38,13 @@ final class FetchSteps {
   private final PathTable table;
   private final TransferQueue<PathTask> downloads;
   private final LaneBatches<Fetch> syncs;
+  private final PostponedDownloads postponed;
 
   FetchSteps(EngineState state, TransferSlots slots) {
     this.context = state.context();
     this.index = context.index();
     this.table = state.table();
+    this.postponed = new PostponedDownloads(context);
     this.downloads = slots.createQueue(this::downloadBatch);
 
     // A bulk sync covers the whole file system, so few large ones are the cheapest.
@@ -63,6 +66,10 @@ final class FetchSteps {
       task.install.staged = donor.install.staged;
       donor.install.staged = null;
       donor.install.fetched = null;
+    } else {
+      task.install.staged = postponed.takeDownload(task.path, operation.getVersion().dot());
+    }
+    if (task.install.staged != null) {
       table.wakeTask(task);
       return;
     }
@@ -78,6 +85,15 @@ final class FetchSteps {
     if (task.install.isFetching() && !task.install.isDownloading) {
       downloads.removeElement(task);
       task.install.fetched = null;
+    }
+  }
+
+  /** Keeps what was fetched for a task that is left to a later sweep. */
+  void postponeContent(PathTask task) {
+    if (task.install.staged != null && task.install.fetched != null) {
+      postponed.addDownload(
+          task.path, task.install.fetched.getVersion().dot(), task.install.staged);
+      task.install.staged = null;
     }
   }
 

@@ -361,6 +361,7 @@ final class StepRunner {
         && canPostpone(task)) {
       if (task.change == null) {
         sweep.requestLaterSweep(group, task.installGeneration);
+        fetches.postponeContent(task);
       }
       removeTask(task);
       return;

@@ -234,7 +234,7 @@ final class SwapRecorder {
     if (task.install.staged != null
         && task.install.staged.privatePath().equals(intent.stagedPath())) {
       if (kind != Outcome.Kind.APPLIED
-          && kind != Outcome.Kind.FAILED
+          && kind != Outcome.Kind.STAGED_FILE_MISSING
           && result.displaced() == null) {
         return;
       }

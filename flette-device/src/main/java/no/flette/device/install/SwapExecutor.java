@@ -267,6 +267,9 @@ public final class SwapExecutor {
       // Only an exchange puts another file under the staged name.
       isApplied = previous != null;
       displacedPath = intent.stagedPath();
+      ifNotApplied =
+          new Outcome(
+              Kind.STAGED_FILE_MISSING, "the staged file " + intent.stagedPath() + " was replaced");
     } else {
       // The staged file is gone: swapped in, unless someone emptied the private area.
       isApplied =
@@ -274,7 +277,8 @@ public final class SwapExecutor {
               ? wasInstalled(intent, ifNotApplied)
               : fileSystem.statPath(displacedPath) != null;
       ifNotApplied =
-          new Outcome(Kind.FAILED, "the staged file " + intent.stagedPath() + " is missing");
+          new Outcome(
+              Kind.STAGED_FILE_MISSING, "the staged file " + intent.stagedPath() + " is missing");
     }
     return isApplied ? completeIntent(intent, displacedPath, true) : new Result(ifNotApplied);
   }

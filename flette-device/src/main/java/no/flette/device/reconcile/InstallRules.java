@@ -124,7 +124,7 @@ final class InstallRules {
       case ILLEGAL_NAME ->
           retry.withBlockage(path, failure.describeFailure(), BlockedPath.Kind.NOTICE);
       case APPLIED, OBSOLETE, UNKNOWN -> retry;
-      case CHANGED, UNAVAILABLE, NO_SPACE, FAILED ->
+      case CHANGED, UNAVAILABLE, NO_SPACE, FAILED, STAGED_FILE_MISSING ->
           facts.getFailureCount() < BLOCKED_FAILURE_COUNT
               ? retry
               : retry.withBlockage(

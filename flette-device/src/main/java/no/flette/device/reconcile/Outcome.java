@@ -25,6 +25,8 @@ public record Outcome(Kind kind, String reason) {
     NO_SPACE,
     /** The file system refused; nothing changed. */
     FAILED,
+    /** The staged file is gone, and must be fetched again; nothing changed. */
+    STAGED_FILE_MISSING,
     /** The disk could not tell whether the swap happened; the intent stays. */
     UNKNOWN
   }

@@ -130,6 +130,9 @@ public final class FileStager {
   private final DiskReserve reserve;
   private final LargeFileDownloader downloader;
 
+  /** Whether the disk has refused the last small file, as a read-only one or a quota does. */
+  private volatile boolean hasWriteFailed;
+
   FileStager(
       Scheduler scheduler,
       WorkingCopy workingCopy,
@@ -158,12 +161,13 @@ public final class FileStager {
             lane,
             listPending(slots, request -> request.getSize() == 0 || request.hasIdenticalSource()),
             this::stageLocally)
-        // On a full disk, each retry would otherwise download its small files again.
+        // On a full or failing disk, each retry would otherwise download its small files again.
         .thenCompose(_ ->
             runOnWorker(
                 lane,
-                listPending(slots, request -> reserve.isLow() && !request.isLarge()),
-                slot -> reserve.claimSpace(slot.request.path(), slot.request.getSize()).close()))
+                listPending(
+                    slots, request -> (reserve.isLow() || hasWriteFailed) && !request.isLarge()),
+                this::probeWrite))
         .thenCompose(_ -> {
           List<CompletableFuture<Void>> downloads = new ArrayList<>();
           downloads.add(
@@ -289,10 +293,25 @@ public final class FileStager {
     }
   }
 
+  /** Fails if the content of {@code slot} could not be stored. */
+  private void probeWrite(Slot slot) throws IOException {
+    try (var _ = reserve.claimSpace(slot.request.path(), slot.request.getSize())) {
+      if (hasWriteFailed) {
+        writeFile(slot, new byte[(int) slot.request.getSize()]);
+        slot.result = null;
+        fileSystem.deleteFile(slot.path);
+      }
+    }
+  }
+
   private void writeFile(Slot slot, byte[] bytes) throws IOException {
     try (FileHandle file = fileSystem.openFile(slot.path, FileSystem.OpenMode.CREATE_NEW)) {
       file.writeBytes(0, ByteBuffer.wrap(bytes));
       finishFile(slot, file);
+      hasWriteFailed = false;
+    } catch (IOException e) {
+      hasWriteFailed = true;
+      throw e;
     }
   }
 
