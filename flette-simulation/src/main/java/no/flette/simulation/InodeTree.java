@@ -134,6 +134,10 @@ final class InodeTree {
 
   void moveInode(DirectoryJournal.Transaction transaction, Inode inode, @Nullable Location target) {
     boolean isNewFile = inode.location == null && inode.type == FileStat.Type.FILE;
+    Location source = inode.location;
+    if (source != null && target != null) {
+      watchers.forEach(watcher -> watcher.reportRename(source, target));
+    }
     notifyWatchers(inode, Watcher.Kind.REMOVED);
     touchParent(inode);
     if (inode.isDirectory()) {

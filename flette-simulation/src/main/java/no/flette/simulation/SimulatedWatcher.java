@@ -60,6 +60,13 @@ final class SimulatedWatcher implements Watcher {
     pathsByDirectory.remove(directory);
   }
 
+  void reportRename(Inode.Location source, Inode.Location target) {
+    boolean isSourceWatched = pathsByDirectory.containsKey(source.directory());
+    if (isSourceWatched != pathsByDirectory.containsKey(target.directory())) {
+      reportEvent(isSourceWatched ? source : target, Kind.UNPAIRED_RENAME);
+    }
+  }
+
   void reportEvent(Inode.Location location, Kind kind) {
     String directory = pathsByDirectory.get(location.directory());
     if (directory == null || random.nextDouble() < faults.get().dropProbability()) {

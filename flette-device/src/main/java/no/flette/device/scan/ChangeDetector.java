@@ -172,6 +172,7 @@ public final class ChangeDetector {
     if (entry.isLocalDirectory()) {
       scans.scanMissingTree(entry.path(), generation);
     }
+    poller.observeChange(entry.path());
     engine.markChanged(entry, null, null, lane, generation);
   }
 
@@ -219,6 +220,10 @@ public final class ChangeDetector {
       engine.observeDirectory(path, child.stat());
     }
     if (isDirectory && local == null && !engine.hasChange(path)) {
+      if (eventLane != null) {
+        // No event reports what was moved into the directory before it has a watch.
+        poller.searchRename();
+      }
       engine.addDirectory(path, child.stat(), child.diskName(), getLane.get(), generation);
       return;
     }
@@ -245,6 +250,9 @@ public final class ChangeDetector {
         || (local.isUnpublished() && !(engine.getLocalState(entry) instanceof LocalState.Unmatched))
         || !local.snapshot().isCurrent(child.stat())
         || engine.hasChange(path)) {
+      if (local == null || !local.snapshot().matchesStat(child.stat())) {
+        poller.observeChange(path);
+      }
       Lane lane = getLane.get();
       if (local == null && !engine.hasChange(path)) {
         lane =

@@ -135,6 +135,8 @@ public final class ChangeMonitor implements Closeable {
       scans.scanAll();
     } else if (diskPath.startsWith(COOKIE_DIRECTORY + "/")) {
       completeCookie(diskPath);
+    } else if (event.kind() == Watcher.Kind.UNPAIRED_RENAME) {
+      scanner.getDetector().getPoller().addUnpairedRename(PathKeys.normalizePath(diskPath));
     } else if (event.kind() == Watcher.Kind.CLOSED) {
       engine.reportWrite(PathKeys.normalizePath(diskPath));
     } else if (event.kind() == Watcher.Kind.WRITING) {
@@ -152,7 +154,10 @@ public final class ChangeMonitor implements Closeable {
       }
     } else {
       writtenDiskPaths.remove(diskPath);
-      scanner.getDetector().getPoller().searchRename();
+      if (diskPath.equals(PathFilter.IGNORE_FILE_PATH)) {
+        // A rule that follows a rename must not be published before it.
+        scanner.getDetector().getPoller().searchRename();
+      }
       if (event.kind() == Watcher.Kind.REMOVED) {
         engine.reportRemoval(context.index().getEntry(PathKeys.normalizePath(diskPath)));
       }

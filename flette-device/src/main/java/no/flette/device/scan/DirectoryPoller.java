@@ -1,6 +1,7 @@
 package no.flette.device.scan;
 
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
@@ -18,6 +19,10 @@ public final class DirectoryPoller {
   private final FolderContext context;
   private final ScanQueue scans;
   private final Set<String> polledDirectories = new TreeSet<>();
+
+  /** The paths that were renamed from or to a directory without a watch since the last poll. */
+  private final Set<String> unpairedPaths = new HashSet<>();
+
   private boolean isRetryScheduled;
   private @Nullable String watchProblem;
 
@@ -37,6 +42,7 @@ public final class DirectoryPoller {
 
   /** Scans the directories whose changes the watcher cannot report. */
   public void pollDirectories() {
+    unpairedPaths.clear();
     if (isPolled("")) {
       // No event reports a change of the ignore file, whose rules may cover the new files.
       context.filterLoader().reloadRules();
@@ -52,6 +58,19 @@ public final class DirectoryPoller {
   void searchRename() {
     if (watchProblem != null) {
       pollDirectories();
+    }
+  }
+
+  void addUnpairedRename(String path) {
+    if (watchProblem != null) {
+      unpairedPaths.add(path);
+    }
+  }
+
+  /** Reports that {@code path} differs from the index, as it does not after an install's rename. */
+  void observeChange(String path) {
+    if (unpairedPaths.contains(path)) {
+      searchRename();
     }
   }
 

@@ -9,7 +9,7 @@ import java.util.List;
 import no.flette.platform.fs.NativeBuffers.Region;
 
 /** Linux's {@code struct inotify_event}. */
-record InotifyEvent(int watchNumber, int mask, String name) {
+record InotifyEvent(int watchNumber, int mask, int cookie, String name) {
   static final int IN_ACCESS = 0x1;
   static final int IN_MODIFY = 0x2;
   static final int IN_MOVED_TO = 0x80;
@@ -44,6 +44,7 @@ record InotifyEvent(int watchNumber, int mask, String name) {
           new InotifyEvent(
               data.bytes().getInt(offset),
               data.bytes().getInt(offset + 4),
+              data.bytes().getInt(offset + 8),
               new String(data.getStringBytes(nameOffset, nameLength), UTF_8)));
       offset = nameOffset + nameLength;
     }

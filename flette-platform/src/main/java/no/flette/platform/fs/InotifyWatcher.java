@@ -9,7 +9,9 @@ import static no.flette.platform.fs.InotifyEvent.IN_MOVED_TO;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.locks.LockSupport;
 import no.flette.core.PathKeys;
 import no.flette.platform.fs.NativeBuffers.Region;
@@ -140,7 +142,20 @@ final class InotifyWatcher implements Watcher {
 
   private List<Event> readEvents() throws IOException {
     List<Event> events = new ArrayList<>();
-    for (InotifyEvent event : InotifyEvent.readEvents(inotify)) {
+    List<InotifyEvent> batch = InotifyEvent.readEvents(inotify);
+    // The halves of a rename share a cookie. If two reads separate them, that costs one search.
+    Set<Integer> unpairedCookies = new HashSet<>();
+    for (InotifyEvent event : batch) {
+      if (event.cookie() != 0 && !unpairedCookies.add(event.cookie())) {
+        unpairedCookies.remove(event.cookie());
+      }
+    }
+    for (InotifyEvent event : batch) {
+      String directory =
+          unpairedCookies.contains(event.cookie()) ? watches.findPath(event.watchNumber()) : null;
+      if (directory != null) {
+        events.add(new Event(Kind.UNPAIRED_RENAME, PathKeys.joinPath(directory, event.name())));
+      }
       translateEvent(event.watchNumber(), event.mask(), event.name(), events);
     }
     return events;

@@ -17,6 +17,11 @@ public interface Watcher extends Closeable {
     CLOSED,
     /** An entry was deleted or moved away. */
     REMOVED,
+    /**
+     * Accompanies a rename from or to a directory that is not registered, on the platforms that
+     * watch single directories.
+     */
+    UNPAIRED_RENAME,
     /** Events were lost. The path is empty. */
     OVERFLOW
   }

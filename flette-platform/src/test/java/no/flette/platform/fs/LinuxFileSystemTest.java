@@ -51,6 +51,24 @@ class LinuxFileSystemTest extends HostFileSystemContract {
   }
 
   @Test
+  void watcherTellsWhichRenamesAreUnpaired() throws IOException {
+    fileSystem.createDirectory("unwatched");
+    writeFile("unwatched/file", "a");
+    try (var _ = startWatcher("")) {
+      writeFile("saved", "b");
+      fileSystem.deleteFile("saved");
+      writeFile("source", "c");
+      fileSystem.renamePath("source", "unwatched/target");
+      fileSystem.renamePath("unwatched/file", "target");
+      waitForEvent(Watcher.Kind.UNPAIRED_RENAME, "target");
+      assertThat(events)
+          .filteredOn(event -> event.kind() == Watcher.Kind.UNPAIRED_RENAME)
+          .extracting(Watcher.Event::path)
+          .containsExactly("source", "target");
+    }
+  }
+
+  @Test
   void detectsMountPoints() throws IOException {
     assertThat(FileSystems.openRoot(Path.of("/")).statPath("proc").isMountPoint()).isTrue();
   }
