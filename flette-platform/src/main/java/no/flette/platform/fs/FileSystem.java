@@ -40,7 +40,10 @@ public interface FileSystem {
    */
   @Nullable FileStat statPath(String path) throws IOException;
 
-  /** Returns when an entry was created, or 0 if the file system does not record that. */
+  /**
+   * Returns when an entry was created, or 0 if the file system does not record that. Keeps the
+   * locks on it.
+   */
   default long readBirthNanos(String path) throws IOException {
     return 0;
   }
@@ -55,8 +58,8 @@ public interface FileSystem {
 
   /**
    * Returns the latest change time of the directories at and below the child of {@code directory}
-   * that is listed as {@code listedName}, even if names are invalid. Examines a bounded number of
-   * entries. Returns 0 where the {@link Watcher} reports changes in such a tree by itself.
+   * that is listed as {@code listedName}, even if names are invalid. Lists each of those
+   * directories. Returns 0 where the {@link Watcher} reports changes in such a tree by itself.
    */
   default long readTreeChangeNanos(String directory, String listedName) throws IOException {
     return 0;

@@ -229,9 +229,12 @@ final class LinuxFileSystem implements FileSystem {
 
   @Override
   public long readBirthNanos(String path) throws IOException {
-    try (Descriptor file = root.openPath(path, Descriptor.READ_FLAGS)) {
-      return file.getStat().birthNanos();
+    // Closing a descriptor would release all of this process's POSIX locks on the file.
+    Statx entry = root.statEntry(path);
+    if (entry == null) {
+      throw Errno.createException(-Errno.ENOENT, root.resolvePath(path), null);
     }
+    return entry.birthNanos();
   }
 
   @Override

@@ -1,10 +1,13 @@
 package no.flette.platform.fs;
 
+import static java.lang.foreign.ValueLayout.JAVA_BYTE;
 import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
 import static no.flette.platform.fs.TemporaryWriteAccess.OWNER_WRITE;
 
 import java.io.Closeable;
 import java.io.IOException;
+import java.lang.foreign.Arena;
+import java.lang.foreign.MemorySegment;
 import java.nio.channels.FileChannel;
 import java.nio.file.AccessDeniedException;
 import java.nio.file.FileAlreadyExistsException;
@@ -35,7 +38,7 @@ class MacHost implements NioHost {
   /** O_RDONLY, O_NONBLOCK and O_NOFOLLOW. */
   private static final int SYNC_OPEN_FLAGS = 0x4 | 0x100;
 
-  private static final int COPYFILE_ACL = 0x1;
+  private static final int ACL_TYPE_EXTENDED = 0x100;
   private static final int UMASK = readUmask();
   private static final int MAX_NAME_UTF16_UNITS = 255;
 
@@ -76,10 +79,15 @@ class MacHost implements NioHost {
         && PosixModes.inheritsFromFile(mode, readMode(target), permissions)) {
       model = target;
       mode = PosixModes.getInheritedMode(readMode(target));
-      Result result = callCopyAcl(target, source);
-      if (!isUnsupported(result)) {
-        checkResult(result, target, source);
-      }
+    }
+    // An owner-only mode does not limit a list, so the old entry's list applies in any case.
+    FileStat.Type type = PosixModes.getType(mode);
+    MacAcl acl =
+        Files.exists(target, NOFOLLOW_LINKS) && PosixModes.getType(readMode(target)) == type
+            ? readAcl(target)
+            : readAcl(target.resolveSibling("")).deriveChildAcl(type == FileStat.Type.DIRECTORY);
+    if (!acl.equals(readAcl(source))) {
+      writeAcl(source, acl);
     }
     Object groupId = Files.getAttribute(model, "unix:gid", NOFOLLOW_LINKS);
     if (!groupId.equals(Files.getAttribute(source, "unix:gid", NOFOLLOW_LINKS))
@@ -217,8 +225,41 @@ class MacHost implements NioHost {
     return LIBC.callFunction("renamex_np", source, target, flags);
   }
 
-  Result callCopyAcl(Path model, Path entry) {
-    return LIBC.callFunction("copyfile", model, entry, 0, COPYFILE_ACL);
+  /** Includes the inherited entries, which {@code copyfile} omits. */
+  MacAcl readAcl(Path entry) throws IOException {
+    Result acl = LIBC.callFunction("acl_get_link_np", entry, ACL_TYPE_EXTENDED);
+    if (acl.value() == 0 && (acl.errorCode() == Errno.ENOENT || acl.errorCode() == ENOTSUP)) {
+      return MacAcl.EMPTY;
+    }
+    long address = requirePointer(acl, entry);
+    try (Arena arena = Arena.ofConfined()) {
+      MemorySegment buffer =
+          arena.allocate(LIBC.callFunction("acl_size", address).value(), Integer.BYTES);
+      checkResult(
+          LIBC.callFunction("acl_copy_ext", buffer, address, buffer.byteSize()), entry, null);
+      return MacAcl.decodeAcl(buffer.toArray(JAVA_BYTE));
+    } finally {
+      LIBC.callFunction("acl_free", address);
+    }
+  }
+
+  void writeAcl(Path entry, MacAcl acl) throws IOException {
+    try (Arena arena = Arena.ofConfined()) {
+      long address =
+          requirePointer(
+              LIBC.callFunction("acl_copy_int", arena.allocateFrom(JAVA_BYTE, acl.encodeAcl())),
+              entry);
+      Result result = LIBC.callFunction("acl_set_link_np", entry, ACL_TYPE_EXTENDED, address);
+      LIBC.callFunction("acl_free", address);
+      if (!isUnsupported(result)) {
+        checkResult(result, entry, null);
+      }
+    }
+  }
+
+  private static long requirePointer(Result result, Path path) throws IOException {
+    checkResult(new Result(result.value() == 0 ? -1 : 0, result.errorCode()), path, null);
+    return result.value();
   }
 
   /** The call also sets the umask, so it runs once, before this class creates any file. */

@@ -3,6 +3,11 @@ package no.flette.platform.fs;
 import static java.lang.foreign.ValueLayout.JAVA_INT;
 import static java.lang.foreign.ValueLayout.JAVA_LONG;
 import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
+import static no.flette.platform.fs.MacAcl.DIRECTORY_INHERIT;
+import static no.flette.platform.fs.MacAcl.FILE_INHERIT;
+import static no.flette.platform.fs.MacAcl.INHERITED;
+import static no.flette.platform.fs.MacAcl.LIMIT_INHERIT;
+import static no.flette.platform.fs.MacAcl.ONLY_INHERIT;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -15,8 +20,12 @@ import java.nio.ByteBuffer;
 import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.UUID;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import no.flette.core.Permissions;
 import no.flette.platform.fs.FileSystem.OpenMode;
@@ -28,6 +37,7 @@ import org.junit.jupiter.api.condition.OS;
 /** Runs the macOS code with Linux substitutes for {@code renamex_np} and FSEvents. */
 @EnabledOnOs(OS.LINUX)
 class MacFileSystemOnLinuxTest extends HostFileSystemContract {
+  private final Map<String, MacAcl> aclsByName = new HashMap<>();
   private boolean hasRenameFlags = true;
   private volatile Watcher inotify;
 
@@ -50,8 +60,13 @@ class MacFileSystemOnLinuxTest extends HostFileSystemContract {
           }
 
           @Override
-          Result callCopyAcl(Path model, Path entry) {
-            return new Result(-1, ENOTSUP);
+          MacAcl readAcl(Path entry) {
+            return aclsByName.getOrDefault(entry.getFileName().toString(), MacAcl.EMPTY);
+          }
+
+          @Override
+          void writeAcl(Path entry, MacAcl acl) {
+            aclsByName.put(entry.getFileName().toString(), MacAcl.decodeAcl(acl.encodeAcl()));
           }
 
           @Override
@@ -133,6 +148,40 @@ class MacFileSystemOnLinuxTest extends HostFileSystemContract {
     for (String directory : List.of("issued", "archive")) {
       assertThat(Files.getAttribute(root.resolve(directory), "unix:mode")).isEqualTo(040550);
     }
+  }
+
+  @Test
+  void replacedFileKeepsItsInheritedAclEntries() throws IOException {
+    writeFile("plan", "first");
+    writeFile("staged", "second");
+    aclsByName.put("plan", createAcl(0, INHERITED));
+    fileSystem.inheritAccess("staged", "plan", Permissions.DEFAULT);
+    assertThat(aclsByName).containsEntry("staged", createAcl(0, INHERITED));
+  }
+
+  @Test
+  void newEntriesInheritTheAclOfTheirDirectoryOnly() throws IOException {
+    fileSystem.createDirectory("issued");
+    fileSystem.createDirectory("directory");
+    writeFile("file", "new");
+    aclsByName.put("file", createAcl(INHERITED, INHERITED, INHERITED));
+    int bothTypes = FILE_INHERIT | DIRECTORY_INHERIT;
+    aclsByName.put(
+        "issued", createAcl(0, bothTypes | ONLY_INHERIT, DIRECTORY_INHERIT | LIMIT_INHERIT));
+    fileSystem.inheritAccess("file", "issued/new", Permissions.DEFAULT);
+    fileSystem.inheritAccess("directory", "issued/new", Permissions.DEFAULT);
+    assertThat(aclsByName)
+        .containsEntry("file", createAcl(INHERITED))
+        .containsEntry("directory", createAcl(INHERITED | bothTypes, INHERITED));
+  }
+
+  /** Returns a list that denies reading, with one entry per element of {@code inheritanceFlags}. */
+  private static MacAcl createAcl(int... inheritanceFlags) {
+    return new MacAcl(
+        0,
+        IntStream.of(inheritanceFlags)
+            .mapToObj(flags -> new MacAcl.Entry(new UUID(1, 2), flags | 2, 2))
+            .toList());
   }
 
   private static boolean isReadOnly(Path directory) {

@@ -12,6 +12,7 @@ import java.sql.DriverManager;
 import java.util.Arrays;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.DisabledOnOs;
+import org.junit.jupiter.api.condition.EnabledOnOs;
 import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -190,5 +191,18 @@ class SqliteStoreTest extends KeyValueStoreContract {
     var output = new ByteArrayOutputStream();
     Arrays.stream(parts).forEach(output::writeBytes);
     return output.toByteArray();
+  }
+
+  @Test
+  @EnabledOnOs(OS.LINUX)
+  void readingTheBirthTimeKeepsTheDatabaseLock() throws IOException {
+    Object inode = Files.getAttribute(getStoreDirectory().resolve("store.db"), "unix:ino");
+    String lockPattern =
+        ".* POSIX .* %d \\S+:%s .*".formatted(ProcessHandle.current().pid(), inode);
+    assertThat(Files.readAllLines(Path.of("/proc/locks")))
+        .anyMatch(line -> line.matches(lockPattern));
+    var _ = store.readBirthNanos();
+    assertThat(Files.readAllLines(Path.of("/proc/locks")))
+        .anyMatch(line -> line.matches(lockPattern));
   }
 }
