@@ -3,7 +3,7 @@
   <modelVersion>4.0.0</modelVersion>
   <groupId>no.flette</groupId>
   <artifactId>flette</artifactId>
-  <version>0.1.0</version>
+  <version>0.2.0</version>
   <packaging>pom</packaging>
   <description>Folder sync without a coordinator, on erasure-coded storage servers.</description>
 

@@ -4,7 +4,7 @@
   <parent>
     <groupId>no.flette</groupId>
     <artifactId>flette</artifactId>
-    <version>0.1.0</version>
+    <version>0.2.0</version>
   </parent>
   <artifactId>flette-bench</artifactId>
   <description>Benchmarks.</description>

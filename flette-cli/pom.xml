@@ -4,10 +4,14 @@
   <parent>
     <groupId>no.flette</groupId>
     <artifactId>flette</artifactId>
-    <version>0.1.0</version>
+    <version>0.2.0</version>
   </parent>
   <artifactId>flette-cli</artifactId>
   <description>Commands, local API and local cluster launcher.</description>
+  <properties>
+    <!-- bin/lib/java.sh sets this. -->
+    <flette.commit>unknown</flette.commit>
+  </properties>
   <dependencies>
     <dependency>
       <groupId>no.flette</groupId>
@@ -41,4 +45,15 @@
       <scope>test</scope>
     </dependency>
   </dependencies>
+  <build>
+    <resources>
+      <resource>
+        <directory>src/main/resources</directory>
+      </resource>
+      <resource>
+        <directory>src/main/resources-filtered</directory>
+        <filtering>true</filtering>
+      </resource>
+    </resources>
+  </build>
 </project>

@@ -79,9 +79,9 @@ confirmed cause. Scripts are in `regressions/`.
 | E8 | Access | A file that is deleted, and created again over 30 s later, gets the rights of a new file. | `RenamedAccessScenarioTest#fileThatIsCreatedAgainLater*` | Open |
 | E9 | Wrong | A lockless document that was loaded through a hard link outside the folder conflicts with its predecessor. | `read_through_outside_hard_link.py` | Open |
 | E10 | Wrong | On Linux, opening a synced file for writing with `O_NONBLOCK` can give `EAGAIN`. | `nonblocking_open_fails.py`, a race | Open |
-| E11 | Wrong | An install clears the setgid bit of a read-only directory. | None | Open |
-| E12 | Access | On macOS, a replaced file loses its inherited ACL entries. Read from the code. | None | Open |
-| E13 | Stall | At the inotify watch limit, each save rescans every unwatched directory. | None | Open |
+| E11 | Wrong | An install clears the setgid bit of a read-only directory. | `read_only_directory_loses_setgid.py` | Fixed: [cause](bugs/temporary-write-access-cleared-setgid.md) |
+| E12 | Access | On macOS, a replaced file loses its inherited ACL entries. Read from the code. | Two in `MacFileSystemOnLinuxTest`; never run on macOS | Fixed: [cause](bugs/macos-inherited-acl.md) |
+| E13 | Stall | At the inotify watch limit, each save rescans every unwatched directory. | `RetryCostScenarioTest#saveAtTheWatchLimit*` | Fixed: [cause](bugs/watch-limit-rescans.md) |
 | E14 | Lead | After `mv E D/T; mv D Q; cp -a Q D` within 1 s, a file got a time from before the move. | None | Open |
 | E15 | Lead | One reused file name makes a replaced directory count as a saved bundle. Read from the code. | None | Open |
 | F1 | Loss | Files that are restored without `.flette` are published as edits. | `StalledRestoreScenarioTest#restoreWithoutThePrivateDirectory*` | Open |
@@ -110,15 +110,15 @@ confirmed cause. Scripts are in `regressions/`.
 | I3 | Wrong | With only 3 servers reachable, a file has its old name if it was renamed while they were down. | `ThreeServersScenarioTest#holdersOfTheContent*` | Open |
 | I4 | Stall | A new, far-behind or rebuilding device, or one whose disk an import saturates, takes over 60 s to show an older import or to remove deleted files. | None | Open |
 | I5 | Stall | A new file at a renamed file's old name waits for such a backlog. The renamed file is missing if its rename stays unreadable for 30 s. | None | Open |
-| I6 | Stall | When 30,000 unreadable files become readable, an unrelated save is missing after 200 s. | None | Open |
-| I7 | Stall | A version that cannot be installed is downloaded again every 15 s. | None | Open |
+| I6 | Stall | When 30,000 unreadable files become readable, an unrelated save is missing after 200 s. | `RetryCostScenarioTest#filesThatHaveFailed*` | Fixed: [cause](bugs/failed-files-uploaded-alone.md) |
+| I7 | Stall | A version that cannot be installed is downloaded again every 15 s. | `RetryCostScenarioTest#versionThatCannotBeInstalled*` | Fixed: [cause](bugs/failed-install-repeats-download.md) |
 | I8 | Lead | Under load, a new grid with 10 of 23 servers up did not acknowledge its first save within 120 s, in 1 of 4 runs. | `lost_segment_with_draining_servers.py` | Open |
 | I9 | Lead | One server was unreachable for 60 s, once, at a load average of 150. | `undo_revives_rejected_conflict_versions.py` | Open |
 | I10 | Lead | `refusedPageKeys` is volatile, so a full server that restarts often may block collection. Read from the code. | None | Open |
 | I11 | Lead | Deletes that were queued shortly before `retire-folder` were undone once. Five directed variants kept them. | None | Open |
 | J1 | Wrong | A root in quotes or with `$HOME` is taken literally. A no-break space in a folder's name gives "not shared". | `DeviceSettingsTest`, `PastedNameScenarioTest` | Fixed: [pasted text](bugs/pasted-rules-and-paths.md) |
-| J2 | Wrong | The folder index loses its SQLite lock, so another client unlinks its WAL. | None | Open |
-| J3 | Wrong | The start-up cache runs old classes after a jar changes. | None | Open |
+| J2 | Wrong | The folder index loses its SQLite lock, so another client unlinks its WAL. | `SqliteStoreTest#readingTheBirthTime*` | Fixed: [cause](bugs/birth-time-released-index-lock.md) |
+| J3 | Wrong | The start-up cache runs old classes after a jar changes. | `InstallationTest#startUpCacheRuns*` | Fixed: [cause](bugs/start-up-cache-ran-old-classes.md) |
 | J4 | Text | `--include FILE` downloads its whole directory. A retired folder is reported as "not shared" or unreachable. A join into an empty directory shows queued changes. A full disk shows "0 problems" in `admin devices`. Incompatible builds all report `0.1.0`. | None | Open |
 | J5 | Text | With 2 of 12 servers down, the page is green although one more failure stops all saving. A resumed upload shows eight times its rate. | None | Open |
 | J6 | Lead | The page's test of an undo fails under load. | The page's undo that leaves out an earlier delete | Open |

@@ -29,6 +29,20 @@ compute_source_checksum() (
   { find "${inputs[@]}" -type f -exec cksum {} + 2>/dev/null || true; } | sort | cksum | tr ' ' -
 )
 
+# Prints the commit of the sources, which `git archive` records in a file. Sources without a known
+# commit are identified by their checksum.
+describe_commit() (
+  cd "$ROOT_DIRECTORY" || exit
+  local commit
+  if [[ -e .git ]] && commit=$(git describe --always --abbrev=8 --dirty=.modified --exclude='*' 2>/dev/null); then
+    echo "$commit"
+  elif [[ $(<bin/lib/archived-commit) =~ ^[0-9a-f]{8} ]]; then
+    echo "${BASH_REMATCH[0]}"
+  else
+    echo "source.$(compute_source_checksum flette-cli | cut -d - -f 1)"
+  fi
+)
+
 # Extracts the native libraries from the jars in directory $1, so that a daemon can start while the
 # temporary directory is full.
 extract_linux_libraries() {
@@ -53,7 +67,7 @@ build_distribution() (
   cd "$ROOT_DIRECTORY" || exit
   tar -cf - --exclude='flette-*/target' pom.xml .mvn flette-* | tar -xf - -C "$workspace"
   cd "$workspace" || exit
-  if ! mvn -B -q -Dquick -Dmaven.test.skip -pl "$module" -am package \
+  if ! mvn -B -q -Dquick -Dmaven.test.skip "-Dflette.commit=$(describe_commit)" -pl "$module" -am package \
     dependency:copy-dependencies -DincludeScope=runtime </dev/null >build.log 2>&1; then
     cat build.log >&2
     exit_with_error "the build of $module failed."

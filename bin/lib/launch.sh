@@ -70,7 +70,7 @@ reset_jar_times() {
 }
 
 # Writes the JVM's ahead-of-time cache to $1. After a failure the file is empty, so that the
-# training does not run again with every command.
+# training runs again only after a day.
 train_aot_cache() {
   local output=$1.$$
   echo "flette: training the start-up cache" >&2
@@ -101,9 +101,13 @@ exec_flette() {
   fi
 
   reset_jar_times
-  local aot_cache
-  aot_cache=$DISTRIBUTION/$(cksum <"$JAVA_HOME/release" | tr ' ' -).aot
+  # JDK 25.0.3 accepts a cache after the jars have changed (JDK-8377932), so its name depends on them.
+  # A third-party jar has its version in its name.
+  local aot_cache jars=("$DISTRIBUTION"/lib/*.jar)
+  aot_cache=$(cat "$JAVA_HOME/release" "$DISTRIBUTION"/lib/flette-*.jar <(echo "${jars[@]##*/}") | cksum)
+  aot_cache=$DISTRIBUTION/${aot_cache// /-}.aot
   if [[ ${FLETTE_JAVA_OPTS:-} != *-XX:AOT* ]]; then
+    [[ -s $aot_cache ]] || find "$aot_cache" -empty -mtime +0 -delete 2>/dev/null || true
     [[ ! -w $DISTRIBUTION ]] || create_once "$aot_cache" train_aot_cache "$aot_cache"
     [[ ! -s $aot_cache ]] || JAVA_OPTIONS+=("-XX:AOTCache=$aot_cache")
   fi

@@ -25,7 +25,7 @@ if ($Kind -eq 'device') {
 $options = @($profiles | ForEach-Object { "@$root\bin\lib\$_.options" })
 $options += "-Djava.library.path=$root\windows", "-Dorg.sqlite.lib.path=$root\windows",
   "-DZstdNativePath=$root\windows\zstd-jni.dll", '-cp', "$root\lib\*"
-if (Test-Path "$root\windows.aot") { $options += "-XX:AOTCache=$root\windows.aot" }
+if (Test-Path "$root\windows-@BUILD@.aot") { $options += "-XX:AOTCache=$root\windows-@BUILD@.aot" }
 $arguments = '"' + ($options -join '" "') + "`" $env:FLETTE_JAVA_OPTS no.flette.cli.Main $arguments"
 
 # By default a task has a low CPU and I/O priority, and stops after 3 days and on battery power. The

@@ -1,9 +1,13 @@
 package no.flette.testkit.setup;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
 import java.nio.file.DirectoryStream;
+import java.nio.file.FileSystem;
+import java.nio.file.FileSystems;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -70,6 +74,46 @@ class InstallationTest {
 
     assertThat(runProgram(root + "/bin/flette", "demo")).contains("Demo passed");
     requireStartUpCache(root);
+  }
+
+  @Test
+  void sourceArchiveReportsItsCommit() throws IOException {
+    String archive = directory.resolve("source.tar").toString();
+    runProgram("git", "-C", CHECKOUT.toString(), "archive", "--output", archive, "HEAD");
+    runProgram("tar", "-xf", archive, "-C", directory.toString());
+    String commit = runProgram("git", "-C", CHECKOUT.toString(), "rev-parse", "HEAD");
+    assertThat(
+            runProgram(
+                "env", "FLETTE_JAVA_OPTS=-XX:AOTMode=off", directory + "/bin/flette", "--version"))
+        .endsWith("+" + commit.substring(0, 8) + "\n");
+  }
+
+  @Test
+  void startUpCacheRunsNoClassOfAReplacedJar() throws IOException {
+    runProgram(
+        "tar",
+        "-xzf",
+        findReleaseFile(".*-linux-[^/]*\\.tar\\.gz"),
+        "--strip-components=1",
+        "-C",
+        directory.toString());
+    Path jar;
+    try (DirectoryStream<Path> jars =
+        Files.newDirectoryStream(directory.resolve("lib"), "flette-cli-*")) {
+      jar = jars.iterator().next();
+    }
+    try (FileSystem archive = FileSystems.newFileSystem(jar)) {
+      Path classFile = archive.getPath("no/flette/cli/command/FletteCommand.class");
+      Files.writeString(
+          classFile,
+          Files.readString(classFile, ISO_8859_1).replace("Show the version", "Show the release"),
+          ISO_8859_1);
+    }
+    assertThat(runProgram(directory + "/bin/flette", "--help")).contains("Show the release");
+
+    Files.copy(jar, jar.resolveSibling("flette-cli-0.1.0.jar"));
+    assertThatThrownBy(() -> runProgram(directory + "/bin/flette", "--help"))
+        .hasMessageContaining("several releases");
   }
 
   private void followManual(Path launcher) throws IOException {
@@ -231,7 +275,8 @@ class InstallationTest {
               "FLETTE_JAVA_OPTS",
               "-XX:AOTMode=on -XX:AOTCache=" + caches.iterator().next().getFileName());
     }
-    assertThat(CommandResult.runCommand(builder).requireSuccess()).matches("flette [0-9.]+\n");
+    assertThat(CommandResult.runCommand(builder).requireSuccess())
+        .matches("flette [0-9.]+\\+[0-9a-z.]+\n");
   }
 
   private static String findReleaseFile(String pattern) {
