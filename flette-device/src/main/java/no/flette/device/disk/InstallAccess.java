@@ -23,6 +23,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class InstallAccess {
   private final FileSystem fileSystem;
+  private final FormerAccess formerAccess;
   private final Map<String, Predecessor> predecessorsByPath;
   private final Map<String, String> modelPathsByPath;
   private final Set<String> restrictedPaths;
@@ -53,6 +54,11 @@ public final class InstallAccess {
     this.restrictedPaths = restrictedPaths;
     this.fileSystem = fileSystem;
     this.predecessorsByPath = predecessorsByPath;
+    this.formerAccess = new FormerAccess(fileSystem);
+  }
+
+  public FormerAccess getFormerAccess() {
+    return formerAccess;
   }
 
   /** Copies the access rights of {@code previous} to its model, if it has one. */
@@ -72,7 +78,10 @@ public final class InstallAccess {
       // A local file that follows a rename keeps its own access rights.
       return;
     }
-    if (tryInheritFromPredecessor(stagedPath, diskPath, next)) {
+    if (tryInheritFromPredecessor(stagedPath, diskPath, next)
+        || (previous == null
+            && formerAccess.tryApplyTemplate(
+                stagedPath, diskPath, next.snapshot().stat().type(), getShownPermissions(next)))) {
       return;
     }
     Permissions permissions = getShownPermissions(next);
@@ -104,7 +113,11 @@ public final class InstallAccess {
     if (stat == null || stat.type() != FileStat.Type.DIRECTORY) {
       return next.snapshot();
     }
-    if (previous != null && tryInheritFromPredecessor(diskPath, diskPath, next)) {
+    if (previous != null
+        ? tryInheritFromPredecessor(diskPath, diskPath, next)
+        : next.version() == null
+            && formerAccess.tryApplyTemplate(
+                diskPath, diskPath, stat.type(), Permissions.DEFAULT)) {
       fileSystem.syncPaths(List.of(diskPath));
       return readSnapshot(diskPath, next);
     }

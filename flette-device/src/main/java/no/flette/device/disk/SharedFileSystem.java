@@ -176,6 +176,11 @@ public final class SharedFileSystem implements FileSystem {
   }
 
   @Override
+  public boolean hasRestrictedAccess(String path) throws IOException {
+    return delegate.hasRestrictedAccess(path);
+  }
+
+  @Override
   public String getRootPath() {
     return delegate.getRootPath();
   }

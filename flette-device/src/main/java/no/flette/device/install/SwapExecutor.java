@@ -159,6 +159,10 @@ public final class SwapExecutor {
       }
       if (intent.previous() != null) {
         access.saveModel(intent.diskPath(), intent.previous());
+        if (intent.next() == null) {
+          directoriesToSync.addAll(
+              access.getFormerAccess().saveTemplate(intent.diskPath(), intent.previous()));
+        }
       }
       if (isRebase(intent)) {
         return new Result(Outcome.of(Kind.APPLIED), updateDirectory(intent), null);

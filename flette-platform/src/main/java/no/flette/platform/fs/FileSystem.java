@@ -162,6 +162,15 @@ public interface FileSystem {
 
   long getUsableBytes() throws IOException;
 
+  /**
+   * Returns whether the group, mode or access control list of the file or directory at {@code path}
+   * may deny access that a new entry there would grant.
+   */
+  default boolean hasRestrictedAccess(String path) throws IOException {
+    FileStat stat = statPath(path);
+    return stat != null && stat.permissions().isOwnerOnly();
+  }
+
   /** Returns the absolute path of the root, or an empty string if the tree is not the host's. */
   default String getRootPath() {
     return "";

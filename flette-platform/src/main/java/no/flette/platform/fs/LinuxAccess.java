@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.List;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -62,6 +63,35 @@ final class LinuxAccess {
   static boolean hasInheritableAccess(Descriptor directory) throws IOException {
     return (directory.getStat().mode() & PosixModes.SET_GROUP_ID) != 0
         || readAcl(directory.path(), DEFAULT_ACL) != null;
+  }
+
+  /** Implements {@link FileSystem#hasRestrictedAccess}. */
+  static boolean hasRestrictedAccess(LinuxRoot root, String path) throws IOException {
+    try (Descriptor parent = root.openParent(path)) {
+      Statx entry = parent.statChild(PathKeys.getName(path));
+      if (entry == null) {
+        return false;
+      }
+      Statx directory = parent.getStat();
+      boolean hasDefaultGroup = entry.groupId() == directory.groupId();
+      byte[] acl = readAcl(root.resolvePath(path), ACCESS_ACL);
+      byte[] defaultAcl = readAcl(parent.path(), DEFAULT_ACL);
+      if (acl == null && defaultAcl == null) {
+        return PosixModes.isRestricted(entry.mode(), getUmask(), hasDefaultGroup);
+      }
+      return !hasDefaultGroup
+          || acl == null
+          || defaultAcl == null
+          || !Arrays.equals(clearExecuteBits(acl), clearExecuteBits(defaultAcl));
+    }
+  }
+
+  /** A list has a header of 4 bytes and entries of 8, whose third byte has the permissions. */
+  private static byte[] clearExecuteBits(byte[] acl) {
+    for (int offset = 6; offset < acl.length; offset += 8) {
+      acl[offset] &= ~1;
+    }
+    return acl;
   }
 
   /** Ignores failures: FAT and CIFS have no modes, and only its owner may change a directory. */

@@ -238,6 +238,11 @@ final class LinuxFileSystem implements FileSystem {
   }
 
   @Override
+  public boolean hasRestrictedAccess(String path) throws IOException {
+    return LinuxAccess.hasRestrictedAccess(root, path);
+  }
+
+  @Override
   public String getRootPath() {
     return root.getPath();
   }

@@ -99,6 +99,14 @@ class MacHost implements NioHost {
 
   /** Ignores a failure: SMB has no modes, and only its owner may change a directory. */
   @Override
+  public boolean hasRestrictedAccess(Path entry) throws IOException {
+    boolean hasDefaultGroup =
+        Files.getAttribute(entry, "unix:gid", NOFOLLOW_LINKS)
+            .equals(Files.getAttribute(entry.resolveSibling(""), "unix:gid", NOFOLLOW_LINKS));
+    return PosixModes.isRestricted(readMode(entry), UMASK, hasDefaultGroup);
+  }
+
+  @Override
   public void makePrivate(Path directory) {
     LIBC.callFunction("chmod", directory, 0700);
   }

@@ -211,6 +211,11 @@ final class NioFileSystem implements FileSystem {
   }
 
   @Override
+  public boolean hasRestrictedAccess(String path) throws IOException {
+    return host.hasRestrictedAccess(resolveEntry(path));
+  }
+
+  @Override
   public String getRootPath() {
     return root.toString();
   }

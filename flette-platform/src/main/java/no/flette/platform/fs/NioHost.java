@@ -20,6 +20,9 @@ interface NioHost {
   /** Implements {@link FileSystem#inheritAccess} for a file or directory, without the sync. */
   void inheritAccess(Path source, Path target, Permissions permissions) throws IOException;
 
+  /** Implements {@link FileSystem#hasRestrictedAccess}. */
+  boolean hasRestrictedAccess(Path entry) throws IOException;
+
   /** Implements {@link FileSystem#makePrivate}. */
   void makePrivate(Path directory) throws IOException;
 

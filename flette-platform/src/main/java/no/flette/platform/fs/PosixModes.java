@@ -71,4 +71,13 @@ final class PosixModes {
   static int restrictGroup(int mode) {
     return mode & (~070 | ((mode & 07) << 3));
   }
+
+  /**
+   * Returns whether {@code mode} denies someone the read or write access that {@code umask} grants.
+   */
+  static boolean isRestricted(int mode, int umask, boolean hasDefaultGroup) {
+    int ownerBits = mode & 0600;
+    int defaultBits = ((ownerBits >> 3) | (ownerBits >> 6)) & ~umask;
+    return (defaultBits & ~(hasDefaultGroup ? mode : restrictGroup(mode))) != 0;
+  }
 }

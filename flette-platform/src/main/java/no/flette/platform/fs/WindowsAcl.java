@@ -1,8 +1,10 @@
 package no.flette.platform.fs;
 
 import static java.lang.foreign.ValueLayout.ADDRESS;
+import static java.lang.foreign.ValueLayout.JAVA_BYTE;
 import static java.lang.foreign.ValueLayout.JAVA_INT;
 import static java.lang.foreign.ValueLayout.JAVA_LONG;
+import static java.lang.foreign.ValueLayout.JAVA_SHORT;
 import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
 
 import java.io.IOException;
@@ -28,6 +30,14 @@ final class WindowsAcl {
 
   /** A list has at most 64 KiB. */
   private static final int MAX_DESCRIPTOR_BYTES = 65 << 10;
+
+  // Offsets in SECURITY_DESCRIPTOR_RELATIVE, and in its ACL.
+  private static final long CONTROL_OFFSET = 2;
+  private static final long DACL_OFFSET = 16;
+  private static final long FIRST_ACE_FLAGS_OFFSET = 9;
+
+  private static final int SE_DACL_PROTECTED = 0x1000;
+  private static final int INHERITED_ACE = 0x10;
 
   private WindowsAcl() {}
 
@@ -67,6 +77,22 @@ final class WindowsAcl {
       } finally {
         ADVAPI32.callFunction("DestroyPrivateObjectSecurity", inherited);
       }
+    }
+  }
+
+  /**
+   * Returns whether {@code entry} blocks inheritance, or has a list entry that is not inherited.
+   */
+  static boolean hasExplicitList(Path entry) throws IOException {
+    try (Arena arena = Arena.ofConfined()) {
+      MemorySegment descriptor = readDescriptor(arena, entry, DACL_SECURITY_INFORMATION);
+      int listOffset = descriptor == null ? 0 : descriptor.get(JAVA_INT, DACL_OFFSET);
+      // Explicit entries precede inherited ones.
+      return descriptor != null
+          && listOffset != 0
+          && ((descriptor.get(JAVA_SHORT, CONTROL_OFFSET) & SE_DACL_PROTECTED) != 0
+              || (descriptor.get(JAVA_BYTE, listOffset + FIRST_ACE_FLAGS_OFFSET) & INHERITED_ACE)
+                  == 0);
     }
   }
 

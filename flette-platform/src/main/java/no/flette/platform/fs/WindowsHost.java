@@ -78,6 +78,11 @@ final class WindowsHost implements NioHost {
   }
 
   @Override
+  public boolean hasRestrictedAccess(Path entry) throws IOException {
+    return WindowsAcl.hasExplicitList(entry);
+  }
+
+  @Override
   public void makePrivate(Path directory) throws IOException {
     Files.setAttribute(directory, "dos:hidden", true);
   }

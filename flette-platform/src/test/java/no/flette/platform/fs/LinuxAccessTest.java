@@ -57,6 +57,20 @@ class LinuxAccessTest {
   }
 
   @Test
+  void onlyRightsThatANewFileLacksAreRestricted() throws IOException {
+    for (String path : List.of("file", "team/file")) {
+      Files.createFile(root.resolve(path));
+      assertThat(fileSystem.hasRestrictedAccess(path)).as(path).isFalse();
+      Files.setAttribute(root.resolve(path), "unix:mode", 0640);
+      assertThat(fileSystem.hasRestrictedAccess(path)).as(path).isTrue();
+    }
+    Files.setAttribute(root.resolve("file"), "unix:mode", 0444);
+    assertThat(fileSystem.hasRestrictedAccess("file")).isFalse();
+    writeAcl("file", LinuxAccess.ACCESS_ACL, 0);
+    assertThat(fileSystem.hasRestrictedAccess("file")).isTrue();
+  }
+
+  @Test
   void ownerOnlyFileIsNotOpenedByADefaultAcl() throws IOException {
     fileSystem.inheritAccess("staged", "team/new", Permissions.of(Permissions.OWNER_ONLY));
     assertThat(Files.getAttribute(root.resolve("staged"), "unix:mode")).isEqualTo(0100600);

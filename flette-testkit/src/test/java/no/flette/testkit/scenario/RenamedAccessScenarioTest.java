@@ -141,7 +141,6 @@ class RenamedAccessScenarioTest extends BaseScenarioTest {
   }
 
   @Test
-  @ExpectedFailure(messagePart = "salaries is owner-only")
   void fileThatIsCreatedAgainLaterKeepsItsRights() throws IOException {
     writeRestricted("salaries", "first");
     alpha.getDisk().deleteFile("salaries");
@@ -150,6 +149,23 @@ class RenamedAccessScenarioTest extends BaseScenarioTest {
     writeAndSync(alpha, "salaries", "second");
 
     assertThat(isOwnerOnly("salaries")).as("salaries is owner-only").isTrue();
+  }
+
+  @Test
+  void fileThatIsCreatedAgainAfterAPowerLossKeepsItsRights() throws IOException {
+    writeAndSync(alpha, "Payroll/notes", "notes");
+    writeRestricted("Payroll/salaries", "first");
+    alpha.getDisk().deleteRecursively("Payroll");
+    syncAfterDelay();
+    gamma.getNode().losePower();
+    gamma.startProcess();
+
+    writeFiles(alpha, Map.of("Payroll/salaries", "second", "Public/salaries", "other"));
+
+    assertThat(gamma.listEntries().keySet())
+        .filteredOn(this::isOwnerOnly)
+        .containsExactly("Payroll/salaries");
+    assertThat(alpha.listEntries().values()).noneMatch(stat -> stat.permissions().isOwnerOnly());
   }
 
   private void writeRestricted(String path, String text) throws IOException {
