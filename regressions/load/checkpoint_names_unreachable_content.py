@@ -29,7 +29,7 @@ with Cluster("checkpoint-unreachable-content", 16200, server_count=21, device_co
     laptop.stop_daemon(signal.SIGTERM)
     for node in site_servers + [site_desktop]:
         node.stop_daemon()
-    assert start_nodes(main_servers + [main_desktop]) and main_desktop.wait_for_state("synced", 120)
+    assert start_nodes(main_servers + [main_desktop]) and main_desktop.wait_for_reachable_versions(120)
     assert start_nodes([laptop])
     wait_until(lambda: b"wrote a checkpoint" in laptop.read_log_tail(9000).encode(), 60)
     time.sleep(15)
@@ -37,7 +37,7 @@ with Cluster("checkpoint-unreachable-content", 16200, server_count=21, device_co
     assert start_nodes([new_device])
     violations: list[str] = []
     for device in (main_desktop, new_device):
-        is_synced: bool = device.wait_for_state("synced", 65)
+        is_synced: bool = device.wait_for_reachable_versions(65)
         log_message(device.name, is_synced, device.last_wait_error, device.get_status())
         if not is_synced:
             violations.append(f"wait --until synced on {device.name} did not succeed within 65 s")

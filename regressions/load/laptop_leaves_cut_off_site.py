@@ -21,12 +21,12 @@ with Cluster("laptop-leaves-cut-off-site", 16200, server_count=22, device_count=
     for node in site_servers:
         node.stop_daemon()
     assert start_nodes(main_servers + [desktop])
-    log_message("desktop synced after the write-off:", desktop.wait_for_state("synced", 90))
+    log_message("desktop synced after the write-off:", desktop.wait_for_reachable_versions(90))
     time.sleep(45)
     assert start_nodes([new_device])
     desktop.write_file("later.txt", b"later")
     for device in (desktop, new_device, laptop):
-        is_synced = device.wait_for_state("synced", 70)
+        is_synced = device.wait_for_reachable_versions(70)
         log_message(device.name, "synced:", is_synced, device.get_status(), {path: device.read_file(path) for path in list_files(device.root)})
         if not is_synced:
             violations.append(f"wait --until synced on {device.name} timed out after 70 s with the site written off")

@@ -23,7 +23,7 @@ with Cluster("republished-version-conflicts", 16200, server_count=21, device_cou
     assert site_desktop.wait_for_state("acknowledged", 120)
     for node in site_servers + [site_desktop]:
         node.stop_daemon()
-    assert start_nodes(main_servers + [main_desktop]) and main_desktop.wait_for_state("synced", 120)
+    assert start_nodes(main_servers + [main_desktop]) and main_desktop.wait_for_reachable_versions(120)
     if not IS_CONTROL:
         assert start_nodes([laptop])
         wait_until(lambda: main_desktop.read_file("unchanged.dwg") is not None, 60)

@@ -184,6 +184,15 @@ public final class Device implements DeviceApi, Closeable {
   }
 
   @Override
+  public CompletableFuture<Void> awaitSyncedWithWholeGrid() {
+    // This barrier starts first, so the installs of everything that it merges are awaited.
+    CompletableFuture<Void> barrier = awaitAllFolders(FolderWaits::requireCompleteBarrier);
+    CompletableFuture<Void> result = Futures.composeCancellable(awaitSynced(), _ -> barrier);
+    var _ = result.whenComplete((_, _) -> barrier.cancel(false));
+    return result;
+  }
+
+  @Override
   public CompletableFuture<Void> awaitSynced() {
     // A blocked path that recovers while another folder is awaited is neither complete nor
     // reported.

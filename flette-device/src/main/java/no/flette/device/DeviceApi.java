@@ -117,9 +117,13 @@ public interface DeviceApi {
 
   /**
    * Completes when, in addition, everything acknowledged anywhere before the call is in the working
-   * copy. Open files and blocked downloads are reported, not awaited. The caller may cancel it.
+   * copy, unless only written-off servers hold it. Open files and blocked downloads are reported,
+   * not awaited. The caller may cancel it.
    */
   CompletableFuture<Void> awaitSynced();
+
+  /** Like {@link #awaitSynced}, but then fails if written-off servers may hold further saves. */
+  CompletableFuture<Void> awaitSyncedWithWholeGrid();
 
   /** Cuts or restores network traffic. Completes when the setting is durable. */
   CompletableFuture<Void> setPaused(boolean isPaused);

@@ -44,7 +44,7 @@ public final class DeviceRoutes {
             "GET wait/acknowledged",
             routes::waitUntilAcknowledged,
             "GET wait/synced",
-            request -> routes.waitUntil(request, device::awaitSynced),
+            request -> routes.waitUntil(request, device::awaitSyncedWithWholeGrid),
             "POST pause",
             _ -> routes.setPaused(true),
             "POST resume",

@@ -202,6 +202,11 @@ final class GridFolderLog implements FolderLog, ServerPool.Listener {
   }
 
   @Override
+  public List<Integer> listUnansweredServers() {
+    return reader == null ? List.of() : reader.barriers().listUnansweredServers();
+  }
+
+  @Override
   public List<Integer> listOmittedServers() {
     return reader == null ? List.of() : reader.barriers().listOmittedServers();
   }

@@ -97,6 +97,9 @@ public interface FolderLog {
    */
   List<Integer> listOmittedServers();
 
+  /** Returns the servers without which the last barrier completed, whether reachable or not. */
+  List<Integer> listUnansweredServers();
+
   /**
    * Assigns dots to {@code records} and prepares them as one segment on 10 servers. Nothing is
    * visible yet. Each lane appends to its own replica, and has at most one call in progress. A

@@ -142,10 +142,16 @@ public final class Barriers {
     return round.result;
   }
 
+  /** Implements {@code FolderLog.listUnansweredServers}. */
+  public List<Integer> listUnansweredServers() {
+    return omittedNumbers.stream()
+        .filter(pool.getQuorumRule().servers().numbers()::contains)
+        .toList();
+  }
+
   /** Implements {@code FolderLog.listOmittedServers}. */
   public List<Integer> listOmittedServers() {
-    List<Integer> numbers = new ArrayList<>(omittedNumbers);
-    numbers.retainAll(pool.getQuorumRule().servers().numbers());
+    List<Integer> numbers = new ArrayList<>(listUnansweredServers());
     numbers.removeAll(pool.listReachableServers().stream().map(GridServer::getNumber).toList());
     return numbers.size() >= Placement.HOLDER_COUNT ? numbers : List.of();
   }

@@ -1,13 +1,13 @@
 package no.flette.testkit.scenario;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIOException;
 
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import no.flette.server.config.ServerConfig;
-import no.flette.testkit.ExpectedFailure;
 import no.flette.testkit.simulator.SimulatedCluster;
 import no.flette.testkit.simulator.SimulatedDevice;
 import no.flette.testkit.simulator.SimulatedHost;
@@ -202,11 +202,26 @@ class RemovedServerScenarioTest {
   }
 
   @Test
-  @ExpectedFailure(messagePart = "the plan after a sync wait")
+  void syncWaitSucceedsOnceWrittenOffServersAreRemoved() throws IOException {
+    saveInBranch(false);
+    desktop.awaitSynced();
+    removeBranchServers();
+
+    desktop.awaitResult(desktop.getProgram()::awaitSyncedWithWholeGrid);
+    assertThat(desktop.getFolderStatus().warnings()).isEmpty();
+  }
+
+  @Test
   void syncWaitIncludesWhatWrittenOffServersHold() throws IOException {
     saveInBranch(false);
 
-    desktop.awaitSynced();
+    assertThatIOException()
+        .isThrownBy(() -> desktop.awaitResult(desktop.getProgram()::awaitSyncedWithWholeGrid))
+        .withMessageContaining("may hold further saves");
+
+    cluster.getWorld().getNetwork().healPartitions();
+    cluster.getWorld().runFor(Duration.ofSeconds(30));
+    desktop.awaitResult(desktop.getProgram()::awaitSyncedWithWholeGrid);
     assertThat(desktop.readText("plan")).as("the plan after a sync wait").isEqualTo("version 2");
   }
 
