@@ -70,24 +70,25 @@ confirmed cause. Scripts are in `regressions/`.
 | C11 | Loss | Copying a home to a new disk after an absence beyond the retention withholds its offline saves. No conflict is flagged, and both waits exit with 0. | None | Open |
 | C12 | Lead | A conflict copy was edited and deleted, and the index was lost before the acknowledgement. The file returned. | None | Open |
 | E1 | Loss | A save through a hidden handle to a replaced file is lost once such files exceed a tenth of the free space, or 250,000. | `RetainedFileLimitScenarioTest#*LowDiskSpace`, `#rebootFrees*` | Fixed: [kept until a reboot](bugs/hidden-handle-after-many-installs.md) |
-| E2 | Loss | An application that shows no sign of an open document saves over a colleague's version with no conflict. | `LocklessEditorScenarioTest#staleSaveOfAnotherType*`, `#staleSaveWhereNoReadIsReported*` | Open |
-| E3 | Loss | So does one whose save leaves the name vacant for over 30 s. | `LocklessEditorScenarioTest#saveThatVacatesTheName*` | Open |
-| E4 | Loss | So does, except on Linux, one whose save drops its lock file for over 2 s. | None | Open |
-| E5 | Loss | A rename over a file that a colleague renames replaces it if the source is unpublished, is a conflict copy or has another extension. | None | Open |
+| E2 | Loss | An application that shows no sign of an open document saves over a colleague's version with no conflict. | `UndecidableCaseScenarioTest#staleSave*`, `#preview*` | [Undecidable](undecidable-cases.md#documents), awaiting refutation |
+| E3 | Loss | So does one whose save leaves the name vacant for over 30 s. | `UndecidableCaseScenarioTest#longVacancy*` | [Undecidable](undecidable-cases.md#documents), awaiting refutation |
+| E4 | Loss | So does, except on Linux, one whose save drops its lock file for over 2 s. | `UndecidableCaseScenarioTest#longGap*` | [Undecidable](undecidable-cases.md#documents), awaiting refutation |
+| E5 | Loss | A rename over a file that a colleague renames replaces it if the source is unpublished or has another extension. | `UndecidableCaseScenarioTest#renameOverAFile*` | [Undecidable](undecidable-cases.md#renames), awaiting refutation |
 | E6 | Loss | Without inode numbers and events, a renamed directory that is replaced at once loses files to a concurrent delete. | None | Open |
 | E7 | Access | Local modes such as 0750 stay with the names if a colleague swaps two directories, or replaces an entry by a rename, within 1 s. | `RenamedAccessScenarioTest#directoryThatReplacesADeletedOne*` | Open |
-| E8 | Access | A file that is deleted, and created again over 30 s later, gets the rights of a new file. | `RenamedAccessScenarioTest#fileThatIsCreatedAgainLater*` | Open |
-| E9 | Wrong | A lockless document that was loaded through a hard link outside the folder conflicts with its predecessor. | `read_through_outside_hard_link.py` | Open |
-| E10 | Wrong | On Linux, opening a synced file for writing with `O_NONBLOCK` can give `EAGAIN`. | `nonblocking_open_fails.py`, a race | Open |
+| E8 | Access | A file that is deleted, and created again over 30 s later, gets the rights of a new file. | `RenamedAccessScenarioTest#fileThatIsCreatedAgain*`; `recreated_tree_keeps_access.py` | Fixed: [templates without a timeout](bugs/recreated-file-loses-access.md) |
+| E9 | Wrong | A lockless document that was loaded through a hard link outside the folder conflicts with its predecessor. | `read_through_outside_hard_link.py` | [Undecidable](undecidable-cases.md#documents), awaiting refutation |
+| E10 | Wrong | On Linux, opening a synced file for writing with `O_NONBLOCK` can give `EAGAIN`. | `writer_probe_needs_lease.py` | [Undecidable](undecidable-cases.md#the-writer-probe), awaiting refutation |
 | E11 | Wrong | An install clears the setgid bit of a read-only directory. | `read_only_directory_loses_setgid.py` | Fixed: [cause](bugs/temporary-write-access-cleared-setgid.md) |
 | E12 | Access | On macOS, a replaced file loses its inherited ACL entries. Read from the code. | Two in `MacFileSystemOnLinuxTest`; never run on macOS | Fixed: [cause](bugs/macos-inherited-acl.md) |
 | E13 | Stall | At the inotify watch limit, each save rescans every unwatched directory. | `RetryCostScenarioTest#saveAtTheWatchLimit*` | Fixed: [cause](bugs/watch-limit-rescans.md) |
 | E14 | Lead | After `mv E D/T; mv D Q; cp -a Q D` within 1 s, a file got a time from before the move. | None | Open |
 | E15 | Lead | One reused file name makes a replaced directory count as a saved bundle. Read from the code. | None | Open |
-| F1 | Loss | Files that are restored without `.flette` are published as edits. | `StalledRestoreScenarioTest#restoreWithoutThePrivateDirectory*` | Open |
-| F2 | Loss | A restore with `--delete-before` publishes its deletes. | `StalledRestoreScenarioTest#restoreThatDeletesFirst*` | Open |
-| F3 | Loss | A slow restore into a running folder publishes its files, possibly half-written. | `StalledRestoreScenarioTest#halfWrittenFileBefore*` | Open |
-| F4 | Loss | Removing the root at up to 100 files in 30 s deletes those files elsewhere. | Two in `UnintendedDeleteScenarioTest`; `slow_root_removal.py` | Open |
+| E16 | Loss | A conflict copy that is renamed over another file replaces that file although a colleague has renamed it. | None | Open |
+| F1 | Loss | Files that are restored without `.flette` are published as edits. | `UndecidableCaseScenarioTest#restoreWithout*` | [Undecidable](undecidable-cases.md#restores), awaiting refutation |
+| F2 | Loss | A restore with `--delete-before` publishes its deletes. | `UndecidableCaseScenarioTest#restoreThatDeletes*` | [Undecidable](undecidable-cases.md#restores), awaiting refutation |
+| F3 | Loss | A slow restore into a running folder publishes its files, possibly half-written. | `UndecidableCaseScenarioTest#stalledRestore*` | [Undecidable](undecidable-cases.md#restores), awaiting refutation |
+| F4 | Loss | Removing the root at up to 100 files in 30 s deletes those files elsewhere. | `UndecidableCaseScenarioTest#slowRemoval*` | [Undecidable](undecidable-cases.md#restores), awaiting refutation |
 | F5 | Wrong | A directory that is renamed between a restore and the daemon's start can keep both names. | None | Open |
 | F6 | Wrong | A backup that is older than the retention publishes its queued saves again if it is restored without modification times, and otherwise withholds saves that were never published. | None | Open |
 | F7 | Loss | After the restore of an old backup, a new file with an old modification time is withheld, and a wait exits with 0. | None | Open |
@@ -95,8 +96,8 @@ confirmed cause. Scripts are in `regressions/`.
 | F9 | Lead | A delete that was made while the daemon was down had no effect, amid a rename over a file and a restored backup. | None | Open |
 | G1 | Leak | Ignore rules with an absolute path, an invisible character or another tool's prefix match nothing, and their files are published. | `PathFilterTest` | Fixed: [pasted text](bugs/pasted-rules-and-paths.md) |
 | G2 | Leak | A colleague restores or deletes `.fletteignore`, and then edits it. A device that is absent beyond the retention publishes a file that the earlier rules ignored. | `UncoveredFileScenarioTest#editAfterARestoreReleasesNothingAfterTheRetention` | Fixed: [a collected history proves no edit](bugs/restore-hidden-by-merge-order.md) |
-| G3 | Wrong | Outside the selection, a save conflicts with its predecessor if the file was closed between them. | `ExcludedSaveScenarioTest#closedFileOfAnotherType*` | Open |
-| G4 | Wrong | Excluded files stay under a renamed directory's old name if that gets the same file names within 1 s. | `LateDirectoryRenameScenarioTest#excludedFilesFollow*` | Open |
+| G3 | Wrong | Outside the selection, a save conflicts with its predecessor if the file was closed between them. | `UndecidableCaseScenarioTest#secondSave*` | [Undecidable](undecidable-cases.md#documents), awaiting refutation |
+| G4 | Wrong | Excluded files stay under a renamed directory's old name if that gets the same file names within 1 s. | `UndecidableCaseScenarioTest#renameWithAReusedName*` | [Undecidable](undecidable-cases.md#renames), awaiting refutation |
 | G5 | Wrong | A directory of only excluded files stays at its old name if it is renamed under invalid rules, offline or without inode numbers. | None | Open |
 | H1 | Wrong | A restore skips, as another file, one that an earlier restore brought back after a failed commit, if it was edited since. | `RestoreIdentityScenarioTest#*UploadedAgainAndEdited` | Open |
 | H2 | Text | After a restore has removed ransomware's files, other devices advise undoing that. After a partial undo, they still offer all of it. | None | Open |
@@ -105,8 +106,8 @@ confirmed cause. Scripts are in `regressions/`.
 | H5 | Lead | `restore --remove-new` does not restore a directory's owner-only mode, keeps an emptied new directory at a file's former name, and skips a hard-linked sibling until it is repeated. | None | Open |
 | H6 | Lead | One `restore --at` differed from the recorded tree, on b7462c8. It did not recur in 11 snapshots on ccf6866. | None | Open |
 | H7 | Lead | One intermediate save that 0.1.0 had queued was missing from the history after the upgrade. | None | Open |
-| I1 | Wrong | `wait --until synced` omits, with a warning, the saves that only written-off servers hold. | `RemovedServerScenarioTest#syncWaitIncludes*` | Open |
-| I2 | Wrong | It misses the newest saves in a cut-off site if a server was added elsewhere with `--force`, `--offline` or `--replace`. | `sync_wait_after_added_server.py force` | Open |
+| I1 | Wrong | `wait --until synced` omits, with a warning, the saves that only written-off servers hold. | `RemovedServerScenarioTest#syncWaitIncludes*` | Fixed: [the wait fails](bugs/sync-wait-omits-written-off-servers.md) |
+| I2 | Wrong | It misses the newest saves in a cut-off site if a server was added elsewhere with `--force`, `--offline` or `--replace`. | `CutOffServersScenarioTest` | [Undecidable](undecidable-cases.md#servers), awaiting refutation |
 | I3 | Wrong | With only 3 servers reachable, a file has its old name if it was renamed while they were down. | `ThreeServersScenarioTest#holdersOfTheContent*` | Open |
 | I4 | Stall | A new, far-behind or rebuilding device, or one whose disk an import saturates, takes over 60 s to show an older import or to remove deleted files. | None | Open |
 | I5 | Stall | A new file at a renamed file's old name waits for such a backlog. The renamed file is missing if its rename stays unreadable for 30 s. | None | Open |

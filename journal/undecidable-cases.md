@@ -2,3 +2,58 @@
 
 A case belongs here only if a test shows two user histories that leave the same evidence and need different outcomes, or that no reachable
 server has the data. The item numbers are those of [open-violations.md](open-violations.md).
+
+`UndecidableCaseScenarioTest` runs both histories from one seed. It requires equal metadata, and an equal digest of all events, frames and disk operations. That
+shows only what the daemon observed. Most pairs therefore make the same system calls at the same times, so that no other observer could do better; the tables name
+the exceptions. The test also requires that every version which either history needs can be restored.
+
+**The outcome is not always a conflict.** Where one history is an ordinary save or delete, P2 and P4 fix its outcome, and the other history's version is kept only in the
+history, for the retention. The column "Kept" says which.
+
+Four items had been called unavoidable and were not. E1 can wait for a reboot, E8 can keep the restriction, G2 can withhold the file, and I1 can fail the wait.
+In each, the evidence was ambiguous, but one answer was safe for both histories.
+
+## Documents
+
+| Item | Gets its outcome | Same evidence | Kept | Where to attack |
+|---|---|---|---|---|
+| E2 | A user has read a file, knows that a newer version has arrived, and exports over it. | An editor saves its stale buffer. | History | Linux shows that nobody read the new version. Treating every type as lockless would flag both, but "seen" means "in the working copy", so `echo text > file` would break P2. |
+| E2 | The editor reloads, and saves. | A preview reads, and the editor saves its stale buffer. | History | A privileged fanotify names the reader. An editor that reads the file to compare it, and then keeps its buffer, defeats that too. |
+| E2, E4 | The same where reads are not reported, with or without a gap in the lock file. | No reload. | History | The calls differ by one read. Access times can be disabled or late, and any scanner sets them. A longer hold only moves the boundary, and P5 ends it at 60 s. |
+| E3 | A user deletes a document, and later saves another under its name. | A save removes the file, and writes it a minute later. | History | Reviving the unread version as a conflict would undo a deliberate delete. |
+| E9 | A backup reads a hard link outside the folder, and the editor saves its stale buffer. | The editor reloads through that link. | Conflict | A watch on the inode sees both reads alike. `read_through_outside_hard_link.py` runs both, since the simulator has no hard links. |
+| G3 | A scanner finds its name free after the eviction, and writes another scan. | An editor saves again. | Conflict | Never evicting would decide it, and end selective sync. |
+
+## Renames
+
+| Item | Gets its outcome | Same evidence | Kept | Where to attack |
+|---|---|---|---|---|
+| E5 | An application saves through a temporary file, and the save must follow a colleague's rename. | A user replaces the file by an unrelated one. | History | For a published source with another extension, keeping both files is possible. Slow saves would then stay at the old name. |
+| G4 | An application saves a bundle: `mv B B.old`, and the same names again. Excluded files must stay, or removing `B.old` takes them out of the document. | A user archives a project, and copies a template to its name. | All files | Only the names' meaning differs. |
+
+## Restores
+
+Waiting decides none of these: the histories are equal to their end, including the later restore or removal. Holding back every slow series of changes for a confirmation would
+withhold ordinary work.
+
+| Item | Gets its outcome | Same evidence | Kept | Where to attack |
+|---|---|---|---|---|
+| F1 | A user copies an old file back, to undo an edit. | A restore that omits `.flette`. | History | A conflict whenever old bytes return would break P2 for every undo. |
+| F2 | A user deletes a file, and later restores a backup. | `rsync --delete-before`. | History | The backup lacks the file in both. |
+| F3 | A program truncates a file that it keeps open, and a restore follows. | A restore stalls inside that file. | History | Waiting for the close would never publish a database or a log. |
+| F4 | A user deletes files one by one, and then removes the root. | A slow `rm -r` or move of the root that reaches `.flette` last. | History | Undoing the deletes once the marker vanishes would revive deliberately deleted files. [Earlier attempts](bugs/slow-root-removal.md). |
+
+## The writer probe
+
+E10 is the price of deciding another pair: a finished save, which must be published, and a paused one, which must not. If the writer is another user's or not dumpable,
+`/proc` does not list it, and if it predates the watch, inotify has no event. Only a lease differs, and a lease fails a concurrent `open(O_WRONLY | O_NONBLOCK)`.
+`writer_probe_needs_lease.py` shows these facts. The failed open is reported to its caller and loses nothing. Fewer probes would make it rarer, but not impossible; an
+unprivileged probe without a side effect would refute this.
+
+## Servers
+
+I2. A device reaches 3 of 12 servers. In one history the other 9 accept no save, so the device is in sync. In the other, an administrator has forced a tenth server into them.
+No frame crosses the partition, and the 3 have the same membership in both. The save arrives when the link returns.
+
+Failing the wait, as for I1, would fail it whenever a server is down that could have been replaced, although nobody had forced anything. Refusing `--force` would leave a grid with
+3 destroyed servers unable to write for good. `approve` refuses by default, so only a wrong statement by the administrator leads here.

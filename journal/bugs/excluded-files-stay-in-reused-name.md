@@ -13,6 +13,6 @@ simulator found that (seed 800077 of c8c2f15; `PendingRenameScenarioTest.fileTha
 
 **Limit.** Within 1 s, or if the renamed directory's entries change afterwards, the evidence is that of a bundle's save: `mv B B.old; mkdir B`
 and the same file names again. There the excluded files must stay in `B`, or the removal of `B.old` would take them out of the document. No fix is possible.
-`LateDirectoryRenameScenarioTest.excludedFilesFollowARenameWhoseOldNameIsReusedAtOnce` is the expected failure.
+[A test](../undecidable-cases.md#renames) runs both histories.
 
 **Test.** `FollowUpScenarioTest.excludedFilesFollowARenameWhoseOldNameGetsTheSameChildren` and `excluded_files_stay_in_reused_name.py`.

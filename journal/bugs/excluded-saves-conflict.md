@@ -20,4 +20,4 @@ is live at its path: `retained_excluded_save_keeps_old_directory.py`.
 
 **Open.** A file of another type that is closed between its saves still conflicts, and so does a lockless document after a restart or a pause of over 8 hours.
 
-**Test.** `ExcludedSaveScenarioTest`, whose case of another type is an expected failure, and `excluded_save_conflicts_with_predecessor.py`.
+**Test.** `ExcludedSaveScenarioTest` and `excluded_save_conflicts_with_predecessor.py`.

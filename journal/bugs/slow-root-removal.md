@@ -20,3 +20,5 @@ a user's copy too, and dropped by some tools.
 cover `slow_root_removal.py` and `restoreThatDeletesFirstDeletesNothing`, but not the same tools on a larger tree, and would add 30 s to every delete and its wait.
 
 `DeleteScripts.removeRoot` tolerates only the files that were removed over 30 s before the end, at up to 100 entries in 30 s.
+
+The failing tests above have become [pairs of histories](../undecidable-cases.md#restores).

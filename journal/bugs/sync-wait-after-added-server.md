@@ -14,4 +14,4 @@ grow beside 1 or 2 dead servers. A barrier also uses the largest grid size that 
 
 **Cost.** With 3 or more dead servers in a small grid, adding one needs `--force`. A sync wait no longer ends with 1 or 2 servers.
 
-**Test.** `regressions/load/sync_wait_after_added_server.py`. With the argument `force`, it is an expected failure.
+**Test.** `regressions/load/sync_wait_after_added_server.py`. The forced case is [undecidable](../undecidable-cases.md#servers).

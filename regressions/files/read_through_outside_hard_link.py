@@ -1,26 +1,31 @@
-"""A .psd that its editor loads through a hard link outside the folder is saved without a conflict."""
-import sys
-import time
+"""An editor's reload and a backup's read through a hard link outside the folder leave the same evidence.
 
-from harness import Cluster, Device, check_equal, read_file, run_scenario, write_file
-
-
-def run_test(cluster: Cluster, author: Device, colleague: Device) -> None:
-    document = author.root / "facade.psd"
-    write_file(document, b"first")
-    cluster.wait_for_sync()
-    read_file(colleague.root / "facade.psd")
-    write_file(colleague.root / "facade.psd", b"colleague's edit")
-    cluster.wait_for_sync()
-    time.sleep(2)
-
-    link = author.root.parent / "outside.psd"
-    link.hardlink_to(document)
-    read_file(document if "control" in sys.argv else link)
-    time.sleep(2)
-    write_file(document, b"author's edit of that")
-    cluster.wait_for_sync()
-    check_equal("conflict count", len(author.list_conflict_paths()), 0)
+Only the first makes the next save a plain edit. Both must keep the colleague's version, as a conflict.
+"""
+from harness import *
 
 
-run_scenario(run_test)
+def compare_histories(cluster, author, colleague):
+    for is_reloaded in (True, False):
+        name = f"facade-{is_reloaded}.psd"
+        document = author.root / name
+        write_file(document, b"first")
+        cluster.wait_for_sync()
+        read_file(colleague.root / name)
+        write_file(colleague.root / name, b"colleague's edit")
+        cluster.wait_for_sync()
+        time.sleep(2)
+
+        link = author.root.parent / name
+        link.hardlink_to(document)
+        if is_reloaded:
+            read_file(link)
+        else:
+            subprocess.run(["cat", link], check=True, capture_output=True)
+        time.sleep(2)
+        write_file(document, b"author's edit")
+        cluster.wait_for_sync()
+        check_equal(f"conflict at {name}", name in author.list_conflict_paths(), True)
+
+
+run_scenario(compare_histories)

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
-import no.flette.testkit.ExpectedFailure;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -110,14 +109,6 @@ class ExcludedSaveScenarioTest extends BaseSpoolScenarioTest {
     syncAfterDelay();
 
     assertThat(beta.readAllTexts()).hasSizeLessThanOrEqualTo(48);
-  }
-
-  @Test
-  @ExpectedFailure(messagePart = "conflicts of successive saves")
-  void closedFileOfAnotherTypeReplacesItsPredecessor() throws IOException {
-    saveAndSync("Archive/notes.txt");
-
-    assertThat(alpha.listConflicts()).as("conflicts of successive saves").isEmpty();
   }
 
   private void saveAndSync(String path) throws IOException {

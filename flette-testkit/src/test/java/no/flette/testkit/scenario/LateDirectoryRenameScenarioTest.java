@@ -10,7 +10,6 @@ import java.util.TreeMap;
 import no.flette.platform.fs.FileHandle;
 import no.flette.platform.fs.FileSystem.OpenMode;
 import no.flette.simulation.FileSystemProfile;
-import no.flette.testkit.ExpectedFailure;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -151,20 +150,6 @@ class LateDirectoryRenameScenarioTest extends BaseSpoolScenarioTest {
     setPaused(beta, false);
 
     assertEverywhere(expected);
-  }
-
-  @Test
-  @ExpectedFailure(messagePart = "path of the excluded file")
-  void excludedFilesFollowARenameWhoseOldNameIsReusedAtOnce() throws IOException {
-    restartWithSelection(alpha, List.of(), List.of("Current/sub"));
-    syncAfterDelay();
-    alpha.getDisk().renamePath("Current", ARCHIVE);
-    alpha.writeText("Current/plan", "template");
-    syncAfterDelay();
-
-    assertThat(findPath(gamma, "site"))
-        .as("path of the excluded file")
-        .isEqualTo(ARCHIVE + "/sub/site");
   }
 
   private void archiveWhileStopped() throws IOException {

@@ -9,8 +9,6 @@ import no.flette.device.DeviceConfig;
 import no.flette.device.filter.LocklessTypes;
 import no.flette.platform.fs.FileHandle;
 import no.flette.platform.fs.FileSystem.OpenMode;
-import no.flette.simulation.FileSystemProfile;
-import no.flette.testkit.ExpectedFailure;
 import no.flette.testkit.simulator.SimulatedDevice;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -119,27 +117,6 @@ class LocklessEditorScenarioTest extends BaseScenarioTest {
     beta.writeText(PATH, "from beta");
 
     beta.startProcess();
-
-    assertConflictEverywhere(PATH, "second", "from beta");
-  }
-
-  @Test
-  @ExpectedFailure(messagePart = "files on d000")
-  void staleSaveOfAnotherTypeIsAConflict() throws IOException {
-    installAfterLoad("notes.txt");
-
-    beta.writeText("notes.txt", "from beta");
-
-    assertConflictEverywhere("notes.txt", "second", "from beta");
-  }
-
-  @Test
-  @ExpectedFailure(messagePart = "files on d000")
-  void staleSaveWhereNoReadIsReportedIsAConflict() throws IOException {
-    startCluster(1, SERVER_COUNT, FileSystemProfile.WINDOWS);
-    installAfterLoad(PATH);
-
-    beta.writeText(PATH, "from beta");
 
     assertConflictEverywhere(PATH, "second", "from beta");
   }
@@ -291,18 +268,6 @@ class LocklessEditorScenarioTest extends BaseScenarioTest {
     installAfterLoad(PATH);
     beta.getDisk().deleteFile(PATH);
     runFor(20);
-
-    beta.writeText(PATH, "from beta");
-
-    assertConflictEverywhere(PATH, "second", "from beta");
-  }
-
-  @Test
-  @ExpectedFailure(messagePart = "files on d000")
-  void saveThatVacatesTheNameForAMinuteIsAConflict() throws IOException {
-    installAfterLoad(PATH);
-    beta.getDisk().deleteFile(PATH);
-    runFor(60);
 
     beta.writeText(PATH, "from beta");
 

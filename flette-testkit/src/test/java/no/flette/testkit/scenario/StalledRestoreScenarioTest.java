@@ -8,7 +8,6 @@ import java.util.Map;
 import java.util.TreeMap;
 import no.flette.platform.fs.FileHandle;
 import no.flette.platform.fs.FileSystem;
-import no.flette.testkit.ExpectedFailure;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -77,27 +76,13 @@ class StalledRestoreScenarioTest extends BaseScenarioTest {
 
   @Test
   void halfWrittenFileOfARecognizedBackupIsNotPublished() throws IOException {
-    assertHalfWrittenFileIsNotPublished(true);
-  }
-
-  /**
-   * It cannot be told from an undo beside an open document; see journal/bugs/slow-root-removal.md.
-   */
-  @Test
-  @ExpectedFailure(messagePart = "files on d000")
-  void halfWrittenFileBeforeThePrivateDirectoryIsNotPublished() throws IOException {
-    assertHalfWrittenFileIsNotPublished(false);
-  }
-
-  private void assertHalfWrittenFileIsNotPublished(boolean isPrivateDirectoryFirst)
-      throws IOException {
-    restorePaths(isPrivateDirectoryFirst ? ".flette/" : "old/", "same");
+    restorePaths(".flette/", "same");
     try (FileHandle file = beta.getDisk().openFile("plan", FileSystem.OpenMode.READ_WRITE)) {
       file.truncateFile(4);
       runFor(300);
       file.writeBytes(0, ByteBuffer.wrap(backup.get("plan")));
     }
-    restorePaths(isPrivateDirectoryFirst ? "old/" : ".flette/", "model");
+    restorePaths("old/", "model");
     assertCaughtUp();
   }
 
@@ -180,22 +165,6 @@ class StalledRestoreScenarioTest extends BaseScenarioTest {
     Map<String, String> expected = new TreeMap<>(CURRENT);
     expected.putAll(OLD);
     assertThat(alpha.readAllTexts()).isEqualTo(expected);
-  }
-
-  @Test
-  @ExpectedFailure(messagePart = "files on d000")
-  void restoreWithoutThePrivateDirectoryRevertsNothing() throws IOException {
-    restorePaths("plan", "model", "old/", "same");
-    assertCaughtUp();
-  }
-
-  @Test
-  @ExpectedFailure(messagePart = "files on d000")
-  void restoreThatDeletesFirstDeletesNothing() throws IOException {
-    beta.getDisk().deleteFile("new");
-    runFor(10);
-    restorePaths("");
-    assertCaughtUp();
   }
 
   @Test

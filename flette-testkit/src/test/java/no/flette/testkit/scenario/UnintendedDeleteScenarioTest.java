@@ -7,7 +7,6 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
-import no.flette.testkit.ExpectedFailure;
 import no.flette.testkit.simulator.SimulatedDevice;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -26,23 +25,6 @@ class UnintendedDeleteScenarioTest extends BaseScenarioTest {
     beta.getDisk().deleteRecursively(".flette");
     runFor(60);
     assertThat(alpha.readAllTexts()).hasSize(FILE_COUNT);
-  }
-
-  /** It cannot be told from steady deletes; see journal/bugs/slow-root-removal.md. */
-  @Test
-  @ExpectedFailure(messagePart = "Expected size: 120 but was")
-  void slowRemovalOfTheRootDeletesNothing() throws IOException {
-    removalOfTheRootDeletesNothing(900);
-  }
-
-  /** It cannot be told from steady deletes; see journal/bugs/slow-root-removal.md. */
-  @Test
-  @ExpectedFailure(messagePart = "Expected size: 118 but was")
-  void removalOfTheRootWithLongGapsDeletesOnlyTwoFiles() throws IOException {
-    deleteFiles(createProjects(), 5000);
-    beta.getDisk().deleteRecursively(".flette");
-    runFor(60);
-    assertThat(alpha.readAllTexts()).hasSize(FILE_COUNT - 2);
   }
 
   @ParameterizedTest

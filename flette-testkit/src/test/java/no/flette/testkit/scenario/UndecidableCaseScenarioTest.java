@@ -1,0 +1,315 @@
+package no.flette.testkit.scenario;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import no.flette.device.history.HistoryApi;
+import no.flette.platform.fs.FileHandle;
+import no.flette.platform.fs.FileSystem.OpenMode;
+import no.flette.simulation.FileSystemProfile;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/**
+ * Pairs of user histories that leave the same evidence on {@code beta} and need different outcomes.
+ * Flette gives one of them its outcome, and keeps every version for the other. The arguments are in
+ * journal/undecidable-cases.md.
+ */
+class UndecidableCaseScenarioTest extends BaseHistoryScenarioTest {
+  private interface Action {
+    void run() throws IOException;
+  }
+
+  /**
+   * {@code expectedFiles} has "PATH=TEXT" for each file, and for each conflict copy under its
+   * owner's path.
+   */
+  private record UserHistory(Action action, Set<String> expectedFiles) {
+    UserHistory(Action action, String... expectedFiles) {
+      this(action, Set.of(expectedFiles));
+    }
+  }
+
+  private FileSystemProfile profile = FileSystemProfile.LINUX;
+  private Map<String, byte[]> backup;
+
+  @Test
+  void staleSaveEqualsAnExportOverTheInstalledVersion() throws IOException {
+    compareHistories(
+        () -> installAfterRead("notes.txt"),
+        new UserHistory(() -> beta.writeText("notes.txt", "third"), "notes.txt=third"),
+        new UserHistory(() -> saveBuffer("notes.txt"), "notes.txt=second", "notes.txt=third"));
+  }
+
+  @Test
+  void previewEqualsAReload() throws IOException {
+    Action readAndSave =
+        () -> {
+          readFile("a.psd");
+          saveBuffer("a.psd");
+        };
+    compareHistories(
+        () -> installAfterRead("a.psd"),
+        new UserHistory(readAndSave, "a.psd=third"),
+        new UserHistory(readAndSave, "a.psd=second", "a.psd=third"));
+  }
+
+  @Test
+  void staleSaveEqualsAReloadWhereNoReadIsReported() throws IOException {
+    profile = FileSystemProfile.WINDOWS;
+    compareHistories(
+        () -> installAfterRead("a.psd"),
+        new UserHistory(
+            () -> {
+              readFile("a.psd");
+              saveBuffer("a.psd");
+            },
+            "a.psd=third"),
+        new UserHistory(() -> saveBuffer("a.psd"), "a.psd=second", "a.psd=third"));
+  }
+
+  @Test
+  void longVacancyInASaveEqualsADeleteAndANewDocument() throws IOException {
+    Action deleteAndSave =
+        () -> {
+          beta.getDisk().deleteFile("a.psd");
+          runFor(61);
+          saveBuffer("a.psd");
+        };
+    compareHistories(
+        () -> installAfterRead("a.psd"),
+        new UserHistory(deleteAndSave, "a.psd=third"),
+        new UserHistory(deleteAndSave, "a.psd=second", "a.psd=third"));
+  }
+
+  @Test
+  void longGapOfALockFileEqualsAReopenWhereNoReadIsReported() throws IOException {
+    profile = FileSystemProfile.WINDOWS;
+    Action lockAndSave =
+        () -> {
+          beta.writeText("a.dwl", "lock");
+          saveBuffer("a.dwg");
+        };
+    compareHistories(
+        () -> {
+          writeAndSync(alpha, "a.dwg", "first");
+          writeAndSync(beta, "a.dwl", "lock");
+          writeAndSync(alpha, "a.dwg", "second");
+          beta.getDisk().deleteFile("a.dwl");
+          runFor(61);
+        },
+        new UserHistory(
+            () -> {
+              readFile("a.dwg");
+              lockAndSave.run();
+            },
+            "a.dwg=third"),
+        new UserHistory(lockAndSave, "a.dwg=second", "a.dwg=third"));
+  }
+
+  /** A slow save leaves its temporary file for long enough to be published. */
+  @ParameterizedTest
+  @CsvSource({"x7.txt, 0", "x7.new, 61"})
+  void renameOverAFileEqualsASaveThroughATemporaryFile(String source, int ageSeconds)
+      throws IOException {
+    Action renameOverFile =
+        () -> {
+          beta.writeText(source, "third");
+          runFor(ageSeconds);
+          beta.getDisk().renameReplacing(source, "b.txt");
+        };
+    compareHistories(
+        () -> renameOffline("b.txt", "c.txt"),
+        new UserHistory(renameOverFile, "c.txt=third"),
+        new UserHistory(renameOverFile, "b.txt=third", "c.txt=second"));
+  }
+
+  @Test
+  void renameWithAReusedNameEqualsTheSaveOfABundle() throws IOException {
+    Action renameAndReuse =
+        () -> {
+          beta.getDisk().renamePath("D", "Old");
+          saveBuffer("D/plan");
+        };
+    compareHistories(
+        () -> {
+          writeFiles(alpha, Map.of("D/plan", "second", "D/Scans/a", "scan"));
+          restartWithSelection(beta, List.of(), List.of("D/Scans"));
+          syncAfterDelay();
+        },
+        new UserHistory(renameAndReuse, "D/plan=third", "Old/plan=second", "D/Scans/a=scan"),
+        new UserHistory(renameAndReuse, "D/plan=third", "Old/plan=second", "Old/Scans/a=scan"));
+  }
+
+  @Test
+  void secondSaveOutsideTheSelectionEqualsAnotherScanWithTheFreeName() throws IOException {
+    compareHistories(
+        () -> {
+          restartWithSelection(beta, List.of(), List.of("Scans"));
+          writeAndSync(beta, "Scans/a.pdf", "second");
+          syncAfterDelay();
+          assertThat(beta.readAllTexts()).isEmpty();
+        },
+        new UserHistory(
+            () -> beta.writeText("Scans/a.pdf", "third"),
+            "Scans/a.pdf=second",
+            "Scans/a.pdf=third"),
+        new UserHistory(() -> saveBuffer("Scans/a.pdf"), "Scans/a.pdf=third"));
+  }
+
+  @Test
+  void restoreWithoutThePrivateDirectoryEqualsAnUndoFromTheBackup() throws IOException {
+    compareHistories(
+        this::takeBackupAndEdit,
+        new UserHistory(() -> beta.writeText("plan", "first"), "plan=first", "new=new"),
+        new UserHistory(() -> restoreBackup("plan"), "plan=second", "new=new"));
+  }
+
+  @Test
+  void restoreThatDeletesFirstEqualsADeleteBeforeARestore() throws IOException {
+    compareHistories(
+        this::takeBackupAndEdit,
+        new UserHistory(
+            () -> {
+              beta.getDisk().deleteFile("new");
+              runFor(61);
+              restoreBackup("");
+            },
+            "plan=second"),
+        new UserHistory(
+            () -> {
+              for (String path : beta.readAllTexts().keySet()) {
+                if (!backup.containsKey(path)) {
+                  beta.getDisk().deleteFile(path);
+                }
+              }
+              runFor(61);
+              restoreBackup("");
+            },
+            "plan=second",
+            "new=new"));
+  }
+
+  @Test
+  void stalledRestoreEqualsASaveThroughAnOpenHandleBeforeARestore() throws IOException {
+    Action truncateAndRestore =
+        () -> {
+          try (FileHandle file = beta.getDisk().openFile("plan", OpenMode.READ_WRITE)) {
+            file.truncateFile(3);
+            runFor(300);
+          }
+          restoreBackup("");
+        };
+    compareHistories(
+        this::takeBackupAndEdit,
+        new UserHistory(truncateAndRestore, "plan=sec", "new=new"),
+        new UserHistory(truncateAndRestore, "plan=second", "new=new"));
+  }
+
+  @Test
+  void slowRemovalOfTheRootEqualsDeletesBeforeItsRemoval() throws IOException {
+    compareHistories(
+        () -> writeFiles(alpha, Map.of("a", "first", "b", "second")),
+        new UserHistory(() -> deleteSlowly(List.of("b", "a", ".flette"))),
+        new UserHistory(
+            () -> deleteSlowly(beta.getDisk().listNames("").stream().sorted().toList().reversed()),
+            "a=first",
+            "b=second"));
+  }
+
+  /**
+   * Runs each history on a new cluster after {@code setup}. Both must end as {@code chosen}
+   * expects.
+   */
+  private void compareHistories(Action setup, UserHistory chosen, UserHistory other)
+      throws IOException {
+    assertThat(other.expectedFiles()).isNotEqualTo(chosen.expectedFiles());
+    assertThat(runHistory(setup, other, chosen.expectedFiles()))
+        .as("evidence")
+        .isEqualTo(runHistory(setup, chosen, chosen.expectedFiles()));
+  }
+
+  /**
+   * Returns the evidence: the final metadata, and the digest of every event, frame and disk
+   * operation of the daemons.
+   */
+  private List<Object> runHistory(Action setup, UserHistory history, Set<String> expectedFiles)
+      throws IOException {
+    startCluster(1, SERVER_COUNT, profile);
+    setup.run();
+    runFor(10);
+
+    history.action().run();
+    runFor(60);
+    setPaused(alpha, false);
+    runFor(60);
+
+    assertThat(gamma.readAllTexts().entrySet())
+        .map(file -> file.getKey().replaceFirst("\\.conflict-[^.]*", "") + "=" + file.getValue())
+        .containsExactlyInAnyOrderElementsOf(expectedFiles);
+    List<Object> evidence = List.of(beta.listEntries(), cluster.getWorld().getTraceDigest());
+    List<String> restorableTexts = new ArrayList<>();
+    for (HistoryApi.HistoryEntry version : listVersions(gamma, "")) {
+      if (version.kind().equals("file")) {
+        restorableTexts.add(new String(readVersion(gamma, version), UTF_8));
+      }
+    }
+    assertThat(history.expectedFiles())
+        .map(file -> file.substring(file.indexOf('=') + 1))
+        .isSubsetOf(restorableTexts);
+    return evidence;
+  }
+
+  private void installAfterRead(String path) throws IOException {
+    writeAndSync(alpha, path, "first");
+    readFile(path);
+    writeAndSync(alpha, path, "second");
+  }
+
+  private void readFile(String path) throws IOException {
+    try (FileHandle file = beta.getDisk().openFile(path, OpenMode.READ)) {
+      file.readBytes(0, new byte[1], 0, 1);
+    }
+  }
+
+  private void saveBuffer(String path) throws IOException {
+    beta.writeText(path, "third");
+  }
+
+  private void renameOffline(String source, String target) throws IOException {
+    writeAndSync(alpha, source, "second");
+    runFor(5);
+    setPaused(alpha, true);
+    alpha.getDisk().renamePath(source, target);
+  }
+
+  private void takeBackupAndEdit() throws IOException {
+    writeAndSync(alpha, "plan", "first");
+    runFor(10);
+    backup = BackupScenarioTest.readFiles(beta);
+    writeFiles(alpha, Map.of("plan", "second", "new", "new"));
+    runFor(10);
+    beta.restartProcess();
+  }
+
+  private void restoreBackup(String prefix) throws IOException {
+    for (Map.Entry<String, byte[]> file : backup.entrySet()) {
+      if (file.getKey().startsWith(prefix)) {
+        beta.getDisk().writeFile(file.getKey(), file.getValue());
+      }
+    }
+  }
+
+  private void deleteSlowly(List<String> paths) throws IOException {
+    for (String path : paths) {
+      beta.getDisk().deleteRecursively(path);
+      runFor(61);
+    }
+  }
+}
