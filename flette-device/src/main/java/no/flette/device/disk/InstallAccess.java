@@ -19,6 +19,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class InstallAccess {
   private final FileSystem fileSystem;
+  private final FormerAccess formerAccess;
   private final Map<String, Predecessor> predecessorsByPath;
   private final Map<String, String> modelPathsByPath;
   private final Map<String, Boolean> inheritanceByDirectory = new HashMap<>();
@@ -40,6 +41,11 @@ public final class InstallAccess {
     this.modelPathsByPath = modelPathsByPath;
     this.fileSystem = fileSystem;
     this.predecessorsByPath = predecessorsByPath;
+    this.formerAccess = new FormerAccess(fileSystem);
+  }
+
+  public FormerAccess getFormerAccess() {
+    return formerAccess;
   }
 
   /** Copies the access rights of {@code previous} to its model, if it has one. */
@@ -59,7 +65,10 @@ public final class InstallAccess {
       // A local file that follows a rename keeps its own access rights.
       return;
     }
-    if (tryInheritFromPredecessor(stagedPath, diskPath, next)) {
+    if (tryInheritFromPredecessor(stagedPath, diskPath, next)
+        || (previous == null
+            && formerAccess.tryApplyTemplate(
+                stagedPath, diskPath, next.snapshot().stat().type(), getShownPermissions(next)))) {
       return;
     }
     Permissions permissions = getShownPermissions(next);
@@ -90,7 +99,11 @@ public final class InstallAccess {
     if (stat == null || stat.type() != FileStat.Type.DIRECTORY) {
       return next.snapshot();
     }
-    if (previous != null && tryInheritFromPredecessor(diskPath, diskPath, next)) {
+    if (previous != null
+        ? tryInheritFromPredecessor(diskPath, diskPath, next)
+        : next.version() == null
+            && formerAccess.tryApplyTemplate(
+                diskPath, diskPath, stat.type(), Permissions.DEFAULT)) {
       fileSystem.syncPaths(List.of(diskPath));
       return readSnapshot(diskPath, next);
     }

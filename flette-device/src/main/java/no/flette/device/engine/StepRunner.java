@@ -328,6 +328,7 @@ saveMonitor.monitorTask(task);
         && canPostpone(task)) {
       if (task.change == null) {
         sweep.requestLaterSweep(group, task.installGeneration);
+        fetches.postponeContent(task);
       }
       removeTask(task);
       return;

@@ -132,6 +132,10 @@ public final class SwapExecutor {
       }
       if (intent.previous() != null) {
         access.saveModel(intent.diskPath(), intent.previous());
+        if (intent.next() == null) {
+          directoriesToSync.addAll(
+              access.getFormerAccess().saveTemplate(intent.diskPath(), intent.previous()));
+        }
       }
       if (isRebase(intent)) {
         return new Result(Outcome.of(Kind.APPLIED), updateDirectory(intent), null);
@@ -240,6 +244,9 @@ public final class SwapExecutor {
       // Only an exchange puts another file under the staged name.
       isApplied = previous != null;
       displacedPath = intent.stagedPath();
+      ifNotApplied =
+          new Outcome(
+              Kind.STAGED_FILE_MISSING, "the staged file " + intent.stagedPath() + " was replaced");
     } else {
       // The staged file is gone: swapped in, unless someone emptied the private area.
       isApplied =
@@ -247,7 +254,8 @@ public final class SwapExecutor {
               ? wasInstalled(intent, ifNotApplied)
               : fileSystem.statPath(displacedPath) != null;
       ifNotApplied =
-          new Outcome(Kind.FAILED, "the staged file " + intent.stagedPath() + " is missing");
+          new Outcome(
+              Kind.STAGED_FILE_MISSING, "the staged file " + intent.stagedPath() + " is missing");
     }
     return isApplied ? completeIntent(intent, displacedPath, true) : new Result(ifNotApplied);
   }
