@@ -189,7 +189,8 @@ final class Folder implements Closeable {
   private static long countStoredChanges(FolderIndex index, boolean readsRows) {
     QueueTable queue = index.getJournal().getQueueTable();
     Set<String> paths = new HashSet<>();
-    queue.listOperations().forEach(queued -> paths.add(queued.operation().chain().getPath())); queue.listCommits().forEach(commit -> paths.addAll(commit.paths()));
+    queue.listOperations().forEach(queued -> paths.add(queued.operation().chain().getPath()));
+    queue.listCommits().forEach(commit -> paths.addAll(commit.paths()));
     IndexCursor cursor = new IndexCursor(index, PAGE_SIZE);
     while (readsRows && !cursor.isExhausted()) {
       for (Entry entry : cursor.readPage()) {
@@ -199,9 +200,7 @@ final class Folder implements Closeable {
         }
       }
     }
-    return Math.max(
-        paths.size(),
-        index.getCount(Counter.UNPUBLISHED));
+    return Math.max(paths.size(), index.getCount(Counter.UNPUBLISHED));
   }
 
   /** Throws with the reason if the folder is not running. */

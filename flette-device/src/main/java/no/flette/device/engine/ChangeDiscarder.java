@@ -89,31 +89,40 @@ public final class ChangeDiscarder {
                       return discardQueuedChanges(root).thenApply(_ -> hasDeferredChanges);
                     }))
         .thenCompose(_ -> discardCommits(root))
-        
         .thenCompose(_ -> context.index().getTransactions().syncStore(Lane.INTERACTIVE))
         .thenApply(_ -> result);
   }
 
   /** The files go first. A file that stayed without its operation would be captured again. */
-private CompletableFuture<Void> discardQueuedChanges(String root) {
- Map<Boolean, List<String>> editPathsByIsWithin = state.table().streamTasks().filter(ChangeDiscarder::hasEdit).map(task -> task.path)
-   .collect(Collectors.partitioningBy(path -> PathKeys.isWithin(path, root)));
- Withdrawals withdrawals = state.queue().getWithdrawals();
- Withdrawals.Discard discard = withdrawals.planDiscard(root, editPathsByIsWithin.getOrDefault(false, List.of()));
- NavigableSet<String> paths = new TreeSet<>(discard.savedPaths());
- paths.addAll(editPathsByIsWithin.getOrDefault(true, List.of()));
- discard.paths().addAll(paths);
- return AsyncLoop.repeatStep(context.getScheduler(),
-    () -> paths.isEmpty() ? CompletableFuture.completedFuture(false) : discardFile(paths.removeLast(), discard).thenApply(_ -> true))
-  .thenCompose(_ -> withdrawals.applyDiscard(discard, result.backupDirectory()))
-  .thenRun(() -> {
-    discard.paths().removeAll(discard.failuresByPath().keySet());
-    result.discardedPaths().forEach(discard.paths()::remove);
-    result.discardedPaths().addAll(new TreeSet<>(discard.paths()).descendingSet());
-    result.failuresByPath().keySet().removeAll(discard.paths());
-    result.failuresByPath().putAll(discard.failuresByPath());
-  });
-}
+  private CompletableFuture<Void> discardQueuedChanges(String root) {
+    Map<Boolean, List<String>> editPathsByIsWithin =
+        state
+            .table()
+            .streamTasks()
+            .filter(ChangeDiscarder::hasEdit)
+            .map(task -> task.path)
+            .collect(Collectors.partitioningBy(path -> PathKeys.isWithin(path, root)));
+    Withdrawals withdrawals = state.queue().getWithdrawals();
+    Withdrawals.Discard discard =
+        withdrawals.planDiscard(root, editPathsByIsWithin.getOrDefault(false, List.of()));
+    NavigableSet<String> paths = new TreeSet<>(discard.savedPaths());
+    paths.addAll(editPathsByIsWithin.getOrDefault(true, List.of()));
+    discard.paths().addAll(paths);
+    return AsyncLoop.repeatStep(
+            context.getScheduler(),
+            () ->
+                paths.isEmpty()
+                    ? CompletableFuture.completedFuture(false)
+                    : discardFile(paths.removeLast(), discard).thenApply(_ -> true))
+        .thenCompose(_ -> withdrawals.applyDiscard(discard, result.backupDirectory()))
+        .thenRun(() -> {
+          discard.paths().removeAll(discard.failuresByPath().keySet());
+          result.discardedPaths().forEach(discard.paths()::remove);
+          result.discardedPaths().addAll(new TreeSet<>(discard.paths()).descendingSet());
+          result.failuresByPath().keySet().removeAll(discard.paths());
+          result.failuresByPath().putAll(discard.failuresByPath());
+        });
+  }
 
   /**
    * Discards the commits that were signed before write access ended. They are merged, and a merge
@@ -121,7 +130,11 @@ private CompletableFuture<Void> discardQueuedChanges(String root) {
    */
   private CompletableFuture<Void> discardCommits(String root) {
     List<String> signedPaths = state.queue().getStatus().listSignedPaths();
-List<String> paths = signedPaths.stream().filter(path -> PathKeys.isWithin(path, root)).sorted(Comparator.reverseOrder()).toList();
+    List<String> paths =
+        signedPaths.stream()
+            .filter(path -> PathKeys.isWithin(path, root))
+            .sorted(Comparator.reverseOrder())
+            .toList();
     if (paths.isEmpty()) {
       return CompletableFuture.completedFuture(null);
     }
@@ -181,14 +194,23 @@ List<String> paths = signedPaths.stream().filter(path -> PathKeys.isWithin(path,
         // The rebuild matches the directory, or queues it as an ordinary change.
       }
     }
-    for (int saveIndex = 0; saveIndex < saves.size(); saveIndex++) { SpooledFile save = saves.get(saveIndex);
-DiscardedFiles.keepPrivateFile(context.workingCopy(), save.spoolPath(), result.backupDirectory(), PathKeys.joinPath("save-" + saveIndex, save.path())); }
+    for (int saveIndex = 0; saveIndex < saves.size(); saveIndex++) {
+      SpooledFile save = saves.get(saveIndex);
+      DiscardedFiles.keepPrivateFile(
+          context.workingCopy(),
+          save.spoolPath(),
+          result.backupDirectory(),
+          PathKeys.joinPath("save-" + saveIndex, save.path()));
+    }
   }
 
   private void rebuildIndex() {
-FolderIndex index = context.index();
-QueueTable table = index.getJournal().getQueueTable();
-for (OutboxCommit commit : table.listCommits()) { commit.operationSequences().forEach(table::removeOperation); table.removeCommit(commit); }
+    FolderIndex index = context.index();
+    QueueTable table = index.getJournal().getQueueTable();
+    for (OutboxCommit commit : table.listCommits()) {
+      commit.operationSequences().forEach(table::removeOperation);
+      table.removeCommit(commit);
+    }
     context.syncIndex(
         Lane.INTERACTIVE, () -> index.reportDamage("it has a commit that was discarded"));
   }
@@ -199,24 +221,38 @@ for (OutboxCommit commit : table.listCommits()) { commit.operationSequences().fo
   }
 
   private CompletableFuture<Void> discardFile(String path, Withdrawals.Discard discard) {
-if (context.log().findWriteProblem().isEmpty()) { discard.failuresByPath().put(path, "the change is being published"); return CompletableFuture.completedFuture(null); }
-PathTask task = state.table().findTask(path);
-long generation = context.getGeneration();
-String diskPath = task == null || task.change == null ? context.index().getDiskPath(path) : context.index().getDiskPath(path, task.change.diskName);
-PathFilter filter = context.filter();
-LocalFile indexed = context.index().getEntry(path).local();
-return FolderContext.recoverFromFailure(
- context.getScheduler().offloadWork(Lane.BULK, () -> revertEntry(diskPath, indexed, filter))
-  .thenAccept(isDirectoryKept -> {
-    state.delayedSaves().discardSave(path);
-    LocalFile row = context.index().getEntry(path).local();
-    // Without its row, the absence of the file is no delete.
-    if (row != null && !state.table().isSwapping(path)) { state.table().setRow(path, isDirectoryKept ? row.withoutVersion() : null); }
-    LocalChange change = state.table().requestRead(path, Lane.BULK, generation).getChange();
-    // No scan reports a file that was already absent.
-    if (change.getState() instanceof DiskState.Queued) { change.setHint(new DiskState.Suspected(), context.getMonotonicNanos()); }
-  }),
- error -> discard.failuresByPath().put(path, Errors.describeError(error))); }
+    if (context.log().findWriteProblem().isEmpty()) {
+      discard.failuresByPath().put(path, "the change is being published");
+      return CompletableFuture.completedFuture(null);
+    }
+    PathTask task = state.table().findTask(path);
+    long generation = context.getGeneration();
+    String diskPath =
+        task == null || task.change == null
+            ? context.index().getDiskPath(path)
+            : context.index().getDiskPath(path, task.change.diskName);
+    PathFilter filter = context.filter();
+    LocalFile indexed = context.index().getEntry(path).local();
+    return FolderContext.recoverFromFailure(
+        context
+            .getScheduler()
+            .offloadWork(Lane.BULK, () -> revertEntry(diskPath, indexed, filter))
+            .thenAccept(isDirectoryKept -> {
+              state.delayedSaves().discardSave(path);
+              LocalFile row = context.index().getEntry(path).local();
+              // Without its row, the absence of the file is no delete.
+              if (row != null && !state.table().isSwapping(path)) {
+                state.table().setRow(path, isDirectoryKept ? row.withoutVersion() : null);
+              }
+              LocalChange change =
+                  state.table().requestRead(path, Lane.BULK, generation).getChange();
+              // No scan reports a file that was already absent.
+              if (change.getState() instanceof DiskState.Queued) {
+                change.setHint(new DiskState.Suspected(), context.getMonotonicNanos());
+              }
+            }),
+        error -> discard.failuresByPath().put(path, Errors.describeError(error)));
+  }
 
   /**
    * Removes the entry, unless it is an indexed directory with other entries in it. Returns true for

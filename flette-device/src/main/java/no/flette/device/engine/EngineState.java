@@ -119,8 +119,7 @@ record EngineState(
    * Queues the private file {@code privatePath} as an edit of {@code base}, and returns its view.
    */
   PathView addDisplacedSave(String path, String privatePath, Snapshot snapshot, PathView base) {
-    Draft draft =
-        Draft.ofPrivateFile(path, privatePath, snapshot, snapshot.stat().permissions());
+    Draft draft = Draft.ofPrivateFile(path, privatePath, snapshot, snapshot.stat().permissions());
     return captures().captureDetachedSave(path, base, draft);
   }
 

@@ -17,13 +17,13 @@ public final class EngineStatus {
   private final EngineState state;
   private final PathTable table;
   private final IndexSweep sweep;
-private final QueueStatus queue;
+  private final QueueStatus queue;
 
   EngineStatus(EngineState state, IndexSweep sweep) {
     this.state = state;
     this.table = state.table();
     this.sweep = sweep;
-this.queue = state.queue().getStatus();
+    this.queue = state.queue().getStatus();
   }
 
   /** Returns the number of local changes that are neither acknowledged nor blocked. */
@@ -44,7 +44,7 @@ this.queue = state.queue().getStatus();
   public boolean isQueued(String path) {
     PathTask task = table.findTask(path);
     LocalFile row = state.context().index().getEntry(path).local();
-return (row != null && state.queue().isUnacknowledged(row))
+    return (row != null && state.queue().isUnacknowledged(row))
         || (task != null && task.share.isIn(TaskCounts.Group.QUEUED));
   }
 
@@ -58,14 +58,14 @@ return (row != null && state.queue().isUnacknowledged(row))
     return state.automaticBackups().findWarning();
   }
 
-  
-
   public int getBlockedCount() {
     return table.getBlockedTasks().size() + queue.listBlocked().size();
   }
 
   public Stream<BlockedPath> streamBlocked() {
-    return Stream.concat(table.getBlockedTasks().stream().map(task -> Objects.requireNonNull(task.blockage)), queue.listBlocked().stream());
+    return Stream.concat(
+        table.getBlockedTasks().stream().map(task -> Objects.requireNonNull(task.blockage)),
+        queue.listBlocked().stream());
   }
 
   /** Returns why local changes cannot be saved now. */
@@ -85,12 +85,13 @@ return (row != null && state.queue().isUnacknowledged(row))
   /** Returns the oldest changes that are neither acknowledged nor blocked, and the latest saves. */
   public Activity getActivity() {
     Activity captured = queue.getActivity();
-List<Activity.QueuedPath> queued = new ArrayList<>(captured.queued());
+    List<Activity.QueuedPath> queued = new ArrayList<>(captured.queued());
     table
         .streamTasks()
         .filter(task -> task.share.isIn(TaskCounts.Group.QUEUED))
-        .filter(task -> captured.queued().stream().noneMatch(other -> other.path().equals(task.path)))
-.limit(QueueStatus.MAX_ACTIVITY_PATH_COUNT - queued.size())
+        .filter(
+            task -> captured.queued().stream().noneMatch(other -> other.path().equals(task.path)))
+        .limit(QueueStatus.MAX_ACTIVITY_PATH_COUNT - queued.size())
         .forEach(task -> queued.add(new Activity.QueuedPath(task.path, getQueueReason(task))));
     return new Activity(queued, captured.saved());
   }

@@ -57,8 +57,6 @@ final class LocalChange {
   /** The other half of a rename. */
   @Nullable PathTask partner;
 
-  
-
   /** Since when every read and upload has found the file being written. */
   @Nullable Long unsettledSinceNanos;
 
@@ -86,7 +84,7 @@ final class LocalChange {
   int spoolFailureCount;
 
   /** Whether an upload is running. */
-boolean isUploading;
+  boolean isUploading;
 
   /** Whether the last read had no transfer slot, so that no upload can follow it. */
   boolean lacksTransferSlot;
@@ -159,7 +157,7 @@ boolean isUploading;
             ? 1
             : 0;
     if (newState instanceof DiskState.Rejected) {
-      
+
       retryNanos = nowNanos + Backoff.getDelay(failureCount - 1).toNanos();
     }
   }
@@ -169,8 +167,10 @@ boolean isUploading;
   }
 
   /** Returns whether {@code present} has bytes that were not offered to the spool yet. */
-boolean needsSpoolCopy(DiskState.Present present) {
-return present.stat().type() == FileStat.Type.FILE && (spooledState == null || !present.isSameStateAs(spooledState)); }
+  boolean needsSpoolCopy(DiskState.Present present) {
+    return present.stat().type() == FileStat.Type.FILE
+        && (spooledState == null || !present.isSameStateAs(spooledState));
+  }
 
   /** Returns whether {@code present} is the unchanged file that another path had. */
   boolean isRenamed(DiskState.Present present) {
@@ -186,7 +186,8 @@ return present.stat().type() == FileStat.Type.FILE && (spooledState == null || !
     return Stream.of(renamedFrom == null ? null : renamedFrom.file(), row)
         .flatMap(file -> Stream.ofNullable(file == null ? null : file.version()))
         .filter(version ->
-            !version.dot().isProvisional() && present.stat().type() == FileStat.Type.FILE
+            !version.dot().isProvisional()
+                && present.stat().type() == FileStat.Type.FILE
                 && version.item().getFileSize() > 0
                 && Snapshot.getHash(version.item()).equals(present.hash()))
         .findFirst()

@@ -59,11 +59,19 @@ final class LostContent {
   }
 
   /** Completes when each file has a task that saves it again. */
-CompletableFuture<Void> markFiles() {
-return new IndexCursor(context.index(), PAGE_SIZE).visitEntries(context.getScheduler()::executeDeferred, () -> true, this::republishFile)
-.thenCompose(_ -> AsyncLoop.repeatStep(context.getScheduler(), () -> copyPaths.isEmpty() ? CompletableFuture.completedFuture(false) : republishCopy(copyPaths.removeLast()).thenApply(_ -> true))); }
+  CompletableFuture<Void> markFiles() {
+    return new IndexCursor(context.index(), PAGE_SIZE)
+        .visitEntries(context.getScheduler()::executeDeferred, () -> true, this::republishFile)
+        .thenCompose(_ ->
+            AsyncLoop.repeatStep(
+                context.getScheduler(),
+                () ->
+                    copyPaths.isEmpty()
+                        ? CompletableFuture.completedFuture(false)
+                        : republishCopy(copyPaths.removeLast()).thenApply(_ -> true)));
+  }
 
-private void republishFile(Entry entry) {
+  private void republishFile(Entry entry) {
     LocalFile file = entry.local();
     if (file == null || !showsLostVersion(entry.path(), file)) {
       return;
@@ -78,11 +86,17 @@ private void republishFile(Entry entry) {
   }
 
   private boolean showsLostVersion(String path, LocalFile file) {
-    return file.isPublished() && !file.isRemoved() && file.view().nodes().stream()
- .flatMap(node -> node.records().stream())
- .filter(record -> record.kind() != BaseRecord.Kind.ATTRIBUTE && dots.containsDot(record.dot()))
- .anyMatch(record -> context.index().getEntry(file.getOwnerPath(path)).getLive().stream()
-   .anyMatch(version -> version.dot().equals(record.versionDot()) && file.snapshot().hasContentOf(version.item())));
+    return file.isPublished()
+        && !file.isRemoved()
+        && file.view().nodes().stream()
+            .flatMap(node -> node.records().stream())
+            .filter(record ->
+                record.kind() != BaseRecord.Kind.ATTRIBUTE && dots.containsDot(record.dot()))
+            .anyMatch(record ->
+                context.index().getEntry(file.getOwnerPath(path)).getLive().stream()
+                    .anyMatch(version ->
+                        version.dot().equals(record.versionDot())
+                            && file.snapshot().hasContentOf(version.item())));
   }
 
   /** A conflict copy or an incoming copy is published at its owner's path, from a private copy. */

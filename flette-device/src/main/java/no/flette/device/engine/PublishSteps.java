@@ -91,12 +91,14 @@ final class PublishSteps {
         !change.lacksTransferSlot
             && context.log().findWriteProblem().isEmpty()
             && (change.retryNanos == null || context.hasElapsed(change.retryNanos, Duration.ZERO));
-    boolean prefersCopy = !canUpload || change.retryNanos != null || state.queue().hasLargeUpload(task.path);
+    boolean prefersCopy =
+        !canUpload || change.retryNanos != null || state.queue().hasLargeUpload(task.path);
     if (prefersCopy && change.needsSpoolCopy(present)) {
       task.hasUncopiedSave &= !present.stat().equals(task.savedStat);
       copies.add(
           copyFile(task, present)
-              .thenAcceptAsync(result -> recordCopy(task, present, result), context.getScheduler()));
+              .thenAcceptAsync(
+                  result -> recordCopy(task, present, result), context.getScheduler()));
     } else if (!canUpload) {
       finishStep(task, new DiskState.Queued());
     } else {
@@ -109,7 +111,11 @@ final class PublishSteps {
       sourcesByAttempt.put(
           attempt,
           new UploadBatch.Source(
-              task.path, diskPath, present, diskPath, present.stat(),
+              task.path,
+              diskPath,
+              present,
+              diskPath,
+              present.stat(),
               predecessor == null || predecessor.dot().isProvisional() ? null : predecessor,
               !change.ignoresWriters));
     }
@@ -125,12 +131,11 @@ final class PublishSteps {
     table.startStep(task, PathTask.Status.RUNNING);
     copies.add(
         copyFile(task, present)
-            .thenAccept(
-                result -> {
-                  Optional.ofNullable(result.file()).ifPresent(state.delayedSaves()::addSave);
-                  spool.setProblem(task.path, result.problem());
-                  table.finishStep(task);
-                }));
+            .thenAccept(result -> {
+              Optional.ofNullable(result.file()).ifPresent(state.delayedSaves()::addSave);
+              spool.setProblem(task.path, result.problem());
+              table.finishStep(task);
+            }));
   }
 
   /** Starts the uploads of a batch. Completes when they and its spool copies have ended. */
@@ -142,14 +147,16 @@ final class PublishSteps {
     copies.clear();
     Set<String> pathsToSync = new LinkedHashSet<>();
     sources.forEach(source -> addPathsToSync(source, pathsToSync));
-    boolean isRetry = attempts.stream().anyMatch(attempt -> attempt.task.getChange().failureCount > 0);
+    boolean isRetry =
+        attempts.stream().anyMatch(attempt -> attempt.task.getChange().failureCount > 0);
     Iterator<CompletableFuture<UploadBatch.Stored>> results =
         UploadBatch.uploadFiles(context, priority, sources, pathsToSync, isRetry).iterator();
     for (Attempt attempt : attempts) {
       attempt.result = results.next();
       futures.add(
           FolderContext.recoverFromFailure(
-              attempt.result.thenAccept(stored -> recordUpload(attempt, stored)), error -> recordFailure(attempt, error)));
+              attempt.result.thenAccept(stored -> recordUpload(attempt, stored)),
+              error -> recordFailure(attempt, error)));
     }
     return Futures.awaitAll(futures);
   }
@@ -165,21 +172,30 @@ final class PublishSteps {
       return CompletableFuture.completedFuture(true);
     }
     CaptureReader.Request request =
-        new CaptureReader.Request(index.getDiskPath(task.path, task.getChange().diskName), null, null, null, false, false, null);
+        new CaptureReader.Request(
+            index.getDiskPath(task.path, task.getChange().diskName),
+            null,
+            null,
+            null,
+            false,
+            false,
+            null);
     PathFilter filter = context.filter();
     return context
         .getScheduler()
-        .offloadWork(lane, () -> CaptureReader.readBatch(context.workingCopy(), filter, List.of(request)).getFirst())
-        .exceptionally(
-            error -> {
-              var _ = Futures.requireIoException(error);
-              return new DiskState.RootMissing();
-            })
-        .thenCompose(
-            result ->
-                canCopy(attempt) && result instanceof DiskState.Present present
-                    ? copyUploadingSave(attempt, present)
-                    : CompletableFuture.completedFuture(!canCopy(attempt) || !(result instanceof DiskState.Absent)));
+        .offloadWork(
+            lane,
+            () ->
+                CaptureReader.readBatch(context.workingCopy(), filter, List.of(request)).getFirst())
+        .exceptionally(error -> {
+          var _ = Futures.requireIoException(error);
+          return new DiskState.RootMissing();
+        })
+        .thenCompose(result ->
+            canCopy(attempt) && result instanceof DiskState.Present present
+                ? copyUploadingSave(attempt, present)
+                : CompletableFuture.completedFuture(
+                    !canCopy(attempt) || !(result instanceof DiskState.Absent)));
   }
 
   /** Ends the running upload of {@code task}, if it has one. Its file is read again. */
@@ -193,38 +209,43 @@ final class PublishSteps {
 
   /** After a rename the file at the path is another one, and the rows are yet to follow. */
   private boolean canCopy(Attempt attempt) {
-    return attempt.equals(attemptsByTask.get(attempt.task)) && !state.suspensions().containsPath(attempt.task.path);
+    return attempt.equals(attemptsByTask.get(attempt.task))
+        && !state.suspensions().containsPath(attempt.task.path);
   }
 
   private CompletableFuture<Boolean> copyUploadingSave(Attempt attempt, DiskState.Present present) {
     PathTask task = attempt.task;
-    if (!task.getChange().needsSpoolCopy(present) || context.filter().classifyPath(task.path, false) == PathFilter.Verdict.IGNORED) {
+    if (!task.getChange().needsSpoolCopy(present)
+        || context.filter().classifyPath(task.path, false) == PathFilter.Verdict.IGNORED) {
       return CompletableFuture.completedFuture(false);
     }
     return copyFile(task, present)
-        .thenApply(
-            result -> {
-              SpooledFile file = result.file();
-              if (!canCopy(attempt)) {
-                spool.deleteFiles(Stream.ofNullable(file).toList());
-                return true;
-              } else if (file == null) {
-                task.getChange().spooledState = result.isTransient() ? null : present.withoutBytes();
-                spool.setProblem(task.path, result.problem());
-                return result.isTransient();
-              }
-              attemptsByTask.remove(task);
-              boolean isUploaded = present.isSameStateAs(attempt.read);
-              if (!isUploaded) {
-                context.transfers().getUploader().interruptUpload(task.path);
-              }
-              captureCopy(task, file, isUploaded ? attempt.result : null);
-              return false;
-            });
+        .thenApply(result -> {
+          SpooledFile file = result.file();
+          if (!canCopy(attempt)) {
+            spool.deleteFiles(Stream.ofNullable(file).toList());
+            return true;
+          } else if (file == null) {
+            task.getChange().spooledState = result.isTransient() ? null : present.withoutBytes();
+            spool.setProblem(task.path, result.problem());
+            return result.isTransient();
+          }
+          attemptsByTask.remove(task);
+          boolean isUploaded = present.isSameStateAs(attempt.read);
+          if (!isUploaded) {
+            context.transfers().getUploader().interruptUpload(task.path);
+          }
+          captureCopy(task, file, isUploaded ? attempt.result : null);
+          return false;
+        });
   }
 
   private CompletableFuture<Spool.Result> copyFile(PathTask task, DiskState.Present present) {
-    return spool.copyFile(task.path, task.getChange().diskName, present.withoutBytes(), Priority.of(task.lane, present.stat().size()));
+    return spool.copyFile(
+        task.path,
+        task.getChange().diskName,
+        present.withoutBytes(),
+        Priority.of(task.lane, present.stat().size()));
   }
 
   private void recordCopy(PathTask task, DiskState.Present present, Spool.Result result) {
@@ -236,7 +257,10 @@ final class PublishSteps {
     spool.setProblem(task.path, result.problem());
     change.spooledState = present.withoutBytes();
     if (result.isTransient()) {
-      context.getScheduler().scheduleTask(Backoff.getDelay(change.spoolFailureCount++), () -> retryCopy(task, change));
+      context
+          .getScheduler()
+          .scheduleTask(
+              Backoff.getDelay(change.spoolFailureCount++), () -> retryCopy(task, change));
     }
     if (context.log().findWriteProblem().isPresent()) {
       // No wait can end meanwhile, so the next save gets a delay of its own.
@@ -255,7 +279,8 @@ final class PublishSteps {
     }
   }
 
-  private void captureCopy(PathTask task, SpooledFile file, @Nullable CompletableFuture<UploadBatch.Stored> upload) {
+  private void captureCopy(
+      PathTask task, SpooledFile file, @Nullable CompletableFuture<UploadBatch.Stored> upload) {
     Snapshot snapshot = file.snapshot();
     Content content = new Content(snapshot.stat().size(), snapshot.hash(), List.of(), List.of());
     captureSave(task, content, snapshot, SavedContent.ofSpooled(file).withUpload(upload), false);
@@ -264,11 +289,17 @@ final class PublishSteps {
   private void recordUpload(Attempt attempt, UploadBatch.Stored stored) {
     if (attemptsByTask.remove(attempt.task, attempt)) {
       SaveTrace.STORED.recordStage(context, attempt.task.path);
-      captureSave(attempt.task, stored.content(), stored.snapshot(), SavedContent.ofUpload(stored), stored.isOutdated());
+      captureSave(
+          attempt.task,
+          stored.content(),
+          stored.snapshot(),
+          SavedContent.ofUpload(stored),
+          stored.isOutdated());
     }
   }
 
-  private void captureSave(PathTask task, Content content, Snapshot snapshot, SavedContent saved, boolean isOutdated) {
+  private void captureSave(
+      PathTask task, Content content, Snapshot snapshot, SavedContent saved, boolean isOutdated) {
     if (state.suspensions().containsPath(task.path)) {
       // The row may belong to a file that has been renamed.
       state.queue().releaseContent(saved);
@@ -278,7 +309,10 @@ final class PublishSteps {
     FileStat stat = snapshot.stat();
     LocalFile row = index.getEntry(task.path).local();
     LocalFile origin = findOrigin(task);
-    Permissions permissions = origin == null ? stat.permissions() : origin.snapshot().derivePermissions(origin.version(), stat);
+    Permissions permissions =
+        origin == null
+            ? stat.permissions()
+            : origin.snapshot().derivePermissions(origin.version(), stat);
     state
         .captures()
         .captureSave(
@@ -298,8 +332,10 @@ final class PublishSteps {
       finishStep(
           task,
           switch (error) {
-            case FileChangedException _ -> new DiskState.Unsettled(Backoff.getDelay(task.getChange().failureCount++));
-            case FileSystemException _ -> new DiskState.Unreadable(Errors.describeError(error), true);
+            case FileChangedException _ ->
+                new DiskState.Unsettled(Backoff.getDelay(task.getChange().failureCount++));
+            case FileSystemException _ ->
+                new DiskState.Unreadable(Errors.describeError(error), true);
             default -> {
               state.queue().reportFailure(error);
               yield new DiskState.Rejected();
@@ -332,6 +368,7 @@ final class PublishSteps {
   private boolean isChanged(String directory) {
     PathTask task = table.findTask(directory);
     LocalFile row = directory.isEmpty() ? null : index.getEntry(directory).local();
-    return (task != null && task.change != null) || (row != null && state.queue().isUnacknowledged(row));
+    return (task != null && task.change != null)
+        || (row != null && state.queue().isUnacknowledged(row));
   }
 }

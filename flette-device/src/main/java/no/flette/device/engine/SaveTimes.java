@@ -11,11 +11,16 @@ import org.jspecify.annotations.Nullable;
 final class SaveTimes {
   private SaveTimes() {}
 
-  /** Returns the time of the change from {@code file} to {@code stat}, which is null for a delete. */
-  static long estimateSaveMillis(EngineState state, PathTask task, @Nullable LocalFile file, @Nullable FileStat stat) {
+  /**
+   * Returns the time of the change from {@code file} to {@code stat}, which is null for a delete.
+   */
+  static long estimateSaveMillis(
+      EngineState state, PathTask task, @Nullable LocalFile file, @Nullable FileStat stat) {
     FolderContext context = state.context();
     LocalChange change = task.getChange();
-    long detectionMillis = context.environment().clock().getWallMillis() - context.getElapsed(change.startNanos).toMillis();
+    long detectionMillis =
+        context.environment().clock().getWallMillis()
+            - context.getElapsed(change.startNanos).toMillis();
     if (stat == null) {
       return file != null && file.isRemoved() ? file.removedMillis() : detectionMillis;
     }
@@ -29,7 +34,9 @@ final class SaveTimes {
     }
     // A file keeps its change time when its directory is moved into the folder or over another.
     String directory = PathKeys.getParent(task.path);
-    long arrivalMillis = TimeUnit.NANOSECONDS.toMillis(context.index().getMoves().inodes().getReplacementNanos(directory));
+    long arrivalMillis =
+        TimeUnit.NANOSECONDS.toMillis(
+            context.index().getMoves().inodes().getReplacementNanos(directory));
     if (file == null || !file.isPublished() || change.renamedFrom != null) {
       arrivalMillis = Math.max(arrivalMillis, estimateArrivalMillis(state, directory));
     }
@@ -46,6 +53,8 @@ final class SaveTimes {
       return local.version().timeMillis();
     }
     PathTask task = state.table().findTask(directory);
-    return task == null || task.change == null ? Long.MAX_VALUE : estimateSaveMillis(state, task, null, task.change.directoryStat);
+    return task == null || task.change == null
+        ? Long.MAX_VALUE
+        : estimateSaveMillis(state, task, null, task.change.directoryStat);
   }
 }

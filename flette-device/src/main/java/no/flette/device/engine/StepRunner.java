@@ -317,9 +317,9 @@ final class StepRunner {
   }
 
   private void startUpload(PathTask task) {
-publications.addUpload(task);
-saveMonitor.monitorTask(task);
-}
+    publications.addUpload(task);
+    saveMonitor.monitorTask(task);
+  }
 
   private void startWait(PathTask task, Step.Wait wait) {
     TaskCounts.Group group = TaskCounts.findFailureGroup(task, wait);

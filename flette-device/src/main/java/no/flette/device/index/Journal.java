@@ -26,8 +26,6 @@ public final class Journal {
     return new RestoreTable(store, transactions);
   }
 
-  
-
   public void putIntent(Intent intent) {
     putRow(Table.INTENTS.getKey(intent.stagedPath()), RowCodec.encodeIntent(intent));
   }
@@ -42,9 +40,11 @@ public final class Journal {
         .toList();
   }
 
-  public QueueTable getQueueTable() { return new QueueTable(store, transactions); }
+  public QueueTable getQueueTable() {
+    return new QueueTable(store, transactions);
+  }
 
-/** If the row of {@code file} has another path, remove it first. */
+  /** If the row of {@code file} has another path, remove it first. */
   public void putRetained(RetainedFile file) {
     putRow(getPathKey(file), new byte[0]);
     putRow(Table.RETAINED_FILES.getKey(file.privatePath()), RowCodec.encodeRetained(file));

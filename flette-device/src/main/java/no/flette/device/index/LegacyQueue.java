@@ -79,26 +79,35 @@ final class LegacyQueue {
       settledDeletesByPath.put(path, old);
     } else if (old.replacesCopies()) {
       rejectedDotsByPath.put(path, old.base().computeDifference(old.chosenBase()));
-    } else if (old.copy() == null && old.removedMillis() == 0 && !old.isUnpublished() && needsKeep(path)) {
+    } else if (old.copy() == null
+        && old.removedMillis() == 0
+        && !old.isUnpublished()
+        && needsKeep(path)) {
       rejectedDotsByPath.put(path, DotSet.EMPTY);
     }
   }
 
   void finishMigration() {
     SequencedMap<Long, LegacySpoolRow> rowsBySequence = new LinkedHashMap<>();
-    Table.LEGACY_SPOOL.scanAll(store).forEach(row -> rowsBySequence.put(Table.readNumber(row.key()), decodeRow(row)));
+    Table.LEGACY_SPOOL
+        .scanAll(store)
+        .forEach(row -> rowsBySequence.put(Table.readNumber(row.key()), decodeRow(row)));
     Table.LEGACY_SPOOL.clearRows(store);
     Table.DELAYED_SAVES.scanAll(store).forEach(row -> table.putDelayed(decodeRow(row).file()));
     convertCommits(rowsBySequence);
-    settledDeletesByPath.descendingMap().forEach((path, old) -> {
-      RowCapture action = beginAction(old.removedMillis());
-      action.addDelete(path);
-      commitAction(action, null);
-    });
+    settledDeletesByPath
+        .descendingMap()
+        .forEach((path, old) -> {
+          RowCapture action = beginAction(old.removedMillis());
+          action.addDelete(path);
+          commitAction(action, null);
+        });
     captureRemovedFiles(rowsBySequence.values());
     moves.stream().sorted(Comparator.comparing(Move::targetPath)).forEach(this::captureMove);
     rejectedDotsByPath.forEach(this::captureChoice);
-    rowsBySequence.values().stream().filter(row -> row.removed() == null).forEach(this::captureSave);
+    rowsBySequence.values().stream()
+        .filter(row -> row.removed() == null)
+        .forEach(this::captureSave);
     table.setSequenceLimit(nextSequence);
   }
 
@@ -108,10 +117,15 @@ final class LegacyQueue {
         .flatMap(id -> Stream.ofNullable(index.findNode(id)))
         .filter(node -> node.isHidden() || signedPaths.contains(path))
         .flatMap(node -> node.state().records().stream())
-        .anyMatch(record -> record.change() instanceof Change.Location location
-            && !location.shownDots().isEmpty()
-            && record.chain().getPath().equals(path)
-            && (signedPaths.contains(path) || index.getEntry(PathKeys.getAncestor(path, location.depth())).getLive().isEmpty()));
+        .anyMatch(record ->
+            record.change() instanceof Change.Location location
+                && !location.shownDots().isEmpty()
+                && record.chain().getPath().equals(path)
+                && (signedPaths.contains(path)
+                    || index
+                        .getEntry(PathKeys.getAncestor(path, location.depth()))
+                        .getLive()
+                        .isEmpty()));
   }
 
   /** Moves the saves that a signed commit publishes from {@code rowsBySequence} into its row. */
@@ -124,7 +138,14 @@ final class LegacyQueue {
               .filter(spooled -> !spooled.isDelete())
               .map(LegacySpoolRow::file)
               .toList();
-      table.putCommit(new OutboxCommit(Table.readNumber(row.key()), old.getCommit(), old.getPathsList(), List.of(), null, saves));
+      table.putCommit(
+          new OutboxCommit(
+              Table.readNumber(row.key()),
+              old.getCommit(),
+              old.getPathsList(),
+              List.of(),
+              null,
+              saves));
     }
   }
 
@@ -136,7 +157,10 @@ final class LegacyQueue {
         continue;
       }
       String path = row.file().path();
-      PathView view = Objects.requireNonNullElseGet(viewsByPath.remove(path), () -> removed.toLocalFile(path, index, movedNodes::contains).view());
+      PathView view =
+          Objects.requireNonNullElseGet(
+              viewsByPath.remove(path),
+              () -> removed.toLocalFile(path, index, movedNodes::contains).view());
       if (!row.isDelete()) {
         viewsByPath.put(path, captureDetachedSave(row.file(), view));
         continue;
@@ -155,7 +179,8 @@ final class LegacyQueue {
     RowCapture action = beginAction(move.timeMillis());
     RowTree tree = action.getTree();
     StoredNode stored = index.findNode(move.node());
-    String sourcePath = stored == null || stored.isHidden() ? move.location().sourcePath() : stored.path();
+    String sourcePath =
+        stored == null || stored.isHidden() ? move.location().sourcePath() : stored.path();
     PathView view = tree.getView(targetPath);
     NodeView node = view.findNode(move.node());
     if (node == null || sourcePath.equals(targetPath) || isLinkedAt(tree, node, targetPath)) {
@@ -165,7 +190,9 @@ final class LegacyQueue {
     Capture capture = action.getCapture();
     if (node.isDirectory()) {
       DirectoryMove directoryMove = capture.beginDirectoryMove(sourcePath, targetPath);
-      index.listDescendants(targetPath, "", Integer.MAX_VALUE).forEach(entry -> capture.keepDescendant(directoryMove, targetPath, entry.path()));
+      index
+          .listDescendants(targetPath, "", Integer.MAX_VALUE)
+          .forEach(entry -> capture.keepDescendant(directoryMove, targetPath, entry.path()));
       capture.finishDirectoryMove(directoryMove, targetPath);
       commitAction(action, null);
     } else {
@@ -180,17 +207,24 @@ final class LegacyQueue {
     String parentPath = PathKeys.getParent(path);
     FileId parent = node.parent();
     return node.link().name().equals(PathKeys.getName(path))
-        && (parent == null ? parentPath.isEmpty() : !parentPath.isEmpty() && tree.getView(parentPath).findNode(parent) != null);
+        && (parent == null
+            ? parentPath.isEmpty()
+            : !parentPath.isEmpty() && tree.getView(parentPath).findNode(parent) != null);
   }
 
   private void captureChoice(String path, DotSet rejectedDots) {
     Entry entry = index.getEntry(path);
     long timeMillis =
-        entry.getLive().stream().mapToLong(Version::timeMillis)
-            .reduce(TimeUnit.NANOSECONDS.toMillis(Objects.requireNonNull(entry.local()).snapshot().stat().getLastChangeNanos()), Math::max);
+        entry.getLive().stream()
+            .mapToLong(Version::timeMillis)
+            .reduce(
+                TimeUnit.NANOSECONDS.toMillis(
+                    Objects.requireNonNull(entry.local()).snapshot().stat().getLastChangeNanos()),
+                Math::max);
     RowCapture action = beginAction(timeMillis);
     RowTree tree = action.getTree();
-    tree.overrideView(path, tree.getView(path).mergeView(entry.view().selectVersions(rejectedDots)));
+    tree.overrideView(
+        path, tree.getView(path).mergeView(entry.view().selectVersions(rejectedDots)));
     action.getCapture().removeVersions(path, rejectedDots);
     commitAction(action, null);
     applyView(path, action.getView(path));
@@ -200,12 +234,15 @@ final class LegacyQueue {
     SpooledFile file = row.file();
     DotSet displacedBase = row.displacedBase();
     if (displacedBase != null) {
-      var _ = captureDetachedSave(file, index.getEntry(file.path()).view().selectVersions(displacedBase));
+      var _ =
+          captureDetachedSave(
+              file, index.getEntry(file.path()).view().selectVersions(displacedBase));
       return;
     }
     Draft draft = createDraft(file);
     RowCapture action = beginAction(draft.saveMillis());
-    action.addSave(new Save(file.path(), draft.item(), file.snapshot(), file.diskName(), null, false));
+    action.addSave(
+        new Save(file.path(), draft.item(), file.snapshot(), file.diskName(), null, false));
     commitAction(action, file);
   }
 
@@ -225,9 +262,13 @@ final class LegacyQueue {
 
   /** Gives the files of {@code path} their parts of {@code view}. */
   private void applyView(String path, PathView view) {
-    for (String rowPath : Stream.concat(Stream.of(path), index.getEntry(path).copyPaths().stream()).toList()) {
+    for (String rowPath :
+        Stream.concat(Stream.of(path), index.getEntry(path).copyPaths().stream()).toList()) {
       LocalFile row = index.getEntry(rowPath).local();
-      if (row != null && !row.isDirectory() && row.getOwnerPath(rowPath).equals(path) && view.getVersionDots().containsAll(row.base())) {
+      if (row != null
+          && !row.isDirectory()
+          && row.getOwnerPath(rowPath).equals(path)
+          && view.getVersionDots().containsAll(row.base())) {
         index.setLocal(rowPath, row.withView(view.selectVersions(row.base()), row.version()));
       }
     }
@@ -237,16 +278,31 @@ final class LegacyQueue {
   private RowCapture beginAction(long timeMillis) {
     RowTree tree = new RowTree(index, _ -> true);
     // The IDs of new nodes must differ between devices, and the index has no source of randomness.
-    Hash seed = Hash.computeHash((index.getMetadata().getRootMarkers() + "/" + nextSequence).getBytes(StandardCharsets.UTF_8));
-    return new RowCapture(tree, new Capture(tree, "", nextSequence, timeMillis, new SplittableRandom(seed.word0())::nextLong));
+    Hash seed =
+        Hash.computeHash(
+            (index.getMetadata().getRootMarkers() + "/" + nextSequence)
+                .getBytes(StandardCharsets.UTF_8));
+    return new RowCapture(
+        tree,
+        new Capture(
+            tree, "", nextSequence, timeMillis, new SplittableRandom(seed.word0())::nextLong));
   }
 
   private void commitAction(RowCapture action, @Nullable SpooledFile content) {
     action.computeRows().forEach(index::setLocal);
     for (NodeOperation operation : action.getCapture().listOperations()) {
-      boolean hasContent = operation.change() instanceof Change.Save save && !(save.item() instanceof Item.Directory);
+      boolean hasContent =
+          operation.change() instanceof Change.Save save
+              && !(save.item() instanceof Item.Directory);
       table.putOperation(
-          new QueuedOperation(operation, operation.sequence(), Lane.BULK, List.of(), hasContent ? content : null, ServerSet.EMPTY, null));
+          new QueuedOperation(
+              operation,
+              operation.sequence(),
+              Lane.BULK,
+              List.of(),
+              hasContent ? content : null,
+              ServerSet.EMPTY,
+              null));
       nextSequence = operation.sequence() + 1;
     }
   }

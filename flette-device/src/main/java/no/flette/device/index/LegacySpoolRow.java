@@ -11,7 +11,11 @@ import org.jspecify.annotations.Nullable;
  * @param removed set if the file was deleted afterwards. It is the base of its oldest row.
  * @param isDelete whether this is that delete, which has no copy on disk
  */
-public record LegacySpoolRow(SpooledFile file, @Nullable DotSet displacedBase, @Nullable LegacyLocalFile removed, boolean isDelete) {
+public record LegacySpoolRow(
+    SpooledFile file,
+    @Nullable DotSet displacedBase,
+    @Nullable LegacyLocalFile removed,
+    boolean isDelete) {
   private static final int IS_IMPORT = 1;
   private static final int HAS_REMOVAL = 1 << 1;
   private static final int IS_DELETE = 1 << 2;
@@ -25,7 +29,9 @@ public record LegacySpoolRow(SpooledFile file, @Nullable DotSet displacedBase, @
     DotSet displacedBase = row.readOptional(LegacyRows::readDots);
     int flags = row.hasRemaining() ? row.readInt() : 0;
     SpooledFile.Kind kind =
-        displacedBase != null ? SpooledFile.Kind.DISPLACED : (flags & IS_IMPORT) != 0 ? SpooledFile.Kind.IMPORT : SpooledFile.Kind.SAVE;
+        displacedBase != null
+            ? SpooledFile.Kind.DISPLACED
+            : (flags & IS_IMPORT) != 0 ? SpooledFile.Kind.IMPORT : SpooledFile.Kind.SAVE;
     return new LegacySpoolRow(
         new SpooledFile(path, spoolPath, snapshot, diskName.isEmpty() ? null : diskName, kind),
         displacedBase,

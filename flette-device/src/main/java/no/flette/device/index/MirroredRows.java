@@ -22,23 +22,23 @@ public final class MirroredRows {
           Table.UNMATCHED_RECORDS,
           Table.PREVIOUS_INDEX);
 
-/** Their keys are never reused, and their deleted rows stay for the earlier entries. */
-private static final List<Table> DICTIONARIES = List.of(Table.CHAINS, Table.PENDING_SETS);
+  /** Their keys are never reused, and their deleted rows stay for the earlier entries. */
+  private static final List<Table> DICTIONARIES = List.of(Table.CHAINS, Table.PENDING_SETS);
 
   private final MemoryStore store = new MemoryStore();
-private final EntryRows codec = new EntryRows(new PendingSets(store), new DirectoryTable(store));
+  private final EntryRows codec = new EntryRows(new PendingSets(store), new DirectoryTable(store));
 
-  /** Passes each entry that {@code changes} write or delete to {@code visitor}. Call after the last {@link #applyChanges}. */
+  /**
+   * Passes each entry that {@code changes} write or delete to {@code visitor}. Call after the last
+   * {@link #applyChanges}.
+   */
   public void visitEntries(byte[] changes, Consumer<Entry> visitor) throws IOException {
     RowChanges.visitChanges(
         changes,
         (key, value) -> {
           if (Table.ENTRIES.containsKey(key)) {
             String path = EntryTable.readPath(key);
-            visitor.accept(
-                value == null
-                    ? Entry.ofEmpty(path)
-                    : codec.decodeEntry(path, value));
+            visitor.accept(value == null ? Entry.ofEmpty(path) : codec.decodeEntry(path, value));
           }
         });
   }
@@ -75,7 +75,6 @@ private final EntryRows codec = new EntryRows(new PendingSets(store), new Direct
     return paths;
   }
 
-
   /** Returns what the mirrored index had kept of its own predecessor. */
   public PreviousIndex readPreviousIndex() throws IOException {
     return PreviousIndex.readRows(store);
@@ -93,5 +92,4 @@ private final EntryRows codec = new EntryRows(new PendingSets(store), new Direct
       store.deleteKey(key);
     }
   }
-
 }

@@ -67,7 +67,9 @@ final class QueueRows {
     if (firstDot != null) {
       proto.setReplicaId(firstDot.replicaId()).setFirstCounter(firstDot.counter());
     }
-    commit.legacySaves().forEach(file -> proto.addLegacySaves(ByteString.copyFrom(encodeSpooled(file))));
+    commit
+        .legacySaves()
+        .forEach(file -> proto.addLegacySaves(ByteString.copyFrom(encodeSpooled(file))));
     return proto.build().toByteArray();
   }
 
@@ -82,7 +84,9 @@ final class QueueRows {
         proto.getCommit(),
         proto.getPathsList(),
         proto.getOperationSequencesList(),
-        proto.getFirstCounter() == 0 ? null : new Dot(proto.getReplicaId(), proto.getFirstCounter()),
+        proto.getFirstCounter() == 0
+            ? null
+            : new Dot(proto.getReplicaId(), proto.getFirstCounter()),
         legacySaves);
   }
 
@@ -98,7 +102,10 @@ final class QueueRows {
         row.readText(),
         LocalFileRows.readSnapshot(row, null),
         row.readOptional(RowReader::readText),
-        SPOOL_KINDS.get((int) FormatException.checkRange("spool kind", row.readNumber(), 0, SPOOL_KINDS.size() - 1)));
+        SPOOL_KINDS.get(
+            (int)
+                FormatException.checkRange(
+                    "spool kind", row.readNumber(), 0, SPOOL_KINDS.size() - 1)));
   }
 
   private static void writeSpooled(RowWriter row, SpooledFile file) {

@@ -40,8 +40,12 @@ public final class QueueTable {
 
   /** Returns the operations in capture order. */
   public List<QueuedOperation> listOperations() {
-    return store.scanRows(Table.QUEUE.getKey(1), Table.QUEUE.getEndKey(), Integer.MAX_VALUE).stream()
-        .map(row -> RowCodec.parseRow(() -> QueueRows.decodeOperation(Table.readNumber(row.key()), row.value())))
+    return store
+        .scanRows(Table.QUEUE.getKey(1), Table.QUEUE.getEndKey(), Integer.MAX_VALUE)
+        .stream()
+        .map(row ->
+            RowCodec.parseRow(
+                () -> QueueRows.decodeOperation(Table.readNumber(row.key()), row.value())))
         .toList();
   }
 
@@ -56,7 +60,9 @@ public final class QueueTable {
   /** Returns the unacknowledged commits, oldest first. */
   public List<OutboxCommit> listCommits() {
     return Table.OUTBOX.scanAll(store).stream()
-        .map(row -> RowCodec.parseRow(() -> QueueRows.decodeCommit(Table.readNumber(row.key()), row.value())))
+        .map(row ->
+            RowCodec.parseRow(
+                () -> QueueRows.decodeCommit(Table.readNumber(row.key()), row.value())))
         .toList();
   }
 
@@ -78,7 +84,10 @@ public final class QueueTable {
   public List<SpooledFile> listSpooled() {
     List<SpooledFile> files = new ArrayList<>(listDelayed());
     listCommits().forEach(commit -> files.addAll(commit.legacySaves()));
-    listOperations().stream().map(QueuedOperation::spooled).filter(Objects::nonNull).forEach(files::add);
+    listOperations().stream()
+        .map(QueuedOperation::spooled)
+        .filter(Objects::nonNull)
+        .forEach(files::add);
     return files;
   }
 

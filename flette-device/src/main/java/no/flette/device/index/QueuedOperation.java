@@ -25,18 +25,22 @@ public record QueuedOperation(
     @Nullable LocalFile previousRow) {
 
   public QueuedOperation withOperation(NodeOperation value) {
-    return new QueuedOperation(value, unitSequence, lane, dependencies, spooled, holders, previousRow);
+    return new QueuedOperation(
+        value, unitSequence, lane, dependencies, spooled, holders, previousRow);
   }
 
   public QueuedOperation withSpooled(@Nullable SpooledFile value) {
-    return new QueuedOperation(operation, unitSequence, lane, dependencies, value, holders, previousRow);
+    return new QueuedOperation(
+        operation, unitSequence, lane, dependencies, value, holders, previousRow);
   }
 
   public QueuedOperation withHolders(ServerSet value) {
-    return new QueuedOperation(operation, unitSequence, lane, dependencies, spooled, value, previousRow);
+    return new QueuedOperation(
+        operation, unitSequence, lane, dependencies, spooled, value, previousRow);
   }
 
   public QueuedOperation withPreviousRow(@Nullable LocalFile value) {
-    return new QueuedOperation(operation, unitSequence, lane, dependencies, spooled, holders, value);
+    return new QueuedOperation(
+        operation, unitSequence, lane, dependencies, spooled, holders, value);
   }
 }

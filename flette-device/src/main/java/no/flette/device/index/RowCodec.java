@@ -23,8 +23,6 @@ final class RowCodec {
   private static final int IS_LAST_COPY = 1 << 1;
   private static final int HAS_VIEW = 4;
 
-  
-
   private RowCodec() {}
 
   /**
@@ -106,6 +104,4 @@ final class RowCodec {
     RowReader row = new RowReader(bytes);
     return new LoadedDocument(path, row.readNumber(), LocalFileRows.readLocal(row, PathView.EMPTY));
   }
-
-  
 }

@@ -56,8 +56,11 @@ public final class CaptureReader {
       boolean ignoresWriters,
       @Nullable FileStat quietStat) {
 
-/** Returns a request for the present bytes of {@code diskPath}, whatever its writers do. */
-public static Request ofContent(String diskPath) { return new Request(diskPath, null, null, null, false, true, null); } }
+    /** Returns a request for the present bytes of {@code diskPath}, whatever its writers do. */
+    public static Request ofContent(String diskPath) {
+      return new Request(diskPath, null, null, null, false, true, null);
+    }
+  }
 
   private final WorkingCopy workingCopy;
   private final FileSystem fileSystem;
@@ -215,7 +218,8 @@ public static Request ofContent(String diskPath) { return new Request(diskPath, 
     if (isLarge
         && !request.needsHash()
         && !mayBeUnchanged(request.local(), stat)
-        && !(request.renamed() != null && request.renamed().hasSizeAndTimeOf(stat)) && !isAmbiguous(request.delayed(), stat)) {
+        && !(request.renamed() != null && request.renamed().hasSizeAndTimeOf(stat))
+        && !isAmbiguous(request.delayed(), stat)) {
       return new DiskState.Present(stat, null, isRacy, null);
     }
     if (!isLarge && stat.size() > remainingBytes) {

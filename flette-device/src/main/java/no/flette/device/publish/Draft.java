@@ -20,11 +20,19 @@ import org.jspecify.annotations.Nullable;
  * @param isOutdated whether the file is known to have a later state
  */
 public record Draft(
-    Item item, Snapshot snapshot, @Nullable String diskName, @Nullable SavedContent content, long saveMillis, boolean isOutdated) {
+    Item item,
+    Snapshot snapshot,
+    @Nullable String diskName,
+    @Nullable SavedContent content,
+    long saveMillis,
+    boolean isOutdated) {
 
   /** Returns the save in a file that an install has displaced from {@code path}. */
-  public static Draft ofPrivateFile(String path, String privatePath, Snapshot snapshot, Permissions permissions) {
-    return ofSpooled(new SpooledFile(path, privatePath, snapshot, null, SpooledFile.Kind.DISPLACED), permissions);
+  public static Draft ofPrivateFile(
+      String path, String privatePath, Snapshot snapshot, Permissions permissions) {
+    return ofSpooled(
+        new SpooledFile(path, privatePath, snapshot, null, SpooledFile.Kind.DISPLACED),
+        permissions);
   }
 
   /**
@@ -36,7 +44,9 @@ public record Draft(
     FileStat stat = snapshot.stat();
     Content content = new Content(stat.size(), snapshot.hash(), List.of(), List.of());
     return new Draft(
-        snapshot.isFile() ? new Item.File(content, stat.modifiedNanos(), permissions) : new Item.Symlink(file.spoolPath()),
+        snapshot.isFile()
+            ? new Item.File(content, stat.modifiedNanos(), permissions)
+            : new Item.Symlink(file.spoolPath()),
         snapshot,
         file.diskName(),
         SavedContent.ofSpooled(file),

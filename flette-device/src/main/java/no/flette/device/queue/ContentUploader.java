@@ -47,7 +47,8 @@ final class ContentUploader {
   private record Job(QueueEntry entry, CompletableFuture<Boolean> result) {}
 
   /** The file from which a job reads its bytes. */
-  private record Read(Job job, String diskPath, String originalDiskPath, @Nullable SpooledFile spooled) {}
+  private record Read(
+      Job job, String diskPath, String originalDiskPath, @Nullable SpooledFile spooled) {}
 
   private final FolderContext context;
   private final FolderIndex index;
@@ -56,8 +57,8 @@ final class ContentUploader {
   private final TransferQueue<Job> pinQueue;
   private final TransferQueue<Job> uploadQueue;
 
-/** The jobs that wait for a transfer slot. */
-private final Map<QueueEntry, Job> queuedJobs = new HashMap<>();
+  /** The jobs that wait for a transfer slot. */
+  private final Map<QueueEntry, Job> queuedJobs = new HashMap<>();
 
   ContentUploader(FolderContext context, EntryStore store, Spool spool, TransferSlots slots) {
     this.context = context;
@@ -71,14 +72,21 @@ private final Map<QueueEntry, Job> queuedJobs = new HashMap<>();
   /** Completes with false if the content exists nowhere. Fails if a later attempt may succeed. */
   CompletableFuture<Boolean> storeContent(QueueEntry entry) {
     SpooledFile spooled = entry.row.spooled();
-if (spooled != null && !spooled.snapshot().isFile()) { return readDisplacedLink(entry, spooled); }
-Job job = new Job(entry, new CompletableFuture<>());
+    if (spooled != null && !spooled.snapshot().isFile()) {
+      return readDisplacedLink(entry, spooled);
+    }
+    Job job = new Job(entry, new CompletableFuture<>());
     CompletableFuture<UploadBatch.Stored> running = entry.runningUpload;
     entry.runningUpload = null;
     if (entry.upload != null) {
       job.result.complete(true);
     } else if (running != null) {
-      context.getScheduler().observeFuture(running, stored -> acceptUpload(job, stored, () -> queueJob(job)), _ -> queueJob(job));
+      context
+          .getScheduler()
+          .observeFuture(
+              running,
+              stored -> acceptUpload(job, stored, () -> queueJob(job)),
+              _ -> queueJob(job));
     } else {
       queueJob(job);
     }
@@ -86,29 +94,45 @@ Job job = new Job(entry, new CompletableFuture<>());
   }
 
   /** Gives {@code entry} the lane of its unit, if it waits for a transfer slot. */
-void updatePriority(QueueEntry entry) {
-Job job = queuedJobs.get(entry);
-if (job != null) { queueJob(job); }
-}
+  void updatePriority(QueueEntry entry) {
+    Job job = queuedJobs.get(entry);
+    if (job != null) {
+      queueJob(job);
+    }
+  }
 
-/** The capture of a displaced link knows only the hash of its target. */
-private CompletableFuture<Boolean> readDisplacedLink(QueueEntry entry, SpooledFile link) {
-return context.getScheduler().offloadWork(entry.unit.lane, () -> {
- context.workingCopy().verifyRoot();
- return context.getFileSystem().statPath(link.spoolPath()) == null ? "" : context.getFileSystem().readSymlink(link.spoolPath()); })
- .thenApply(target -> {
-  store.storeRow(entry, entry.row.withOperation(Operations.replaceItem(entry.getOperation(), new Item.Symlink(target), ServerSet.EMPTY)));
-  return !target.isEmpty(); });
-}
+  /** The capture of a displaced link knows only the hash of its target. */
+  private CompletableFuture<Boolean> readDisplacedLink(QueueEntry entry, SpooledFile link) {
+    return context
+        .getScheduler()
+        .offloadWork(
+            entry.unit.lane,
+            () -> {
+              context.workingCopy().verifyRoot();
+              return context.getFileSystem().statPath(link.spoolPath()) == null
+                  ? ""
+                  : context.getFileSystem().readSymlink(link.spoolPath());
+            })
+        .thenApply(target -> {
+          store.storeRow(
+              entry,
+              entry.row.withOperation(
+                  Operations.replaceItem(
+                      entry.getOperation(), new Item.Symlink(target), ServerSet.EMPTY)));
+          return !target.isEmpty();
+        });
+  }
 
-private void queueJob(Job job) {
+  private void queueJob(Job job) {
     QueueEntry entry = job.entry;
-queuedJobs.put(entry, job);
+    queuedJobs.put(entry, job);
     Content content = entry.findContent();
     Lane lane = entry.unit.lane;
     if (content == null) {
       pinQueue.addElement(job, Priority.of(lane, 0), 0);
-    } else if (content.chunks().isEmpty() || entry.getHolders().equals(ServerSet.EMPTY) || entry.isContentMissing) {
+    } else if (content.chunks().isEmpty()
+        || entry.getHolders().equals(ServerSet.EMPTY)
+        || entry.isContentMissing) {
       uploadQueue.addElement(job, Priority.of(lane, content.size()), content.size());
     } else {
       // A substitute for an unavailable holder must compute its shares, which can take long.
@@ -117,35 +141,42 @@ queuedJobs.put(entry, job);
   }
 
   private CompletableFuture<?> pinBatch(Priority priority, List<Job> jobs) {
-jobs.forEach(job -> queuedJobs.remove(job.entry));
+    jobs.forEach(job -> queuedJobs.remove(job.entry));
     Map<Job, Set<String>> pathsByJob = new LinkedHashMap<>();
     jobs.forEach(job -> pathsByJob.put(job, listChangedPaths(job.entry)));
     List<String> paths = pathsByJob.values().stream().flatMap(Set::stream).distinct().toList();
     CompletableFuture<Void> synced =
         paths.isEmpty()
             ? CompletableFuture.completedFuture(null)
-            : Workers.runAction(context.getScheduler(), priority.getLane(), () -> context.workingCopy().syncChanges(paths));
+            : Workers.runAction(
+                context.getScheduler(),
+                priority.getLane(),
+                () -> context.workingCopy().syncChanges(paths));
     return FolderContext.recoverFromFailure(synced, error -> failUnsyncedJobs(pathsByJob, error))
-        .thenCompose(
-            _ -> {
-              Map<ServerSet, List<Job>> jobsByHolders = new LinkedHashMap<>();
-              for (Job job : pathsByJob.keySet()) {
-                if (job.entry.findContent() == null) {
-                  job.result.complete(true);
-                } else {
-                  jobsByHolders.computeIfAbsent(job.entry.getHolders(), _ -> new ArrayList<>()).add(job);
-                }
-              }
-              return Futures.awaitAll(jobsByHolders.values().stream().map(this::pinContents).toList());
-            });
+        .thenCompose(_ -> {
+          Map<ServerSet, List<Job>> jobsByHolders = new LinkedHashMap<>();
+          for (Job job : pathsByJob.keySet()) {
+            if (job.entry.findContent() == null) {
+              job.result.complete(true);
+            } else {
+              jobsByHolders
+                  .computeIfAbsent(job.entry.getHolders(), _ -> new ArrayList<>())
+                  .add(job);
+            }
+          }
+          return Futures.awaitAll(jobsByHolders.values().stream().map(this::pinContents).toList());
+        });
   }
 
   /** Empties {@code pathsByJob}. A job whose own paths were synced is repeated without a delay. */
   private void failUnsyncedJobs(Map<Job, Set<String>> pathsByJob, IOException error) {
     List<Job> failed =
         pathsByJob.keySet().stream()
-            .filter(job -> error instanceof PartialSyncException partial
-                && !Collections.disjoint(Objects.requireNonNull(pathsByJob.get(job)), partial.getFailures().keySet()))
+            .filter(job ->
+                error instanceof PartialSyncException partial
+                    && !Collections.disjoint(
+                        Objects.requireNonNull(pathsByJob.get(job)),
+                        partial.getFailures().keySet()))
             .toList();
     for (Job job : pathsByJob.keySet()) {
       if (failed.isEmpty() || failed.contains(job)) {
@@ -177,36 +208,37 @@ jobs.forEach(job -> queuedJobs.remove(job.entry));
   /** Pins contents that have equal holders. It bisects them to find those that the grid lacks. */
   private CompletableFuture<Void> pinContents(List<Job> jobs) {
     QueueEntry first = jobs.getFirst().entry;
-    List<Content> contents = jobs.stream().map(job -> Objects.requireNonNull(job.entry.findContent())).toList();
+    List<Content> contents =
+        jobs.stream().map(job -> Objects.requireNonNull(job.entry.findContent())).toList();
     return context
         .content()
         .reuseContents(first.unit.lane, contents, first.getHolders())
-        .thenAccept(
-            upload -> {
-              for (Job job : jobs) {
-                store.setUpload(job.entry, upload);
-                job.result.complete(true);
-              }
-            })
-        .exceptionallyCompose(
-            failure -> {
-              IOException error = Futures.requireIoException(failure);
-              if (!GridErrors.isContentMissing(error)) {
-                jobs.forEach(job -> job.result.completeExceptionally(error));
-              } else if (jobs.size() > 1) {
-                int middleIndex = jobs.size() / 2;
-                return Futures.awaitAll(
-                    List.of(pinContents(jobs.subList(0, middleIndex)), pinContents(jobs.subList(middleIndex, jobs.size()))));
-              } else {
-                first.isContentMissing = true;
-                queueJob(jobs.getFirst());
-              }
-              return CompletableFuture.completedFuture(null);
-            });
+        .thenAccept(upload -> {
+          for (Job job : jobs) {
+            store.setUpload(job.entry, upload);
+            job.result.complete(true);
+          }
+        })
+        .exceptionallyCompose(failure -> {
+          IOException error = Futures.requireIoException(failure);
+          if (!GridErrors.isContentMissing(error)) {
+            jobs.forEach(job -> job.result.completeExceptionally(error));
+          } else if (jobs.size() > 1) {
+            int middleIndex = jobs.size() / 2;
+            return Futures.awaitAll(
+                List.of(
+                    pinContents(jobs.subList(0, middleIndex)),
+                    pinContents(jobs.subList(middleIndex, jobs.size()))));
+          } else {
+            first.isContentMissing = true;
+            queueJob(jobs.getFirst());
+          }
+          return CompletableFuture.completedFuture(null);
+        });
   }
 
   private CompletableFuture<?> uploadBatch(Priority priority, List<Job> jobs) {
-jobs.forEach(job -> queuedJobs.remove(job.entry));
+    jobs.forEach(job -> queuedJobs.remove(job.entry));
     List<Read> reads = jobs.stream().map(this::chooseFile).toList();
     List<CaptureReader.Request> requests =
         reads.stream().map(read -> CaptureReader.Request.ofContent(read.diskPath)).toList();
@@ -214,18 +246,23 @@ jobs.forEach(job -> queuedJobs.remove(job.entry));
     return FolderContext.recoverFromFailure(
         context
             .getScheduler()
-            .offloadWork(priority.getLane(), () -> CaptureReader.readBatch(context.workingCopy(), filter, requests))
+            .offloadWork(
+                priority.getLane(),
+                () -> CaptureReader.readBatch(context.workingCopy(), filter, requests))
             .thenCompose(states -> uploadFiles(priority, reads, states)),
         error -> jobs.forEach(job -> job.result.completeExceptionally(error)));
   }
 
   private Read chooseFile(Job job) {
     SpooledFile spooled = job.entry.row.spooled();
-    String diskPath = index.getDiskPath(Objects.requireNonNullElse(store.findLocalPath(job.entry), job.entry.path));
+    String diskPath =
+        index.getDiskPath(
+            Objects.requireNonNullElse(store.findLocalPath(job.entry), job.entry.path));
     return new Read(job, spooled == null ? diskPath : spooled.spoolPath(), diskPath, spooled);
   }
 
-  private CompletableFuture<Void> uploadFiles(Priority priority, List<Read> reads, List<DiskState> states) {
+  private CompletableFuture<Void> uploadFiles(
+      Priority priority, List<Read> reads, List<DiskState> states) {
     List<Read> usableReads = new ArrayList<>();
     List<UploadBatch.Source> sources = new ArrayList<>();
     Set<String> pathsToSync = new LinkedHashSet<>();
@@ -248,17 +285,21 @@ jobs.forEach(job -> queuedJobs.remove(job.entry));
         }
         case DiskState.Unreadable(String reason, boolean isReadError) when isReadError ->
             read.job.result.completeExceptionally(new FileSystemException(null, null, reason));
-        case DiskState.Unsettled _ -> read.job.result.completeExceptionally(new FileChangedException(read.diskPath));
+        case DiskState.Unsettled _ ->
+            read.job.result.completeExceptionally(new FileChangedException(read.diskPath));
         default -> rejectFile(read);
       }
     }
     boolean isRetry = usableReads.stream().anyMatch(read -> read.job.entry.unit.failureCount > 0);
-    List<CompletableFuture<UploadBatch.Stored>> uploads = UploadBatch.uploadFiles(context, priority, sources, pathsToSync, isRetry);
+    List<CompletableFuture<UploadBatch.Stored>> uploads =
+        UploadBatch.uploadFiles(context, priority, sources, pathsToSync, isRetry);
     List<CompletableFuture<Void>> results = new ArrayList<>();
     for (Read read : usableReads) {
       results.add(
           FolderContext.recoverFromFailure(
-              uploads.get(results.size()).thenAccept(stored -> acceptUpload(read.job, stored, () -> rejectFile(read))),
+              uploads
+                  .get(results.size())
+                  .thenAccept(stored -> acceptUpload(read.job, stored, () -> rejectFile(read))),
               read.job.result::completeExceptionally));
     }
     return Futures.awaitAll(results);
@@ -274,7 +315,8 @@ jobs.forEach(job -> queuedJobs.remove(job.entry));
     return present.stat().type() == FileStat.Type.FILE
         && (isDisplaced(entry)
             ? present.stat().size() > 0
-            : present.stat().size() == content.size() && (present.hash() == null || present.hash().equals(content.hash())));
+            : present.stat().size() == content.size()
+                && (present.hash() == null || present.hash().equals(content.hash())));
   }
 
   /** A displaced file is published in its newest state. */
@@ -287,7 +329,12 @@ jobs.forEach(job -> queuedJobs.remove(job.entry));
     }
     ServerSet holders = stored.upload().getHolders();
     Item item = new Item.File(stored.content(), file.modifiedNanos(), file.permissions());
-    store.storeRow(entry, entry.row.withOperation(Operations.replaceItem(entry.getOperation(), item, holders)).withHolders(holders));
+    store.storeRow(
+        entry,
+        entry
+            .row
+            .withOperation(Operations.replaceItem(entry.getOperation(), item, holders))
+            .withHolders(holders));
     store.setUpload(entry, stored.upload());
     entry.isContentMissing = false;
     job.result.complete(true);
@@ -299,7 +346,8 @@ jobs.forEach(job -> queuedJobs.remove(job.entry));
       read.job.result.complete(false);
       return;
     }
-    LoggerFactory.getLogger(ContentUploader.class).warn("the spooled copy {} of {} is missing or damaged", read.diskPath, entry.path);
+    LoggerFactory.getLogger(ContentUploader.class)
+        .warn("the spooled copy {} of {} is missing or damaged", read.diskPath, entry.path);
     store.storeRow(entry, entry.row.withSpooled(null));
     spool.deleteFiles(List.of(read.spooled));
     queueJob(read.job);

@@ -56,7 +56,9 @@ public final class DelayedSaves {
             && switch (state) {
               case DiskState.Absent _ -> true;
               case DiskState.Present present ->
-                  present.hash() == null ? !saved.matchesStat(present.stat()) : !saved.hash().equals(present.hash());
+                  present.hash() == null
+                      ? !saved.matchesStat(present.stat())
+                      : !saved.hash().equals(present.hash());
               default -> false;
             };
     SpooledFile file = isOverwritten ? removeSave(path) : null;
@@ -73,7 +75,10 @@ public final class DelayedSaves {
 
   /** Gives the saves their paths after a rename. {@code mapPath} returns other paths unchanged. */
   public void movePaths(UnaryOperator<String> mapPath) {
-    List<SpooledFile> moved = filesByPath.values().stream().filter(file -> !mapPath.apply(file.path()).equals(file.path())).toList();
+    List<SpooledFile> moved =
+        filesByPath.values().stream()
+            .filter(file -> !mapPath.apply(file.path()).equals(file.path()))
+            .toList();
     moved.forEach(file -> removeSave(file.path()));
     moved.forEach(file -> addSave(file.withPath(mapPath.apply(file.path()))));
   }

@@ -43,7 +43,9 @@ final class DependencyGraph {
   /** The same for the renames out of it, whose source is known only by its path. */
   private record DeparturesKey(String directory) implements Key {}
 
-  /** An ignore rule that follows a rename would uncover other devices' files if it arrived first. */
+  /**
+   * An ignore rule that follows a rename would uncover other devices' files if it arrived first.
+   */
   private record DirectoryMovesKey() implements Key {}
 
   private final Map<Key, Set<Unit>> unitsByKey = new HashMap<>();
@@ -91,7 +93,8 @@ final class DependencyGraph {
   /** Removes {@code unit}, and returns the units whose last prerequisite it was. */
   List<Unit> removeUnit(Unit unit) {
     for (Key key : unit.keys) {
-      unitsByKey.computeIfPresent(key, (_, units) -> units.remove(unit) && units.isEmpty() ? null : units);
+      unitsByKey.computeIfPresent(
+          key, (_, units) -> units.remove(unit) && units.isEmpty() ? null : units);
       pathKeyCount -= key instanceof PathKey ? 1 : 0;
     }
     List<Unit> released = new ArrayList<>(0);
@@ -117,7 +120,8 @@ final class DependencyGraph {
     NodeOperation operation = entry.getOperation();
     keys.add(new NodeKey(operation.getNode()));
     if (operation.change() instanceof Change.Remove) {
-      Collections.addAll(keys, new DescendantsKey(operation.getNode()), new DeparturesKey(entry.path));
+      Collections.addAll(
+          keys, new DescendantsKey(operation.getNode()), new DeparturesKey(entry.path));
     }
     if (Operations.findItem(operation) == null || Operations.isGuardedKeep(operation)) {
       return;
@@ -126,8 +130,11 @@ final class DependencyGraph {
       keys.add(new DirectoryMovesKey());
     }
     String path = entry.path;
-    for (Chain chain = operation.chain(); chain != null && pathKeyCount > 0; chain = chain.parent()) {
-      Collections.addAll(keys, new PathKey(path), new NameKey(chain.getParentNode(), chain.link().name()));
+    for (Chain chain = operation.chain();
+        chain != null && pathKeyCount > 0;
+        chain = chain.parent()) {
+      Collections.addAll(
+          keys, new PathKey(path), new NameKey(chain.getParentNode(), chain.link().name()));
       if (Operations.isDirectoryMove(operation)) {
         // The new parent may have been a descendant, and the tree would have a cycle.
         keys.add(new NodeKey(chain.getNode()));
@@ -141,10 +148,13 @@ final class DependencyGraph {
     Chain chain = operation.chain();
     String sourcePath = operation.sourcePath();
     keys.add(new NodeKey(operation.getNode()));
-    if (operation.change() instanceof Change.Remove || operation.change().equals(Change.Attribute.CHMOD)) {
-      Collections.addAll(keys, new PathKey(entry.path), new NameKey(chain.getParentNode(), chain.link().name()));
+    if (operation.change() instanceof Change.Remove
+        || operation.change().equals(Change.Attribute.CHMOD)) {
+      Collections.addAll(
+          keys, new PathKey(entry.path), new NameKey(chain.getParentNode(), chain.link().name()));
     } else if (sourcePath != null && !Operations.isGuardedKeep(operation)) {
-      Collections.addAll(keys, new PathKey(sourcePath), new DeparturesKey(PathKeys.getParent(sourcePath)));
+      Collections.addAll(
+          keys, new PathKey(sourcePath), new DeparturesKey(PathKeys.getParent(sourcePath)));
     }
     if (Operations.isDirectoryMove(operation)) {
       keys.add(new DirectoryMovesKey());

@@ -1,7 +1,5 @@
 package no.flette.device.queue;
 
-import java.util.function.IntFunction;
-
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
@@ -17,6 +15,7 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.function.IntFunction;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import no.flette.core.Change;
@@ -103,7 +102,8 @@ final class EntryStore {
       return dot;
     }
     QueueEntry entry = findEntry(dot.getSequence());
-    return Objects.requireNonNullElse(entry != null ? entry.sealedDot : sealedDots.findDot(dot.getSequence()), dot);
+    return Objects.requireNonNullElse(
+        entry != null ? entry.sealedDot : sealedDots.findDot(dot.getSequence()), dot);
   }
 
   /** Returns {@code operation} with no provisional dot but those of unsealed operations. */
@@ -137,7 +137,8 @@ final class EntryStore {
   }
 
   void setUpload(QueueEntry entry, @Nullable Upload upload) {
-    unsentBytes.addUsage(entry.getSize() * ((isUnsent(upload) ? 1 : 0) - (isUnsent(entry.upload) ? 1 : 0)));
+    unsentBytes.addUsage(
+        entry.getSize() * ((isUnsent(upload) ? 1 : 0) - (isUnsent(entry.upload) ? 1 : 0)));
     entry.upload = upload;
   }
 
@@ -146,18 +147,31 @@ final class EntryStore {
     index.updateAtomically(() -> nodes.forEach(node -> setQueuedState(node, onChange)), onChange);
   }
 
-  /** Merges the segment that has one record for each of {@code entries}, and substitutes its dots. */
+  /**
+   * Merges the segment that has one record for each of {@code entries}, and substitutes its dots.
+   */
   void recordSeal(List<QueueEntry> entries, CommittedSegment committed, Consumer<String> onChange) {
     SegmentMerge merge = new SegmentMerge(committed, index.getKnowledge());
-    bindEntries(entries, committed.segment()::getDot, merge::getLiveRecord, () -> index.mergeSegment(committed, onChange), onChange);
+    bindEntries(
+        entries,
+        committed.segment()::getDot,
+        merge::getLiveRecord,
+        () -> index.mergeSegment(committed, onChange),
+        onChange);
   }
 
   /** Like {@link #recordSeal}, for an entry whose record is merged already. */
-  void recordPublication(QueueEntry entry, Dot dot, @Nullable LiveRecord record, Consumer<String> onChange) {
+  void recordPublication(
+      QueueEntry entry, Dot dot, @Nullable LiveRecord record, Consumer<String> onChange) {
     bindEntries(List.of(entry), _ -> dot, _ -> record, () -> {}, onChange);
   }
 
-  private void bindEntries(List<QueueEntry> entries, IntFunction<Dot> getDot, IntFunction<@Nullable LiveRecord> getRecord, Runnable mergeRecords, Consumer<String> onChange) {
+  private void bindEntries(
+      List<QueueEntry> entries,
+      IntFunction<Dot> getDot,
+      IntFunction<@Nullable LiveRecord> getRecord,
+      Runnable mergeRecords,
+      Consumer<String> onChange) {
     Map<Dot, Version> versionsByDot = new HashMap<>();
     Set<QueueEntry> referrers = new LinkedHashSet<>();
     Set<FileId> nodes = new LinkedHashSet<>();
@@ -175,12 +189,17 @@ final class EntryStore {
     for (QueueEntry referrer : referrers) {
       if (referrer.isUnsealed()) {
         NodeOperation operation = referrer.getOperation().mapDots(this::resolveDot);
-        Version kept = operation.change() instanceof Change.Keep keep ? versionsByDot.get(keep.version().dot()) : null;
+        Version kept =
+            operation.change() instanceof Change.Keep keep
+                ? versionsByDot.get(keep.version().dot())
+                : null;
         LocalFile previous = referrer.row.previousRow();
         storeRow(
             referrer,
-            referrer.row
-                .withOperation(kept == null ? operation : Operations.replaceKeptVersion(operation, kept))
+            referrer
+                .row
+                .withOperation(
+                    kept == null ? operation : Operations.replaceKeptVersion(operation, kept))
                 .withPreviousRow(previous == null ? null : resolveRow(previous, versionsByDot)));
         nodes.add(referrer.getNode());
       }
@@ -206,7 +225,10 @@ final class EntryStore {
     UnaryOperator<Dot> mapping = other -> other.equals(lostDot) ? dot : other;
     Set<FileId> nodes = new LinkedHashSet<>(List.of(entry.getNode()));
     entry.sealedDot = null;
-    storeRow(entry, entry.row.withOperation(Operations.extendBase(entry.getOperation(), DotSet.of(lostDot), DotSet.EMPTY)));
+    storeRow(
+        entry,
+        entry.row.withOperation(
+            Operations.extendBase(entry.getOperation(), DotSet.of(lostDot), DotSet.EMPTY)));
     for (Unit dependent : entry.unit.dependents) {
       dependent.entries.forEach(other -> nodes.add(other.getNode()));
     }
@@ -216,7 +238,8 @@ final class EntryStore {
           LocalFile previous = other.row.previousRow();
           storeRow(
               other,
-              other.row
+              other
+                  .row
                   .withOperation(Operations.replaceDot(other.getOperation(), lostDot, dot))
                   .withPreviousRow(previous == null ? null : previous.mapDots(mapping)));
           addReferences(other);
@@ -234,8 +257,12 @@ final class EntryStore {
    *
    * @param onReverted receives the path of each row that showed a withdrawn save
    */
-  List<QueueEntry> withdrawEntries(Collection<QueueEntry> entries, Consumer<String> onChange, BiConsumer<QueueEntry, String> onReverted) {
-    NavigableSet<QueueEntry> remaining = new TreeSet<>(Comparator.comparingLong(QueueEntry::getSequence));
+  List<QueueEntry> withdrawEntries(
+      Collection<QueueEntry> entries,
+      Consumer<String> onChange,
+      BiConsumer<QueueEntry, String> onReverted) {
+    NavigableSet<QueueEntry> remaining =
+        new TreeSet<>(Comparator.comparingLong(QueueEntry::getSequence));
     remaining.addAll(entries);
     List<QueueEntry> removed = new ArrayList<>();
     Set<FileId> nodes = new LinkedHashSet<>();
@@ -253,13 +280,12 @@ final class EntryStore {
         }
       }
       listRows(List.of(entry.getNode()))
-          .forEach(
-              (path, row) -> {
-                index.setLocal(path, RevertedRows.revertRow(row, entry));
-                if (row.base().containsDot(entry.getOperation().getProvisionalDot())) {
-                  onReverted.accept(entry, path);
-                }
-              });
+          .forEach((path, row) -> {
+            index.setLocal(path, RevertedRows.revertRow(row, entry));
+            if (row.base().containsDot(entry.getOperation().getProvisionalDot())) {
+              onReverted.accept(entry, path);
+            }
+          });
     }
     projectNodes(nodes, onChange);
     deleteSpooledFiles(removed);
@@ -287,12 +313,17 @@ final class EntryStore {
 
   private boolean tryBypassEntry(QueueEntry referrer, QueueEntry withdrawn) {
     NodeOperation operation =
-        Operations.bypassOperation(referrer.getOperation(), withdrawn.getOperation(), withdrawn.findPreviousVersion());
+        Operations.bypassOperation(
+            referrer.getOperation(), withdrawn.getOperation(), withdrawn.findPreviousVersion());
     if (operation != null) {
       LocalFile previous = referrer.row.previousRow();
       storeRow(
           referrer,
-          referrer.row.withOperation(operation).withPreviousRow(previous == null ? null : RevertedRows.revertRow(previous, withdrawn)));
+          referrer
+              .row
+              .withOperation(operation)
+              .withPreviousRow(
+                  previous == null ? null : RevertedRows.revertRow(previous, withdrawn)));
       addReferences(referrer);
     }
     return operation != null;
@@ -303,7 +334,9 @@ final class EntryStore {
     entry.isRemoved = true;
     entry.unit.entries.remove(entry);
     entriesBySequence.remove(entry.getSequence());
-    entriesByNode.computeIfPresent(entry.getNode(), (_, entries) -> entries.remove(entry) && entries.isEmpty() ? null : entries);
+    entriesByNode.computeIfPresent(
+        entry.getNode(),
+        (_, entries) -> entries.remove(entry) && entries.isEmpty() ? null : entries);
     if (entriesBySequence.isEmpty()) {
       entriesBySequence = new LinkedHashMap<>(); // A hash table never shrinks.
       entriesByNode = new HashMap<>();
@@ -311,7 +344,8 @@ final class EntryStore {
   }
 
   private void deleteSpooledFiles(List<QueueEntry> entries) {
-    spool.deleteFiles(entries.stream().map(entry -> entry.row.spooled()).filter(Objects::nonNull).toList());
+    spool.deleteFiles(
+        entries.stream().map(entry -> entry.row.spooled()).filter(Objects::nonNull).toList());
   }
 
   private void addReferences(QueueEntry entry) {

@@ -12,7 +12,9 @@ final class GridErrors {
   private GridErrors() {}
 
   static boolean isDiskFull(IOException error) {
-    return streamCauses(error).anyMatch(cause -> cause instanceof IOException io && RemoteException.hasCode(io, Failure.Code.DISK_FULL));
+    return streamCauses(error)
+        .anyMatch(cause ->
+            cause instanceof IOException io && RemoteException.hasCode(io, Failure.Code.DISK_FULL));
   }
 
   static boolean isContentMissing(IOException error) {

@@ -30,8 +30,10 @@ final class GuardedKeeps {
   }
 
   void addEntry(QueueEntry entry) {
-    entry.guardNodes = Operations.getGuard(entry.getOperation()).stream().map(RecordId::node).toList();
-    entry.guardNodes.forEach(node -> sequencesByDirectory.computeIfAbsent(node, _ -> new TreeSet<>()).add(entry.getSequence()));
+    entry.guardNodes =
+        Operations.getGuard(entry.getOperation()).stream().map(RecordId::node).toList();
+    entry.guardNodes.forEach(node ->
+        sequencesByDirectory.computeIfAbsent(node, _ -> new TreeSet<>()).add(entry.getSequence()));
   }
 
   /** Returns the directories of which {@code entry} was the oldest unsealed KEEP. */
@@ -39,7 +41,9 @@ final class GuardedKeeps {
     List<FileId> directories = new ArrayList<>(0);
     for (FileId node : entry.guardNodes) {
       NavigableSet<Long> sequences = sequencesByDirectory.get(node);
-      if (sequences != null && sequences.remove(entry.getSequence()) && sequences.lower(entry.getSequence()) == null) {
+      if (sequences != null
+          && sequences.remove(entry.getSequence())
+          && sequences.lower(entry.getSequence()) == null) {
         directories.add(node);
         sequencesByDirectory.remove(node, Set.of());
       }
@@ -52,7 +56,8 @@ final class GuardedKeeps {
     if (sequencesByDirectory.isEmpty() || unit.entries.stream().noneMatch(this::hasEarlierKeep)) {
       return null;
     }
-    long startNanos = Objects.requireNonNullElse(unit.guardWaitStartNanos, context.getMonotonicNanos());
+    long startNanos =
+        Objects.requireNonNullElse(unit.guardWaitStartNanos, context.getMonotonicNanos());
     unit.guardWaitStartNanos = startNanos;
     Duration remaining = MAX_DELAY.minus(context.getElapsed(startNanos));
     return remaining.isPositive() ? remaining : null;
@@ -60,6 +65,8 @@ final class GuardedKeeps {
 
   private boolean hasEarlierKeep(QueueEntry entry) {
     NavigableSet<Long> sequences = sequencesByDirectory.get(entry.getNode());
-    return sequences != null && sequences.first() < entry.getSequence() && Operations.isDirectoryMove(entry.getOperation());
+    return sequences != null
+        && sequences.first() < entry.getSequence()
+        && Operations.isDirectoryMove(entry.getOperation());
   }
 }

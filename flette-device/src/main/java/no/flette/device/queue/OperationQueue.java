@@ -41,7 +41,8 @@ public final class OperationQueue {
   private final Map<Priority, SpoolCopier> copiersByPriority = new EnumMap<>(Priority.class);
 
   /** Loads the operations of earlier runs, and shows them in the projection. */
-  public OperationQueue(FolderContext context, TransferSlots uploadSlots, AutomaticBackups backups) {
+  public OperationQueue(
+      FolderContext context, TransferSlots uploadSlots, AutomaticBackups backups) {
     this.context = context;
     this.spool = new Spool(context);
     this.delayedSaves = new DelayedSaves(context.index().getJournal().getQueueTable(), spool);
@@ -73,7 +74,11 @@ public final class OperationQueue {
     List<Unit> units = new ArrayList<>();
     Set<FileId> nodes = new LinkedHashSet<>();
     for (List<NodeOperation> operations : action.splitIntoUnits()) {
-      Unit unit = new Unit(operations.getFirst().sequence(), action.lane(), Math.min(action.generation(), context.getGeneration()));
+      Unit unit =
+          new Unit(
+              operations.getFirst().sequence(),
+              action.lane(),
+              Math.min(action.generation(), context.getGeneration()));
       for (NodeOperation operation : operations) {
         addOperation(unit, store.resolveOperation(operation), action);
         nodes.add(operation.getNode());
@@ -140,7 +145,8 @@ public final class OperationQueue {
   public Set<String> listDisplacedFiles() {
     return Stream.concat(
             store.streamEntries().flatMap(entry -> Stream.ofNullable(entry.row.spooled())),
-            scheduler.getOutbox().listCommits().stream().flatMap(commit -> commit.legacySaves().stream()))
+            scheduler.getOutbox().listCommits().stream()
+                .flatMap(commit -> commit.legacySaves().stream()))
         .filter(SpooledFile::isDisplaced)
         .map(SpooledFile::spoolPath)
         .collect(Collectors.toSet());
@@ -164,7 +170,7 @@ public final class OperationQueue {
   }
 
   public ForgottenOperations getForgottenOperations() {
- return scheduler.getForgottenOperations();
+    return scheduler.getForgottenOperations();
   }
 
   public QueueStatus getStatus() {
@@ -174,12 +180,21 @@ public final class OperationQueue {
   private void addOperation(Unit unit, NodeOperation operation, UserAction action) {
     store.reserveSequence(operation.sequence());
     Dot versionDot = Operations.findVersionDot(operation);
-    if (versionDot != null && versionDot.isProvisional() && store.findEntry(versionDot.getSequence()) == null) {
+    if (versionDot != null
+        && versionDot.isProvisional()
+        && store.findEntry(versionDot.getSequence()) == null) {
       return; // The version was withdrawn.
     }
     SavedContent content = Operations.isFileSave(operation) ? action.content() : SavedContent.NONE;
     QueuedOperation row =
-        new QueuedOperation(operation, unit.sequence, unit.lane, action.dependencies(), content.spooled(), content.holders(), content.previousRow());
+        new QueuedOperation(
+            operation,
+            unit.sequence,
+            unit.lane,
+            action.dependencies(),
+            content.spooled(),
+            content.holders(),
+            content.previousRow());
     QueueEntry entry = store.addEntry(unit, row);
     store.storeRow(entry, row);
     CompletableFuture<UploadBatch.Stored> upload = content.upload();
@@ -193,7 +208,9 @@ public final class OperationQueue {
 
   private void scheduleCopy(QueueEntry entry) {
     copiersByPriority
-        .computeIfAbsent(Priority.of(entry.unit.lane, entry.getSize()), priority -> new SpoolCopier(context, store, spool, priority))
+        .computeIfAbsent(
+            Priority.of(entry.unit.lane, entry.getSize()),
+            priority -> new SpoolCopier(context, store, spool, priority))
         .addEntry(entry);
   }
 
@@ -201,7 +218,9 @@ public final class OperationQueue {
     Map<Long, Unit> unitsBySequence = new LinkedHashMap<>();
     Set<FileId> nodes = new LinkedHashSet<>();
     for (QueuedOperation row : context.index().getJournal().getQueueTable().listOperations()) {
-      Unit unit = unitsBySequence.computeIfAbsent(row.unitSequence(), sequence -> new Unit(sequence, row.lane(), Generations.OLDEST));
+      Unit unit =
+          unitsBySequence.computeIfAbsent(
+              row.unitSequence(), sequence -> new Unit(sequence, row.lane(), Generations.OLDEST));
       QueueEntry entry = store.addEntry(unit, row);
       nodes.add(entry.getNode());
       if (row.spooled() != null) {

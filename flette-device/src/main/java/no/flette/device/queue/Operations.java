@@ -28,7 +28,9 @@ final class Operations {
 
   /** Returns the content that the servers of the operation's segment must hold, if any. */
   static @Nullable Content findContent(NodeOperation operation) {
-    return findItem(operation) instanceof Item.File file && file.content().size() > 0 ? file.content() : null;
+    return findItem(operation) instanceof Item.File file && file.content().size() > 0
+        ? file.content()
+        : null;
   }
 
   /** Returns the version that a KEEP or a new modification time refers to. */
@@ -50,7 +52,8 @@ final class Operations {
 
   /** Returns whether {@code operation} saves a regular file or a symbolic link. */
   static boolean isFileSave(NodeOperation operation) {
-    return operation.change() instanceof Change.Save save && !(save.item() instanceof Item.Directory);
+    return operation.change() instanceof Change.Save save
+        && !(save.item() instanceof Item.Directory);
   }
 
   static boolean isCreation(NodeOperation operation) {
@@ -58,7 +61,9 @@ final class Operations {
   }
 
   static boolean isDirectoryMove(NodeOperation operation) {
-    return operation.sourcePath() != null && !isGuardedKeep(operation) && findItem(operation) instanceof Item.Directory;
+    return operation.sourcePath() != null
+        && !isGuardedKeep(operation)
+        && findItem(operation) instanceof Item.Directory;
   }
 
   /** Returns the SAVE or KEEP {@code operation} with {@code item}, which {@code holders} store. */
@@ -98,7 +103,8 @@ final class Operations {
    * @param replacement null to remove {@code dot} from all sets and from the guard
    */
   static NodeOperation replaceDot(NodeOperation operation, Dot dot, @Nullable Dot replacement) {
-    UnaryOperator<Dot> mapDot = other -> replacement != null && other.equals(dot) ? replacement : other;
+    UnaryOperator<Dot> mapDot =
+        other -> replacement != null && other.equals(dot) ? replacement : other;
     UnaryOperator<DotSet> mapSet =
         dots ->
             dots.containsDot(dot)
@@ -108,7 +114,13 @@ final class Operations {
     Change change =
         switch (operation.change().mapDots(mapDot)) {
           case Change.Save save ->
-              new Change.Save(save.item(), save.rank(), save.editCount(), mapSet.apply(save.spared()), save.absorbed(), save.lineage());
+              new Change.Save(
+                  save.item(),
+                  save.rank(),
+                  save.editCount(),
+                  mapSet.apply(save.spared()),
+                  save.absorbed(),
+                  save.lineage());
           case Change.Keep keep ->
               new Change.Keep(
                   keep.version(),
@@ -133,7 +145,8 @@ final class Operations {
    *
    * @param previous the version that {@code withdrawn} has replaced, if that is known
    */
-  static @Nullable NodeOperation bypassOperation(NodeOperation successor, NodeOperation withdrawn, @Nullable Version previous) {
+  static @Nullable NodeOperation bypassOperation(
+      NodeOperation successor, NodeOperation withdrawn, @Nullable Version previous) {
     Dot dot = withdrawn.getProvisionalDot();
     NodeOperation result = successor;
     if (dot.equals(findVersionDot(successor))) {

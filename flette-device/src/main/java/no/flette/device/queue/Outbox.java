@@ -19,7 +19,9 @@ import no.flette.platform.Futures;
 import no.flette.platform.Lane;
 import org.slf4j.LoggerFactory;
 
-/** The commits that are not acknowledged. Their operations stay in the queue until they are (I8). */
+/**
+ * The commits that are not acknowledged. Their operations stay in the queue until they are (I8).
+ */
 final class Outbox {
   /** Receives the outcome of each commit. */
   interface Listener {
@@ -92,16 +94,21 @@ final class Outbox {
         context
             .log()
             .publishCommit(commit.commit())
-            .whenComplete((_, _) -> generations.removeWork(Generations.Kind.TRANSMISSION, generation))
+            .whenComplete(
+                (_, _) -> generations.removeWork(Generations.Kind.TRANSMISSION, generation))
             .thenRunAsync(
                 () -> {
                   removeCommit(commit);
-                  recentSaves.markAcknowledged(commit.sequence(), context.environment().clock().getWallMillis());
+                  recentSaves.markAcknowledged(
+                      commit.sequence(), context.environment().clock().getWallMillis());
                   listener.onAcknowledged(commit);
                 },
                 context.getScheduler())
             .exceptionallyCompose(error -> replaceLostSegment(commit, error));
-    context.getScheduler().observeFuture(finished, _ -> generations.removeWork(Generations.Kind.ACKNOWLEDGEMENT, generation));
+    context
+        .getScheduler()
+        .observeFuture(
+            finished, _ -> generations.removeWork(Generations.Kind.ACKNOWLEDGEMENT, generation));
   }
 
   private void removeCommit(OutboxCommit commit) {
@@ -115,16 +122,18 @@ final class Outbox {
       return CompletableFuture.failedFuture(error);
     }
     LoggerFactory.getLogger(Outbox.class)
-        .warn("folder {}: the servers lost the uncommitted segment {}; publishing its {} paths again",
-            context.folderName(), lost.getDots(), commit.paths().size());
+        .warn(
+            "folder {}: the servers lost the uncommitted segment {}; publishing its {} paths again",
+            context.folderName(),
+            lost.getDots(),
+            commit.paths().size());
     return listener
         .onLost(commit, lost.getDots())
-        .thenCompose(
-            _ -> {
-              removeCommit(commit);
-              recentSaves.removeCommit(commit.sequence());
-              return generations.awaitWork(Generations.Kind.PUBLICATION);
-            })
+        .thenCompose(_ -> {
+          removeCommit(commit);
+          recentSaves.removeCommit(commit.sequence());
+          return generations.awaitWork(Generations.Kind.PUBLICATION);
+        })
         .thenCompose(_ -> generations.awaitWork(Generations.Kind.TRANSMISSION));
   }
 }

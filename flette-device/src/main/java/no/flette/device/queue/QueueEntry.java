@@ -37,10 +37,10 @@ final class QueueEntry {
   @Nullable CompletableFuture<UploadBatch.Stored> runningUpload;
 
   /** Set if the servers lack the stored content, which is then sent again. */
-boolean isContentMissing;
+  boolean isContentMissing;
 
-/** The directories under which {@link GuardedKeeps} has this entry. */
-List<FileId> guardNodes = List.of();
+  /** The directories under which {@link GuardedKeeps} has this entry. */
+  List<FileId> guardNodes = List.of();
 
   /** Set once the operation is acknowledged or withdrawn. */
   boolean isRemoved;
@@ -74,13 +74,19 @@ List<FileId> guardNodes = List.of();
 
   /** Returns the servers that probably store the content; empty if it was never stored. */
   ServerSet getHolders() {
-    return row.operation().change() instanceof Change.Keep keep ? keep.version().holders() : row.holders();
+    return row.operation().change() instanceof Change.Keep keep
+        ? keep.version().holders()
+        : row.holders();
   }
 
   /** Returns the version of this node that a SAVE has replaced in the working copy. */
   @Nullable Version findPreviousVersion() {
     Version version = row.previousRow() == null ? null : row.previousRow().version();
-    return version != null && version.node().equals(getNode()) && getOperation().base().containsDot(version.dot()) ? version : null;
+    return version != null
+            && version.node().equals(getNode())
+            && getOperation().base().containsDot(version.dot())
+        ? version
+        : null;
   }
 
   boolean isUnsealed() {

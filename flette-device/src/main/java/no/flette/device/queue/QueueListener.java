@@ -19,17 +19,17 @@ public interface QueueListener {
   CompletableFuture<Void> republishFiles(DotSet dots);
 
   /** Reports a seal, in its transaction. {@code mapping} substitutes the new dots. */
-void onSealed(UnaryOperator<Dot> mapping);
+  void onSealed(UnaryOperator<Dot> mapping);
 
-/** Reports that {@code node} has no operation left. */
-void onAcknowledged(FileId node);
+  /** Reports that {@code node} has no operation left. */
+  void onAcknowledged(FileId node);
 
-/** Returns whether {@code path} has a local change that is not captured yet. */
+  /** Returns whether {@code path} has a local change that is not captured yet. */
   boolean hasChange(String path);
 
   /** Returns whether the reachable servers may have an ignore rule that is not merged yet. */
   boolean isMergingReachableLogs();
 
-/** Returns whether the log is being merged after an absence. That has a timeout. */
-boolean isCatchingUp();
+  /** Returns whether the log is being merged after an absence. That has a timeout. */
+  boolean isCatchingUp();
 }

@@ -28,14 +28,16 @@ public final class QueueStatus {
 
   /** Returns the number of files and directories with a change that is not acknowledged. */
   public long getNodeCount() {
-    return store.getNodeCount() + streamUntrackedCommits().mapToLong(commit -> commit.paths().size()).sum();
+    return store.getNodeCount()
+        + streamUntrackedCommits().mapToLong(commit -> commit.paths().size()).sum();
   }
-
-  
 
   /** Returns the paths that the signed commits write. */
   public List<String> listSignedPaths() {
-    return scheduler.getOutbox().listCommits().stream().flatMap(commit -> commit.paths().stream()).distinct().toList();
+    return scheduler.getOutbox().listCommits().stream()
+        .flatMap(commit -> commit.paths().stream())
+        .distinct()
+        .toList();
   }
 
   public Collection<BlockedPath> listBlocked() {
@@ -53,7 +55,9 @@ public final class QueueStatus {
     return new Activity(
         store
             .streamEntries()
-            .filter(entry -> !(entry.getOperation().change() instanceof Change.Collect) && listedPaths.add(entry.path))
+            .filter(entry ->
+                !(entry.getOperation().change() instanceof Change.Collect)
+                    && listedPaths.add(entry.path))
             .limit(MAX_ACTIVITY_PATH_COUNT)
             .map(entry -> new Activity.QueuedPath(entry.path, getQueueReason(entry.unit)))
             .toList(),
@@ -63,7 +67,9 @@ public final class QueueStatus {
   /** Returns the commits whose operations the queue lacks. */
   Stream<OutboxCommit> streamUntrackedCommits() {
     return scheduler.getOutbox().listCommits().stream()
-        .filter(commit -> commit.operationSequences().isEmpty() || store.findEntry(commit.operationSequences().getFirst()) == null);
+        .filter(commit ->
+            commit.operationSequences().isEmpty()
+                || store.findEntry(commit.operationSequences().getFirst()) == null);
   }
 
   private Activity.QueueReason getQueueReason(Unit unit) {

@@ -17,7 +17,12 @@ final class RecentSaves {
   private final Deque<SavedPath> saved = new ArrayDeque<>();
 
   void addCommit(long sequence, List<LogRecord> records) {
-    recordsBySequence.put(sequence, records.stream().filter(record -> !(record.change() instanceof Change.Collect)).limit(MAX_PATH_COUNT).toList());
+    recordsBySequence.put(
+        sequence,
+        records.stream()
+            .filter(record -> !(record.change() instanceof Change.Collect))
+            .limit(MAX_PATH_COUNT)
+            .toList());
   }
 
   void markAcknowledged(long sequence, long timeMillis) {
@@ -30,7 +35,9 @@ final class RecentSaves {
     recordsBySequence.remove(sequence);
   }
 
-  void removeCommit(long sequence) { recordsBySequence.remove(sequence); }
+  void removeCommit(long sequence) {
+    recordsBySequence.remove(sequence);
+  }
 
   /** Returns the acknowledged paths, newest first. */
   List<SavedPath> listSaved() {

@@ -26,11 +26,16 @@ final class RevertedRows {
       return row;
     }
     NodeView reverted = revertNode(node, withdrawn);
-    PathView view = reverted.records().isEmpty() ? row.view().withoutNode(node.getId()) : row.view().withNode(reverted);
+    PathView view =
+        reverted.records().isEmpty()
+            ? row.view().withoutNode(node.getId())
+            : row.view().withNode(reverted);
     LocalFile previous = withdrawn.row.previousRow();
     if (row.version() == null || !row.version().dot().equals(dot)) {
       return row.withView(view, row.version());
-    } else if (previous == null || previous.isUnpublished() || withdrawn.findPreviousVersion() == null) {
+    } else if (previous == null
+        || previous.isUnpublished()
+        || withdrawn.findPreviousVersion() == null) {
       return row.withView(view, null).markUnpublished(view);
     }
     return row.withView(view, previous.version()).withSnapshot(previous.snapshot().markRacy());

@@ -33,7 +33,8 @@ public record SavedContent(
   }
 
   public static SavedContent ofUpload(UploadBatch.Stored stored) {
-    return new SavedContent(null, CompletableFuture.completedFuture(stored), stored.upload().getHolders(), null);
+    return new SavedContent(
+        null, CompletableFuture.completedFuture(stored), stored.upload().getHolders(), null);
   }
 
   public SavedContent withUpload(@Nullable CompletableFuture<UploadBatch.Stored> running) {

@@ -53,7 +53,8 @@ final class SealQueue {
 
   /** Removes {@code unit}, which must not have changed since {@link #addUnit}. */
   void removeUnit(Unit unit) {
-    unitsByGroup.computeIfPresent(Group.of(unit), (_, units) -> units.remove(unit) && units.isEmpty() ? null : units);
+    unitsByGroup.computeIfPresent(
+        Group.of(unit), (_, units) -> units.remove(unit) && units.isEmpty() ? null : units);
     unitCount--;
   }
 
@@ -70,10 +71,12 @@ final class SealQueue {
   List<Unit> takeSegment() {
     Selection selection = new Selection();
     if (!isEmpty()) {
-      Group unplaced = new Group(ServerSet.EMPTY, unitsByGroup.firstEntry().getKey().isMetadataRetry());
+      Group unplaced =
+          new Group(ServerSet.EMPTY, unitsByGroup.firstEntry().getKey().isMetadataRetry());
       selection.drainGroup(unplaced, MAX_RECORD_COUNT / 2);
       unitsByGroup.keySet().stream()
-          .filter(group -> !group.equals(unplaced) && group.isMetadataRetry() == unplaced.isMetadataRetry())
+          .filter(group ->
+              !group.equals(unplaced) && group.isMetadataRetry() == unplaced.isMetadataRetry())
           .findFirst()
           .ifPresent(group -> selection.drainGroup(group, MAX_RECORD_COUNT));
       selection.drainGroup(unplaced, MAX_RECORD_COUNT);
@@ -93,7 +96,10 @@ final class SealQueue {
       if (candidates == null) {
         return;
       }
-      while (!candidates.isEmpty() && recordCount < maxRecordCount && inlineBytes < MAX_INLINE_BYTES && rangeCount < MAX_RANGE_COUNT) {
+      while (!candidates.isEmpty()
+          && recordCount < maxRecordCount
+          && inlineBytes < MAX_INLINE_BYTES
+          && rangeCount < MAX_RANGE_COUNT) {
         units.add(candidates.removeFirst());
         for (QueueEntry entry : units.getLast().entries) {
           Content content = Objects.requireNonNullElse(entry.findContent(), Content.EMPTY);

@@ -22,7 +22,10 @@ final class SealedDots {
   void addDot(long sequence, Dot dot) {
     Map.Entry<Long, Run> last = runsByFirstSequence.floorEntry(sequence);
     Run run = last == null ? null : last.getValue();
-    if (last != null && run != null && last.getKey() + run.count() == sequence && run.getDot(run.count()).equals(dot)) {
+    if (last != null
+        && run != null
+        && last.getKey() + run.count() == sequence
+        && run.getDot(run.count()).equals(dot)) {
       runsByFirstSequence.put(last.getKey(), new Run(run.firstDot(), run.count() + 1));
       return;
     }
@@ -34,6 +37,8 @@ final class SealedDots {
 
   @Nullable Dot findDot(long sequence) {
     Map.Entry<Long, Run> run = runsByFirstSequence.floorEntry(sequence);
-    return run == null || sequence - run.getKey() >= run.getValue().count() ? null : run.getValue().getDot(sequence - run.getKey());
+    return run == null || sequence - run.getKey() >= run.getValue().count()
+        ? null
+        : run.getValue().getDot(sequence - run.getKey());
   }
 }

@@ -94,7 +94,8 @@ final class SegmentLane {
     Set<Upload> seenUploads = Collections.newSetFromMap(new IdentityHashMap<>());
     for (Unit unit : sealed) {
       for (QueueEntry entry : unit.entries) {
-        records.add(RecordSealer.sealOperation(index, entry.getOperation(), chooseTime(entry, wallMillis)));
+        records.add(
+            RecordSealer.sealOperation(index, entry.getOperation(), chooseTime(entry, wallMillis)));
         if (entry.upload != null && seenUploads.add(entry.upload)) {
           uploads.add(entry.upload);
         }
@@ -121,12 +122,14 @@ final class SegmentLane {
   private void startLinger() {
     if (!isLingering && lane == Lane.BULK) {
       isLingering = true;
-      context.getScheduler().scheduleTask(
-          BULK_LINGER,
-          () -> {
-            isLingering = false;
-            scheduleSegment();
-          });
+      context
+          .getScheduler()
+          .scheduleTask(
+              BULK_LINGER,
+              () -> {
+                isLingering = false;
+                scheduleSegment();
+              });
     }
   }
 

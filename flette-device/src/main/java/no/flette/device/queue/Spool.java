@@ -54,35 +54,44 @@ public final class Spool {
    * Copies the regular file at {@code path}, if it is still in the state {@code expected}. The
    * caller must queue or delete the copy.
    */
-  public CompletableFuture<Result> copyFile(String path, @Nullable String diskName, DiskState.Present expected, Priority priority) {
+  public CompletableFuture<Result> copyFile(
+      String path, @Nullable String diskName, DiskState.Present expected, Priority priority) {
     long size = expected.stat().size();
-    SpooledFile.Kind kind = priority == Priority.IMPORT ? SpooledFile.Kind.IMPORT : SpooledFile.Kind.SAVE;
+    SpooledFile.Kind kind =
+        priority == Priority.IMPORT ? SpooledFile.Kind.IMPORT : SpooledFile.Kind.SAVE;
     SpoolBudget budget = getBudget(kind);
     Optional<String> limit = budget.findExceededLimit(size);
     if (limit.isPresent()) {
       return CompletableFuture.completedFuture(new Result(null, limit.get(), false));
     }
     String diskPath = context.index().getDiskPath(path, diskName);
-    String spoolPath = context.privateArea().allocatePath(context.privateArea().chooseDirectory(priority.getLane()));
+    String spoolPath =
+        context
+            .privateArea()
+            .allocatePath(context.privateArea().chooseDirectory(priority.getLane()));
     budget.addFile(size); // Concurrent copies share the limit.
     return context
         .getScheduler()
-        .offloadWork(priority.getLane(), () -> writeCopy(diskPath, spoolPath, expected, budget.getMinUsableBytes()))
-        .handle(
-            (snapshot, error) -> {
-              if (error == null) {
-                return new Result(new SpooledFile(path, spoolPath, snapshot, diskName, kind), null, false);
-              }
-              budget.removeFile(size);
-              context.discardFiles(List.of(spoolPath));
-              IOException cause = Futures.requireIoException(error);
-              return new Result(null, Errors.describeError(cause), !(cause instanceof NoSpaceException));
-            });
+        .offloadWork(
+            priority.getLane(),
+            () -> writeCopy(diskPath, spoolPath, expected, budget.getMinUsableBytes()))
+        .handle((snapshot, error) -> {
+          if (error == null) {
+            return new Result(
+                new SpooledFile(path, spoolPath, snapshot, diskName, kind), null, false);
+          }
+          budget.removeFile(size);
+          context.discardFiles(List.of(spoolPath));
+          IOException cause = Futures.requireIoException(error);
+          return new Result(
+              null, Errors.describeError(cause), !(cause instanceof NoSpaceException));
+        });
   }
 
   /** Deletes {@code files} once the index is durable. A retained file stays. */
   public void deleteFiles(List<SpooledFile> files) {
-    files.stream().filter(file -> !file.isDisplaced())
+    files.stream()
+        .filter(file -> !file.isDisplaced())
         .forEach(file -> getBudget(file.kind()).removeFile(file.snapshot().stat().size()));
     context.discardAfterSync(
         files.stream()
@@ -98,13 +107,14 @@ public final class Spool {
 
   public Optional<String> findProblem() {
     return Optional.ofNullable(problemsByPath.firstEntry())
-        .map(
-            first ->
-                "a later save would replace the queued one of %s%s, which has no copy in the spool: %s"
-                    .formatted(
-                        first.getKey(),
-                        problemsByPath.size() > 1 ? " and of " + (problemsByPath.size() - 1) + " other files" : "",
-                        first.getValue()));
+        .map(first ->
+            "a later save would replace the queued one of %s%s, which has no copy in the spool: %s"
+                .formatted(
+                    first.getKey(),
+                    problemsByPath.size() > 1
+                        ? " and of " + (problemsByPath.size() - 1) + " other files"
+                        : "",
+                    first.getValue()));
   }
 
   /** Adds a copy of an earlier run to its budget. */
@@ -118,12 +128,14 @@ public final class Spool {
   void scheduleSync() {
     if (syncTimer == null) {
       syncTimer =
-          context.getScheduler().scheduleTask(
-              SYNC_DELAY,
-              () -> {
-                syncTimer = null;
-                context.syncIndex(Lane.BULK, () -> {});
-              });
+          context
+              .getScheduler()
+              .scheduleTask(
+                  SYNC_DELAY,
+                  () -> {
+                    syncTimer = null;
+                    context.syncIndex(Lane.BULK, () -> {});
+                  });
     }
   }
 
@@ -135,11 +147,14 @@ public final class Spool {
     }
   }
 
-  private Snapshot writeCopy(String diskPath, String spoolPath, DiskState.Present expected, long minUsableBytes) throws IOException {
+  private Snapshot writeCopy(
+      String diskPath, String spoolPath, DiskState.Present expected, long minUsableBytes)
+      throws IOException {
     WorkingCopy workingCopy = context.workingCopy();
     FileSystem fileSystem = workingCopy.fileSystem();
     if (fileSystem.getUsableBytes() < minUsableBytes + expected.stat().size()) {
-      throw new NoSpaceException(diskPath, null, "the spool leaves " + (minUsableBytes >> 30) + " GiB of the disk free");
+      throw new NoSpaceException(
+          diskPath, null, "the spool leaves " + (minUsableBytes >> 30) + " GiB of the disk free");
     }
     PrivateArea.restoreDirectory(fileSystem, PathKeys.getParent(spoolPath));
     workingCopy.copyFile(diskPath, spoolPath);
@@ -152,7 +167,8 @@ public final class Spool {
             : new Snapshot(expected.stat(), copy.hash(), true).matchesStat(current))) {
       throw new IOException(diskPath + " changed while it was spooled");
     }
-    workingCopy.syncChanges(List.of(spoolPath, PathKeys.getParent(spoolPath), diskPath, PathKeys.getParent(diskPath)));
+    workingCopy.syncChanges(
+        List.of(spoolPath, PathKeys.getParent(spoolPath), diskPath, PathKeys.getParent(diskPath)));
     FileChangedException.requirePresent(fileSystem, diskPath);
     return new Snapshot(expected.stat(), copy.hash(), expected.isRacy());
   }

@@ -27,13 +27,18 @@ final class SpoolBackups {
   private SpoolBackups() {}
 
   /** Returns null if none of {@code entries} has a copy. */
-  static AutomaticBackups.@Nullable Backup createBackup(FolderContext context, EntryStore store, List<QueueEntry> entries) {
+  static AutomaticBackups.@Nullable Backup createBackup(
+      FolderContext context, EntryStore store, List<QueueEntry> entries) {
     List<Move> moves = new ArrayList<>();
     for (QueueEntry entry : entries) {
       SpooledFile file = entry.row.spooled();
       if (file != null) {
         String path = Objects.requireNonNullElse(store.findLocalPath(entry), entry.path);
-        moves.add(new Move(file, PathKeys.joinPath("save-" + entry.getSequence(), path), context.index().getDiskPath(path)));
+        moves.add(
+            new Move(
+                file,
+                PathKeys.joinPath("save-" + entry.getSequence(), path),
+                context.index().getDiskPath(path)));
       }
     }
     return moves.isEmpty()
@@ -42,14 +47,16 @@ final class SpoolBackups {
           for (Move move : moves) {
             Snapshot current = context.workingCopy().takeSnapshot(move.diskPath);
             if (current == null || !current.hasContentOf(move.file.snapshot())) {
-              DiscardedFiles.keepPrivateFile(context.workingCopy(), move.file.spoolPath(), directory, move.backupPath);
+              DiscardedFiles.keepPrivateFile(
+                  context.workingCopy(), move.file.spoolPath(), directory, move.backupPath);
             }
           }
         };
   }
 
   /** Retries until all of {@code files} are in an automatic backup. */
-  static CompletableFuture<Void> backUpFiles(FolderContext context, AutomaticBackups backups, List<SpooledFile> files) {
+  static CompletableFuture<Void> backUpFiles(
+      FolderContext context, AutomaticBackups backups, List<SpooledFile> files) {
     CompletableFuture<Void> result = new CompletableFuture<>();
     if (files.isEmpty()) {
       result.complete(null);
@@ -60,17 +67,25 @@ final class SpoolBackups {
   }
 
   private static void startAttempt(
-      FolderContext context, AutomaticBackups backups, List<SpooledFile> files, int failureCount, CompletableFuture<Void> result) {
+      FolderContext context,
+      AutomaticBackups backups,
+      List<SpooledFile> files,
+      int failureCount,
+      CompletableFuture<Void> result) {
     Scheduler scheduler = context.getScheduler();
     scheduler.observeFuture(
         backups.runBackup(
             Lane.BULK,
             directory -> {
               for (SpooledFile file : files) {
-                DiscardedFiles.keepPrivateFile(context.workingCopy(), file.spoolPath(), directory, file.path());
+                DiscardedFiles.keepPrivateFile(
+                    context.workingCopy(), file.spoolPath(), directory, file.path());
               }
             }),
         result::complete,
-        _ -> scheduler.scheduleTask(Backoff.getDelay(failureCount), () -> startAttempt(context, backups, files, failureCount + 1, result)));
+        _ ->
+            scheduler.scheduleTask(
+                Backoff.getDelay(failureCount),
+                () -> startAttempt(context, backups, files, failureCount + 1, result)));
   }
 }

@@ -49,7 +49,9 @@ final class SpoolCopier {
     } else if (!isBusy) {
       isBusy = true;
       long delayNanos = candidates.element().dueNanos - context.getMonotonicNanos();
-      context.getScheduler().scheduleTask(Duration.ofNanos(Math.max(0, delayNanos)), this::copyBatch);
+      context
+          .getScheduler()
+          .scheduleTask(Duration.ofNanos(Math.max(0, delayNanos)), this::copyBatch);
     }
   }
 
@@ -57,39 +59,42 @@ final class SpoolCopier {
     List<CompletableFuture<Void>> copies = new ArrayList<>();
     while (copies.size() < MAX_BATCH_FILE_COUNT
         && !candidates.isEmpty()
-        && (!candidates.element().entry.isUnsealed() || candidates.element().dueNanos - context.getMonotonicNanos() <= 0)) {
+        && (!candidates.element().entry.isUnsealed()
+            || candidates.element().dueNanos - context.getMonotonicNanos() <= 0)) {
       QueueEntry entry = candidates.remove().entry;
       String path = entry.isUnsealed() ? store.findLocalPath(entry) : null;
       if (path != null) {
         copies.add(copyEntry(entry, path));
       }
     }
-    context.getScheduler().observeFuture(
-        Futures.awaitAll(copies),
-        _ -> {
-          isBusy = false;
-          scheduleBatch();
-        });
+    context
+        .getScheduler()
+        .observeFuture(
+            Futures.awaitAll(copies),
+            _ -> {
+              isBusy = false;
+              scheduleBatch();
+            });
   }
 
   private CompletableFuture<Void> copyEntry(QueueEntry entry, String path) {
     LocalFile row = Objects.requireNonNull(context.index().getEntry(path).local());
-    DiskState.Present expected = new DiskState.Present(row.snapshot().stat(), row.snapshot().hash(), true, null);
+    DiskState.Present expected =
+        new DiskState.Present(row.snapshot().stat(), row.snapshot().hash(), true, null);
     return spool
         .copyFile(path, row.diskName(), expected, priority)
-        .thenAccept(
-            result -> {
-              SpooledFile file = result.file();
-              if (file != null && entry.isRemoved) {
-                spool.deleteFiles(List.of(file));
-              } else if (file != null) {
-                store.storeRow(entry, entry.row.withSpooled(file));
-                spool.scheduleSync();
-              } else if (result.isTransient()) {
-                addEntry(entry); // The row may be about to follow a rename.
-              } else if (entry.isUnsealed()) {
-                spool.setProblem(entry.path, result.problem());
-              }
-            });
+        .thenAccept(result -> {
+          SpooledFile file = result.file();
+          if (file != null && entry.isRemoved) {
+            spool.deleteFiles(List.of(file));
+          } else if (file != null) {
+            store.storeRow(entry, entry.row.withSpooled(file));
+            spool.scheduleSync();
+          } else if (result.isTransient()) {
+            addEntry(entry); // The row may be about to follow a rename.
+          } else if (entry.isUnsealed()) {
+            spool.setProblem(entry.path, result.problem());
+          }
+        });
   }
 }

@@ -1,7 +1,5 @@
 package no.flette.device.queue;
 
-import no.flette.core.LiveRecord;
-
 import java.io.IOException;
 import java.nio.file.FileSystemException;
 import java.time.Duration;
@@ -26,6 +24,7 @@ import no.flette.core.Dot;
 import no.flette.core.DotSet;
 import no.flette.core.FileId;
 import no.flette.core.Item;
+import no.flette.core.LiveRecord;
 import no.flette.device.engine.AutomaticBackups;
 import no.flette.device.filter.PathFilter;
 import no.flette.device.index.OutboxCommit;
@@ -67,16 +66,23 @@ final class UnitScheduler implements SegmentLane.Listener, Outbox.Listener {
   private @Nullable QueueListener listener;
   private @Nullable String lastFailure;
 
-  UnitScheduler(FolderContext context, EntryStore store, Spool spool, LargeUploads largeUploads, TransferSlots slots, AutomaticBackups backups) {
+  UnitScheduler(
+      FolderContext context,
+      EntryStore store,
+      Spool spool,
+      LargeUploads largeUploads,
+      TransferSlots slots,
+      AutomaticBackups backups) {
     this.context = context;
     this.store = store;
     this.spool = spool;
     this.largeUploads = largeUploads;
     this.backups = backups;
-    this.graph = new DependencyGraph(sequence -> {
-      QueueEntry entry = store.findEntry(sequence);
-      return entry == null ? null : entry.unit;
-    });
+    this.graph =
+        new DependencyGraph(sequence -> {
+          QueueEntry entry = store.findEntry(sequence);
+          return entry == null ? null : entry.unit;
+        });
     this.uploader = new ContentUploader(context, store, spool, slots);
     this.outbox = new Outbox(context, this);
     this.guardedKeeps = new GuardedKeeps(context);
@@ -155,11 +161,14 @@ final class UnitScheduler implements SegmentLane.Listener, Outbox.Listener {
     updateIndex(
         entries.size() <= FolderLog.MAX_SAVE_RECORD_COUNT ? Lane.INTERACTIVE : Lane.BULK,
         onChange -> {
-          removed.addAll(store.withdrawEntries(entries, onChange, (entry, path) -> unitsByRevertedPath.put(path, entry.unit)));
-          unitsByRevertedPath.forEach((path, unit) -> getListener().onRowReverted(path, unit.lane, unit.generation));
+          removed.addAll(
+              store.withdrawEntries(
+                  entries, onChange, (entry, path) -> unitsByRevertedPath.put(path, entry.unit)));
+          unitsByRevertedPath.forEach(
+              (path, unit) -> getListener().onRowReverted(path, unit.lane, unit.generation));
         });
     removed.forEach(this::closeEntry);
-reportFinishedNodes(removed);
+    reportFinishedNodes(removed);
     for (QueueEntry entry : removed) {
       if (entry.unit.entries.isEmpty()) {
         updateGeneration(entry.unit);
@@ -181,50 +190,64 @@ reportFinishedNodes(removed);
    * Moves the copies of {@code entries} into a backup, and then withdraws them. Their units do not
    * start meanwhile.
    */
-  CompletableFuture<Void> withdrawAfterBackup(List<QueueEntry> entries, Function<AutomaticBackups.Backup, CompletableFuture<Void>> runBackup) {
+  CompletableFuture<Void> withdrawAfterBackup(
+      List<QueueEntry> entries,
+      Function<AutomaticBackups.Backup, CompletableFuture<Void>> runBackup) {
     List<Unit> units = entries.stream().map(entry -> entry.unit).distinct().toList();
     units.forEach(unit -> setState(unit, Unit.State.STORING));
     AutomaticBackups.Backup backup = SpoolBackups.createBackup(context, store, entries);
-    return (backup == null ? CompletableFuture.<Void>completedFuture(null) : runBackup.apply(backup))
-        .thenRunAsync(() -> withdrawEntries(entries.stream().filter(QueueEntry::isUnsealed).toList()), context.getScheduler())
-        .whenComplete(
-            (_, error) -> {
-              for (Unit unit : units) {
-                if (unit.prerequisiteCount > 0) {
-                  setState(unit, Unit.State.WAITING);
-                } else if (error != null) {
-                  onFailed(unit, Futures.requireIoException(error));
-                } else {
-                  startUnit(unit);
-                }
-              }
-            });
+    return (backup == null
+            ? CompletableFuture.<Void>completedFuture(null)
+            : runBackup.apply(backup))
+        .thenRunAsync(
+            () -> withdrawEntries(entries.stream().filter(QueueEntry::isUnsealed).toList()),
+            context.getScheduler())
+        .whenComplete((_, error) -> {
+          for (Unit unit : units) {
+            if (unit.prerequisiteCount > 0) {
+              setState(unit, Unit.State.WAITING);
+            } else if (error != null) {
+              onFailed(unit, Futures.requireIoException(error));
+            } else {
+              startUnit(unit);
+            }
+          }
+        });
   }
 
   /** The same with an automatic backup. A failure is reported as one of the units. */
   void withdrawAutomatically(List<QueueEntry> entries) {
-    context.getScheduler().observeFuture(withdrawAfterBackup(entries, backup -> backups.runBackup(Lane.BULK, backup)), _ -> {}, _ -> {});
+    context
+        .getScheduler()
+        .observeFuture(
+            withdrawAfterBackup(entries, backup -> backups.runBackup(Lane.BULK, backup)),
+            _ -> {},
+            _ -> {});
   }
 
   @Override
   public boolean confirmUnit(Unit unit) {
     List<QueueEntry> creations =
         unit.entries.stream()
-            .filter(entry -> Operations.isCreation(entry.getOperation())
-                && !entry.path.equals(PathFilter.IGNORE_FILE_PATH)
-                && (entry.row.spooled() == null || !entry.row.spooled().isDisplaced()))
+            .filter(entry ->
+                Operations.isCreation(entry.getOperation())
+                    && !entry.path.equals(PathFilter.IGNORE_FILE_PATH)
+                    && (entry.row.spooled() == null || !entry.row.spooled().isDisplaced()))
             .toList();
     PathFilter filter = context.filter();
     if (creations.isEmpty()) {
       return true;
-    } else if (filter.getProblem().isPresent() || filter.isAwaitingRules() || getListener().isMergingReachableLogs()) {
+    } else if (filter.getProblem().isPresent()
+        || filter.isAwaitingRules()
+        || getListener().isMergingReachableLogs()) {
       deferUnit(unit, null);
       filter.getProblem().ifPresent(problem -> blockUnit(unit, problem));
       return false;
     } else if (filter.equals(unit.checkedFilter)) {
       return true;
     }
-    List<QueueEntry> ignored = creations.stream().filter(entry -> isIgnored(filter, entry)).toList();
+    List<QueueEntry> ignored =
+        creations.stream().filter(entry -> isIgnored(filter, entry)).toList();
     if (ignored.isEmpty()) {
       unit.checkedFilter = filter;
     } else {
@@ -256,7 +279,10 @@ reportFinishedNodes(removed);
     unit.entries.forEach(entry -> store.setUpload(entry, null));
     unit.isGridFull = GridErrors.isDiskFull(error);
     deferUnit(unit, Backoff.getDelay(unit.failureCount++));
-    List<QueueEntry> obstructing = unit.isGridFull ? unit.entries.stream().filter(this::obstructsReclamation).toList() : List.of();
+    List<QueueEntry> obstructing =
+        unit.isGridFull
+            ? unit.entries.stream().filter(this::obstructsReclamation).toList()
+            : List.of();
     if (!obstructing.isEmpty()) {
       withdrawAutomatically(obstructing);
     } else if (error instanceof FileSystemException && unit.failureCount >= BLOCKED_FAILURE_COUNT) {
@@ -270,7 +296,7 @@ reportFinishedNodes(removed);
     store.removeAcknowledged(entries);
     spool.deleteFiles(commit.legacySaves());
     reportFinishedNodes(entries);
-entries.stream().map(entry -> entry.unit).distinct().forEach(this::startUnit);
+    entries.stream().map(entry -> entry.unit).distinct().forEach(this::startUnit);
   }
 
   /**
@@ -281,29 +307,37 @@ entries.stream().map(entry -> entry.unit).distinct().forEach(this::startUnit);
   @Override
   public CompletableFuture<Void> onLost(OutboxCommit commit, DotSet dots) {
     List<QueueEntry> entries = listEntries(commit);
-    Map<Boolean, List<QueueEntry>> entriesByIsNeeded = entries.stream().collect(Collectors.partitioningBy(this::isStillEffective));
+    Map<Boolean, List<QueueEntry>> entriesByIsNeeded =
+        entries.stream().collect(Collectors.partitioningBy(this::isStillEffective));
     List<QueueEntry> replaced = entriesByIsNeeded.getOrDefault(false, List.of());
     List<SpooledFile> files = new ArrayList<>(commit.legacySaves());
-    replaced.stream().map(entry -> entry.row.spooled()).filter(Objects::nonNull).forEach(files::add);
+    replaced.stream()
+        .map(entry -> entry.row.spooled())
+        .filter(Objects::nonNull)
+        .forEach(files::add);
     return SpoolBackups.backUpFiles(context, backups, files)
-        .thenCompose(_ -> entries.isEmpty() ? getListener().republishFiles(dots) : CompletableFuture.completedFuture(null))
-        .thenRun(
-            () -> {
-              store.removeAcknowledged(replaced);
-reportFinishedNodes(replaced);
-              spool.deleteFiles(commit.legacySaves());
-              for (QueueEntry entry : entriesByIsNeeded.getOrDefault(true, List.of())) {
-                updateIndex(entry.unit.lane, onChange -> store.reopenEntry(entry, onChange));
-              }
-              for (Unit unit : entries.stream().map(entry -> entry.unit).distinct().toList()) {
-                openUnit(unit);
-                startUnit(unit);
-              }
-            });
+        .thenCompose(_ ->
+            entries.isEmpty()
+                ? getListener().republishFiles(dots)
+                : CompletableFuture.completedFuture(null))
+        .thenRun(() -> {
+          store.removeAcknowledged(replaced);
+          reportFinishedNodes(replaced);
+          spool.deleteFiles(commit.legacySaves());
+          for (QueueEntry entry : entriesByIsNeeded.getOrDefault(true, List.of())) {
+            updateIndex(entry.unit.lane, onChange -> store.reopenEntry(entry, onChange));
+          }
+          for (Unit unit : entries.stream().map(entry -> entry.unit).distinct().toList()) {
+            openUnit(unit);
+            startUnit(unit);
+          }
+        });
   }
 
   static boolean isIgnored(PathFilter filter, QueueEntry entry) {
-    return filter.classifyPath(entry.path, Operations.findItem(entry.getOperation()) instanceof Item.Directory) == PathFilter.Verdict.IGNORED;
+    return filter.classifyPath(
+            entry.path, Operations.findItem(entry.getOperation()) instanceof Item.Directory)
+        == PathFilter.Verdict.IGNORED;
   }
 
   /** An index that was reset has none of the dots, and its rebuild publishes the files. */
@@ -319,17 +353,25 @@ reportFinishedNodes(replaced);
     QueueEntry last = store.listEntries(entry.getNode()).getLast();
     return Operations.isFileSave(entry.getOperation())
         && (last.getOperation().change() instanceof Change.Remove
-            || (Operations.isFileSave(last.getOperation()) && 2 * last.getSize() < entry.getSize()));
+            || (Operations.isFileSave(last.getOperation())
+                && 2 * last.getSize() < entry.getSize()));
   }
 
   private List<QueueEntry> listEntries(OutboxCommit commit) {
-    return commit.operationSequences().stream().map(store::findEntry).filter(Objects::nonNull).toList();
+    return commit.operationSequences().stream()
+        .map(store::findEntry)
+        .filter(Objects::nonNull)
+        .toList();
   }
 
   private void reportFinishedNodes(List<QueueEntry> entries) {
-entries.stream().map(QueueEntry::getNode).filter(node -> store.listEntries(node).isEmpty()).forEach(getListener()::onAcknowledged); }
+    entries.stream()
+        .map(QueueEntry::getNode)
+        .filter(node -> store.listEntries(node).isEmpty())
+        .forEach(getListener()::onAcknowledged);
+  }
 
-private void openUnit(Unit unit) {
+  private void openUnit(Unit unit) {
     for (QueueEntry entry : unit.entries) {
       guardedKeeps.addEntry(entry);
       largeUploads.addEntry(entry);
@@ -358,7 +400,9 @@ private void openUnit(Unit unit) {
       Unit unit = units.remove();
       if (unit.entries.isEmpty()) {
         setState(unit, Unit.State.FINISHED);
-        graph.removeUnit(unit).stream().filter(next -> next.state == Unit.State.WAITING).forEach(units::add);
+        graph.removeUnit(unit).stream()
+            .filter(next -> next.state == Unit.State.WAITING)
+            .forEach(units::add);
       } else if (!canPublish() || forgotten.mustWait(unit, getListener().isCatchingUp())) {
         deferUnit(unit, null);
       } else if (guardedKeeps.findRemainingWait(unit) instanceof Duration delay) {
@@ -381,25 +425,29 @@ private void openUnit(Unit unit) {
     for (QueueEntry entry : unit.entries) {
       results.add(
           FolderContext.recoverFromFailure(
-              uploader.storeContent(entry).thenAccept(isStored -> {
-                if (!isStored) {
-                  lost.add(entry);
-                }
-              }),
+              uploader
+                  .storeContent(entry)
+                  .thenAccept(isStored -> {
+                    if (!isStored) {
+                      lost.add(entry);
+                    }
+                  }),
               errors::add));
     }
-    context.getScheduler().observeFuture(
-        Futures.awaitAll(results),
-        _ -> {
-          if (!errors.isEmpty()) {
-            onFailed(unit, errors.getFirst());
-          } else if (lost.isEmpty()) {
-            addToLane(unit);
-          } else {
-            withdrawEntries(lost);
-            startUnit(unit);
-          }
-        });
+    context
+        .getScheduler()
+        .observeFuture(
+            Futures.awaitAll(results),
+            _ -> {
+              if (!errors.isEmpty()) {
+                onFailed(unit, errors.getFirst());
+              } else if (lost.isEmpty()) {
+                addToLane(unit);
+              } else {
+                withdrawEntries(lost);
+                startUnit(unit);
+              }
+            });
   }
 
   private void addToLane(Unit unit) {
@@ -448,7 +496,9 @@ private void openUnit(Unit unit) {
       Unit next = units.remove();
       if (!blockagesByUnit.containsKey(next)) {
         if (!next.entries.isEmpty()) {
-          blockagesByUnit.put(next, new BlockedPath(next.entries.getFirst().path, reason, BlockedPath.Kind.UNSAVED));
+          blockagesByUnit.put(
+              next,
+              new BlockedPath(next.entries.getFirst().path, reason, BlockedPath.Kind.UNSAVED));
         }
         updateGeneration(next);
         units.addAll(next.dependents);
@@ -483,9 +533,17 @@ private void openUnit(Unit unit) {
   }
 
   private void updateGeneration(Unit unit) {
-    boolean isAwaited = !unit.entries.isEmpty() && unit.state != Unit.State.SEALED && !blockagesByUnit.containsKey(unit);
+    boolean isAwaited =
+        !unit.entries.isEmpty()
+            && unit.state != Unit.State.SEALED
+            && !blockagesByUnit.containsKey(unit);
     unit.countedGeneration =
-        context.generations().moveWork(Generations.Kind.PUBLICATION, unit.countedGeneration, isAwaited ? unit.generation : Generations.NONE);
+        context
+            .generations()
+            .moveWork(
+                Generations.Kind.PUBLICATION,
+                unit.countedGeneration,
+                isAwaited ? unit.generation : Generations.NONE);
   }
 
   private boolean canPublish() {

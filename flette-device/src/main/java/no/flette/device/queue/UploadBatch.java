@@ -61,7 +61,8 @@ public final class UploadBatch {
   private final Priority priority;
   private final CompletableFuture<Void> synced;
 
-  private UploadBatch(FolderContext context, Priority priority, List<Source> sources, Set<String> pathsToSync) {
+  private UploadBatch(
+      FolderContext context, Priority priority, List<Source> sources, Set<String> pathsToSync) {
     this.context = context;
     this.priority = priority;
     // The change count has a worker of its own, so that a save waits for no further fsync.
@@ -79,7 +80,11 @@ public final class UploadBatch {
    * @param isRetry whether one of {@code sources} has failed before
    */
   public static List<CompletableFuture<Stored>> uploadFiles(
-      FolderContext context, Priority priority, List<Source> sources, Set<String> pathsToSync, boolean isRetry) {
+      FolderContext context,
+      Priority priority,
+      List<Source> sources,
+      Set<String> pathsToSync,
+      boolean isRetry) {
     if (sources.isEmpty()) {
       return List.of();
     }
@@ -95,7 +100,9 @@ public final class UploadBatch {
       pack = pack != null ? pack : batch.uploadSmallFiles(sources, isRetry);
       int index = smallFileCount++;
       Snapshot snapshot = source.read().toSnapshot();
-      results.add(pack.thenApply(upload -> new Stored(upload, upload.getContents().get(index), snapshot, false)));
+      results.add(
+          pack.thenApply(
+              upload -> new Stored(upload, upload.getContents().get(index), snapshot, false)));
     }
     return results;
   }
@@ -122,7 +129,8 @@ public final class UploadBatch {
             throw e;
           } catch (IOException e) {
             // The type tells a failure of the disk from one of the grid.
-            throw (IOException) new FileSystemException(null, null, Errors.describeError(e)).initCause(e);
+            throw (IOException)
+                new FileSystemException(null, null, Errors.describeError(e)).initCause(e);
           }
         });
   }
@@ -136,12 +144,17 @@ public final class UploadBatch {
         sources.stream()
             .filter(source -> !isLarge(source))
             .map(Source::read)
-            .map(read -> new FolderContent.SmallFile(Objects.requireNonNull(read.bytes()), Objects.requireNonNull(read.hash())))
+            .map(read ->
+                new FolderContent.SmallFile(
+                    Objects.requireNonNull(read.bytes()), Objects.requireNonNull(read.hash())))
             .toList();
     // A small save leaves its slot with its content still in memory. A large one is stored first.
     Priority packPriority =
-        priority == Priority.SMALL_SAVE && context.budgets().unsentBytes().isExhausted() ? Priority.LARGE_SAVE : priority;
-    Supplier<CompletableFuture<Upload>> upload = () -> context.content().uploadBatch(packPriority, files);
+        priority == Priority.SMALL_SAVE && context.budgets().unsentBytes().isExhausted()
+            ? Priority.LARGE_SAVE
+            : priority;
+    Supplier<CompletableFuture<Upload>> upload =
+        () -> context.content().uploadBatch(packPriority, files);
     if (isRetry) {
       return synced.thenCompose(_ -> upload.get());
     }
@@ -157,15 +170,23 @@ public final class UploadBatch {
         .getUploader()
         .uploadFile(
             new LargeFileUploader.Request(
-                source.path(), source.diskPath(), stat, source.originalDiskPath(), source.originalStat(),
-                source.isSettled(), source.predecessor(), priority))
+                source.path(),
+                source.diskPath(),
+                stat,
+                source.originalDiskPath(),
+                source.originalStat(),
+                source.isSettled(),
+                source.predecessor(),
+                priority))
         .thenCombine(
             synced,
             (result, _) ->
                 new Stored(
                     result.upload(),
                     result.upload().getContents().getFirst(),
-                    result.snapshot().matchesStat(stat) ? result.snapshot() : result.snapshot().markRacy(),
+                    result.snapshot().matchesStat(stat)
+                        ? result.snapshot()
+                        : result.snapshot().markRacy(),
                     result.isOutdated()));
   }
 }

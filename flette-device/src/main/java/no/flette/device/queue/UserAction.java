@@ -18,7 +18,11 @@ import org.jspecify.annotations.Nullable;
  * @param dependencies earlier operations that must be acknowledged first
  */
 public record UserAction(
-    List<NodeOperation> operations, Lane lane, long generation, SavedContent content, List<Long> dependencies) {
+    List<NodeOperation> operations,
+    Lane lane,
+    long generation,
+    SavedContent content,
+    List<Long> dependencies) {
 
   /** A larger action may be divided among segments at any operation. */
   private static final int MAX_ATOMIC_OPERATION_COUNT = 64;
@@ -55,14 +59,17 @@ public record UserAction(
     return operations.size() <= MAX_ATOMIC_OPERATION_COUNT
         && !Operations.isGuardedKeep(operation)
         && !Operations.isGuardedKeep(unit.getLast())
-        && operation.listDependencies().stream().allMatch(sequence -> sequence < unit.getFirst().sequence())
+        && operation.listDependencies().stream()
+            .allMatch(sequence -> sequence < unit.getFirst().sequence())
         && (holders.equals(ServerSet.EMPTY)
-            || unit.stream().map(UserAction::getKeptHolders)
+            || unit.stream()
+                .map(UserAction::getKeptHolders)
                 .allMatch(other -> other.equals(ServerSet.EMPTY) || other.equals(holders)));
   }
 
   private static ServerSet getKeptHolders(NodeOperation operation) {
-    return operation.change() instanceof Change.Keep keep && Operations.findContent(operation) != null
+    return operation.change() instanceof Change.Keep keep
+            && Operations.findContent(operation) != null
         ? keep.version().holders()
         : ServerSet.EMPTY;
   }

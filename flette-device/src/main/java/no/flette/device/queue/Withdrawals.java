@@ -34,7 +34,11 @@ public final class Withdrawals {
    * @param savedPaths the local entries that have a version which the grid lacks
    * @param failuresByPath why a change cannot be discarded
    */
-  public record Discard(Set<String> paths, Set<String> savedPaths, Map<String, String> failuresByPath, List<Long> sequences) {}
+  public record Discard(
+      Set<String> paths,
+      Set<String> savedPaths,
+      Map<String, String> failuresByPath,
+      List<Long> sequences) {}
 
   private final FolderContext context;
   private final EntryStore store;
@@ -59,7 +63,9 @@ public final class Withdrawals {
   /** Returns whether the grid has a record of {@code node}. */
   public boolean isShared(FileId node) {
     List<QueueEntry> entries = store.listEntries(node);
-    return entries.isEmpty() || !entries.getFirst().isUnsealed() || !Operations.isCreation(entries.getFirst().getOperation());
+    return entries.isEmpty()
+        || !entries.getFirst().isUnsealed()
+        || !Operations.isCreation(entries.getFirst().getOperation());
   }
 
   /**
@@ -68,7 +74,9 @@ public final class Withdrawals {
    * @param keptPaths the changes outside {@code root} that are not captured yet
    */
   public Discard planDiscard(String root, Collection<String> keptPaths) {
-    Discard discard = new Discard(new LinkedHashSet<>(), new LinkedHashSet<>(), new TreeMap<>(), new ArrayList<>());
+    Discard discard =
+        new Discard(
+            new LinkedHashSet<>(), new LinkedHashSet<>(), new TreeMap<>(), new ArrayList<>());
     NavigableSet<String> outsidePaths = new TreeSet<>(keptPaths);
     List<QueueEntry> selected = new ArrayList<>();
     for (QueueEntry entry : store.streamEntries().filter(QueueEntry::isUnsealed).toList()) {
@@ -80,8 +88,11 @@ public final class Withdrawals {
     }
     for (QueueEntry entry : selected) {
       findDependentPath(entry, outsidePaths)
-          .ifPresent(path -> discard.failuresByPath.put(entry.path,
-              "the change of %s depends on this rename; discard that first, or a directory that has both".formatted(path)));
+          .ifPresent(path ->
+              discard.failuresByPath.put(
+                  entry.path,
+                  "the change of %s depends on this rename; discard that first, or a directory that has both"
+                      .formatted(path)));
     }
     boolean keepsRenames = !discard.failuresByPath.isEmpty();
     for (QueueEntry entry : selected) {
@@ -91,7 +102,8 @@ public final class Withdrawals {
       } else if (!keepsRenames || entry.getOperation().sourcePath() == null) {
         discard.paths.add(path);
         discard.sequences.add(entry.getSequence());
-        if (entry.getOperation().change() instanceof Change.Save && store.findLocalPath(entry) instanceof String localPath) {
+        if (entry.getOperation().change() instanceof Change.Save
+            && store.findLocalPath(entry) instanceof String localPath) {
           discard.savedPaths.add(localPath);
         }
       }
@@ -104,11 +116,16 @@ public final class Withdrawals {
     List<QueueEntry> entries =
         discard.sequences.stream()
             .flatMap(sequence -> Stream.ofNullable(store.findEntry(sequence)))
-            .filter(entry -> entry.unit.isIdle()
-                && (entry.getOperation().sourcePath() != null || !discard.failuresByPath.containsKey(getCurrentPath(entry))))
+            .filter(entry ->
+                entry.unit.isIdle()
+                    && (entry.getOperation().sourcePath() != null
+                        || !discard.failuresByPath.containsKey(getCurrentPath(entry))))
             .toList();
     return scheduler.withdrawAfterBackup(
-        entries, backup -> Workers.runAction(context.getScheduler(), Lane.BULK, () -> backup.moveFiles(backupDirectory)));
+        entries,
+        backup ->
+            Workers.runAction(
+                context.getScheduler(), Lane.BULK, () -> backup.moveFiles(backupDirectory)));
   }
 
   /** Withdraws what a loss of write access or a new ignore rule forbids. */
@@ -117,23 +134,30 @@ public final class Withdrawals {
     boolean isLapse = !access.isGranted() && access.getRetirementMillis() == 0;
     if (isLapse && !isLapseApplied) {
       // Such a device downloads the files again, so a later grant must not delete them (I10).
-      withdrawIdle(store.streamEntries().filter(this::isSharedDelete).flatMap(entry -> store.listEntries(entry.getNode()).stream()));
+      withdrawIdle(
+          store
+              .streamEntries()
+              .filter(this::isSharedDelete)
+              .flatMap(entry -> store.listEntries(entry.getNode()).stream()));
     }
     isLapseApplied = isLapse;
     PathFilter filter = context.filter();
     if (!filter.equals(appliedFilter)) {
       appliedFilter = filter;
       withdrawIdle(
-          store.streamEntries()
-              .filter(entry -> entry.getOperation().change() instanceof Change.Save && !isShared(entry.getNode())
-                  && (entry.row.spooled() == null || !entry.row.spooled().isDisplaced())
-                  && UnitScheduler.isIgnored(filter, entry)));
+          store
+              .streamEntries()
+              .filter(entry ->
+                  entry.getOperation().change() instanceof Change.Save
+                      && !isShared(entry.getNode())
+                      && (entry.row.spooled() == null || !entry.row.spooled().isDisplaced())
+                      && UnitScheduler.isIgnored(filter, entry)));
     }
   }
 
   /**
-   * Withdraws a waiting save that the new {@code unit} has overwritten before it was copied, so that
-   * rapid saves cannot outrun their commits. Retries one that full servers have refused.
+   * Withdraws a waiting save that the new {@code unit} has overwritten before it was copied, so
+   * that rapid saves cannot outrun their commits. Retries one that full servers have refused.
    */
   void examinePredecessors(Unit unit) {
     for (QueueEntry entry : unit.entries) {
@@ -142,8 +166,9 @@ public final class Withdrawals {
         Unit oldest = entries.getFirst().unit;
         QueueEntry previous = entries.get(entries.size() - 2);
         // The caller has yet to set the local rows.
-        context.getScheduler().execute(
-            () -> {
+        context
+            .getScheduler()
+            .execute(() -> {
               if (isOverwritten(previous, entry)) {
                 scheduler.withdrawEntries(List.of(previous));
               }
@@ -173,9 +198,11 @@ public final class Withdrawals {
 
   /** The REMOVE of a rename's target or of a choice shares its unit with a KEEP. */
   private boolean isSharedDelete(QueueEntry entry) {
-    return entry.getOperation().change() instanceof Change.Remove remove && !remove.isResolution()
+    return entry.getOperation().change() instanceof Change.Remove remove
+        && !remove.isResolution()
         && isShared(entry.getNode())
-        && entry.unit.entries.stream().noneMatch(other -> other.getOperation().change() instanceof Change.Keep);
+        && entry.unit.entries.stream()
+            .noneMatch(other -> other.getOperation().change() instanceof Change.Keep);
   }
 
   private boolean isWithin(QueueEntry entry, String root) {
@@ -186,10 +213,15 @@ public final class Withdrawals {
     }
     // A guarded KEEP belongs to the rename of its guard's directory.
     int depth = 0;
-    for (Chain chain = operation.chain(); !entry.guardNodes.isEmpty() && chain.parent() != null && !entry.guardNodes.contains(chain.getNode()); chain = chain.parent()) {
+    for (Chain chain = operation.chain();
+        !entry.guardNodes.isEmpty()
+            && chain.parent() != null
+            && !entry.guardNodes.contains(chain.getNode());
+        chain = chain.parent()) {
       depth++;
     }
-    return PathKeys.isWithin(PathKeys.getAncestor(sourcePath, depth), root) || PathKeys.isWithin(PathKeys.getAncestor(entry.path, depth), root);
+    return PathKeys.isWithin(PathKeys.getAncestor(sourcePath, depth), root)
+        || PathKeys.isWithin(PathKeys.getAncestor(entry.path, depth), root);
   }
 
   /** A change that stays would conflict with the returning entry, or move along with it. */
@@ -216,6 +248,7 @@ public final class Withdrawals {
     List<String> paths = context.index().listLocalPaths(chain.getNode());
     return paths.isEmpty()
         ? PathKeys.joinPath(getCurrentPath(chain.parent()), chain.link().name())
-        : Objects.requireNonNull(context.index().getEntry(paths.getFirst()).local()).getOwnerPath(paths.getFirst());
+        : Objects.requireNonNull(context.index().getEntry(paths.getFirst()).local())
+            .getOwnerPath(paths.getFirst());
   }
 }

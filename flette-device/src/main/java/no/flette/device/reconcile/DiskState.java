@@ -42,12 +42,17 @@ public sealed interface DiskState {
       return stat.type() == FileStat.Type.DIRECTORY;
     }
 
-    public Present withoutBytes() { return new Present(stat, hash, isRacy, null); }
+    public Present withoutBytes() {
+      return new Present(stat, hash, isRacy, null);
+    }
 
-/** Returns whether nothing shows a write since {@code earlier} was read. */
-public boolean isSameStateAs(Present earlier) { return stat.equals(earlier.stat) && (hash == null || earlier.hash == null || hash.equals(earlier.hash)); }
+    /** Returns whether nothing shows a write since {@code earlier} was read. */
+    public boolean isSameStateAs(Present earlier) {
+      return stat.equals(earlier.stat)
+          && (hash == null || earlier.hash == null || hash.equals(earlier.hash));
+    }
 
-public Snapshot toSnapshot() {
+    public Snapshot toSnapshot() {
       return isDirectory()
           ? Snapshot.ofDirectory(stat.permissions())
           : new Snapshot(stat, Objects.requireNonNull(hash), isRacy);

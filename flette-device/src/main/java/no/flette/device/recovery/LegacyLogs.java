@@ -51,12 +51,16 @@ public final class LegacyLogs {
   }
 
   public static PreviousState readState(FileSystem root) throws IOException {
-    
+
     ShownVersionTable shown = readShownVersions(root);
     ByteArrayOutputStream records = new ByteArrayOutputStream();
     if (!shown.isEmpty()) {
       records.writeBytes(shown.getBytes());
-      records.writeBytes(ShownVersionTable.encodeBlock(readSpooledFiles(root).stream().map(file -> ShownVersion.fromQueuedSave(file.path(), file.snapshot().hash())).toList()));
+      records.writeBytes(
+          ShownVersionTable.encodeBlock(
+              readSpooledFiles(root).stream()
+                  .map(file -> ShownVersion.fromQueuedSave(file.path(), file.snapshot().hash()))
+                  .toList()));
     }
     return new PreviousState(
         new PreviousIndex(records.toByteArray(), shown.getModifiedMillis(), DotSet.EMPTY),

@@ -24,8 +24,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param ignoreRows the argument of {@link IgnoreTable#importRows}
  */
-public record PreviousState(
-    PreviousIndex index, List<KeyValueStore.Row> ignoreRows) {
+public record PreviousState(PreviousIndex index, List<KeyValueStore.Row> ignoreRows) {
   /** Returns the versions that the files in {@code root} showed, and changes nothing. */
   public static ShownVersionTable readShownVersions(FileSystem root) throws IOException {
     PreviousIndex index = readState(root, StoredJournal.readJournal(root)).index();
@@ -40,11 +39,11 @@ public record PreviousState(
     }
     MirroredRows rows = journal.getRows();
     PreviousIndex inherited = rows.readPreviousIndex();
-    
+
     ByteArrayOutputStream records = new ByteArrayOutputStream();
     records.writeBytes(inherited.shownRecords());
     records.writeBytes(encodeLocalRows(journal));
-    
+
     records.writeBytes(ShownVersionTable.encodeBlock(listMarkers(journal, inherited)));
     return new PreviousState(
         new PreviousIndex(
@@ -59,20 +58,20 @@ public record PreviousState(
     return new PreviousState(PreviousIndex.UNKNOWN, ignoreRows);
   }
 
-
-
   private static byte[] encodeLocalRows(StoredJournal journal) throws IOException {
     Set<String> pinnedPaths = journal.getRows().listPinnedPaths();
     Map<String, ShownVersion> queuedSavesByPath = new TreeMap<>();
     ByteArrayOutputStream log = new ByteArrayOutputStream();
     journal.visitRecords(changes -> {
       List<ShownVersion> records = new ArrayList<>();
-      journal.getRows().visitEntries(
-          changes,
-          entry -> {
-            queuedSavesByPath.compute(entry.path(), (_, _) -> findQueuedSave(entry));
-            records.add(ShownVersion.fromEntry(entry, pinnedPaths.contains(entry.path())));
-          });
+      journal
+          .getRows()
+          .visitEntries(
+              changes,
+              entry -> {
+                queuedSavesByPath.compute(entry.path(), (_, _) -> findQueuedSave(entry));
+                records.add(ShownVersion.fromEntry(entry, pinnedPaths.contains(entry.path())));
+              });
       log.writeBytes(ShownVersionTable.encodeBlock(records));
     });
     ShownVersionTable table = ShownVersionTable.parseLog(log.toByteArray(), Long.MIN_VALUE);
@@ -98,6 +97,13 @@ public record PreviousState(
     return markers;
   }
 
-private static @Nullable ShownVersion findQueuedSave(Entry entry) { LocalFile file = entry.local();
- return file != null && !file.isDirectory() && file.version() != null && file.version().dot().isProvisional() ? ShownVersion.fromQueuedSave(entry.path(), file.snapshot().hash()) : null; }
+  private static @Nullable ShownVersion findQueuedSave(Entry entry) {
+    LocalFile file = entry.local();
+    return file != null
+            && !file.isDirectory()
+            && file.version() != null
+            && file.version().dot().isProvisional()
+        ? ShownVersion.fromQueuedSave(entry.path(), file.snapshot().hash())
+        : null;
+  }
 }

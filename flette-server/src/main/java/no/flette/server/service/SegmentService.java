@@ -1,6 +1,7 @@
 package no.flette.server.service;
 
 import static no.flette.grid.format.FormatException.checkRange;
+
 import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -104,8 +105,11 @@ final class SegmentService {
             .build();
     long lossCount = store.getExtents().getLossCount();
     // Pinning stored content takes no space, so only the segment's own packs decide.
-List<PackRange> reclamationRanges = header.references().stream().filter(range -> range.packId().isForReclamation()).toList();
-WriteOrigin origin = WriteOrigin.ofRequest(peer.fingerprint(), reclamationRanges.isEmpty() ? header.references() : supplied);
+    List<PackRange> reclamationRanges =
+        header.references().stream().filter(range -> range.packId().isForReclamation()).toList();
+    WriteOrigin origin =
+        WriteOrigin.ofRequest(
+            peer.fingerprint(), reclamationRanges.isEmpty() ? header.references() : supplied);
     CompletableFuture<Void> write =
         isPinned || !missing.isEmpty()
             ? store.putShares(Lane.INTERACTIVE, origin, folderId, shares)
