@@ -1,6 +1,7 @@
 package no.flette.device.capture;
 
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import no.flette.core.Capture;
@@ -107,11 +108,15 @@ public final class RowCapture {
     ownRowsByPath.put(path, null);
   }
 
-  /** Adds the delete of the directory at {@code path}, and the creation of the one there now. */
-  public void addRecreation(String path) {
-    removeDirectory(path);
-    capture.createNode(
-        path, new Item.Directory(tree.getDirectoryPermissions(path)), PathView.EMPTY);
+  /**
+   * Adds the deletes of {@code directories}, children first, and the creation of their successors.
+   */
+  public void addRecreations(List<String> directories) {
+    directories.forEach(this::removeDirectory);
+    for (String path : directories.reversed()) {
+      capture.createNode(
+          path, new Item.Directory(tree.getDirectoryPermissions(path)), PathView.EMPTY);
+    }
   }
 
   /** Adds the rename of a file. Its copies keep their names until the installer replaces them. */

@@ -203,7 +203,7 @@ record CaptureSteps(EngineState state) {
 
   /** Adds the {@link RecreatedDirectories} above {@code path}, whose change has settled. */
   void addRecreations(RowCapture action, String path) {
-    new RecreatedDirectories(state.context()).takeAncestors(path).forEach(action::addRecreation);
+    action.addRecreations(new RecreatedDirectories(state.context()).takeAncestors(path));
   }
 
   /** Stores the rows and the operations of an action that has no new content. */

@@ -70,6 +70,13 @@ final class InstallView implements InstallFacts {
     if (task.install.command != null) {
       return new Move.None();
     }
+    // The copy's version must not appear at the new path while its delete settles.
+    String sourcePath = index.findSource(owner);
+    Optional<String> changedCopy =
+        sourcePath == null ? Optional.empty() : findChangedConflictCopy(index.getEntry(sourcePath));
+    if (changedCopy.isPresent()) {
+      return new Move.RemovedAtSource(changedCopy.get());
+    }
     MoveView view = new MoveView(state, index, task, entry);
     return isCopyOperation() ? view.getCopyMove(getOperation()) : view.getMove(getOperation());
   }
@@ -291,7 +298,7 @@ final class InstallView implements InstallFacts {
   public Optional<String> findSwapPrerequisite() {
     return findRelative(relative -> relative.status == PathTask.Status.SWAPPING)
         .or(this::findSwappingDirectory)
-        .or(this::findChangedConflictCopy);
+        .or(() -> findChangedConflictCopy(owner));
   }
 
   /** Returns the main file's or a copy's task, other than this one, that {@code filter} accepts. */
@@ -323,8 +330,8 @@ final class InstallView implements InstallFacts {
    * A change of a conflict copy is captured against the other rows, which stay as they are
    * meanwhile.
    */
-  private Optional<String> findChangedConflictCopy() {
-    for (String path : task.install.command == null ? owner.copyPaths() : List.<String>of()) {
+  private Optional<String> findChangedConflictCopy(Entry main) {
+    for (String path : task.install.command == null ? main.copyPaths() : List.<String>of()) {
       PathTask copy = table.findTask(path);
       if (copy != null
           && copy.change != null

@@ -157,6 +157,7 @@ final class MoveSteps {
       LocalFile file = row.withView(view, row.version()).withSnapshot(moved).withDiskName(null);
       table.setRow(source, null);
       table.setRow(target, file);
+      transferCopies(source.path, target.path);
       state
           .retainedFiles()
           .movePaths(source.path, path -> path.equals(source.path) ? target.path : path);
@@ -170,6 +171,23 @@ final class MoveSteps {
     for (PathTask task : List.of(source, target)) {
       table.repeatScan(task);
       table.finishStep(task);
+    }
+  }
+
+  /** A change of a conflict copy remains a choice of the main file that its user saw beside it. */
+  private void transferCopies(String sourcePath, String targetPath) {
+    PathView targetView = index.getEntry(targetPath).view();
+    for (String path : index.getEntry(sourcePath).copyPaths()) {
+      LocalFile copy = Objects.requireNonNull(index.getEntry(path).local());
+      boolean staysAtSource =
+          copy.listNodes().stream()
+              .anyMatch(node -> index.getEntry(sourcePath).view().findNode(node) != null);
+      if (copy.isConflictCopy() && !staysAtSource && !table.isSwapping(path)) {
+        table.setRow(
+            path,
+            copy.withCopy(new LocalFile.Copy(targetPath, false))
+                .withView(copy.view().followMove(targetView), copy.version()));
+      }
     }
   }
 

@@ -148,7 +148,7 @@ class UnintendedDeleteScenarioTest extends BaseScenarioTest {
   }
 
   @Test
-  void deleteOfAConflictCopyConflictsWithTheOppositeResolution() throws IOException {
+  void oppositeResolutionSupersedesTheDeleteOfAConflictCopy() throws IOException {
     createConflict("plan.dwg");
     setPaused(beta, true);
     beta.getDisk().deleteFile(findPath(beta, "from alpha"));
@@ -156,7 +156,7 @@ class UnintendedDeleteScenarioTest extends BaseScenarioTest {
     resolveConflict(alpha, "plan.dwg", "plan.dwg");
     alpha.awaitAcknowledged();
     setPaused(beta, false);
-    assertConflictEverywhere("plan.dwg", "from alpha", "from beta");
+    assertEverywhere(Map.of("plan.dwg", "from alpha"));
   }
 
   @Test
