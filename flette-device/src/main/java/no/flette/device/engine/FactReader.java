@@ -30,6 +30,8 @@ record FactReader(EngineState state, PathTask task, Entry entry) {
   /** The scan of a rebuild can take hours, and a delete is due within 60 s. */
   private static final Duration REBUILD_BARRIER_TIMEOUT = Duration.ofSeconds(40);
 
+  private static final Duration MAX_RULE_DELAY = Duration.ofSeconds(10);
+
   PathFacts readFacts() {
     LocalState localState = state.getLocalState(entry);
     boolean isSuspended = state.suspensions().containsPath(task.path);
@@ -154,6 +156,10 @@ record FactReader(EngineState state, PathTask task, Entry entry) {
   }
 
   private boolean awaitsRenameSearch(LocalChange change) {
+    if (task.path.equals(PathFilter.IGNORE_FILE_PATH) && isSearchingRenames()) {
+      // A rule that follows a rename would uncover other devices' files if it arrived first.
+      return !state.context().hasElapsed(change.startNanos, MAX_RULE_DELAY);
+    }
     FileStat stat = change.newFileStat;
     return change.mayBeRenamed
         && change.renamedFrom == null
@@ -163,10 +169,14 @@ record FactReader(EngineState state, PathTask task, Entry entry) {
             || change.isMovedIn
             || (stat != null && stat.changeNanos() != stat.modifiedNanos()))
         && state.getLocalState(entry) instanceof LocalState.Absent
-        && (state.suspensions().hasDirectories()
-            || state.scans().isSearchingRenames()
-            || state.scans().hasDeferredScans(ScanQueue.ChangeType.ABSENT))
+        && isSearchingRenames()
         && !hasPassedBarrier(change);
+  }
+
+  private boolean isSearchingRenames() {
+    return state.suspensions().hasDirectories()
+        || state.scans().isSearchingRenames()
+        || state.scans().hasDeferredScans(ScanQueue.ChangeType.ABSENT);
   }
 
   private boolean hasPassedBarrier(LocalChange change) {

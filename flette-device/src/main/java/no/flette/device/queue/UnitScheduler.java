@@ -149,6 +149,9 @@ final class UnitScheduler implements SegmentLane.Listener, Outbox.Listener {
   void updateIndex(Lane lane, Consumer<Consumer<String>> update) {
     List<String> paths = new ArrayList<>();
     update.accept(paths::add);
+    if (paths.contains(PathFilter.IGNORE_FILE_PATH)) {
+      context.filterLoader().refreshRules();
+    }
     if (listener != null) {
       paths.forEach(path -> getListener().onPathChanged(path, lane));
     }
