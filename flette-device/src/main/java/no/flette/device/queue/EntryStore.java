@@ -334,6 +334,7 @@ final class EntryStore {
     entry.isRemoved = true;
     entry.unit.entries.remove(entry);
     entriesBySequence.remove(entry.getSequence());
+    table.removeOperation(entry.getSequence());
     entriesByNode.computeIfPresent(
         entry.getNode(),
         (_, entries) -> entries.remove(entry) && entries.isEmpty() ? null : entries);
