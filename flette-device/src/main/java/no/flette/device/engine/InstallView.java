@@ -71,9 +71,7 @@ final class InstallView implements InstallFacts {
       return new Move.None();
     }
     // The copy's version must not appear at the new path while its delete settles.
-    String sourcePath = index.findSource(owner);
-    Optional<String> changedCopy =
-        sourcePath == null ? Optional.empty() : findChangedConflictCopy(index.getEntry(sourcePath));
+    Optional<String> changedCopy = findChangedConflictCopy(listFormerCopyPaths());
     if (changedCopy.isPresent()) {
       return new Move.RemovedAtSource(changedCopy.get());
     }
@@ -298,7 +296,7 @@ final class InstallView implements InstallFacts {
   public Optional<String> findSwapPrerequisite() {
     return findRelative(relative -> relative.status == PathTask.Status.SWAPPING)
         .or(this::findSwappingDirectory)
-        .or(() -> findChangedConflictCopy(owner));
+        .or(() -> findChangedConflictCopy(owner.copyPaths()));
   }
 
   /** Returns the main file's or a copy's task, other than this one, that {@code filter} accepts. */
@@ -330,8 +328,8 @@ final class InstallView implements InstallFacts {
    * A change of a conflict copy is captured against the other rows, which stay as they are
    * meanwhile.
    */
-  private Optional<String> findChangedConflictCopy(Entry main) {
-    for (String path : task.install.command == null ? main.copyPaths() : List.<String>of()) {
+  private Optional<String> findChangedConflictCopy(List<String> copyPaths) {
+    for (String path : task.install.command == null ? copyPaths : List.<String>of()) {
       PathTask copy = table.findTask(path);
       if (copy != null
           && copy.change != null
@@ -341,6 +339,16 @@ final class InstallView implements InstallFacts {
       }
     }
     return Optional.empty();
+  }
+
+  /** Returns the copies of the other paths at which the working copy shows the owner's nodes. */
+  private List<String> listFormerCopyPaths() {
+    return owner.view().listFiles().stream()
+        .flatMap(node -> index.listLocalPaths(node.getId()).stream())
+        .map(path -> Objects.requireNonNull(index.getEntry(path).local()).getOwnerPath(path))
+        .filter(path -> !path.equals(owner.path()))
+        .flatMap(path -> index.getEntry(path).copyPaths().stream())
+        .toList();
   }
 
   private Operation getOperation() {
