@@ -34,7 +34,7 @@ final class CatchUp {
 
   /** Returns whether the reachable servers may have an ignore rule that is not merged yet. */
   boolean isMergingReachableLogs() {
-    return !reachableLogsMerged.isDone();
+    return merged == null || !reachableLogsMerged.isDone();
   }
 
   /** Returns whether a save at {@code saveMillis} precedes a catch-up that can still merge more. */
