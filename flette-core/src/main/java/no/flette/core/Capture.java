@@ -37,6 +37,10 @@ public final class Capture {
     this.buffer = new CaptureBuffer(tree, deviceName, firstSequence, wallMillis, random);
   }
 
+  public String getDeviceName() {
+    return buffer.getDeviceName();
+  }
+
   /** Returns the operations to enqueue, in order. */
   public List<NodeOperation> listOperations() {
     return buffer.listOperations();
@@ -50,16 +54,22 @@ public final class Capture {
   /**
    * Captures a new file, link or directory. It replaces nothing.
    *
-   * @param source the view of the file that it was made from, such as by a rename that is no move;
-   *     otherwise empty
+   * @param source the files that it was made from or was renamed over; normally empty
    */
   public void createNode(String path, Item item, PathView source) {
     buffer.saveDerivedAncestors(path);
     Chain chain = buffer.createNodeChain(path, item.permissions());
-    if (item instanceof Item.File && !source.isEmpty() && !source.getPermissions().isOwnerOnly()) {
-      Link link = source.nodes().getFirst().link();
+    if (item instanceof Item.File) {
+      List<Link> links =
+          source.listFiles().stream()
+              .map(NodeView::link)
+              .filter(link -> !link.modes().getPermissions().isOwnerOnly())
+              .toList();
       List<FileId> sources =
-          Stream.concat(Stream.of(link.node()), link.sources().stream())
+          Stream.concat(
+                  links.stream().map(Link::node),
+                  links.stream().flatMap(link -> link.sources().stream()))
+              .distinct()
               .limit(Link.MAX_SOURCE_COUNT)
               .toList();
       chain = chain.withLink(chain.link().withSources(sources));
@@ -122,6 +132,18 @@ public final class Capture {
       buffer.saveDerivedAncestors(path);
       Chain chain = setPermissions(buffer.getChain(path, node), getPermissions(files));
       keepRemainingVersions(path, files, node, chain, removed, null);
+    }
+  }
+
+  /** Like {@link #removeVersions}, if the other versions appeared later and so are no choice. */
+  public void removeEarlierVersions(String path, DotSet removed) {
+    for (NodeView node : buffer.getView(path).listFiles()) {
+      DotSet own = Version.collectDots(node.versions()).intersect(removed);
+      if (!own.isEmpty()) {
+        DotSet base = own.computeUnion(node.selectDots(record -> record.belongsTo(own)));
+        buffer.addOperation(
+            path, buffer.getChain(path, node), new Change.Remove(true), base, own, null);
+      }
     }
   }
 
@@ -351,12 +373,19 @@ public final class Capture {
             .distinct()
             .limit(Version.MAX_ABSORBED_COUNT)
             .toList();
+    Change.Save.Origin origin =
+        predecessors.stream()
+            .filter(version -> predecessors.size() > 1 && item.hasContentAndTimeOf(version.item()))
+            .map(version -> new Change.Save.Origin(version.author(), version.timeMillis()))
+            .findFirst()
+            .orElse(null);
     return new Change.Save(
         item,
         Causality.raiseRank(wallMillis, versions),
         1 + versions.stream().mapToLong(Version::editCount).max().orElse(0),
         Version.collectDots(keptOnly).computeDifference(replaced),
         absorbed,
+        origin,
         null);
   }
 

@@ -40,6 +40,10 @@ final class CaptureBuffer {
     this.random = random;
   }
 
+  String getDeviceName() {
+    return deviceName;
+  }
+
   List<NodeOperation> listOperations() {
     return List.copyOf(operations);
   }
@@ -125,11 +129,9 @@ final class CaptureBuffer {
     NodeOperation operation = appendOperation(chain, change, base, predecessors, sourcePath);
     PathView view = getView(path);
     NodeView node = view.findNode(chain.getNode());
-    setView(
-        path,
-        change.canBeLive()
-            ? view.withNode(applyOperation(node, operation))
-            : view.withoutNode(chain.getNode()));
+    NodeView updated = applyOperation(node, operation);
+    boolean isRemoved = !change.canBeLive() && updated.versions().isEmpty();
+    setView(path, isRemoved ? view.withoutNode(chain.getNode()) : view.withNode(updated));
     boolean isOwnerOnly = change.canBeLive() && isOwnerOnly(chain.link());
     // The operation also makes an inherited restriction the node's own.
     if (node != null
@@ -278,7 +280,9 @@ final class CaptureBuffer {
             && node.records().stream()
                 .anyMatch(record ->
                     record.keepsDeadVersion() && keep.version().dot().equals(record.versionDot()));
-    records.add(BaseRecord.of(operation.getProvisionalDot(), change, keepsDeadVersion));
+    if (change.canBeLive()) {
+      records.add(BaseRecord.of(operation.getProvisionalDot(), change, keepsDeadVersion));
+    }
     return new NodeView(
         chain.link(),
         chain.getParentNode(),

@@ -13,6 +13,7 @@ public sealed interface Change {
    * @param editCount as in {@link Version}
    * @param spared the versions that its author left beside it, and that only a KEEP showed
    * @param absorbed as in {@link Version}
+   * @param origin set if it resolves a conflict with the unchanged content of one version
    * @param lineage set only in a record of log format 1 or 2
    */
   record Save(
@@ -21,24 +22,42 @@ public sealed interface Change {
       long editCount,
       DotSet spared,
       List<FileId> absorbed,
+      @Nullable Origin origin,
       @Nullable Lineage lineage)
       implements Change {
+    /** The device and the time of an earlier SAVE, which the new version keeps. */
+    public record Origin(String author, long timeMillis) {}
+
+    public Save(
+        Item item,
+        long rank,
+        long editCount,
+        DotSet spared,
+        List<FileId> absorbed,
+        @Nullable Lineage lineage) {
+      this(item, rank, editCount, spared, absorbed, null, lineage);
+    }
+
     /** Creates the first version of a node. */
     public Save(Item item, long rank) {
       this(item, rank, 0, DotSet.EMPTY, List.of(), null);
     }
 
     public Save withItem(Item newItem) {
-      return new Save(newItem, rank, editCount, spared, absorbed, lineage);
+      return new Save(newItem, rank, editCount, spared, absorbed, origin, lineage);
     }
 
     public Save withRank(long newRank) {
-      return new Save(item, newRank, editCount, spared, absorbed, lineage);
+      return new Save(item, newRank, editCount, spared, absorbed, origin, lineage);
+    }
+
+    public Save withSpared(DotSet newSpared) {
+      return new Save(item, rank, editCount, newSpared, absorbed, origin, lineage);
     }
 
     @Override
     public Save mapDots(UnaryOperator<Dot> mapping) {
-      return new Save(item, rank, editCount, spared.mapProvisionalDots(mapping), absorbed, lineage);
+      return withSpared(spared.mapProvisionalDots(mapping));
     }
   }
 

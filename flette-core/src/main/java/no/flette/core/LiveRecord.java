@@ -62,10 +62,12 @@ public record LiveRecord(
 
   private Version createVersion(Change.Save save) {
     KeptSave kept = save.lineage() == null ? null : save.lineage().keptSave();
+    Change.Save.Origin origin =
+        kept == null ? save.origin() : new Change.Save.Origin(kept.author(), kept.timeMillis());
     return new Version(
         dot,
-        kept == null ? author : kept.author(),
-        kept == null ? timeMillis : kept.timeMillis(),
+        origin == null ? author : origin.author(),
+        origin == null ? timeMillis : origin.timeMillis(),
         save.rank(),
         save.item(),
         holders,

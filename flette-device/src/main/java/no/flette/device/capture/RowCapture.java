@@ -209,7 +209,9 @@ public final class RowCapture {
     }
     if (replaced.isEmpty()) {
       LocalFile origin = source == null && main == null ? index.getEntry(path).local() : source;
-      capture.createNode(path, save.item(), origin == null ? PathView.EMPTY : origin.view());
+      PathView sources = origin == null ? PathView.EMPTY : origin.view();
+      capture.createNode(
+          path, save.item(), main == null ? sources : sources.mergeView(main.view()));
     } else {
       capture.saveFile(path, save.item(), replaced, findNode(main));
     }
@@ -224,9 +226,22 @@ public final class RowCapture {
     if (row.copy() != null && main != null) {
       removed = removed.computeDifference(main.base());
     }
-    if (!removed.isEmpty()) {
+    if (row.copy() != null
+        && row.isRemoved()
+        && main != null
+        && isSavedAfter(main, row.removedMillis())) {
+      capture.removeEarlierVersions(ownerPath, removed);
+    } else if (!removed.isEmpty()) {
       capture.removeVersions(ownerPath, removed);
     }
+  }
+
+  /** Both times are from this device's clock only if it has saved the version. */
+  private boolean isSavedAfter(LocalFile row, long wallMillis) {
+    Version version = row.version();
+    return version != null
+        && version.author().equals(capture.getDeviceName())
+        && version.timeMillis() >= wallMillis;
   }
 
   /**

@@ -11,6 +11,7 @@ import no.flette.core.DirectoryMove;
 import no.flette.core.FileId;
 import no.flette.core.Item;
 import no.flette.core.NodeOperation;
+import no.flette.core.PathKeys;
 import no.flette.core.PathView;
 import no.flette.core.Permissions;
 import no.flette.core.Version;
@@ -251,6 +252,7 @@ record CaptureSteps(EngineState state) {
 
   private void captureDraft(PathTask task, Draft draft, @Nullable PathTask source) {
     SaveTrace.CAPTURED.recordStage(state.context(), task.path);
+    detachIfNameHasMoved(task.path);
     List<Long> dependencies = listNewNames(task);
     Save save =
         state
@@ -276,6 +278,23 @@ record CaptureSteps(EngineState state) {
           .renameCandidates()
           .addCapturedTarget(
               task.path, draft.snapshot().stat(), state.queue().getNextSequence() - 1);
+    }
+  }
+
+  /**
+   * Keeps a new file in the old directory of a merged rename, if it takes the name of one that has
+   * already moved. Its user never had both, so they must not conflict.
+   */
+  private void detachIfNameHasMoved(String path) {
+    FolderIndex index = state.context().index();
+    String parent = PathKeys.getParent(path);
+    String target = parent.isEmpty() || getRow(path) != null ? null : index.findTarget(parent);
+    if (target == null || getRow(PathKeys.joinPath(target, PathKeys.getName(path))) == null) {
+      return;
+    }
+    while (!parent.isEmpty() && index.findTarget(parent) != null) {
+      index.setLocal(parent, Objects.requireNonNull(getRow(parent)).withoutVersion());
+      parent = PathKeys.getParent(parent);
     }
   }
 

@@ -7,6 +7,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import no.flette.core.PathKeys;
 import no.flette.core.PathView;
+import no.flette.core.Permissions;
 import no.flette.core.Version;
 import no.flette.device.filter.OsMetadata;
 import no.flette.device.filter.PathFilter;
@@ -69,6 +70,12 @@ public final class Restorations {
       String path, @Nullable Version version, boolean mayReplace, Lane lane) {
     Entry entry = index.getEntry(path);
     LocalFile local = entry.local();
+    if (version != null && local != null && local.view().getPermissions().isOwnerOnly()) {
+      // Only a chmod lifts a restriction.
+      version =
+          version.withPermissions(
+              Permissions.of(version.item().permissions().bits() | Permissions.OWNER_ONLY));
+    }
     Operation.Target target =
         new Operation.Target(null, local == null ? PathView.EMPTY : local.view(), version, true);
     try {

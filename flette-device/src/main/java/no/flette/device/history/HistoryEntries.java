@@ -44,7 +44,8 @@ final class HistoryEntries {
   }
 
   /** Both lists are newest first. Call once. */
-  List<HistoryEntry> describeChanges(List<PathChange> changes) {
+  List<HistoryEntry> describeChanges(List<PathChange> allChanges) {
+    List<PathChange> changes = RepeatedChanges.removeRepetitions(allChanges.reversed()).reversed();
     for (PathChange change : changes) {
       currentPaths.computeIfAbsent(
           change.getNode(), _ -> tree.resolveChain(change.record().chain()));
@@ -54,7 +55,7 @@ final class HistoryEntries {
       }
     }
     List<HistoryEntry> entries = new ArrayList<>();
-    for (PathChange change : RepeatedChanges.removeRepetitions(changes.reversed())) {
+    for (PathChange change : changes.reversed()) {
       entries.add(describeChange(change));
     }
     return List.copyOf(entries.reversed());

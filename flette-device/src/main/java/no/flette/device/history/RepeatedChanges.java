@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import no.flette.core.Change;
 import no.flette.core.FileId;
 import no.flette.grid.history.PathChange;
 
@@ -21,11 +22,19 @@ final class RepeatedChanges {
     List<PathChange> result = new ArrayList<>();
     for (PathChange change : changes) {
       PathChange previous = lastChangesByFile.put(change.getNode(), change);
-      if (previous == null || !isSameAction(previous, change)) {
+      if (previous == null
+          || !(isSameAction(previous, change) || keepsVersionOf(change, previous))) {
         result.add(change);
       }
     }
     return result;
+  }
+
+  /** A choice directly after the SAVE of its version would list that version twice in a row. */
+  private static boolean keepsVersionOf(PathChange choice, PathChange save) {
+    return choice.sourcePath() == null
+        && choice.record().change() instanceof Change.Keep keep
+        && keep.version().dot().equals(save.getDot());
   }
 
   private static boolean isSameAction(PathChange first, PathChange second) {

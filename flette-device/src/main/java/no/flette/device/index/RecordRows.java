@@ -190,6 +190,7 @@ public final class RecordRows {
     boolean isExtended =
         !save.spared().isEmpty()
             || !save.absorbed().isEmpty()
+            || save.origin() != null
             || (save.lineage() != null && !isLegacyCreation);
     row.writeNumber(isExtended ? EXTENDED_SAVE : isLegacyCreation ? LEGACY_CREATION : SAVE);
     VersionRows.writeItem(row, save.item());
@@ -198,6 +199,12 @@ public final class RecordRows {
     if (isExtended) {
       VersionRows.writeDots(row, save.spared());
       row.writeList(save.absorbed(), VersionRows::writeNode);
+      row.writeOptional(
+          save.origin(),
+          (_, origin) -> {
+            row.writeText(origin.author());
+            row.writeSignedNumber(origin.timeMillis());
+          });
       row.writeOptional(save.lineage(), RecordRows::writeLineage);
     }
   }
@@ -213,6 +220,7 @@ public final class RecordRows {
             editCount,
             VersionRows.readDots(row),
             row.readList(VersionRows::readNode),
+            row.readOptional(_ -> new Change.Save.Origin(row.readText(), row.readSignedNumber())),
             row.readOptional(RecordRows::readLineage))
         : new Change.Save(
             item, rank, editCount, DotSet.EMPTY, List.of(), kind == SAVE ? null : Lineage.NONE);

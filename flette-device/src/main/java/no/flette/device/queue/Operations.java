@@ -113,14 +113,7 @@ final class Operations {
                 : dots;
     Change change =
         switch (operation.change().mapDots(mapDot)) {
-          case Change.Save save ->
-              new Change.Save(
-                  save.item(),
-                  save.rank(),
-                  save.editCount(),
-                  mapSet.apply(save.spared()),
-                  save.absorbed(),
-                  save.lineage());
+          case Change.Save save -> save.withSpared(mapSet.apply(save.spared()));
           case Change.Keep keep ->
               new Change.Keep(
                   keep.version(),

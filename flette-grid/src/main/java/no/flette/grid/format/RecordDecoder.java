@@ -119,6 +119,9 @@ final class RecordDecoder {
         checkCount("edit count", proto.getEditCount()),
         decodeDots(proto.getSpared()),
         decodeNodes("absorbed node count", proto.getAbsorbedList(), Version.MAX_ABSORBED_COUNT),
+        proto.getOriginAuthor().isEmpty()
+            ? null
+            : new Change.Save.Origin(proto.getOriginAuthor(), proto.getOriginTimeMillis()),
         proto.hasLineage() ? LegacyCodec.decodeLineage(proto.getLineage()) : null);
   }
 

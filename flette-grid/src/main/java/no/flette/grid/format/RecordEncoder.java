@@ -129,6 +129,9 @@ final class RecordEncoder {
             .setEditCount(save.editCount())
             .addAllAbsorbed(encodeNodes(save.absorbed()));
     setDots(proto::setSpared, save.spared());
+    if (save.origin() != null) {
+      proto.setOriginAuthor(save.origin().author()).setOriginTimeMillis(save.origin().timeMillis());
+    }
     if (save.lineage() != null) {
       proto.setLineage(LegacyCodec.encodeLineage(save.lineage()));
     }

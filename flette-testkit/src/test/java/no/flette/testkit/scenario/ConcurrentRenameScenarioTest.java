@@ -37,11 +37,12 @@ class ConcurrentRenameScenarioTest extends BaseScenarioTest {
       mv D F # rm D # F/n.txt=n0 F/p.dwg=v0
       mv D F; sleep; mv F G # write D/a a; write D/S/b b # G/S/b=b G/a=a G/n.txt=n0 G/p.dwg=v0
       mv E F # write E/a a # D/n.txt=n0 D/p.dwg=v0 F/a=a
-      mv D F; write D/a a # write D/b b # D/a=a D/b=b F/n.txt=n0 F/p.dwg=v0
+      mv D F; write D/a a # write D/b b # D/a=a F/b=b F/n.txt=n0 F/p.dwg=v0
       mv D F # mv D G # F/n.txt=n0 F/p.dwg=v0 # G/n.txt=n0 G/p.dwg=v0
       mv D F # mv D/p.dwg D/q.dwg # F/n.txt=n0 F/q.dwg=v0
       mv D/p.dwg D/q.dwg # write D/q.dwg a # D/n.txt=n0 D/q.dwg=a|v0
-      write E/e e; sync; mv D E/D # mv E D/E # D/E/e=e E/D/n.txt=n0 E/D/p.dwg=v0
+      write E/e e; sync; mv D E/D # mv E D/E # D/E/e=e D/n.txt=n0 D/p.dwg=v0 # E/D/n.txt=n0 \
+      E/D/p.dwg=v0 E/e=e
       write D/p.tmp v1; mv D/p.dwg D/p.bak; mv D/p.tmp D/p.dwg # write D/p.dwg v2 # D/n.txt=n0 \
       D/p.bak=v0 D/p.dwg=v1|v2
       mv D/p.dwg D/p.bak; sleep; write D/p.dwg v1 # write D/p.dwg v2 # D/n.txt=n0 D/p.bak=v0 \

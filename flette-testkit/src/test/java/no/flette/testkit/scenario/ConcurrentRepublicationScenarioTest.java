@@ -15,7 +15,6 @@ import no.flette.grid.proto.Frame;
 import no.flette.grid.proto.PutCommit;
 import no.flette.grid.proto.Request;
 import no.flette.simulation.FileSystemProfile;
-import no.flette.testkit.ExpectedFailure;
 import no.flette.testkit.simulator.SimulatedCluster;
 import no.flette.testkit.simulator.SimulatedDevice;
 import org.junit.jupiter.api.Test;
@@ -52,7 +51,7 @@ class ConcurrentRepublicationScenarioTest extends BaseScenarioTest {
   }
 
   @Test
-  void editReplacesARepublicationThatWasSealedButNotSent() throws IOException {
+  void editReplacesTheVersionOfARenameThatWasSealedButNotSent() throws IOException {
     writeAndSync(alpha, PATH, "original");
     runFor(3);
     setPaused(alpha, true);
@@ -61,22 +60,22 @@ class ConcurrentRepublicationScenarioTest extends BaseScenarioTest {
     beta.getDisk().deleteFile(PATH);
     runFor(5);
     var _ = alpha.getProgram().setPaused(false);
-    crashAtCommit(alpha, 2);
+    crashAtCommit(alpha, 1);
 
     editAndRestart();
   }
 
   @Test
-  void offlineCopyDeleteConflictsWithTheOppositeChoiceAndALaterEdit() throws IOException {
+  void offlineCopyDeleteYieldsToTheOppositeChoiceAndALaterEdit() throws IOException {
     deleteCopyOffline(false);
     resolveConflict(gamma, PATH, findPath(gamma, "from beta"));
     editAndReconnect();
 
-    assertConflictEverywhere(PATH, "from alpha", "edit");
+    assertEverywhere(Map.of(PATH, "edit"));
   }
 
   @Test
-  void substituteThatWasSealedButNotSentConflictsWithTheOppositeChoice() throws IOException {
+  void choiceThatWasSealedButNotSentYieldsToTheOppositeChoiceAndAnEdit() throws IOException {
     createConflict(PATH);
     runFor(5);
     alpha.getDisk().deleteFile(findPath(alpha, "from beta"));
@@ -90,7 +89,7 @@ class ConcurrentRepublicationScenarioTest extends BaseScenarioTest {
     cluster.startAll();
     syncAfterDelay();
 
-    assertConflictEverywhere(PATH, "from alpha", "edit");
+    assertEverywhere(Map.of(PATH, "edit"));
   }
 
   @Test
@@ -196,7 +195,7 @@ class ConcurrentRepublicationScenarioTest extends BaseScenarioTest {
   }
 
   @Test
-  void substituteSurvivesTheOppositeChoiceAndAnEditBesideAThirdVersion() throws IOException {
+  void choiceYieldsToTheOppositeChoiceAndAnEditBesideAThirdVersion() throws IOException {
     writeAndSync(alpha, PATH, "original");
     for (SimulatedDevice device : cluster.getDevices()) {
       setPaused(device, true);
@@ -220,7 +219,7 @@ class ConcurrentRepublicationScenarioTest extends BaseScenarioTest {
     alpha.setIsolated(false);
     syncAfterDelay();
 
-    assertConflictEverywhere(PATH, keptText, "edit", thirdText);
+    assertConflictEverywhere(PATH, "edit", thirdText);
   }
 
   @Test
@@ -253,7 +252,7 @@ class ConcurrentRepublicationScenarioTest extends BaseScenarioTest {
   }
 
   @Test
-  void offlineCopyDeleteSurvivesAMainFileDeleteAndTheOppositeChoice() throws IOException {
+  void offlineCopyDeleteYieldsToAMainFileDeleteTheOppositeChoiceAndAnEdit() throws IOException {
     deleteCopyOffline(false);
     setPaused(gamma, true);
     resolveConflict(gamma, PATH, findPath(gamma, "from beta"));
@@ -262,7 +261,7 @@ class ConcurrentRepublicationScenarioTest extends BaseScenarioTest {
     setPaused(gamma, false);
     editAndReconnect();
 
-    assertConflictEverywhere(PATH, "from alpha", "edit");
+    assertEverywhere(Map.of(PATH, "edit"));
   }
 
   @ParameterizedTest
@@ -283,7 +282,7 @@ class ConcurrentRepublicationScenarioTest extends BaseScenarioTest {
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void offlineCopyDeleteSurvivesAnEditAndTheOppositeChoiceWithAnEdit(boolean isStopped)
+  void offlineCopyDeleteYieldsToAnEditAndTheOppositeChoiceWithAnEdit(boolean isStopped)
       throws IOException {
     List<SimulatedDevice> authors = deleteCopyOnThirdDevice(isStopped);
     String keptText = gamma.readText(PATH);
@@ -300,11 +299,10 @@ class ConcurrentRepublicationScenarioTest extends BaseScenarioTest {
     setPaused(gamma, false);
     syncAfterDelay();
 
-    assertConflictEverywhere(PATH, keptText, "edit");
+    assertEverywhere(Map.of(PATH, "edit"));
   }
 
   @Test
-  @ExpectedFailure(messagePart = FALSE_CONFLICT)
   void offlineCopyDeleteYieldsToAThirdUsersEditAfterAnEditOfTheCopy() throws IOException {
     createConflict(PATH);
     runFor(5);
@@ -404,7 +402,7 @@ class ConcurrentRepublicationScenarioTest extends BaseScenarioTest {
   }
 
   @Test
-  void deletesOfBothMainFilesDeleteBothVersions() throws IOException {
+  void deletesOfBothMainFilesAreOppositeChoices() throws IOException {
     createConflict(PATH);
     runFor(5);
     setPaused(beta, true);
@@ -414,7 +412,7 @@ class ConcurrentRepublicationScenarioTest extends BaseScenarioTest {
     setPaused(beta, false);
     syncAfterDelay();
 
-    assertEverywhere(Map.of());
+    assertConflictEverywhere(PATH, "from alpha", "from beta");
   }
 
   private void deleteCopyOffline(boolean isStopped) throws IOException {

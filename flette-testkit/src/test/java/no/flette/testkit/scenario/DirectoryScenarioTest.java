@@ -72,7 +72,7 @@ class DirectoryScenarioTest extends BaseScenarioTest {
     alpha.getDisk().renamePath("d", "e");
     alpha.awaitAcknowledged();
     setPaused(beta, false);
-    assertEverywhere(Map.of("d/new", "new", "e/old", "old"));
+    assertEverywhere(Map.of("e/new", "new", "e/old", "old"));
   }
 
   @Test

@@ -234,7 +234,7 @@ class FollowUpScenarioTest extends BaseScenarioTest {
     beta.startProcess();
     syncAfterDelay();
     assertEverywhere(
-        Map.of("Issue 1/first", "first", "Issue 2/second", "second", "Current/offline", "offline"));
+        Map.of("Issue 1/first", "first", "Issue 2/second", "second", "Issue 1/offline", "offline"));
   }
 
   @Test
@@ -250,7 +250,7 @@ class FollowUpScenarioTest extends BaseScenarioTest {
     setPaused(beta, false);
     syncAfterDelay();
     assertEverywhere(
-        Map.of("Issue 1/first", "first", "Issue 2/second", "second", "Current/offline", "offline"));
+        Map.of("Issue 1/first", "first", "Issue 2/second", "second", "Issue 1/offline", "offline"));
   }
 
   @ParameterizedTest

@@ -8,7 +8,6 @@ import java.util.List;
 import java.util.Map;
 import no.flette.core.Permissions;
 import no.flette.simulation.DelayRange;
-import no.flette.testkit.ExpectedFailure;
 import no.flette.testkit.simulator.SimulatedDevice;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -93,7 +92,6 @@ class MissedRestrictionScenarioTest extends BaseSpoolScenarioTest {
   }
 
   @Test
-  @ExpectedFailure(messagePart = "permissions after the restart")
   void liftThatIsMergedBeforeARestartIsInstalledAfterIt() throws IOException {
     writeAndSync(alpha, "offer.dwg", "draft");
     alpha.getDisk().setPermissions("offer.dwg", OWNER_ONLY);
@@ -128,7 +126,6 @@ class MissedRestrictionScenarioTest extends BaseSpoolScenarioTest {
   }
 
   @Test
-  @ExpectedFailure(messagePart = "permissions on d000")
   void editedFileWithANewExtensionKeepsARestrictionAfterARestart() throws IOException {
     editedFileWithANewExtensionKeepsARestriction("edit first", true);
   }

@@ -1,7 +1,6 @@
 package no.flette.testkit.scenario;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
 import java.util.List;
@@ -14,14 +13,14 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** A rename meets a concurrent delete, so that a version is published again. */
 class MissingRenameScenarioTest extends BaseScenarioTest {
   @Test
-  void syncedWaitNamesARenamedFileThatNoDeviceCanPublishAgain() throws IOException {
+  void renamedFileSurvivesADeleteWhileNoDeviceCanPublish() throws IOException {
     writeAndSync(alpha, "plan.dwg", "text");
     runFor(3);
     setPaused(alpha, true);
     alpha.getDisk().renamePath("plan.dwg", "site.dwg");
     beta.getDisk().deleteFile("plan.dwg");
     runFor(5);
-    // Only the publication of the file reads it, so the move is published alone.
+    // A rename is published without a read of the file.
     alpha.getDisk().makeUnreadable("site.dwg");
     setPaused(alpha, false);
     runFor(3);
@@ -29,11 +28,6 @@ class MissingRenameScenarioTest extends BaseScenarioTest {
     cluster.getServers().subList(9, SERVER_COUNT).forEach(server -> server.getNode().crashNode());
     runFor(5);
 
-    assertThat(gamma.readAllTexts()).isEmpty();
-    assertThatThrownBy(gamma::awaitSynced).hasMessageContaining("'site.dwg': it was renamed");
-
-    cluster.startServers();
-    runFor(20);
     gamma.awaitSynced();
     assertThat(gamma.readAllTexts()).isEqualTo(Map.of("site.dwg", "text"));
   }

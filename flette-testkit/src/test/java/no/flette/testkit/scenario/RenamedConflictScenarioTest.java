@@ -32,7 +32,7 @@ class RenamedConflictScenarioTest extends BaseHistoryScenarioTest {
   }
 
   @Test
-  void renamedSideOfAConflictSurvivesItsConcurrentDelete() throws IOException {
+  void renamedSideOfAConflictYieldsToItsConcurrentDelete() throws IOException {
     createConflict("plan");
     SimulatedDevice deleter = gamma.readText("plan").equals("from alpha") ? alpha : beta;
     setPaused(gamma, true);
@@ -41,7 +41,7 @@ class RenamedConflictScenarioTest extends BaseHistoryScenarioTest {
     runFor(5);
     setPaused(gamma, false);
     syncAfterDelay();
-    assertConflictEverywhere("renamed", "from alpha", "from beta");
+    assertEverywhere(Map.of("renamed", deleter.equals(alpha) ? "from beta" : "from alpha"));
   }
 
   @Test

@@ -69,7 +69,7 @@ class RepublicationScenarioTest extends BaseScenarioTest {
   }
 
   @Test
-  void renamedFileSurvivesADeleteBesideAConflictingCreation() throws IOException {
+  void renamedVersionYieldsToADeleteBesideAConflictingCreation() throws IOException {
     writeAndSync(alpha, "D/other", "other");
     setPaused(gamma, true);
     gamma.writeText("D/p.dwg", "from gamma");
@@ -86,7 +86,7 @@ class RepublicationScenarioTest extends BaseScenarioTest {
     runFor(6);
     setPaused(alpha, false);
 
-    assertConflictEverywhere("q.dwg", "from alpha", "from gamma");
+    assertEverywhere(Map.of("q.dwg", "from gamma"));
   }
 
   @Test

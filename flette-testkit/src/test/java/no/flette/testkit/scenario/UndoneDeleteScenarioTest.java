@@ -3,7 +3,6 @@ package no.flette.testkit.scenario;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Map;
-import no.flette.testkit.ExpectedFailure;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -37,7 +36,7 @@ class UndoneDeleteScenarioTest extends BaseScenarioTest {
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void deletesOfBothVersionsAfterARenameRemoveTheFile(boolean isOffline) throws IOException {
+  void deletesOfBothVersionsAfterARenameAreOppositeChoices(boolean isOffline) throws IOException {
     createConflict("plan.dwg");
     runFor(5);
     gamma.getDisk().renamePath("plan.dwg", "final.dwg");
@@ -51,11 +50,10 @@ class UndoneDeleteScenarioTest extends BaseScenarioTest {
     setPaused(beta, false);
     syncAfterDelay();
 
-    assertEverywhere(Map.of());
+    assertConflictEverywhere("final.dwg", "from alpha", "from beta");
   }
 
   @Test
-  @ExpectedFailure(messagePart = "F/deleted")
   void deleteFollowsTheRenameOfADirectoryThatSurvivedADelete() throws IOException {
     writeAndSync(alpha, "D/old", "old");
     runFor(3);
