@@ -203,6 +203,9 @@ final class DeviceChecks {
     if (context.history.listUnacknowledged(workstation.name).isEmpty()) {
       workstation.acknowledgedSequence = Math.max(workstation.acknowledgedSequence, callSequence);
     }
+    if (unreadable.isEmpty()) {
+      workstation.unblockedWaitSequence = Math.max(workstation.unblockedWaitSequence, callSequence);
+    }
     if (isSynced
         && unreadable.isEmpty()
         && workstation.device.getFolderStatus().blockedCount() == 0) {

@@ -65,6 +65,9 @@ final class Workstation {
   /** When the last wait was called that has acknowledged all earlier writes. */
   long acknowledgedSequence;
 
+  /** When the last wait was called that has completed without a blocked path. */
+  long unblockedWaitSequence;
+
   boolean isResolving;
   boolean hasWatcherFaults;
   boolean hasCoarseTimestamps;
@@ -128,7 +131,7 @@ final class Workstation {
   /** A restored or cloned device can have any earlier action queued, until a wait completes. */
   EntryActions selectQueuedActions() {
     return entryActions.selectActionsAfter(
-        acknowledgedSequence > indexResetSequence ? acknowledgedSequence : 0);
+        unblockedWaitSequence > indexResetSequence ? unblockedWaitSequence : 0);
   }
 
   private boolean isSelected(String path, SelectedPaths paths) {
