@@ -86,8 +86,21 @@ public final class FolderView {
   public Page<Conflict> listConflicts(String afterPath) {
     List<String> paths = index.listConflictPaths(afterPath, PAGE_ROW_COUNT + 1);
     return new Page<>(
-        paths.stream().limit(PAGE_ROW_COUNT).map(this::describeConflict).toList(),
+        paths.stream()
+            .limit(PAGE_ROW_COUNT)
+            .filter(path -> !awaitsResolution(path))
+            .map(this::describeConflict)
+            .toList(),
         findNextCursor(paths, path -> path));
+  }
+
+  /** Returns whether the main file replaces all versions of {@code path} once it has been read. */
+  private boolean awaitsResolution(String path) {
+    Entry entry = index.getEntry(path);
+    LocalFile main = entry.getMain();
+    return main != null
+        && main.isUnpublished()
+        && main.base().containsAll(entry.view().getVersionDots());
   }
 
   /** Returns the children of {@code directory} in the order of {@link NameKey}. */

@@ -74,8 +74,7 @@ public final class Commands {
                 .filter(version -> version.dot().toString().equals(versionId))
                 .findFirst()
                 .orElseThrow(() ->
-                    new IOException(
-                        "the versions of %s have changed; choose again".formatted(path)));
+                    new IOException("%s no longer has that version; choose again".formatted(path)));
     PathFilter.Verdict verdict = context.filter().classifyEntry(entry);
     if (entry.isConflict() && entry.copyPaths().isEmpty() && verdict != PathFilter.Verdict.SYNCED) {
       return resolveUnsyncedConflict(entry, keepPath);

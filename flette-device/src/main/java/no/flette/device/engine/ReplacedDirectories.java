@@ -3,6 +3,7 @@ package no.flette.device.engine;
 import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Objects;
 import java.util.SequencedMap;
 import no.flette.core.FileId;
 import no.flette.core.PathKeys;
@@ -46,9 +47,13 @@ final class ReplacedDirectories {
   /** Returns the private path that must get the rights of the intent's directory first, if any. */
   @Nullable String reserveModel(Intent intent) {
     LocalFile previous = intent.previous();
-    FileId id = findDirectoryId(previous);
-    StoredNode node = id == null ? null : index.findNode(id);
-    if (previous == null || node == null || !awaitsInstall(intent, node)) {
+    StoredNode node =
+        listDirectoryNodes(previous).stream()
+            .map(index::findNode)
+            .filter(candidate -> candidate != null && awaitsInstall(intent, candidate))
+            .findFirst()
+            .orElse(null);
+    if (previous == null || node == null) {
       return null;
     }
     InstallAccess.Predecessor earlier = modelsById.get(node.id());
@@ -64,14 +69,20 @@ final class ReplacedDirectories {
   }
 
   InstallAccess.@Nullable Predecessor findModel(Intent intent) {
-    return modelsById.get(findDirectoryId(intent.next()));
+    return listDirectoryNodes(intent.next()).stream()
+        .map(modelsById::get)
+        .filter(Objects::nonNull)
+        .findFirst()
+        .orElse(null);
   }
 
   /** Adds the model of the directory that {@code applied} has installed to {@code garbage}. */
   void releaseModel(Intent applied, List<String> garbage) {
-    InstallAccess.Predecessor model = modelsById.remove(findDirectoryId(applied.next()));
-    if (model != null) {
-      garbage.add(model.diskPath());
+    for (FileId id : listDirectoryNodes(applied.next())) {
+      InstallAccess.Predecessor model = modelsById.remove(id);
+      if (model != null) {
+        garbage.add(model.diskPath());
+      }
     }
   }
 
@@ -87,9 +98,7 @@ final class ReplacedDirectories {
     return row != null && row.view().findNode(node.id()) != null;
   }
 
-  private static @Nullable FileId findDirectoryId(@Nullable LocalFile row) {
-    return row == null || !row.isDirectory() || row.view().isEmpty()
-        ? null
-        : row.listNodes().getFirst();
+  private static List<FileId> listDirectoryNodes(@Nullable LocalFile row) {
+    return row == null || !row.isDirectory() ? List.of() : row.listNodes();
   }
 }

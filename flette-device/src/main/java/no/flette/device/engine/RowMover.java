@@ -1,5 +1,6 @@
 package no.flette.device.engine;
 
+import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -19,9 +20,10 @@ import no.flette.device.index.LocalFile;
 import no.flette.device.index.MoveJournal;
 import no.flette.device.index.Snapshot;
 import no.flette.platform.Lane;
+import no.flette.platform.fs.FileSystem;
 import org.jspecify.annotations.Nullable;
 
-/** Captures a rename without reading the disk, and gives each local row its new path. */
+/** Captures a rename without reading any content, and gives each local row its new path. */
 final class RowMover {
   private static final int SLICE_ENTRY_COUNT = 128;
 
@@ -133,7 +135,7 @@ final class RowMover {
     DirectoryMove move = begun.mapDots(state.queue()::resolveDot);
     List<Entry> entries = index.listDescendants(move.sourcePath(), afterPath, SLICE_ENTRY_COUNT);
     index.cacheEntries(entries);
-    RowCapture action = beginAction(_ -> true);
+    RowCapture action = beginAction(path -> !isDeleted(path, move.targetPath()));
     List<String> movedPaths = new ArrayList<>();
     for (Entry entry : entries) {
       if (tryMoveEntry(index.getEntry(entry.path()), request, action.getTree())) {
@@ -157,6 +159,19 @@ final class RowMover {
     index.getMoves().rowMoves().removeMove(request.move());
     isBusy = false;
     onDone.run();
+  }
+
+  /**
+   * Blocking. A scan of the old path also marks a file as removed that has moved with {@code root}.
+   */
+  private boolean isDeleted(String path, String root) {
+    FileSystem fileSystem = state.context().getFileSystem();
+    try {
+      return fileSystem.statPath(index.getDiskPath(path)) == null
+          && fileSystem.statPath(index.getDiskPath(root)) != null;
+    } catch (IOException _) {
+      return false; // The task of the path reports the error.
+    }
   }
 
   /** Moves the main row and the copies of {@code entry}. Returns false if it stays at its path. */
@@ -202,15 +217,15 @@ final class RowMover {
   private void moveRow(String path, Request request) {
     LocalFile row = getRow(path);
     String targetPath = request.mapPath(path);
+    // A recorded inode may be the successor's, which would then look like a rename back.
+    if (row.isDirectory() && request.successor() == null) {
+      index.getMoves().inodes().movePath(path, targetPath);
+    }
     index.setLocal(path, null);
     if (PathKeys.findProblem(targetPath).isPresent()) {
       return; // The scan reports the new path as blocked.
     }
     if (row.isDirectory()) {
-      // A recorded inode may be the successor's, which would then look like a rename back.
-      if (request.successor() == null) {
-        index.getMoves().inodes().movePath(path, targetPath);
-      }
       state.scans().scanMissingTree(path, request.generation());
     }
     LocalFile.Copy copy = row.copy();

@@ -2,7 +2,6 @@ package no.flette.device.publish;
 
 import java.io.IOException;
 import java.time.Duration;
-import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -51,9 +50,6 @@ public final class RenameProbe {
       return stat.permissions();
     }
   }
-
-  /** An indexed entry at or below the renamed entry {@code rootDiskPath}. */
-  public record Descendant(String path, String diskPath, String rootDiskPath) {}
 
   private final WorkingCopy workingCopy;
   private final FileSystem fileSystem;
@@ -105,23 +101,6 @@ public final class RenameProbe {
     return fileSystem.listNames(diskPath).stream()
         .map(PathKeys::normalizePath)
         .collect(Collectors.toSet());
-  }
-
-  /** Returns the paths of the {@code descendants} that are absent although their root exists. */
-  public static Set<String> listAbsentPaths(WorkingCopy workingCopy, List<Descendant> descendants) {
-    Set<String> paths = new HashSet<>();
-    try {
-      for (Descendant descendant : descendants) {
-        if (workingCopy.fileSystem().statPath(descendant.diskPath()) == null
-            && workingCopy.fileSystem().statPath(descendant.rootDiskPath()) != null) {
-          paths.add(descendant.path());
-        }
-      }
-      workingCopy.verifyRoot();
-      return paths;
-    } catch (IOException _) {
-      return Set.of(); // The tasks of the paths report the error.
-    }
   }
 
   private static boolean hasSameInode(FileStat before, FileStat after) {

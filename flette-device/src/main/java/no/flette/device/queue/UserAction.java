@@ -3,6 +3,7 @@ package no.flette.device.queue;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
+import java.util.stream.Stream;
 import no.flette.core.Change;
 import no.flette.core.NodeOperation;
 import no.flette.core.ServerSet;
@@ -57,14 +58,20 @@ public record UserAction(
   private boolean canJoinUnit(List<NodeOperation> unit, NodeOperation operation) {
     ServerSet holders = getKeptHolders(operation);
     return operations.size() <= MAX_ATOMIC_OPERATION_COUNT
-        && !Operations.isGuardedKeep(operation)
-        && !Operations.isGuardedKeep(unit.getLast())
+        && mayDelayEachOther(unit.getLast(), operation)
         && operation.listDependencies().stream()
             .allMatch(sequence -> sequence < unit.getFirst().sequence())
         && (holders.equals(ServerSet.EMPTY)
             || unit.stream()
                 .map(UserAction::getKeptHolders)
                 .allMatch(other -> other.equals(ServerSet.EMPTY) || other.equals(holders)));
+  }
+
+  /** A KEEP that waits for its version's upload must not delay the rest of a directory's rename. */
+  private static boolean mayDelayEachOther(NodeOperation first, NodeOperation second) {
+    return Stream.of(first, second).noneMatch(Operations::isGuardedKeep)
+        || Stream.of(first, second)
+            .allMatch(keep -> Operations.isGuardedKeep(keep) && keep.listDependencies().isEmpty());
   }
 
   private static ServerSet getKeptHolders(NodeOperation operation) {

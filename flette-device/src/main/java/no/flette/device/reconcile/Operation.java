@@ -83,14 +83,12 @@ public record Operation(String path, @Nullable LocalFile previous, @Nullable Tar
         && previous.listNodes().stream().anyMatch(id -> target.view().findNode(id) == null);
   }
 
-  /**
-   * Returns whether the target has no stored content, or no final name, until its SAVE is sealed.
-   */
+  /** Returns whether the target has no stored content until its SAVE is sealed. */
   boolean awaitsSeal() {
     return target != null
         && needsStaging()
         && getVersion().dot().isProvisional()
-        && (target.copy() != null || target.getItem().getFileSize() > 0);
+        && target.getItem().getFileSize() > 0;
   }
 
   boolean createsImpliedDirectory() {

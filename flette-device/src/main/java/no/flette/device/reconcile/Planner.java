@@ -65,8 +65,15 @@ public final class Planner {
     if (unheld.isEmpty() && (entry.getMain() != null || !entry.isLive())) {
       return Plan.COMPLETE;
     }
+    List<Operation> operations =
+        new ArrayList<>(input.hold() == HoldReason.NONE ? unheld : planOperations(input));
+    // The name of a copy depends on the dot of its version, which the seal assigns.
+    operations.removeIf(operation ->
+        operation.target() != null
+            && operation.target().copy() != null
+            && operation.getVersion().dot().isProvisional());
     return new Plan(
-        keepNewestCopy(entry, input.hold() == HoldReason.NONE ? unheld : planOperations(input)),
+        keepNewestCopy(entry, operations),
         false,
         unheld.stream().anyMatch(Operation::removesDirectory));
   }

@@ -107,7 +107,8 @@ class RedundantVersionScenarioTest extends BaseHistoryScenarioTest {
     assertThat(gamma.readAllTexts()).containsValue("from alpha");
     assertThat(listVersions(gamma, "site.dwg"))
         .filteredOn(entry -> entry.kind().equals("delete"))
-        .hasSize(1);
+        .extracting(HistoryEntry::device)
+        .containsExactly("d001", "d001");
   }
 
   @Test

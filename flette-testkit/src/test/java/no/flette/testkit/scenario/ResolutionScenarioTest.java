@@ -27,7 +27,8 @@ class ResolutionScenarioTest extends BaseHistoryScenarioTest {
     alpha.getDisk().deleteFile(PATH);
     runFor(delaySeconds);
 
-    assertThatThrownBy(() -> resolveConflict(alpha, PATH, PATH)).hasMessageContaining("deleted");
+    assertThatThrownBy(() -> resolveConflict(alpha, PATH, PATH))
+        .hasMessageContaining(delaySeconds == 0 ? "deleted" : "no conflict");
 
     setPaused(alpha, false);
     assertEverywhere(Map.of(PATH, "from beta"));
@@ -41,7 +42,7 @@ class ResolutionScenarioTest extends BaseHistoryScenarioTest {
     alpha.getDisk().deleteFile(findPath(alpha, "from beta"));
     runFor(4);
 
-    assertThatThrownBy(() -> keepVersion(alpha, versionId)).isInstanceOf(IOException.class);
+    assertThatThrownBy(() -> keepVersion(alpha, versionId)).hasMessageContaining("no longer");
   }
 
   @ParameterizedTest
@@ -152,8 +153,8 @@ class ResolutionScenarioTest extends BaseHistoryScenarioTest {
     createConflict(PATH);
     runFor(45);
     gamma.startProcess();
-    cluster.awaitSynced();
-
+    runFor(30);
+    assertWithheld(gamma, PATH);
     assertThatThrownBy(() -> resolveConflict(gamma, PATH, findPath(gamma, "from beta")))
         .hasMessageContaining("withheld");
 
@@ -181,6 +182,7 @@ class ResolutionScenarioTest extends BaseHistoryScenarioTest {
   void spooledTouchBeforeAResolutionIsNoVersion() throws IOException {
     createConflict(PATH);
     setPaused(alpha, true);
+    long conflictMillis = findVersion(gamma, alpha).timeMillis();
     for (String text : List.of("second", "second", "final text")) {
       alpha.writeText(PATH, text);
       runFor(3);
@@ -188,8 +190,9 @@ class ResolutionScenarioTest extends BaseHistoryScenarioTest {
 
     setPaused(alpha, false);
     waitUntil(() ->
-        alpha.listConflicts().getFirst().versions().stream()
-            .anyMatch(version -> version.size() == "second".length()));
+        gamma.listConflicts().getFirst().versions().stream()
+            .anyMatch(version ->
+                version.size() != "from beta".length() && version.timeMillis() > conflictMillis));
     resolveConflict(alpha, PATH, PATH);
 
     assertEverywhere(Map.of(PATH, "final text"));
@@ -249,7 +252,8 @@ class ResolutionScenarioTest extends BaseHistoryScenarioTest {
 
   private static void keepVersion(SimulatedDevice device, String versionId) throws IOException {
     String file =
-        device.listConflicts().getFirst().versions().stream()
+        device.listConflicts().stream()
+            .flatMap(conflict -> conflict.versions().stream())
             .filter(version -> version.version().equals(versionId))
             .findFirst()
             .map(DeviceApi.ConflictVersion::file)
