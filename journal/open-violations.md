@@ -123,7 +123,7 @@ confirmed cause. Scripts are in `regressions/`.
 | J4 | Text | `--include FILE` downloads its whole directory. A retired folder is reported as "not shared" or unreachable. A join into an empty directory shows queued changes. A full disk shows "0 problems" in `admin devices`. Incompatible builds all report `0.1.0`. | None | Open |
 | J5 | Text | With 2 of 12 servers down, the page is green although one more failure stops all saving. A resumed upload shows eight times its rate. | None | Open |
 | J6 | Lead | The page's test of an undo fails under load. | The page's undo that leaves out an earlier delete | Open |
-| J7 | Lead | A daemon exits at its start with `SQLITE_CANTOPEN` on a disk without free inodes. | None | Open |
+| J7 | Lead | A daemon exits at its start with `SQLITE_CANTOPEN` on a disk without free inodes. | `start_without_free_inodes.py` | Fixed: [no inodes count as no space](bugs/no-free-inodes.md) |
 | U1 | Lead | Simulator seeds 378, 1142 and 1655 on a46bd17. | [Simulator](#simulator) | Open |
 | U2 | Lead | Simulator seeds 813274, 813841, 814548, 818319, 813382 and 818795 on ccf6866. | [Simulator](#simulator) | Open |
 | U3 | Lead | The untraced seeds of older commits. | [Simulator](#simulator), [earlier sweeps](#earlier-sweeps) | Open |

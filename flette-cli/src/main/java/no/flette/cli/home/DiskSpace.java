@@ -5,6 +5,7 @@ import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import no.flette.platform.Errors;
+import no.flette.platform.fs.FileSystems;
 import no.flette.platform.fs.NoSpaceException;
 
 /** The free space that a device needs in its home. The daemon and its clients measure it alike. */
@@ -14,7 +15,7 @@ public final class DiskSpace {
   private DiskSpace() {}
 
   public static boolean isDiskFull(Home home) throws IOException {
-    return Files.getFileStore(getMeasuredDirectory(home)).getUsableSpace()
+    return FileSystems.openRoot(getMeasuredDirectory(home)).getUsableBytes()
         < MIN_USABLE_MEBIBYTES << 20;
   }
 

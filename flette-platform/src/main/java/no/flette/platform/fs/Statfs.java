@@ -22,13 +22,22 @@ record Statfs(int magic, long usableBytes) {
   private static final int BCACHEFS = 0xCA451A4E;
   private static final int ECRYPTFS = 0xF15F;
 
+  /** With fewer free inodes no space is usable, because opening one store takes several. */
+  private static final int MIN_FREE_INODE_COUNT = 16;
+
   static Statfs readDescriptor(Descriptor descriptor) throws IOException {
     Region structure = NativeBuffers.getForThread().structure;
     descriptor.checkResult(Syscall.FSTATFS.invoke(descriptor.number(), structure.address()));
     ByteBuffer bytes = structure.bytes();
     long availableBlocks = bytes.getLong(32);
     long blockBytes = bytes.getLong(72);
-    return new Statfs((int) bytes.getLong(0), availableBlocks * blockBytes);
+    Statfs result = new Statfs((int) bytes.getLong(0), availableBlocks * blockBytes);
+    long inodeCount = bytes.getLong(40);
+    long freeInodeCount = bytes.getLong(48);
+    // Btrfs reports no inodes, and the counts of FUSE and network file systems can be arbitrary.
+    return result.isNative() && inodeCount > 0 && freeInodeCount < MIN_FREE_INODE_COUNT
+        ? new Statfs(result.magic, 0)
+        : result;
   }
 
   /**
