@@ -49,8 +49,7 @@ final class FolderSync implements Closeable {
       TransferSlots uploadSlots,
       TransferSlots downloadSlots)
       throws IOException {
-    Rebuild rebuildState =
-        Rebuild.loadState(context.index(), context.environment().clock(), context.deviceName());
+    Rebuild rebuildState = Rebuild.loadState(context.index(), context.environment().clock());
     this.context = context;
     this.scans = new ScanQueue(context);
     this.uncoveredPaths = new UncoveredPaths(context, scans, search);

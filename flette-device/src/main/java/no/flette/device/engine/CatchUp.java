@@ -32,6 +32,10 @@ final class CatchUp {
     return merged != null && !merged.isDone();
   }
 
+  boolean isFinished() {
+    return merged != null && merged.isDone();
+  }
+
   /** Returns whether the reachable servers may have an ignore rule that is not merged yet. */
   boolean isMergingReachableLogs() {
     return merged == null || !reachableLogsMerged.isDone();

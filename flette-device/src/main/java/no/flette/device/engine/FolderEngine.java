@@ -1,7 +1,5 @@
 package no.flette.device.engine;
 
-import no.flette.device.queue.ForgottenOperations;
-
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
@@ -13,6 +11,7 @@ import no.flette.device.index.Counter;
 import no.flette.device.index.Entry;
 import no.flette.device.index.FolderIndex;
 import no.flette.device.index.LocalFile;
+import no.flette.device.queue.ForgottenOperations;
 import no.flette.device.rebuild.HashingOrder;
 import no.flette.device.rebuild.Rebuild;
 import no.flette.device.reconcile.DeleteRules;
@@ -67,6 +66,8 @@ public final class FolderEngine {
   public void resumeWork() {
 
     state.queue().startPublishing(new QueueEvents(state, runner.getSweep()));
+    // The servers may have connected before the folder opened.
+    state.catchUp().observeConnectivity(state.queue()::resumePublishing);
     state.retentionTracker().startChecks();
     state.retainedFiles().startPolling();
     runner.recoverIntents();
@@ -98,7 +99,7 @@ public final class FolderEngine {
   }
 
   public ForgottenOperations getForgottenOperations() {
- return state.queue().getForgottenOperations();
+    return state.queue().getForgottenOperations();
   }
 
   public BlockedTargets getBlockedTargets() {
@@ -185,6 +186,9 @@ public final class FolderEngine {
           nowNanos);
     }
 
+    if (stat != null && entry.local() == null) {
+      getForgottenOperations().observeNewEntry(entry.path(), stat);
+    }
     renames.observeChange(task, entry, stat);
 
     if (stat == null || (stat.type() == FileStat.Type.DIRECTORY) != entry.isLocalDirectory()) {
@@ -234,6 +238,7 @@ public final class FolderEngine {
    */
   public boolean claimDirectory(
       String path, FileStat stat, @Nullable String diskName, long generation) {
+    getForgottenOperations().observeNewEntry(path, stat);
     return renames.claimDirectory(path, stat, diskName, generation);
   }
 
@@ -367,7 +372,9 @@ public final class FolderEngine {
     return Objects.requireNonNull(task.install.proposal).result();
   }
 
-  /** Captures the rename of a directory whose files a rebuild has found below {@code targetPath}. */
+  /**
+   * Captures the rename of a directory whose files a rebuild has found below {@code targetPath}.
+   */
   public void captureUnrecordedRename(String sourcePath, String targetPath) {
     state.captures().captureProjectedRename(sourcePath, targetPath);
   }

@@ -19,6 +19,7 @@ record QueueEvents(EngineState state, IndexSweep sweep) implements QueueListener
 
   @Override
   public void onRowReverted(String path, Lane lane, long generation) {
+    state.restoreDetector().observeWithdrawal(path);
     if (!state.table().isSwapping(path)) {
       state.table().requestRead(path, lane, generation);
     }
@@ -55,6 +56,6 @@ record QueueEvents(EngineState state, IndexSweep sweep) implements QueueListener
 
   @Override
   public boolean isCatchingUp() {
-    return state.catchUp().isRunning();
+    return !state.catchUp().isFinished();
   }
 }

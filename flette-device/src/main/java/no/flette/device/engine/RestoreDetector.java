@@ -1,7 +1,5 @@
 package no.flette.device.engine;
 
-import no.flette.core.DotSet;
-
 import java.time.Duration;
 import java.util.HashSet;
 import java.util.Map;
@@ -9,6 +7,7 @@ import java.util.Objects;
 import java.util.Set;
 import no.flette.core.CommittedSegment;
 import no.flette.core.Dot;
+import no.flette.core.DotSet;
 import no.flette.core.Hash;
 import no.flette.core.PathKeys;
 import no.flette.core.Version;
@@ -51,7 +50,7 @@ public final class RestoreDetector {
 
   private final FolderContext context;
   private final Rebuild rebuild;
-  
+
   private final FormerContents formerContents;
   private final RestoredBackup backup;
   private final ForgottenSaves forgottenSaves;
@@ -62,13 +61,19 @@ public final class RestoreDetector {
   /** The withheld files that their user has decided to publish. */
   private final Set<String> releasedPaths = new HashSet<>();
 
+  /**
+   * The files whose saves a disk image had queued, and which were therefore detected before this
+   * run.
+   */
+  private final Set<String> withdrawnPaths = new HashSet<>();
+
   private @Nullable RestoreBurst burst;
   private long lastBackupFileNanos = Long.MIN_VALUE;
 
   RestoreDetector(FolderContext context, Rebuild rebuild) {
     this.context = context;
     this.rebuild = rebuild;
-    
+
     this.formerContents = new FormerContents(context);
     this.backup = new RestoredBackup(context);
     this.forgottenSaves = new ForgottenSaves(context);
@@ -88,6 +93,10 @@ public final class RestoreDetector {
   /** Notes the latest dots of a checkpoint that is about to be merged. */
   public void observeCheckpoint(Map<String, LatestDot> latestDotsByDevice) {
     forgottenSaves.addCheckpoint(latestDotsByDevice);
+    LatestDot latest = latestDotsByDevice.get(context.deviceName());
+    if (latest != null) {
+      rebuild.records().observeOwnDot(latest.dot());
+    }
   }
 
   /** Returns whether the file of {@code entry} has a content that was replaced at its path. */
@@ -114,7 +123,6 @@ public final class RestoreDetector {
             && forgottenSaves.mayBeCollected(stat, Long.MIN_VALUE));
   }
 
-
   /**
    * Returns whether a save of a restored image may have been published and then replaced. It was
    * not if its base is still live.
@@ -122,12 +130,14 @@ public final class RestoreDetector {
   private boolean mayBeObsolete(PathTask task, Entry entry, FileStat stat, Hash hash) {
     if (task.getChange().renamedFrom != null
         || releasedPaths.contains(task.path)
-        || !forgottenSaves.mayBeCollected(stat, task.createdNanos)) {
+        || !forgottenSaves.mayBeCollected(
+            stat, withdrawnPaths.contains(task.path) ? Long.MIN_VALUE : task.createdNanos)) {
       return false;
     }
     LocalFile row = entry.local();
     Version base = row == null ? null : row.version();
-    return (base == null || !context.index().getHomeState(base.node().homePath()).isLive(base.dot()))
+    return (base == null
+            || !context.index().getHomeState(base.node().homePath()).isLive(base.dot()))
         && entry.getLive().stream()
             .noneMatch(version -> Snapshot.getHash(version.item()).equals(hash));
   }
@@ -182,6 +192,13 @@ public final class RestoreDetector {
   /** Notes that the user's change of {@code path} was sealed. */
   void observeEdit(String path) {
     backup.removePath(path);
+  }
+
+  /** Notes that the queued save of {@code path} was withdrawn. */
+  void observeWithdrawal(String path) {
+    if (forgottenSaves.hasCheckpoint()) {
+      withdrawnPaths.add(path);
+    }
   }
 
   /** Returns how long the task's save or delete must wait until it is read again. */
@@ -251,11 +268,19 @@ public final class RestoreDetector {
     Dot dot = replacesBase ? null : findBackupDot(task, present);
     if (dot == null) {
       dot = findForgottenDot(task, entry, present);
-      
     }
-    
- for (Version live : entry.getLive()) { if (live.dot().equals(dot) && !present.isDirectory()) { return LocalFile.ofView(null, entry.view().selectVersions(DotSet.of(live.dot())), live, present.toSnapshot(), task.getChange().diskName); } }
- Step.Match match =
+
+    for (Version live : entry.getLive()) {
+      if (live.dot().equals(dot) && !present.isDirectory()) {
+        return LocalFile.ofView(
+            null,
+            entry.view().selectVersions(DotSet.of(live.dot())),
+            live,
+            present.toSnapshot(),
+            task.getChange().diskName);
+      }
+    }
+    Step.Match match =
         dot == null
             ? null
             : rebuild

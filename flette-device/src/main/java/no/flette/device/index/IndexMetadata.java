@@ -33,6 +33,7 @@ public final class IndexMetadata {
   private long replayMillis;
   private long commitCount;
   private boolean isRejected;
+  private boolean hasLaterRecords;
   private long bootMillis;
   private long uptimeMillis;
   private int storedVersion = IndexMigration.FORMAT_VERSION;
@@ -51,6 +52,7 @@ public final class IndexMetadata {
       commitCount = metadata.getCommitCount();
       replayMillis = metadata.getReplayMillis();
       isRejected = metadata.getIsRejected();
+      hasLaterRecords = metadata.getHasLaterRecords();
       isRebuilding = metadata.getIsRebuilding();
       isHashing = metadata.getIsHashing();
       isRootIntact = metadata.getIsRootIntact();
@@ -124,6 +126,18 @@ public final class IndexMetadata {
     transactions.markDirty();
   }
 
+  /**
+   * Returns whether a checkpoint has records of this device that the {@link PreviousIndex} lacked.
+   */
+  public boolean hasLaterRecords() {
+    return hasLaterRecords;
+  }
+
+  public void markLaterRecords() {
+    hasLaterRecords = true;
+    transactions.markDirty();
+  }
+
   /** Returns when the last rebuild began, or the last replay of the recovery journal ended. */
   long getCreationMillis() {
     return Math.max(rebuildStartMillis, replayMillis);
@@ -156,7 +170,7 @@ public final class IndexMetadata {
 
   /** Returns whether it began in a restored backup. */
   public boolean isRestore() {
- return !isRootIntact && !isRootCurrentCopy && !isJoin;
+    return !isRootIntact && !isRootCurrentCopy && !isJoin;
   }
 
   /** Returns the birth time of the root marker, which its renames keep; 0 if unknown. */
@@ -243,6 +257,7 @@ public final class IndexMetadata {
   void resetValues() {
     counts.clear();
     isRejected = false;
+    hasLaterRecords = false;
     rootIdentity = null;
     markerBirthNanos = 0;
     changeCount = 0;
@@ -270,6 +285,7 @@ public final class IndexMetadata {
             .setReplayMillis(replayMillis)
             .setCommitCount(commitCount)
             .setIsRejected(isRejected)
+            .setHasLaterRecords(hasLaterRecords)
             .setBootMillis(bootMillis)
             .setUptimeMillis(uptimeMillis)
             .setShownLogSize(shownLogSize);

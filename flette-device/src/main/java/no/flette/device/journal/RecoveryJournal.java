@@ -129,12 +129,18 @@ public final class RecoveryJournal {
     Supplier<byte[]> slices = index.openSnapshot();
     Workers.Action verifyRoot =
         verifiedWorkingCopy == null ? () -> {} : verifiedWorkingCopy::verifyRoot;
-    return runAction(verifyRoot)
+    return runAction(
+            () -> {
+              verifyRoot.run();
+              file.startReplacement();
+            })
         .thenCompose(_ ->
-            runAction(file::startReplacement)
-                .thenCompose(_ -> AsyncLoop.repeatStep(scheduler, () -> writeSlice(slices.get())))
-                .thenCompose(_ -> runAction(verifyRoot))
-                .thenCompose(_ -> runAction(file::finishReplacement))
+            AsyncLoop.repeatStep(scheduler, () -> writeSlice(slices.get()))
+                .thenCompose(_ ->
+                    runAction(() -> {
+                      verifyRoot.run();
+                      file.finishReplacement();
+                    }))
                 .exceptionallyCompose(error ->
                     runAction(file::discardReplacement)
                         .thenCompose(_ -> CompletableFuture.failedFuture(error))))

@@ -1,29 +1,34 @@
 package no.flette.device.queue;
 
-import no.flette.device.work.Generations;
-import no.flette.device.recovery.ForgottenSaves;
-import no.flette.device.index.Snapshot;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
+import no.flette.core.Chain;
+import no.flette.core.Change;
+import no.flette.core.CommittedSegment;
+import no.flette.core.Dot;
+import no.flette.core.FileId;
+import no.flette.core.LiveRecord;
 import no.flette.core.LogRecord;
 import no.flette.core.NodeOperation;
-import java.util.Optional;
+import no.flette.core.PathKeys;
 import no.flette.core.SegmentMerge;
-import java.util.Map;
-import org.jspecify.annotations.Nullable;
-import java.util.List;
-import no.flette.device.work.FolderContext;
 import no.flette.device.index.FolderIndex;
-import no.flette.core.Chain;
-import no.flette.grid.format.LatestDot;
-import no.flette.core.FileId;
+import no.flette.device.index.Snapshot;
 import no.flette.device.index.StoredNode;
-import java.util.ArrayList;
-import no.flette.core.CommittedSegment;
-import java.util.Set;
-import no.flette.core.LiveRecord;
-import no.flette.core.Dot;
-import no.flette.core.Change;
-import java.util.HashSet;
+import no.flette.device.recovery.ForgottenSaves;
+import no.flette.device.work.FolderContext;
+import no.flette.device.work.Generations;
+import no.flette.grid.format.LatestDot;
+import no.flette.platform.fs.FileStat;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Removes the operations that this device published before its disks were rolled back to an image.
@@ -31,10 +36,26 @@ import java.util.HashSet;
  * then lacks, show the rollback.
  */
 public final class ForgottenOperations {
+  private static final int MAX_PATH_COUNT = 200_000;
+
+  private record Publication(LogRecord record, Dot dot, @Nullable LiveRecord liveRecord) {}
+
   private final FolderContext context;
   private final FolderIndex index;
   private final EntryStore store;
   private final UnitScheduler scheduler;
+  private final long startMillis;
+
+  /**
+   * By source path, or else written path, the forgotten records whose actions the first scan may
+   * yet capture again.
+   */
+  private Map<String, List<Publication>> unmatchedByPath = new HashMap<>();
+
+  private final Set<Unit> matchedUnits = new HashSet<>();
+
+  /** The new names that the first scan has found, and whose change times follow the start. */
+  private final Set<String> laterTargetPaths = new HashSet<>();
 
   /** The operations below this sequence number precede the end of the first scan. */
   private long inheritedSequenceLimit = Long.MAX_VALUE;
@@ -47,13 +68,28 @@ public final class ForgottenOperations {
     this.index = context.index();
     this.store = store;
     this.scheduler = scheduler;
+    this.startMillis = context.environment().clock().getWallMillis();
   }
 
   /** Starts after the first scan was requested. */
   public void startTracking() {
-    context.getScheduler().observeFuture(
-        context.generations().awaitWork(Generations.Kind.EXAMINATION),
-        _ -> inheritedSequenceLimit = store.getNextSequence());
+    context
+        .getScheduler()
+        .observeFuture(
+            context.generations().awaitWork(Generations.Kind.EXAMINATION),
+            _ -> {
+              inheritedSequenceLimit = store.getNextSequence();
+              unmatchedByPath = new HashMap<>();
+            });
+  }
+
+  /** Reports a scanned entry that the index lacks. A rename sets its change time. */
+  public void observeNewEntry(String path, FileStat stat) {
+    if (inheritedSequenceLimit == Long.MAX_VALUE
+        && laterTargetPaths.size() < MAX_PATH_COUNT
+        && TimeUnit.NANOSECONDS.toMillis(stat.changeNanos()) > startMillis) {
+      laterTargetPaths.add(path);
+    }
   }
 
   /** Call after the merge of a segment of this device that the index lacked. */
@@ -62,17 +98,17 @@ public final class ForgottenOperations {
     List<LogRecord> records = committed.segment().records();
     for (int recordIndex = 0; recordIndex < records.size(); recordIndex++) {
       LogRecord record = records.get(recordIndex);
-      // A file that the first scan has found again has another node.
-      QueueEntry entry =
-          Stream.concat(Stream.of(record.getNode()), index.getEntry(record.getWrittenPath()).nodes().stream().map(StoredNode::id))
-              .flatMap(node -> store.listEntries(node).stream())
-              .filter(queued -> isRemovable(queued) && isSameAction(queued.getOperation(), record.chain(), record.change()))
-              .findFirst()
-              .orElse(null);
-      if (entry != null && entry.getNode().equals(record.getNode())) {
-        scheduler.removePublished(entry, committed.segment().getDot(recordIndex), merge.getLiveRecord(recordIndex));
-      } else if (entry != null && Operations.isFileSave(entry.getOperation())) {
-        scheduler.withdrawEntries(List.of(entry));
+      Publication publication =
+          new Publication(
+              record, committed.segment().getDot(recordIndex), merge.getLiveRecord(recordIndex));
+      if (!tryRemoveOperation(publication)
+          && inheritedSequenceLimit == Long.MAX_VALUE
+          && unmatchedByPath.size() < MAX_PATH_COUNT) {
+        unmatchedByPath
+            .computeIfAbsent(
+                Objects.requireNonNullElse(record.sourcePath(), record.getWrittenPath()),
+                _ -> new ArrayList<>(1))
+            .add(publication);
       }
     }
   }
@@ -82,20 +118,98 @@ public final class ForgottenOperations {
     LatestDot latest = ForgottenSaves.findForgottenDot(context, latestDotsByDevice);
     if (latest != null && checkpointDot == null) {
       checkpointDot = latest.dot();
-      context.getScheduler().observeFuture(index.awaitCheckpointMerge(), _ -> removeCollected(latest));
+      awaitCheckpoint(latest);
     }
   }
 
-  /** Returns whether {@code unit} must wait for the merge of the log or of a checkpoint. */
+  private void awaitCheckpoint(LatestDot latest) {
+    context
+        .getScheduler()
+        .observeFuture(index.awaitCheckpointMerge(), _ -> removeCollected(latest));
+  }
+
+  /**
+   * Reports a captured unit before it starts. Its removal must not interrupt the capture's task.
+   */
+  void addUnit(Unit unit) {
+    if (unmatchedByPath.isEmpty()) {
+      return;
+    }
+    List<Publication> publications =
+        unit.entries.stream().flatMap(entry -> takePublication(entry).stream()).toList();
+    if (!publications.isEmpty()) {
+      matchedUnits.add(unit);
+      context
+          .getScheduler()
+          .execute(() -> {
+            publications.forEach(this::tryRemoveOperation);
+            matchedUnits.remove(unit);
+            scheduler.retryUnit(unit);
+          });
+    }
+  }
+
+  /** Returns whether {@code unit} must be deferred, because it is or may be published already. */
   boolean mustWait(Unit unit, boolean isCatchingUp) {
-    return unit.sequence < inheritedSequenceLimit
-        && (isCatchingUp || (checkpointDot != null && !index.getKnowledge().containsDot(checkpointDot)));
+    return (isCatchingUp || checkpointDot != null || matchedUnits.contains(unit))
+        && unit.entries.stream().anyMatch(this::mayBeInImage);
+  }
+
+  private Optional<Publication> takePublication(QueueEntry entry) {
+    List<Publication> unmatched =
+        unmatchedByPath.getOrDefault(
+            Objects.requireNonNullElse(entry.getOperation().sourcePath(), entry.path), List.of());
+    Optional<Publication> match =
+        unmatched.stream().filter(publication -> isPublishedAs(entry, publication)).findFirst();
+    match.ifPresent(unmatched::remove);
+    return match;
+  }
+
+  private boolean tryRemoveOperation(Publication publication) {
+    LogRecord record = publication.record();
+    // An entry that the first scan has found again has another node.
+    QueueEntry entry =
+        Stream.concat(
+                Stream.of(record.getNode()),
+                index.getEntry(record.getWrittenPath()).nodes().stream().map(StoredNode::id))
+            .flatMap(node -> store.listEntries(node).stream())
+            .filter(queued -> isRemovable(queued) && isPublishedAs(queued, publication))
+            .findFirst()
+            .orElse(null);
+    if (entry != null && entry.getNode().equals(record.getNode())) {
+      scheduler.removePublished(entry, publication.dot(), publication.liveRecord());
+    } else if (entry != null) {
+      scheduler.withdrawEntries(List.of(entry));
+    }
+    return entry != null;
+  }
+
+  private boolean isPublishedAs(QueueEntry entry, Publication publication) {
+    LogRecord record = publication.record();
+    NodeOperation operation = entry.getOperation();
+    // Another target shows that the earlier run found the move together with a later one.
+    boolean isCombinedMove =
+        entry.getNode().equals(record.getNode())
+            && operation.sourcePath() != null
+            && operation.sourcePath().equals(record.sourcePath())
+            && operation.chain().link().moveCount() == record.chain().link().moveCount()
+            && operation.change().getClass() == record.change().getClass()
+            && PathKeys.findAncestor(entry.path, laterTargetPaths::contains) == null;
+    return isCombinedMove
+        || ((entry.getNode().equals(record.getNode()) || Operations.isCreation(operation))
+            && isSameAction(operation, record.chain(), record.change()));
   }
 
   /** A checkpoint has no replaced records, so an operation stays only if its effect is missing. */
   private void removeCollected(LatestDot latest) {
+    if (!index.getKnowledge().containsDot(latest.dot())) {
+      awaitCheckpoint(latest);
+      return;
+    }
+
     checkpointDot = null;
-    long historyStartMillis = context.environment().clock().getWallMillis() - context.retention().get().toMillis();
+    long historyStartMillis =
+        context.environment().clock().getWallMillis() - context.retention().get().toMillis();
     Set<FileId> unpublishedNodes = new HashSet<>();
     List<QueueEntry> collected = new ArrayList<>();
     for (QueueEntry entry : store.streamEntries().filter(this::isRemovable).toList()) {
@@ -104,9 +218,10 @@ public final class ForgottenOperations {
       List<LiveRecord> live = node == null ? List.of() : node.published();
       Optional<LiveRecord> published =
           live.stream()
-              .filter(record -> record.author().equals(context.deviceName())
-                  && !operation.base().containsDot(record.dot())
-                  && isSameAction(operation, record.chain(), record.change()))
+              .filter(record ->
+                  record.author().equals(context.deviceName())
+                      && !operation.base().containsDot(record.dot())
+                      && isSameAction(operation, record.chain(), record.change()))
               .findFirst();
       if (published.isPresent()) {
         scheduler.removePublished(entry, published.get().dot(), published.get());
@@ -125,13 +240,22 @@ public final class ForgottenOperations {
   }
 
   private boolean isRemovable(QueueEntry entry) {
-    return entry.getSequence() < inheritedSequenceLimit && entry.isUnsealed() && entry.unit.isIdle();
+    return mayBeInImage(entry) && entry.isUnsealed() && entry.unit.isIdle();
+  }
+
+  /** Only a save has the time of its action. Other operations have that of their capture. */
+  private boolean mayBeInImage(QueueEntry entry) {
+    NodeOperation operation = entry.getOperation();
+    return operation.sequence() < inheritedSequenceLimit
+        && !(Operations.isFileSave(operation) && operation.timeMillis() > startMillis);
   }
 
   private static boolean lacksEffect(NodeOperation operation, List<LiveRecord> live) {
     return live.stream().anyMatch(record -> operation.base().containsDot(record.dot()))
         || (!live.isEmpty()
-            && live.stream().allMatch(record -> record.chain().link().moveCount() < operation.chain().link().moveCount()));
+            && live.stream()
+                .allMatch(record ->
+                    record.chain().link().moveCount() < operation.chain().link().moveCount()));
   }
 
   /** Ignores the time and the ID of a move, which differ if the action was captured again. */
@@ -147,7 +271,9 @@ public final class ForgottenOperations {
               && Snapshot.getHash(save.item()).equals(Snapshot.getHash(other.item()))
               && (hasSamePath || operation.sourcePath() == null);
       case Change.Keep keep ->
-          change instanceof Change.Keep other && hasSamePath && keep.version().hasContentOf(other.version());
+          change instanceof Change.Keep other
+              && hasSamePath
+              && keep.version().hasContentOf(other.version());
       case Change other -> other.getClass() == change.getClass() && operation.chain().equals(chain);
     };
   }

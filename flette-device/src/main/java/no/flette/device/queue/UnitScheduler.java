@@ -124,6 +124,7 @@ final class UnitScheduler implements SegmentLane.Listener, Outbox.Listener {
       unit.state = Unit.State.SEALED;
       return;
     }
+    forgotten.addUnit(unit);
     openUnit(unit);
     if (unit.prerequisiteCount == 0) {
       startUnit(unit);

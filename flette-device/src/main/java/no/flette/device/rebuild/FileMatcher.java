@@ -1,36 +1,34 @@
 package no.flette.device.rebuild;
 
 import java.util.HashMap;
-import no.flette.device.index.StoredNode;
-import no.flette.core.DotSet;
-import no.flette.core.PathView;
-import java.util.List;
-import no.flette.device.recovery.ShownVersion;
-import no.flette.core.PathKeys;
-import no.flette.device.index.FolderIndex;
-import org.jspecify.annotations.Nullable;
-import no.flette.device.index.RootIdentity;
-import java.util.Set;
-import no.flette.device.reconcile.Step;
-import java.util.function.BiConsumer;
-import java.util.Objects;
-import no.flette.device.index.Entry;
-import no.flette.grid.format.LatestDot;
-import no.flette.core.Version;
-import no.flette.core.Item;
-import no.flette.core.Dot;
-import no.flette.device.index.Snapshot;
-import no.flette.device.index.LocalFile;
 import java.util.HashSet;
-import no.flette.core.CopyNames;
+import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.function.BiConsumer;
+import no.flette.core.CopyNames;
+import no.flette.core.Dot;
+import no.flette.core.DotSet;
+import no.flette.core.Item;
+import no.flette.core.PathKeys;
+import no.flette.core.PathView;
+import no.flette.core.Version;
+import no.flette.device.index.Entry;
+import no.flette.device.index.FolderIndex;
+import no.flette.device.index.LocalFile;
+import no.flette.device.index.RootIdentity;
+import no.flette.device.index.Snapshot;
+import no.flette.device.index.StoredNode;
+import no.flette.device.reconcile.Step;
+import no.flette.device.recovery.ShownVersion;
+import org.jspecify.annotations.Nullable;
 
 /** Finds the version that an unmatched file shows. Only reads the index. */
 public final class FileMatcher {
   private final FolderIndex index;
   private final PreviousRecords records;
   private final LogReplay replay;
-  private final String deviceName;
 
   /** The directories that were renamed after their files' records were written. */
   private final Map<String, String> sourcesByTarget = new HashMap<>();
@@ -41,14 +39,16 @@ public final class FileMatcher {
   /** Whether the recorded permissions are those of these files. A copy may have lost them. */
   private final boolean isOriginalRoot;
 
-  FileMatcher(FolderIndex index, PreviousRecords records, LogReplay replay, String deviceName) {
+  FileMatcher(FolderIndex index, PreviousRecords records, LogReplay replay) {
     this.index = index;
     this.records = records;
     this.replay = replay;
-    this.deviceName = deviceName;
+
     RootIdentity identity = index.getMetadata().getRootIdentity();
     this.isOriginalRoot =
-        index.getMetadata().isRootIntact() && identity != null && records.getTable().hasIdentity(identity);
+        index.getMetadata().isRootIntact()
+            && identity != null
+            && records.getTable().hasIdentity(identity);
   }
 
   /** Compares the file of {@code entry} with the live versions, and with what it last showed. */
@@ -64,7 +64,8 @@ public final class FileMatcher {
     }
     Map<String, Step.Match> matches = new HashMap<>();
     BiConsumer<String, Step.Match> keepBest =
-        (path, match) -> matches.merge(path, match, (first, second) -> second.isProven() ? second : first);
+        (path, match) ->
+            matches.merge(path, match, (first, second) -> second.isProven() ? second : first);
     // The name of a copy does not tell its owner, because its stem may be shortened.
     List<Entry> owners =
         CopyNames.hasMarker(PathKeys.getName(entry.path()))
@@ -72,7 +73,9 @@ public final class FileMatcher {
             : List.of(entry);
     owners.forEach(owner -> findMatches(owner.path(), owner.view(), keepBest));
     Step.Match match = matches.get(entry.path());
-    return match != null ? match : matchReplacedVersion(entry, file, findShownDot(entry.path(), file));
+    return match != null
+        ? match
+        : matchReplacedVersion(entry, file, findShownDot(entry.path(), file));
   }
 
   public void addMove(String sourcePath, String targetPath) {
@@ -91,8 +94,10 @@ public final class FileMatcher {
     if (file == null || !file.hasUnknownBase()) {
       return null;
     }
-    Dot movedDot = records.getTable().findDot(entry.path(), file.snapshot(), ShownVersion.Kind.MOVED);
-    if (CopyNames.hasMarker(PathKeys.getName(entry.path())) || (movedDot != null && !index.getMetadata().isJoin())) {
+    Dot movedDot =
+        records.getTable().findDot(entry.path(), file.snapshot(), ShownVersion.Kind.MOVED);
+    if (CopyNames.hasMarker(PathKeys.getName(entry.path()))
+        || (movedDot != null && !index.getMetadata().isJoin())) {
       return matchReplacedVersion(entry, file, movedDot);
     }
     Step.Match edit = edits.matchEdit(entry, file);
@@ -101,11 +106,15 @@ public final class FileMatcher {
     return base != null && conflictCopyDots.contains(base.dot()) ? null : edit;
   }
 
-  /** Reports each unmatched file that shows a version of {@code view} at {@code path}, with its own path. */
+  /**
+   * Reports each unmatched file that shows a version of {@code view} at {@code path}, with its own
+   * path.
+   */
   public void findMatches(String path, PathView view, BiConsumer<String, Step.Match> onMatch) {
     for (Version version : view.listVersions()) {
       matchFile(path, null, view, version, onMatch);
-      if (!(version.item() instanceof Item.Directory) && index.hasUnmatchedCopy(PathKeys.getParent(path))) {
+      if (!(version.item() instanceof Item.Directory)
+          && index.hasUnmatchedCopy(PathKeys.getParent(path))) {
         LocalFile.Copy.listCopies(path, version)
             .forEach((copyPath, copy) -> matchFile(copyPath, copy, view, version, onMatch));
       }
@@ -128,17 +137,22 @@ public final class FileMatcher {
    * its version. During the replay, a move that is still missing can hide a live dot.
    */
   public Step.@Nullable Match matchReplacedVersion(Entry entry, LocalFile file, @Nullable Dot dot) {
-    if (dot == null || replay.isRunning() || !index.getKnowledge().containsDot(dot) || isLive(entry, dot)) {
+    if (dot == null
+        || replay.isRunning()
+        || !index.getKnowledge().containsDot(dot)
+        || isLive(entry, dot)) {
       return null;
     }
     Entry target = findMovedEntry(entry.path(), dot);
     if (target == null) {
       return new Step.Match(
-          LocalFile.ofReplacedDot(entry.path(), dot, file.snapshot(), file.diskName()), !file.isDirectory());
+          LocalFile.ofReplacedDot(entry.path(), dot, file.snapshot(), file.diskName()),
+          !file.isDirectory());
     } else if (replay.isHidingVersions()) {
       return null;
     }
-    Version moved = target.getLive().stream().filter(live -> live.dot().equals(dot)).findAny().orElseThrow();
+    Version moved =
+        target.getLive().stream().filter(live -> live.dot().equals(dot)).findAny().orElseThrow();
     return new Step.Match(
         LocalFile.ofView(
             LocalFile.Copy.findCopy(entry.path(), moved, PathKeys.getName(target.path())),
@@ -169,7 +183,8 @@ public final class FileMatcher {
    * version}, so that the next read publishes a later chmod.
    */
   Snapshot applyRecordedPermissions(String path, Snapshot snapshot, @Nullable Version version) {
-    ShownVersion.Flags flags = isOriginalRoot && version != null ? records.getTable().findFlags(path, version) : null;
+    ShownVersion.Flags flags =
+        isOriginalRoot && version != null ? records.getTable().findFlags(path, version) : null;
     return flags == null || flags.permissions().isPartial()
         ? snapshot
         : snapshot.withPermissions(flags.permissions());
@@ -186,9 +201,13 @@ public final class FileMatcher {
     return oldDot == null || isLive(index.getEntry(oldPath), oldDot) ? null : oldDot;
   }
 
-  /** Returns the other entry that shows {@code dot}, if its node was created at {@code formerPath}. Any other moved file is downloaded again. */
+  /**
+   * Returns the other entry that shows {@code dot}, if its node was created at {@code formerPath}.
+   * Any other moved file is downloaded again.
+   */
   private @Nullable Entry findMovedEntry(String formerPath, Dot dot) {
-    return index.listHomeNodes(formerPath).stream().map(StoredNode::path)
+    return index.listHomeNodes(formerPath).stream()
+        .map(StoredNode::path)
         .filter(path -> !path.equals(formerPath))
         .map(index::getEntry)
         .filter(entry -> isLive(entry, dot))
@@ -201,18 +220,21 @@ public final class FileMatcher {
    * has published since that backup. The save was not among those records if its base is live.
    */
   private boolean isCollectedSave(Entry entry, Snapshot snapshot) {
-    if (!index.getMetadata().isRestore() || !records.getTable().hasQueuedSave(entry.path(), snapshot)) {
+    if (!index.getMetadata().isRestore()
+        || !records.getTable().hasQueuedSave(entry.path(), snapshot)) {
       return false;
     }
     Dot baseDot = records.getTable().findUncheckedDot(entry.path());
-    LatestDot latest = index.getKnowledgeTable().getLatestDots().get(deviceName);
-    return (baseDot == null || !isLive(entry, baseDot))
-        && latest != null
-        && !records.getKnowledge().containsDot(latest.dot());
+
+    return (baseDot == null || !isLive(entry, baseDot)) && index.getMetadata().hasLaterRecords();
   }
 
   private void matchFile(
-      String path, LocalFile.@Nullable Copy copy, PathView view, Version version, BiConsumer<String, Step.Match> onMatch) {
+      String path,
+      LocalFile.@Nullable Copy copy,
+      PathView view,
+      Version version,
+      BiConsumer<String, Step.Match> onMatch) {
     Entry entry = index.getEntry(path);
     LocalFile file = entry.local();
     if (file != null && file.hasUnknownBase() && file.snapshot().hasContentOf(version.item())) {
@@ -223,13 +245,16 @@ public final class FileMatcher {
     }
   }
 
-  private Step.Match createMatch(Entry entry, LocalFile.@Nullable Copy copy, PathView view, @Nullable Version version) {
+  private Step.Match createMatch(
+      Entry entry, LocalFile.@Nullable Copy copy, PathView view, @Nullable Version version) {
     LocalFile file = Objects.requireNonNull(entry.local());
     Snapshot snapshot = applyRecordedPermissions(entry.path(), file.snapshot(), version);
     return new Step.Match(
         LocalFile.ofView(copy, view, version, snapshot, file.diskName()),
         // A directory is indexed from a listing, which can be stale.
-        !file.isDirectory() && version != null && version.dot().equals(records.getTable().findDot(entry.path(), snapshot)));
+        !file.isDirectory()
+            && version != null
+            && version.dot().equals(records.getTable().findDot(entry.path(), snapshot)));
   }
 
   private static boolean isLive(Entry entry, Dot dot) {

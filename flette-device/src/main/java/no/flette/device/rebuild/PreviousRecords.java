@@ -2,6 +2,7 @@ package no.flette.device.rebuild;
 
 import java.io.IOException;
 import java.util.BitSet;
+import no.flette.core.Dot;
 import no.flette.core.DotSet;
 import no.flette.device.index.Entry;
 import no.flette.device.index.FolderIndex;
@@ -29,8 +30,11 @@ public final class PreviousRecords {
     return table;
   }
 
-  DotSet getKnowledge() {
-    return knowledge;
+  /** Notes the latest dot of this device in a checkpoint. */
+  public void observeOwnDot(Dot dot) {
+    if (index.getMetadata().isRebuilding() && !knowledge.containsDot(dot)) {
+      index.getMetadata().markLaterRecords();
+    }
   }
 
   boolean isReplaced(String path) {

@@ -12,12 +12,11 @@ public record Rebuild(
     FileMatcher matcher,
     HashingOrder hashing,
     CreatedDirectories createdDirectories) {
-  public static Rebuild loadState(FolderIndex index, Clock clock, String deviceName)
-      throws IOException {
+  public static Rebuild loadState(FolderIndex index, Clock clock) throws IOException {
     PreviousRecords records = new PreviousRecords(index);
     LogReplay replay = new LogReplay(index, clock);
-    FileMatcher matcher = new FileMatcher(index, records, replay, deviceName);
-    
+    FileMatcher matcher = new FileMatcher(index, records, replay);
+
     return new Rebuild(
         new RebuildScope(index),
         records,

@@ -1,12 +1,11 @@
 package no.flette.device.recovery;
 
-import no.flette.core.Change;
-
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
+import no.flette.core.Change;
 import no.flette.core.CommittedSegment;
 import no.flette.core.Dot;
 import no.flette.core.FileId;
@@ -69,13 +68,21 @@ public final class ForgottenSaves {
     List<LogRecord> records = committed.segment().records();
     for (int index = 0; index < records.size() && dotsByPath.size() < MAX_PATH_COUNT; index++) {
       LogRecord record = records.get(index);
- if (record.change() instanceof Change.Save save) { Hash hash = Snapshot.getHash(save.item()); Dot dot = committed.segment().getDot(index);
- dotsByPath.computeIfAbsent(record.getWrittenPath(), _ -> HashMap.newHashMap(1)).put(hash, dot);
- dotsById.computeIfAbsent(record.getNode(), _ -> HashMap.newHashMap(1)).put(hash, dot); } } }
+      if (record.change() instanceof Change.Save save) {
+        Hash hash = Snapshot.getHash(save.item());
+        Dot dot = committed.segment().getDot(index);
+        dotsByPath
+            .computeIfAbsent(record.getWrittenPath(), _ -> HashMap.newHashMap(1))
+            .put(hash, dot);
+        dotsById.computeIfAbsent(record.getNode(), _ -> HashMap.newHashMap(1)).put(hash, dot);
+      }
+    }
+  }
 
   /** Notes the latest dots of a checkpoint that is about to be merged. */
   public void addCheckpoint(Map<String, LatestDot> latestDotsByDevice) {
-    LatestDot latest = findForgottenDot(context, latestDotsByDevice); if (latest != null && checkpointDot == null) {
+    LatestDot latest = findForgottenDot(context, latestDotsByDevice);
+    if (latest != null && checkpointDot == null) {
       checkpointDot = latest;
       context
           .getScheduler()
@@ -89,6 +96,11 @@ public final class ForgottenSaves {
   public boolean isAwaitingCheckpoint() {
     return checkpointDot != null
         && !context.index().getKnowledge().containsDot(checkpointDot.dot());
+  }
+
+  /** Returns whether a checkpoint has shown forgotten versions. */
+  public boolean hasCheckpoint() {
+    return checkpointDot != null;
   }
 
   /**
@@ -117,11 +129,19 @@ public final class ForgottenSaves {
         && !context.index().getKnowledge().containsAll(committed.segment().getDots());
   }
 
-  /** Returns the latest dot of this device in a checkpoint, if an index that it has kept lacks that. */
-  public static @Nullable LatestDot findForgottenDot(FolderContext context, Map<String, LatestDot> latestDotsByDevice) {
+  /**
+   * Returns the latest dot of this device in a checkpoint, if an index that it has kept lacks that.
+   */
+  public static @Nullable LatestDot findForgottenDot(
+      FolderContext context, Map<String, LatestDot> latestDotsByDevice) {
     LatestDot latest = latestDotsByDevice.get(context.deviceName());
     IndexMetadata metadata = context.index().getMetadata();
-    return latest == null || metadata.isRebuilding() || metadata.isAwaitingLog() || context.index().getKnowledge().containsDot(latest.dot()) ? null : latest;
+    return latest == null
+            || metadata.isRebuilding()
+            || metadata.isAwaitingLog()
+            || context.index().getKnowledge().containsDot(latest.dot())
+        ? null
+        : latest;
   }
 
   /** Returns whether the file was written before this run, and so can be part of a rollback. */
@@ -132,8 +152,7 @@ public final class ForgottenSaves {
   public boolean needsHash(String path) {
     return dotsByPath.containsKey(path)
         || checkpointDot != null
-        || (!dotsById.isEmpty()
-            && !getEditDots( context.index().getEntry(path).local()).isEmpty());
+        || (!dotsById.isEmpty() && !getEditDots(context.index().getEntry(path).local()).isEmpty());
   }
 
   /**
@@ -146,10 +165,10 @@ public final class ForgottenSaves {
       return null;
     }
     Dot dot = dotsByPath.getOrDefault(path, Map.of()).get(hash);
-    return dot != null ? dot : getEditDots( base).get(hash);
+    return dot != null ? dot : getEditDots(base).get(hash);
   }
 
-  private Map<Hash, Dot> getEditDots( @Nullable LocalFile base) {
+  private Map<Hash, Dot> getEditDots(@Nullable LocalFile base) {
     Version version = base == null || base.copy() != null ? null : base.version();
     return version == null ? Map.of() : dotsById.getOrDefault(version.node(), Map.of());
   }

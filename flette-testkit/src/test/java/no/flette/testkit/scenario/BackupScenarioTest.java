@@ -299,7 +299,7 @@ class BackupScenarioTest extends BaseScenarioTest {
     restoreWorkingCopy(Restore.OVERWRITE);
     runFor(20);
     setPaused(beta, false);
-    assertConflictEverywhere("plan", "version 2", "offline edit", "new", "same");
+    assertEverywhere(Map.of("plan", "offline edit", "new", "new", "same", "same"));
   }
 
   @Test
@@ -326,7 +326,7 @@ class BackupScenarioTest extends BaseScenarioTest {
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void damagedIndexIsRebuiltWithItsSpooledSaves(boolean isRunning) throws IOException {
+  void damagedIndexIsRecoveredWithItsSpooledSaves(boolean isRunning) throws IOException {
     setPaused(beta, true);
     for (String text : List.of("first", "second")) {
       beta.writeText("own", text);
@@ -339,7 +339,7 @@ class BackupScenarioTest extends BaseScenarioTest {
     beta.writeText("other", "other");
     runFor(5);
     assertThat(beta.getProgram().getStatus().isPaused()).isTrue();
-    assertThat(beta.isAdopting()).isTrue();
+    assertThat(beta.isAdopting()).isFalse();
     alpha.getDisk().deleteFile("new");
     writeAndAcknowledge("version 3");
 

@@ -290,7 +290,9 @@ class CollectedVersionScenarioTest extends BaseScenarioTest {
     alpha.getDisk().deleteRecursively("d");
     runFor(COLLECTION_SECONDS);
     gamma.startProcess();
-    loseIndex();
+    assertWithheld(gamma, "d/deleted");
+    gamma.wipeIndexOfCopiedRoot();
+
     gamma.startProcess();
 
     assertWithheld(gamma, "d/deleted");

@@ -40,8 +40,7 @@ class DiskImageScenarioTest extends BaseScenarioTest {
 
     assertThat(alpha.readAllTexts()).isEqualTo(Map.of("plan", "second"));
     assertThat(beta.readAllTexts()).containsEntry("notes", "queued file");
-    assertThat(beta.getProgram().listWithheldPaths(SimulatedCluster.FOLDER))
-        .containsExactly("notes", "plan");
+    assertWithheld(beta, "notes", "plan");
 
     beta.awaitResult(() -> beta.getProgram().releaseWithheldFiles(SimulatedCluster.FOLDER, true));
     syncAfterDelay();
@@ -82,6 +81,6 @@ class DiskImageScenarioTest extends BaseScenarioTest {
   private void startBeta() throws IOException {
     beta.startProcess();
     setPaused(beta, false);
-    syncAfterDelay();
+    runFor(60);
   }
 }

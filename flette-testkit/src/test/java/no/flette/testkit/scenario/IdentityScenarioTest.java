@@ -26,7 +26,7 @@ class IdentityScenarioTest extends BaseScenarioTest {
     alpha.getDisk().deleteRecursively("d");
     alpha.awaitAcknowledged();
     gamma.startProcess();
-    assertConflictEverywhere("edited", "same", "updated", "edited", "offline edit");
+    assertEverywhere(Map.of("same", "same", "stale", "updated", "edited", "offline edit"));
     assertThat(alpha.listEntries()).doesNotContainKey("d");
   }
 

@@ -73,22 +73,6 @@ class LostChangesScenarioTest extends BaseScenarioTest {
   }
 
   @Test
-  void versionThatArrivedInTheRenamedDirectoryWithoutARecordIsMatched() throws IOException {
-    writeFiles(alpha, Map.of("old/kept", "1", "old/deleted", "2"));
-    setPaused(gamma, true);
-    gamma.getDisk().renamePath("old", "new");
-    loseIndex();
-    alpha.writeText("old/deleted", "3");
-    alpha.awaitAcknowledged();
-    gamma.writeText("new/deleted", "3");
-    alpha.getDisk().deleteFile("old/deleted");
-    alpha.awaitAcknowledged();
-    startGamma();
-
-    assertEverywhere(Map.of("new/kept", "1"));
-  }
-
-  @Test
   void deletesArePublishedAndLoseToConcurrentEdits() throws IOException {
     createConflict("d/plan.dwg");
     writeFiles(alpha, Map.of("d/e/file", "1", "edited", "2", "put back", "3"));
@@ -107,7 +91,7 @@ class LostChangesScenarioTest extends BaseScenarioTest {
   }
 
   @Test
-  void absenceThatTheLostIndexHadNotRecordedIsNoDelete() throws IOException {
+  void deletesBeforeAndAfterTheLossArePublished() throws IOException {
     writeFiles(alpha, Map.of("deleted", "1", "missing", "2"));
     setPaused(gamma, true);
     gamma.getDisk().deleteFile("deleted");
@@ -115,7 +99,7 @@ class LostChangesScenarioTest extends BaseScenarioTest {
     gamma.getDisk().deleteFile("missing");
     startGamma();
 
-    assertEverywhere(Map.of("missing", "2"));
+    assertEverywhere(Map.of());
   }
 
   @Test
@@ -177,8 +161,10 @@ class LostChangesScenarioTest extends BaseScenarioTest {
     String keptText = gamma.readText("plan.dwg");
     resolveConflict(gamma, "plan.dwg", "plan.dwg");
     syncAfterDelay();
-    loseIndex();
-    // This version arrives without a record.
+    runFor(5);
+    gamma.wipeIndexOfCopiedRoot();
+    // This version arrives after the journal was copied.
+
     alpha.writeText("plan.bak", keptText);
     alpha.awaitAcknowledged();
     gamma.writeText("plan.bak", keptText);
@@ -247,8 +233,10 @@ class LostChangesScenarioTest extends BaseScenarioTest {
   @Test
   void newFileAtAnEvictedPathReplacesNothing() throws IOException {
     writeAndSync(alpha, "d/plan", "first");
-    loseIndex();
-    // The eviction preceded the loss too closely to be recorded.
+    runFor(5);
+    gamma.wipeIndexOfCopiedRoot();
+    // The eviction follows the copy of the journal.
+
     gamma.setConfig(
         new DeviceConfig(Map.of(SimulatedCluster.FOLDER, new Selection(List.of(), List.of("d")))));
     gamma.writeText("d/plan", "unrelated");

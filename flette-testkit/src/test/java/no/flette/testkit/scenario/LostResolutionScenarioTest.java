@@ -34,7 +34,8 @@ class LostResolutionScenarioTest extends BaseSpoolScenarioTest {
     "keep copy; save main, save other",
     "keep copy; save main, keep main; save main"
   })
-  void rebuildDoesNotChangeTheOutcome(String localScript, String remoteScript) throws IOException {
+  void indexLossDoesNotChangeTheOutcome(String localScript, String remoteScript)
+      throws IOException {
     List<String> expected = runCase(localScript, remoteScript, false);
     startCluster(1, SERVER_COUNT, FileSystemProfile.LINUX);
 
@@ -45,12 +46,12 @@ class LostResolutionScenarioTest extends BaseSpoolScenarioTest {
 
   @Test
   void deleteOfAWholeConflictSurvivesAnEditOfOneVersion() throws IOException {
-    rebuildDoesNotChangeTheOutcome("rm main; rm copy", "save main");
+    indexLossDoesNotChangeTheOutcome("rm-both main", "save main");
   }
 
   @Test
   void deleteOfTheMainFileBesideAnEditedCopyIsPublished() throws IOException {
-    rebuildDoesNotChangeTheOutcome("save copy; rm main", "save other");
+    indexLossDoesNotChangeTheOutcome("save copy; rm main", "save other");
   }
 
   /** Returns the contents on {@code beta}, its number of conflicts, and the history. */
@@ -94,6 +95,10 @@ class LostResolutionScenarioTest extends BaseSpoolScenarioTest {
       switch (words[0]) {
         case "save" -> device.writeText(path, "save " + ++saveCount);
         case "rm" -> device.getDisk().deleteFile(path);
+        case "rm-both" -> {
+          device.getDisk().deleteFile(MAIN_PATH);
+          device.getDisk().deleteFile(copyPath);
+        }
         case "keep" -> resolveConflict(device, MAIN_PATH, path);
         default -> throw new IllegalArgumentException("unknown command: " + command);
       }

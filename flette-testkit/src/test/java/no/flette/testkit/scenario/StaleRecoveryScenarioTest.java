@@ -7,6 +7,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicBoolean;
+import no.flette.device.journal.RecoveryJournal;
 import no.flette.grid.proto.Frame;
 import no.flette.simulation.DelayRange;
 import no.flette.simulation.FileSystemProfile;
@@ -20,7 +21,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** {@code gamma} recovers from records that are older than its working copy or its own commits. */
 class StaleRecoveryScenarioTest extends BaseSpoolScenarioTest {
-  /** Exceeds the delays of an append and a sync of the log of shown versions. */
+  /** Exceeds the delays of a commit and of its append to the recovery journal. */
   private static final Duration RECORD_DELAY = Duration.ofMillis(200);
 
   @Test
@@ -30,7 +31,13 @@ class StaleRecoveryScenarioTest extends BaseSpoolScenarioTest {
     alpha.writeText("plan", "from alpha");
     runFor(SETTLE_SECONDS);
     beta.writeText("plan", "from beta");
-    crashBefore(gamma, Operation.WRITE, path -> path.endsWith("/shown-v1"));
+    crashBefore(
+        gamma,
+        Operation.WRITE,
+        path ->
+            path.equals(RecoveryJournal.PATH)
+                && containsText(gamma, "from beta")
+                && containsText(gamma, "from alpha"));
     setPaused(beta, false);
     runFor(SETTLE_SECONDS);
     assertThat(gamma.isRunning()).isFalse();
@@ -49,7 +56,7 @@ class StaleRecoveryScenarioTest extends BaseSpoolScenarioTest {
     createConflict("plan");
     runFor(SETTLE_SECONDS);
     String copyText = gamma.readText("plan").equals("from beta") ? "from alpha" : "from beta";
-    gamma.getNode().wipeStores();
+    gamma.wipeIndexOfCopiedRoot();
     gamma.writeText("plan", "from gamma");
     gamma.getNode().setWorkDelay(DelayRange.of(Duration.ofMillis(900), Duration.ofSeconds(1)));
     gamma.startProcess();

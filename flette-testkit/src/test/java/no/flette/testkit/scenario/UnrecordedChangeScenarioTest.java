@@ -8,6 +8,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import no.flette.core.Permissions;
+import no.flette.device.journal.RecoveryJournal;
 import no.flette.platform.fs.FileOperations;
 import no.flette.simulation.DelayRange;
 import no.flette.simulation.FileSystemProfile;
@@ -19,7 +20,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** The user of {@code gamma} changes files that its index, lost or restored, does not describe. */
-class UnrecordedChangeScenarioTest extends BaseScenarioTest {
+class UnrecordedChangeScenarioTest extends BaseSpoolScenarioTest {
   private record Backup(Map<String, byte[]> files, SimulatedNode.Snapshot state) {}
 
   @ParameterizedTest
@@ -113,18 +114,16 @@ class UnrecordedChangeScenarioTest extends BaseScenarioTest {
 
   @ParameterizedTest
   @ValueSource(strings = {"d/150", "d"})
-  void deleteBeforeTheHashingReachesItsFileIsPublished(String path) throws IOException {
+  void deleteBeforeTheFirstScanReachesItsFileIsPublished(String path) throws IOException {
     for (int index = 0; index < 200; index++) {
       alpha.writeText("d/" + index, "text " + index);
     }
-    // The first scan needs 20 s for this tree, and current files are hashed after it.
+    // The first scan needs 20 s for this tree.
     writeAndSync(alpha, "e/".repeat(100) + "plan", "plan");
     loseIndex();
     gamma.getNode().setWorkDelay(DelayRange.of(Duration.ofMillis(200), Duration.ofMillis(200)));
     gamma.startProcess();
     runFor(15);
-
-    assertThat(gamma.isAdopting()).isTrue();
     gamma.getDisk().deleteRecursively(path);
     syncAfterDelay();
 
@@ -134,9 +133,6 @@ class UnrecordedChangeScenarioTest extends BaseScenarioTest {
         .hasSize(path.equals("d") ? 1 : 200);
   }
 
-  /**
-   * It cannot be told from a file that was lost with the index; see journal/bugs/lost-deletes.md.
-   */
   @Test
   void ownerOnlySaveAroundALostIndexStaysOwnerOnly() throws IOException {
     writeAndSync(alpha, "salaries", "template");
@@ -185,7 +181,8 @@ class UnrecordedChangeScenarioTest extends BaseScenarioTest {
   @Test
   void newFileAtANameThatWasVacatedDuringTheRebuildIsNoEdit() throws IOException {
     writeFiles(alpha, Map.of("plan.dwg", "first", "e/".repeat(250) + "file", "file"));
-    loseIndex();
+    runFor(5);
+    gamma.wipeIndexOfCopiedRoot();
     gamma.getNode().setWorkDelay(DelayRange.of(Duration.ofMillis(400), Duration.ofMillis(400)));
     gamma.startProcess();
     runFor(15);
@@ -209,7 +206,6 @@ class UnrecordedChangeScenarioTest extends BaseScenarioTest {
         .containsEntry("plan.dwg", "unrelated");
   }
 
-  /** It cannot be told from a new file; see journal/bugs/lost-deletes.md. */
   @Test
   void collectedVersionThatArrivedWithoutARecordDoesNotReturn() throws IOException {
     startCluster(
@@ -269,14 +265,15 @@ class UnrecordedChangeScenarioTest extends BaseScenarioTest {
   }
 
   @Test
-  void offlineSaveWhoseFileIsLostWithTheIndexIsPublished() throws IOException {
+  void offlineSavesOfAFileThatIsDeletedWithoutAnIndexReachTheHistory() throws IOException {
     queueTwoSaves();
     loseIndex();
     gamma.getDisk().deleteFile("plan");
 
     startGamma();
 
-    assertEverywhere(Map.of("plan", "third"));
+    assertEverywhere(Map.of());
+    assertThat(readHistoryTexts("plan")).containsExactly("first", "second", "third");
   }
 
   @ParameterizedTest
@@ -293,7 +290,8 @@ class UnrecordedChangeScenarioTest extends BaseScenarioTest {
     runFor(120);
     loseIndex();
     for (Map.Entry<String, byte[]> file : backup.files().entrySet()) {
-      if (file.getKey().startsWith(".flette/files/") || file.getKey().equals(".flette/spool-v1")) {
+      if (file.getKey().startsWith(".flette/files/")
+          || file.getKey().equals(RecoveryJournal.PATH)) {
         gamma.getDisk().writeFile(file.getKey(), file.getValue());
       }
     }
@@ -305,7 +303,7 @@ class UnrecordedChangeScenarioTest extends BaseScenarioTest {
   }
 
   @Test
-  void recoveredSavesSurviveAPowerLossAtAnyStepOfTheRebuild() throws IOException {
+  void recoveredSavesSurviveAPowerLossAtAnyStepOfTheRecovery() throws IOException {
     for (int step = 1; step <= 60; step++) {
       startCluster(step, SERVER_COUNT, FileSystemProfile.LINUX);
       queueTwoSaves();
