@@ -6,8 +6,10 @@
 
 **Cause.** Only the deletes of local files waited for their new names. The directory had none, so its delete was published before the correction.
 
-**Fix.** The delete of a directory waits for a new directory that has its inode, while the rules are invalid.
+**Fix.** The delete of a directory waits for each new directory that may be its new name, while the rules are invalid.
 
-**Cost.** `flette status` lists that delete as blocked until the correction. Without inode numbers, or offline, the old result remains.
+**Cost.** `flette status` lists that delete as blocked until the correction.
+
+The first fix compared inode numbers, and only online. It now asks the function that proposes the rename, and no capture depends on the servers.
 
 **Test.** `InvalidRuleRenameScenarioTest#directoryWithOnlyExcludedFilesMoves` and `#emptyDirectoryIsDeleted*`.

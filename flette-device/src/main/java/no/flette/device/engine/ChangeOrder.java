@@ -5,13 +5,11 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Stream;
 import no.flette.core.PathKeys;
-import no.flette.device.index.DirectoryInodes;
 import no.flette.device.index.Entry;
 import no.flette.device.index.LocalFile;
 import no.flette.device.reconcile.ChangeFacts;
 import no.flette.device.reconcile.DiskState;
 import no.flette.device.reconcile.WaitCondition;
-import no.flette.platform.fs.FileStat;
 import org.jspecify.annotations.Nullable;
 
 /** Finds the changes of other paths that must be captured before that of {@code task}. */
@@ -61,16 +59,21 @@ record ChangeOrder(EngineState state, PathTask task, Entry entry) {
     if (state.context().filter().getProblem().isEmpty()) {
       return Stream.empty();
     }
-    DirectoryInodes inodes = state.context().index().getMoves().inodes();
     return state
         .table()
         .streamTasks()
-        .filter(target -> {
-          FileStat stat = target.change == null ? null : target.change.directoryStat;
-          DirectoryInodes.Directory known =
-              stat == null || target.equals(task) ? null : inodes.findDirectory(stat.inode());
-          return stat != null && known != null && known.isAt(task.path, stat);
-        });
+        .filter(target ->
+            !target.equals(task)
+                && target.change instanceof LocalChange change
+                && change.directoryStat != null
+                && state
+                    .renameCandidates()
+                    .listDirectorySources(target.path, change.directoryStat, change.startNanos)
+                    .stream()
+                    .anyMatch(source ->
+                        source.path().equals(task.path)
+                            && !RenameCandidates.isReusedInode(
+                                source.stat(), Objects.requireNonNull(change.directoryStat))));
   }
 
   private @Nullable PathTask findReplacingAncestor() {

@@ -12,6 +12,7 @@ import no.flette.platform.fs.FileSystem.OpenMode;
 import no.flette.simulation.FileSystemProfile;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -98,6 +99,25 @@ class InvalidRuleRenameScenarioTest extends BaseSpoolScenarioTest {
         .as("path of the excluded file")
         .isEqualTo("Final/Scans/site");
     assertThat(beta.readAllTexts()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"true, true", "false, false", "false, true"})
+  void directoryWithOnlyExcludedFilesMovesOfflineOrWithoutInodes(
+      boolean hasInodes, boolean isOffline) throws IOException {
+    startCluster(1, SERVER_COUNT, hasInodes ? FileSystemProfile.LINUX : FileSystemProfile.WINDOWS);
+    writeAndSync(alpha, "Draft/Scans/site", "site");
+    restartWithSelection(beta, List.of(), List.of("Draft/Scans"));
+    syncAfterDelay();
+    beta.setIsolated(isOffline);
+    renameUnderInvalidRules();
+
+    correctRules(Restart.NEVER);
+    beta.setIsolated(false);
+
+    syncAfterDelay();
+    assertThat(alpha.readAllTexts()).isEqualTo(Map.of("Final/Scans/site", "site"));
+    assertThat(beta.listEntries()).containsOnlyKeys("Final");
   }
 
   @ParameterizedTest
