@@ -54,6 +54,9 @@ final class LocalChange {
   /** What the last scan found, if that is a directory. */
   @Nullable FileStat directoryStat;
 
+  /** Whether the delete of the indexed file has settled, and waits only for the rebuild. */
+  boolean hasSettledDelete;
+
   /** The other half of a rename. */
   @Nullable PathTask partner;
 

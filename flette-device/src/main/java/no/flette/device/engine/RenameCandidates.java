@@ -294,7 +294,8 @@ final class RenameCandidates {
         snapshot,
         diskName,
         source == null ? null : source.file(),
-        row != null && source != null && isReplacement(source, task.path, row));
+        task.getChange().hasSettledDelete
+            || (row != null && source != null && isReplacement(source, task.path, row)));
   }
 
   /**

@@ -342,6 +342,8 @@ final class StepRunner {
       moves.wakeAfterProjection(task);
     } else if (wait.condition() == WaitCondition.SUSPENSION) {
       state.suspensions().addWaitingTask(task);
+    } else if (wait.condition() == WaitCondition.HISTORY_SEARCH && task.change != null) {
+      task.change.hasSettledDelete |= task.change.getState() instanceof DiskState.Absent;
     } else if (wait.condition() == WaitCondition.RENAME_PARTNER) {
       state.getRenamePairs().releaseTarget(task);
     } else if (wait.condition() == WaitCondition.CHILD_CHANGES) {

@@ -107,13 +107,11 @@ class CopyChangeScenarioTest extends BaseHistoryScenarioTest {
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void keptVersionSurvivesADeleteThatKeepsTheOtherVersion(boolean isCopyDeleteFirst)
+  void deletesOfTheCopyAndOfTheMainFileAreOppositeChoices(boolean isCopyDeleteFirst)
       throws IOException {
-    String keptText = gamma.readText(PATH);
-
     runConcurrently(isCopyDeleteFirst, () -> gamma.getDisk().deleteFile(PATH));
 
-    assertEverywhere(Map.of(PATH, keptText));
+    assertConflictEverywhere(PATH, "from alpha", "from beta");
   }
 
   @ParameterizedTest

@@ -168,7 +168,7 @@ class RenameScenarioTest extends BaseScenarioTest {
   }
 
   @Test
-  void otherDevicesFinishTheRenameOfAWriterThatIsGone() throws IOException {
+  void interruptedRenameLeavesTheTreeUnderOneName() throws IOException {
     int fileCount = 2500;
     for (int index = 0; index < fileCount; index++) {
       alpha.writeText("old/d" + index / 100 + "/f" + index, "");
@@ -179,13 +179,13 @@ class RenameScenarioTest extends BaseScenarioTest {
     alpha.getDisk().renamePath("old", "new");
     waitUntil(() -> beta.getFolderStatus().downloadCount() > 0);
     alpha.getNode().crashNode();
-    runFor(8);
-    assertThat(beta.listEntries()).containsKeys("old", "new");
-    assertThat(listFileInodes(beta)).hasSize(fileCount);
-    runFor(20);
-    assertThat(beta.listEntries()).doesNotContainKey("old");
+    runFor(28);
+    assertThat(beta.listEntries()).containsKey("old").doesNotContainKey("new");
     assertThat(listFileInodes(beta)).isEqualTo(inodes);
     cluster.startAll();
+    cluster.awaitSynced();
+    assertThat(beta.listEntries()).doesNotContainKey("old");
+    assertThat(listFileInodes(beta)).isEqualTo(inodes);
     assertEverywhere(beta.readAllTexts());
   }
 
