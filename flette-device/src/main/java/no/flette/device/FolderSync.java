@@ -14,6 +14,7 @@ import no.flette.device.engine.FolderEngine;
 import no.flette.device.engine.Restorations;
 import no.flette.device.filter.PathFilter;
 import no.flette.device.publish.Activity;
+import no.flette.device.rebuild.PreviousRecords;
 import no.flette.device.rebuild.Rebuild;
 import no.flette.device.reconcile.WaitCondition;
 import no.flette.device.scan.ChangeMonitor;
@@ -35,6 +36,7 @@ final class FolderSync implements Closeable {
   private final FolderEngine engine;
   private final ChangeMonitor monitor;
   private final IndexRebuild rebuild;
+  private final PreviousRecords previousRecords;
   private final LogReceiver receiver;
   private final FolderWaits waits;
   private final UncoveredPaths uncoveredPaths;
@@ -51,6 +53,7 @@ final class FolderSync implements Closeable {
       throws IOException {
     Rebuild rebuildState = Rebuild.loadState(context.index(), context.environment().clock());
     this.context = context;
+    this.previousRecords = rebuildState.records();
     this.scans = new ScanQueue(context);
     this.uncoveredPaths = new UncoveredPaths(context, scans, search);
     this.engine = new FolderEngine(context, scans, rebuildState, uploadSlots, downloadSlots);
@@ -77,7 +80,7 @@ final class FolderSync implements Closeable {
   }
 
   void startSync() {
-    context.filterLoader().startLoading(this::applyFilter);
+    context.filterLoader().startLoading(previousRecords.getKnowledge(), this::applyFilter);
     context.log().subscribeToFeeds(receiver);
     engine.resumeWork();
     receiver.startProjection();

@@ -15,6 +15,7 @@ record QueueEvents(EngineState state, IndexSweep sweep) implements QueueListener
   @Override
   public void onPathChanged(String path, Lane lane) {
     sweep.requestInstall(path, lane, state.context().getGeneration());
+    wakeTasks(path); // A seal changes the name of a copy, whose old task nothing else would end.
   }
 
   @Override
@@ -30,12 +31,14 @@ record QueueEvents(EngineState state, IndexSweep sweep) implements QueueListener
 
   @Override
   public void onAcknowledged(FileId node) {
+    state.context().index().listLocalPaths(node).forEach(this::wakeTasks);
+  }
+
+  private void wakeTasks(String path) {
     PathTable table = state.table();
-    for (String path : state.context().index().listLocalPaths(node)) {
-      Stream.concat(Stream.ofNullable(table.findTask(path)), table.listCopyTasks(path).stream())
-          .filter(task -> task.isWaitingFor(WaitCondition.ACKNOWLEDGEMENT))
-          .forEach(table::wakeTask);
-    }
+    Stream.concat(Stream.ofNullable(table.findTask(path)), table.listCopyTasks(path).stream())
+        .filter(task -> task.isWaitingFor(WaitCondition.ACKNOWLEDGEMENT))
+        .forEach(table::wakeTask);
   }
 
   @Override

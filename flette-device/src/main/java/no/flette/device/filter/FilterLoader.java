@@ -90,6 +90,9 @@ public final class FilterLoader {
   /** The dots of the last segment, if it was committed while this device was connected. */
   private DotSet lastLiveDots = DotSet.EMPTY;
 
+  /** During a rebuild, the knowledge that the selection belongs to; empty if it is unknown. */
+  private DotSet previousKnowledge = DotSet.EMPTY;
+
   private boolean isPollScheduled;
 
   public FilterLoader(
@@ -119,8 +122,14 @@ public final class FilterLoader {
   /**
    * Loads the first filter. {@code listener} runs when a later one may release paths, and receives
    * whether it has other rules.
+   *
+   * @param knowledgeBeforeRebuild that of the previous index; empty if it is unknown
    */
-  public void startLoading(Consumer<Boolean> listener) {
+  public void startLoading(DotSet knowledgeBeforeRebuild, Consumer<Boolean> listener) {
+    IndexMetadata metadata = index.getMetadata();
+    if (metadata.isAwaitingLog() && (metadata.isRootIntact() || metadata.isRootCurrentCopy())) {
+      previousKnowledge = knowledgeBeforeRebuild;
+    }
     reloadRules();
     onChange = listener;
   }
@@ -361,6 +370,8 @@ public final class FilterLoader {
   private boolean predatesIndex(MovedDirectory move) {
     IndexMetadata metadata = index.getMetadata();
     return metadata.isAwaitingLog()
+        && (previousKnowledge.isEmpty()
+            || previousKnowledge.containsAll(move.node().state().getDots()))
         && move.node().state().records().stream()
             .allMatch(record ->
                 record.timeMillis() < metadata.getRebuildStartMillis()

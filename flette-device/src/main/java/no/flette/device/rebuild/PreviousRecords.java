@@ -26,6 +26,10 @@ public final class PreviousRecords {
     index.addLocalObserver(this::observeRow);
   }
 
+  public DotSet getKnowledge() {
+    return knowledge;
+  }
+
   public ShownVersionTable getTable() {
     return table;
   }
