@@ -121,8 +121,8 @@ class RedundantVersionScenarioTest extends BaseHistoryScenarioTest {
     setPaused(beta, true);
     beta.getDisk().deleteFile(PATH);
     runFor(5);
-    beta.getNode().wipeStores();
-    // An interrupted rebuild leaves such a copy, of which the log of shown versions has no record.
+    beta.wipeIndexAndJournal();
+    // An interrupted rebuild leaves such a copy.
     beta.writeText(copyPath, "from alpha");
 
     beta.startProcess();
