@@ -1,10 +1,15 @@
 package no.flette.device.engine;
 
 import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
+import no.flette.core.PathKeys;
+import no.flette.device.reconcile.DeleteRules;
 import no.flette.device.work.FolderContext;
+import no.flette.platform.fs.DirectoryEntry;
 import no.flette.platform.fs.FileStat;
 
 /**
@@ -13,6 +18,9 @@ import no.flette.platform.fs.FileStat;
  * Thread-safe.
  */
 public final class PreexistingFiles {
+  /** Bounds the time from the start of the process to that of the watcher. */
+  private static final long MAX_STARTUP_NANOS = Duration.ofMinutes(1).toNanos();
+
   private final FolderContext context;
   private final long startNanos;
   private final Set<Long> inodes = ConcurrentHashMap.newKeySet();
@@ -31,8 +39,25 @@ public final class PreexistingFiles {
         && stat.type() == FileStat.Type.FILE
         && stat.inode() != 0
         && stat.modifiedNanos() >= startNanos
-        && predatesStart(diskPath)) {
+        && isBornBefore(diskPath, startNanos)) {
       inodes.add(stat.inode());
+    }
+  }
+
+  /** The same for files that were edited and renamed within one tick, just before the start. */
+  public void probeListing(String diskDirectory, List<DirectoryEntry> entries) {
+    for (DirectoryEntry entry : isFirstScanRunning ? entries : List.<DirectoryEntry>of()) {
+      FileStat stat = entry.stat();
+      if (stat != null
+          && stat.type() == FileStat.Type.FILE
+          && stat.inode() != 0
+          && stat.changeNanos() == stat.modifiedNanos()
+          && stat.modifiedNanos() >= startNanos - MAX_STARTUP_NANOS
+          && isBornBefore(
+              PathKeys.joinPath(diskDirectory, entry.name()),
+              stat.modifiedNanos() - DeleteRules.SETTLE_DELAY.toNanos())) {
+        inodes.add(stat.inode());
+      }
     }
   }
 
@@ -49,10 +74,10 @@ public final class PreexistingFiles {
     return inodes.contains(stat.inode());
   }
 
-  private boolean predatesStart(String diskPath) {
+  private boolean isBornBefore(String diskPath, long limitNanos) {
     try {
       long birthNanos = context.getFileSystem().readBirthNanos(diskPath);
-      return birthNanos != 0 && birthNanos < startNanos;
+      return birthNanos != 0 && birthNanos < limitNanos;
     } catch (IOException _) {
       return false; // The file has moved again, or its read reports the error.
     }

@@ -186,6 +186,7 @@ public final class Scanner {
   /** Registers the observed files for the accesses that the watcher does not report. */
   private void monitorFiles(String diskPath, Observation observation) {
     if (observation instanceof Observation.Listing listing) {
+      engine.getPreexistingFiles().probeListing(diskPath, listing.entries());
       monitorEntries(diskPath, listing.entries());
     } else if (observation instanceof Observation.Path path && path.stat() != null) {
       engine.getPreexistingFiles().probeEntry(diskPath, path.stat());
