@@ -251,7 +251,7 @@ public final class RowCapture {
   private void removeVanishedAncestors(String path) {
     String parent = PathKeys.getParent(path);
     LocalFile row = parent.isEmpty() ? null : index.getEntry(parent).getMain();
-    if (row != null && row.isRemoved() && !isDuplicate(index, parent, row)) {
+    if (row != null && row.isRemoved()) {
       removeDirectory(parent);
       removeVanishedAncestors(parent);
     }

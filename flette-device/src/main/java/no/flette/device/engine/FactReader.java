@@ -4,6 +4,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
+import no.flette.core.Content;
 import no.flette.core.IgnoreRules;
 import no.flette.core.PathKeys;
 import no.flette.device.filter.PathFilter;
@@ -95,13 +96,22 @@ record FactReader(EngineState state, PathTask task, Entry entry) {
     RestoreDetector restores = state.restoreDetector();
     FileStat stat = present.stat();
     boolean isUnchanged = entry.local() != null && present.isUnchanged(entry.local());
+    boolean hasNewBytes =
+        stat.type() == FileStat.Type.FILE
+            && stat.size() > 0
+            && change.findStoredVersion(entry.local(), present) == null;
+    if (hasNewBytes
+        && !isUnchanged
+        && present.bytes() == null
+        && stat.size() <= Content.MAX_CHUNK_BYTES) {
+      // The read relied on a former name that the change no longer has.
+      return new ChangeFacts.Unread(false);
+    }
     return new ChangeFacts.Present(
         present,
         change.diskName,
         context.getElapsed(change.startNanos),
-        stat.type() == FileStat.Type.FILE
-            && stat.size() > 0
-            && change.findStoredVersion(entry.local(), present) == null,
+        hasNewBytes,
         !stat.equals(change.delayedStat),
         present.isDirectory() && getVerdict() != PathFilter.Verdict.IGNORED
             ? ChangeFacts.Children.NONE

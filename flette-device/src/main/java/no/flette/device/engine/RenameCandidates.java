@@ -281,7 +281,8 @@ final class RenameCandidates {
     FileStat stat = snapshot.stat();
     LocalFile row = index.getEntry(task.path).getMain();
     Source source =
-        !snapshot.isFile() || (row != null && row.snapshot().isSameFile(stat))
+        !snapshot.isFile()
+                || (row != null && Key.of(stat, "").equals(Key.of(row.snapshot().stat(), "")))
             ? null
             : streamSources(task.path, stat)
                 .filter(other -> other.file().version() != null)

@@ -67,6 +67,17 @@ class DirectoryReplacementScenarioTest extends BaseSpoolScenarioTest {
   }
 
   @Test
+  void renameThatIsMergedWhileTheDeleteSettlesKeepsTheFiles() throws IOException {
+    runFor(SETTLE_SECONDS);
+    beta.getDisk().renamePath("Draft", "Final");
+    cluster.getWorld().runFor(Duration.ofMillis(500));
+    alpha.getDisk().deleteRecursively("Draft");
+    syncAfterDelay();
+
+    assertEverywhere(Map.of("Final/plan", "plan", "Final/sub/site", "site"));
+  }
+
+  @Test
   void replacementIsFoundAfterAStart() throws IOException {
     runFor(SETTLE_SECONDS);
     alpha.getNode().crashNode();
