@@ -186,6 +186,7 @@ final class UnitScheduler implements SegmentLane.Listener, Outbox.Listener {
     updateIndex(Lane.BULK, onChange -> store.recordPublication(entry, dot, record, onChange));
     getListener().onSealed(store::resolveDot);
     store.removeAcknowledged(List.of(entry));
+    reportFinishedNodes(List.of(entry));
     closeEntry(entry);
     context.getScheduler().execute(() -> retryUnit(entry.unit));
   }

@@ -119,7 +119,6 @@ class LostQueueScenarioTest extends BaseSpoolScenarioTest {
         .contains("d000 D/b.txt=b mode 0", "d002 D/b.txt=b mode 0");
   }
 
-  @Test
   @ParameterizedTest
   @CsvSource({
     "rm D/a.txt, save other.txt, false, D/b.txt other.txt",
