@@ -15,6 +15,7 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import no.flette.core.PathKeys;
 import no.flette.device.disk.DiscardedFiles;
 import no.flette.device.filter.OsMetadata;
@@ -104,7 +105,7 @@ public final class ChangeDiscarder {
             .collect(Collectors.partitioningBy(path -> PathKeys.isWithin(path, root)));
     Withdrawals withdrawals = state.queue().getWithdrawals();
     Withdrawals.Discard discard =
-        withdrawals.planDiscard(root, editPathsByIsWithin.getOrDefault(false, List.of()));
+        listSignedPaths(root).isEmpty() ? withdrawals.planDiscard(root, editPathsByIsWithin.getOrDefault(false, List.of())) : new Withdrawals.Discard();
     NavigableSet<String> paths = new TreeSet<>(discard.savedPaths());
     paths.addAll(editPathsByIsWithin.getOrDefault(true, List.of()));
     discard.paths().addAll(paths);
@@ -125,21 +126,15 @@ public final class ChangeDiscarder {
   }
 
   /**
-   * Discards the commits that were signed before write access ended. They are merged, and a merge
+   * Discards the commits that were signed before write access ended, with the later operations. They are merged, and a merge
    * cannot be undone, so the device then restarts and rebuilds the index.
    */
   private CompletableFuture<Void> discardCommits(String root) {
-    List<String> signedPaths = state.queue().getStatus().listSignedPaths();
-    List<String> paths =
-        signedPaths.stream()
-            .filter(path -> PathKeys.isWithin(path, root))
-            .sorted(Comparator.reverseOrder())
-            .toList();
-    if (paths.isEmpty()) {
-      return CompletableFuture.completedFuture(null);
-    }
+    if (listSignedPaths(root).isEmpty()) { return CompletableFuture.completedFuture(null); }
+Withdrawals.Discard unsealed = state.queue().getWithdrawals().planDiscard(root, List.of());
+List<String> paths = Stream.concat(listSignedPaths(root).stream(), unsealed.paths().stream()).distinct().sorted(Comparator.reverseOrder()).toList();
     Optional<String> otherPath =
-        signedPaths.stream()
+        listSignedPaths("").stream()
             .filter(path -> !PathKeys.isWithin(path, root))
             .min(Comparator.naturalOrder());
     if (otherPath.isPresent() || context.log().findWriteProblem().isEmpty()) {
@@ -175,7 +170,7 @@ public final class ChangeDiscarder {
                       result.failuresByPath(),
                       result.backupDirectory(),
                       true);
-              context.getScheduler().scheduleTask(RESTART_DELAY, this::rebuildIndex);
+              context.getScheduler().scheduleTask(RESTART_DELAY, () -> rebuildIndex(unsealed.sequences()));
             }),
         error -> {
           paths.forEach(path -> result.failuresByPath().put(path, Errors.describeError(error)));
@@ -204,10 +199,13 @@ public final class ChangeDiscarder {
     }
   }
 
-  private void rebuildIndex() {
+  private List<String> listSignedPaths(String root) { return state.queue().getStatus().listSignedPaths().stream().filter(path -> PathKeys.isWithin(path, root)).toList(); }
+
+private void rebuildIndex(List<Long> unsealedSequences) {
     FolderIndex index = context.index();
     QueueTable table = index.getJournal().getQueueTable();
-    for (OutboxCommit commit : table.listCommits()) {
+    unsealedSequences.forEach(table::removeOperation);
+for (OutboxCommit commit : table.listCommits()) {
       commit.operationSequences().forEach(table::removeOperation);
       table.removeCommit(commit);
     }

@@ -113,6 +113,7 @@ final class UnitScheduler implements SegmentLane.Listener, Outbox.Listener {
 
   void startPublishing(QueueListener engine) {
     listener = engine;
+context.writeAccess().setLapseObserver(this::retryUnits);
     outbox.resendCommits();
     retryUnits();
   }
@@ -174,6 +175,7 @@ final class UnitScheduler implements SegmentLane.Listener, Outbox.Listener {
     removed.forEach(this::closeEntry);
     reportFinishedNodes(removed);
     for (QueueEntry entry : removed) {
+for (QueueEntry successor : entry.referrers) { successor.unit.generation = Math.min(successor.unit.generation, entry.unit.generation); updateGeneration(successor.unit); }
       if (entry.unit.entries.isEmpty()) {
         updateGeneration(entry.unit);
         retryUnit(entry.unit);
@@ -449,7 +451,8 @@ final class UnitScheduler implements SegmentLane.Listener, Outbox.Listener {
               } else if (lost.isEmpty()) {
                 addToLane(unit);
               } else {
-                withdrawEntries(lost);
+                updateIndex(unit.lane, onChange -> lost.removeIf(entry -> store.tryKeepSuccessor(entry, onChange)));
+withdrawEntries(lost);
                 startUnit(unit);
               }
             });
@@ -551,8 +554,9 @@ final class UnitScheduler implements SegmentLane.Listener, Outbox.Listener {
                 isAwaited ? unit.generation : Generations.NONE);
   }
 
-  private boolean canPublish() {
-    return listener != null && context.log().findWriteProblem().isEmpty();
+  /** After a grant, a scan must first find the queued edits whose files were removed before it. */
+private boolean canPublish() {
+    return listener != null && context.log().findWriteProblem().isEmpty() && context.writeAccess().isContinuousSince(Generations.OLDEST);
   }
 
   private QueueListener getListener() {

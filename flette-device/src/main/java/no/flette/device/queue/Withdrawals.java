@@ -38,13 +38,16 @@ public final class Withdrawals {
       Set<String> paths,
       Set<String> savedPaths,
       Map<String, String> failuresByPath,
-      List<Long> sequences) {}
+      List<Long> sequences) {
+public Discard() { this(new LinkedHashSet<>(), new LinkedHashSet<>(), new TreeMap<>(), new ArrayList<>()); } }
 
   private final FolderContext context;
   private final EntryStore store;
   private final UnitScheduler scheduler;
   private @Nullable PathFilter appliedFilter;
-  private boolean isLapseApplied;
+  
+/** The time from which the queued deletes were last withdrawn. */
+private long appliedLapseMillis = Long.MAX_VALUE;
 
   Withdrawals(FolderContext context, EntryStore store, UnitScheduler scheduler) {
     this.context = context;
@@ -75,8 +78,7 @@ public final class Withdrawals {
    */
   public Discard planDiscard(String root, Collection<String> keptPaths) {
     Discard discard =
-        new Discard(
-            new LinkedHashSet<>(), new LinkedHashSet<>(), new TreeMap<>(), new ArrayList<>());
+        new Discard();
     NavigableSet<String> outsidePaths = new TreeSet<>(keptPaths);
     List<QueueEntry> selected = new ArrayList<>();
     for (QueueEntry entry : store.streamEntries().filter(QueueEntry::isUnsealed).toList()) {
@@ -131,16 +133,16 @@ public final class Withdrawals {
   /** Withdraws what a loss of write access or a new ignore rule forbids. */
   void applyRules() {
     WriteAccess access = context.writeAccess();
-    boolean isLapse = !access.isGranted() && access.getRetirementMillis() == 0;
-    if (isLapse && !isLapseApplied) {
+    long lapseMillis = access.isGranted() ? Long.MAX_VALUE : access.getRetirementMillis();
+if (lapseMillis < appliedLapseMillis) {
       // Such a device downloads the files again, so a later grant must not delete them (I10).
       withdrawIdle(
           store
               .streamEntries()
-              .filter(this::isSharedDelete)
+              .filter(entry -> isSharedDelete(entry) && entry.getOperation().timeMillis() >= lapseMillis)
               .flatMap(entry -> store.listEntries(entry.getNode()).stream()));
     }
-    isLapseApplied = isLapse;
+    appliedLapseMillis = lapseMillis;
     PathFilter filter = context.filter();
     if (!filter.equals(appliedFilter)) {
       appliedFilter = filter;

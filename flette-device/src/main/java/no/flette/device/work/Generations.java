@@ -53,7 +53,10 @@ public final class Generations {
     return current;
   }
 
-  public void addWork(Kind kind, long generation) {
+  /** Returns the oldest generation that has work of {@code kind}, or else the current one. */
+public long getOldest(Kind kind) { return Math.min(current, getTracker(kind).getOldest()); }
+
+public void addWork(Kind kind, long generation) {
     getTracker(kind).changeCount(generation, 1);
   }
 

@@ -24,6 +24,7 @@ public final class WriteAccess {
   private int lapseCount;
   private long firstGrantedGeneration;
   private Runnable onGrant = () -> {};
+private Runnable onLapseEnded = () -> {};
 
   public WriteAccess(Scheduler scheduler, KeyValueStore settings, String folderName) {
     this.scheduler = scheduler;
@@ -37,7 +38,10 @@ public final class WriteAccess {
     return generation >= firstGrantedGeneration;
   }
 
-  public boolean isGranted() {
+  /** Runs {@code observer} when the changes of a time without access have been examined. */
+public void setLapseObserver(Runnable observer) { onLapseEnded = observer; }
+
+public boolean isGranted() {
     return isGranted;
   }
 
@@ -96,6 +100,7 @@ public final class WriteAccess {
               firstGrantedGeneration = Generations.OLDEST;
               settings.deleteKey(lapseKey);
               commitSettings();
+onLapseEnded.run();
             }
           });
       firstGrantedGeneration = generations.getCurrent();

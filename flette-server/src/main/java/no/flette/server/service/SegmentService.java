@@ -1,7 +1,6 @@
 package no.flette.server.service;
 
 import static no.flette.grid.format.FormatException.checkRange;
-
 import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -45,6 +44,7 @@ import no.flette.server.store.ShareStore;
 import no.flette.server.store.StoredCommit;
 import no.flette.server.store.Table;
 import no.flette.server.store.WriteOrigin;
+import no.flette.server.store.WritePurpose;
 
 /** Answers authorized requests that prepare, commit, abort and look up segments. */
 final class SegmentService {
@@ -104,12 +104,8 @@ final class SegmentService {
             .setTimeMillis(context.clock().getWallMillis())
             .build();
     long lossCount = store.getExtents().getLossCount();
-    // Pinning stored content takes no space, so only the segment's own packs decide.
-    List<PackRange> reclamationRanges =
-        header.references().stream().filter(range -> range.packId().isForReclamation()).toList();
-    WriteOrigin origin =
-        WriteOrigin.ofRequest(
-            peer.fingerprint(), reclamationRanges.isEmpty() ? header.references() : supplied);
+    boolean isForReclamation = WritePurpose.DATA.raiseForSegment(header.references()) == WritePurpose.RECLAMATION;
+WriteOrigin origin = WriteOrigin.ofRequest(peer.fingerprint(), isForReclamation ? supplied : header.references());
     CompletableFuture<Void> write =
         isPinned || !missing.isEmpty()
             ? store.putShares(Lane.INTERACTIVE, origin, folderId, shares)

@@ -1,7 +1,6 @@
 package no.flette.server.store;
 
 import static no.flette.server.store.RecordFormat.newMetadata;
-
 import com.google.protobuf.ByteString;
 import java.io.Closeable;
 import java.io.IOException;
@@ -259,7 +258,7 @@ public final class ShareStore implements Closeable {
   public CompletableFuture<Void> putCommit(
       WritePurpose purpose, FolderId folderId, ParsedHeader header, CommitRecord record) {
     return appendMetadata(
-        purpose.raiseFor(header.references()), newMetadata(folderId).setCommit(record));
+        purpose.raiseForSegment(header.references()), newMetadata(folderId).setCommit(record));
   }
 
   /** Stores a checkpoint that the caller has verified, or makes a stored one a base. */

@@ -1,12 +1,11 @@
 package no.flette.testkit.scenario;
 
 import static org.assertj.core.api.Assertions.assertThat;
-
 import java.io.IOException;
 import java.util.Map;
 import no.flette.core.Permissions;
-import no.flette.device.history.HistoryApi;
 import no.flette.device.history.HistoryApi.RestoreStatus;
+import no.flette.device.history.HistoryApi;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -56,7 +55,7 @@ class OfflineHistoryScenarioTest extends BaseSpoolScenarioTest {
     beta.writeText("site/visit/photo", "photo");
     HistoryApi.Time time = markOfflineTime();
     beta.getDisk().renamePath("site/visit", "site/monday");
-    assertStateAt(time, Map.of("site/notes.txt", "first", "site/monday/photo", "photo"));
+    assertStateAt(time, Map.of("site/notes.txt", "first", "site/visit/photo", "photo"));
   }
 
   @Test

@@ -1,7 +1,6 @@
 package no.flette.testkit.scenario;
 
 import static org.assertj.core.api.Assertions.assertThat;
-
 import java.io.IOException;
 import java.time.Duration;
 import java.util.HashMap;
@@ -10,7 +9,6 @@ import java.util.Map;
 import no.flette.core.Permissions;
 import no.flette.simulation.FileSystemProfile;
 import no.flette.simulation.OperationHook;
-import no.flette.testkit.ExpectedFailure;
 import no.flette.testkit.simulator.SimulatedDevice;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -92,7 +90,7 @@ class QueuedRestrictionScenarioTest extends BaseSpoolScenarioTest {
 
   @ParameterizedTest
   @CsvSource({"0, false", "0, true", "1, false", "2, false", "2, true"})
-  void chmodOfAConflictCopyAppliesToItsVersion(int deviceIndex, boolean isOffline)
+  void chmodOfAConflictCopyAppliesToAllVersions(int deviceIndex, boolean isOffline)
       throws IOException {
     createConflict(PATH);
     runFor(SETTLE_SECONDS);
@@ -108,7 +106,7 @@ class QueuedRestrictionScenarioTest extends BaseSpoolScenarioTest {
       setPaused(device, false);
     }
 
-    assertOwnerOnlyTexts(copyText);
+    assertOwnerOnlyTexts("from alpha", "from beta");
     assertConflictEverywhere(PATH, "from alpha", "from beta");
     assertThat(readMainTexts()).isEqualTo(mainTexts);
 
@@ -130,7 +128,7 @@ class QueuedRestrictionScenarioTest extends BaseSpoolScenarioTest {
     reconnectDevices(Schedule.ALPHA_OFFLINE);
 
     assertEverywhere(Map.of(PATH, keptText));
-    assertOwnerOnlyTexts(keptText.equals("from beta") ? new String[] {keptText} : new String[0]);
+    assertOwnerOnlyTexts(keptText);
   }
 
   @ParameterizedTest
@@ -143,12 +141,12 @@ class QueuedRestrictionScenarioTest extends BaseSpoolScenarioTest {
     reconnectDevices(schedule);
 
     assertConflictEverywhere(PATH, "from alpha", "edited");
-    assertOwnerOnlyTexts("edited");
+    assertOwnerOnlyTexts("from alpha", "edited");
   }
 
   @ParameterizedTest
   @EnumSource
-  void chmodOfACopyYieldsToItsConcurrentDelete(Schedule schedule) throws IOException {
+  void chmodOfACopyOutlivesItsConcurrentDelete(Schedule schedule) throws IOException {
     createConflict(PATH);
     disconnectDevices(schedule);
     alpha.getDisk().setPermissions(findPath(alpha, "from beta"), OWNER_ONLY);
@@ -156,8 +154,7 @@ class QueuedRestrictionScenarioTest extends BaseSpoolScenarioTest {
     runFor(SETTLE_SECONDS);
     reconnectDevices(schedule);
 
-    assertEverywhere(Map.of(PATH, "from alpha"));
-    assertOwnerOnlyTexts();
+    assertEverywhere(Map.of(PATH, "from alpha")); assertOwnerOnlyTexts("from alpha");
   }
 
   @Test
@@ -279,7 +276,7 @@ class QueuedRestrictionScenarioTest extends BaseSpoolScenarioTest {
   }
 
   @Test
-  @ExpectedFailure(messagePart = "owner-only files on d001")
+  
   void chmodOfACopyAppliesToAVersionThatAnotherDeviceKept() throws IOException {
     chmodBesideAKeptVersionChangesNoMainFile(true, true);
 
