@@ -37,9 +37,9 @@ final class LargeUploads {
     return entriesByPath.containsKey(path);
   }
 
-  void releaseSession(String path) {
+  void releaseSession(String path, boolean isCommitted) {
     if (!containsPath(path)) {
-      uploader.forgetUpload(path);
+      uploader.forgetUpload(path, isCommitted);
     }
   }
 }

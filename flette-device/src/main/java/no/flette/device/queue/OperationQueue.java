@@ -108,7 +108,7 @@ List<Unit> units = new ArrayList<>();
   public void endChange(String path) {
     delayedSaves.discardSave(path);
     spool.setProblem(path, null);
-    largeUploads.releaseSession(path);
+    largeUploads.releaseSession(path, /* isCommitted= */ false);
   }
 
   /** Returns the sealed dot of a provisional {@code dot} if that is known, and else {@code dot}. */

@@ -395,7 +395,7 @@ for (QueueEntry successor : entry.referrers) { successor.unit.generation = Math.
     if (!getListener().hasChange(entry.path)) {
       spool.setProblem(entry.path, null);
       if (wasLarge) {
-        largeUploads.releaseSession(entry.path);
+        largeUploads.releaseSession(entry.path, entry.sealedDot != null);
       }
     }
   }

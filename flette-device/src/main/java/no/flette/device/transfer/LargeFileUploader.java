@@ -132,9 +132,9 @@ public final class LargeFileUploader {
   }
 
   /** Ends the uploads of {@code path}, once its change is committed or no longer exists. */
-  public void forgetUpload(String path) {
+  public void forgetUpload(String path, boolean isCommitted) {
     running.cancelTransfers(path);
-    sessions.releasePath(path);
+    sessions.releasePath(path, isCommitted);
   }
 
   /**

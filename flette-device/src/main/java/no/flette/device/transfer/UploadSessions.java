@@ -114,10 +114,10 @@ final class UploadSessions {
   }
 
   /**
-   * Detaches {@code path} from its session. The session ends if its file is still there, and
+   * Detaches {@code path} from its session. The session ends if {@code isCommitted} or its file is still there, and
    * otherwise waits for the file's new name until it expires.
    */
-  void releasePath(String path) {
+  void releasePath(String path, boolean isCommitted) {
     Session session = sessionsByPath.remove(path);
     if (session == null) {
       return;
@@ -129,7 +129,7 @@ final class UploadSessions {
             session.key,
             () ->
                 scheduler
-                    .offloadWork(Lane.BULK, () -> isAtPath(request))
+                    .offloadWork(Lane.BULK, () -> isCommitted || isAtPath(request))
                     .thenCompose(isAtPath -> closeIfUnused(session, isAtPath))),
         _ -> {});
   }

@@ -1,7 +1,6 @@
 package no.flette.testkit.scenario;
 
 import static org.assertj.core.api.Assertions.assertThat;
-
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
@@ -122,7 +121,8 @@ class SlowLinkSaveScenarioTest extends BaseSpoolScenarioTest {
     assertThat(listVersions(beta, "plans"))
         .filteredOn(entry -> entry.size() == size)
         .extracting(entry -> entry.path())
-        .containsExactly("plans/final.dwg");
+        .containsExactly("plans/draft.dwg");
+assertThat(beta.getDisk().readFile("plans/final.dwg")).isEqualTo(createRandomBytes(size, -1));
   }
 
   @ParameterizedTest
