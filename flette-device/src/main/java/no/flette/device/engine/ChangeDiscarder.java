@@ -105,7 +105,9 @@ public final class ChangeDiscarder {
             .collect(Collectors.partitioningBy(path -> PathKeys.isWithin(path, root)));
     Withdrawals withdrawals = state.queue().getWithdrawals();
     Withdrawals.Discard discard =
-        listSignedPaths(root).isEmpty() ? withdrawals.planDiscard(root, editPathsByIsWithin.getOrDefault(false, List.of())) : new Withdrawals.Discard();
+        listSignedPaths(root).isEmpty()
+            ? withdrawals.planDiscard(root, editPathsByIsWithin.getOrDefault(false, List.of()))
+            : new Withdrawals.Discard();
     NavigableSet<String> paths = new TreeSet<>(discard.savedPaths());
     paths.addAll(editPathsByIsWithin.getOrDefault(true, List.of()));
     discard.paths().addAll(paths);
@@ -126,13 +128,20 @@ public final class ChangeDiscarder {
   }
 
   /**
-   * Discards the commits that were signed before write access ended, with the later operations. They are merged, and a merge
-   * cannot be undone, so the device then restarts and rebuilds the index.
+   * Discards the commits that were signed before write access ended, with the later operations.
+   * They are merged, and a merge cannot be undone, so the device then restarts and rebuilds the
+   * index.
    */
   private CompletableFuture<Void> discardCommits(String root) {
-    if (listSignedPaths(root).isEmpty()) { return CompletableFuture.completedFuture(null); }
-Withdrawals.Discard unsealed = state.queue().getWithdrawals().planDiscard(root, List.of());
-List<String> paths = Stream.concat(listSignedPaths(root).stream(), unsealed.paths().stream()).distinct().sorted(Comparator.reverseOrder()).toList();
+    if (listSignedPaths(root).isEmpty()) {
+      return CompletableFuture.completedFuture(null);
+    }
+    Withdrawals.Discard unsealed = state.queue().getWithdrawals().planDiscard(root, List.of());
+    List<String> paths =
+        Stream.concat(listSignedPaths(root).stream(), unsealed.paths().stream())
+            .distinct()
+            .sorted(Comparator.reverseOrder())
+            .toList();
     Optional<String> otherPath =
         listSignedPaths("").stream()
             .filter(path -> !PathKeys.isWithin(path, root))
@@ -170,7 +179,9 @@ List<String> paths = Stream.concat(listSignedPaths(root).stream(), unsealed.path
                       result.failuresByPath(),
                       result.backupDirectory(),
                       true);
-              context.getScheduler().scheduleTask(RESTART_DELAY, () -> rebuildIndex(unsealed.sequences()));
+              context
+                  .getScheduler()
+                  .scheduleTask(RESTART_DELAY, () -> rebuildIndex(unsealed.sequences()));
             }),
         error -> {
           paths.forEach(path -> result.failuresByPath().put(path, Errors.describeError(error)));
@@ -199,13 +210,17 @@ List<String> paths = Stream.concat(listSignedPaths(root).stream(), unsealed.path
     }
   }
 
-  private List<String> listSignedPaths(String root) { return state.queue().getStatus().listSignedPaths().stream().filter(path -> PathKeys.isWithin(path, root)).toList(); }
+  private List<String> listSignedPaths(String root) {
+    return state.queue().getStatus().listSignedPaths().stream()
+        .filter(path -> PathKeys.isWithin(path, root))
+        .toList();
+  }
 
-private void rebuildIndex(List<Long> unsealedSequences) {
+  private void rebuildIndex(List<Long> unsealedSequences) {
     FolderIndex index = context.index();
     QueueTable table = index.getJournal().getQueueTable();
     unsealedSequences.forEach(table::removeOperation);
-for (OutboxCommit commit : table.listCommits()) {
+    for (OutboxCommit commit : table.listCommits()) {
       commit.operationSequences().forEach(table::removeOperation);
       table.removeCommit(commit);
     }

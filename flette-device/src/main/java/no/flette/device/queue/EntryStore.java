@@ -303,23 +303,33 @@ final class EntryStore {
   }
 
   /**
- * Makes a rename whose content is collected keep the version that has replaced it in the working
- * copy. Returns false if {@code entry} is no such KEEP.
- */
-boolean tryKeepSuccessor(QueueEntry entry, Consumer<String> onChange) {
-if (!(entry.getOperation().change() instanceof Change.Keep keep) || !keep.guard().isEmpty()) { return false; }
-Optional<Version> successor = listRows(List.of(entry.getNode())).values().stream()
-  .flatMap(row -> row.view().listVersions().stream())
-  .filter(version -> version.node().equals(entry.getNode()) && !version.dot().isProvisional() && !version.hasContentOf(keep.version())
-     && !keep.rivals().containsDot(version.dot()))
-  .findFirst();
-successor.ifPresent(version -> {
-  storeRow(entry, entry.row.withOperation(entry.getOperation().withChange(keep.withVersion(version))));
-  entry.isContentMissing = false;
-  projectNodes(List.of(entry.getNode()), onChange); });
-return successor.isPresent(); }
+   * Makes a rename whose content is collected keep the version that has replaced it in the working
+   * copy. Returns false if {@code entry} is no such KEEP.
+   */
+  boolean tryKeepSuccessor(QueueEntry entry, Consumer<String> onChange) {
+    if (!(entry.getOperation().change() instanceof Change.Keep keep) || !keep.guard().isEmpty()) {
+      return false;
+    }
+    Optional<Version> successor =
+        listRows(List.of(entry.getNode())).values().stream()
+            .flatMap(row -> row.view().listVersions().stream())
+            .filter(version ->
+                version.node().equals(entry.getNode())
+                    && !version.dot().isProvisional()
+                    && !version.hasContentOf(keep.version())
+                    && !keep.rivals().containsDot(version.dot()))
+            .findFirst();
+    successor.ifPresent(version -> {
+      storeRow(
+          entry,
+          entry.row.withOperation(entry.getOperation().withChange(keep.withVersion(version))));
+      entry.isContentMissing = false;
+      projectNodes(List.of(entry.getNode()), onChange);
+    });
+    return successor.isPresent();
+  }
 
-/** Returns the path of a local file that had the content of {@code entry} when last read. */
+  /** Returns the path of a local file that had the content of {@code entry} when last read. */
   @Nullable String findLocalPath(QueueEntry entry) {
     Item item = Objects.requireNonNull(Operations.findItem(entry.getOperation()));
     return listRows(List.of(entry.getNode())).entrySet().stream()

@@ -72,15 +72,12 @@ public final class OperationQueue {
   /** Stores {@code action}. The caller sets the local rows in the same loop task. */
   public void addAction(UserAction action) {
     // An older scan would have found this change, and now finds the row up to date.
-long generation = Math.min(action.generation(), context.generations().getOldest(Generations.Kind.DETECTION));
-List<Unit> units = new ArrayList<>();
+    long generation =
+        Math.min(action.generation(), context.generations().getOldest(Generations.Kind.DETECTION));
+    List<Unit> units = new ArrayList<>();
     Set<FileId> nodes = new LinkedHashSet<>();
     for (List<NodeOperation> operations : action.splitIntoUnits()) {
-      Unit unit =
-          new Unit(
-              operations.getFirst().sequence(),
-              action.lane(),
-              generation);
+      Unit unit = new Unit(operations.getFirst().sequence(), action.lane(), generation);
       for (NodeOperation operation : operations) {
         addOperation(unit, store.resolveOperation(operation), action);
         nodes.add(operation.getNode());

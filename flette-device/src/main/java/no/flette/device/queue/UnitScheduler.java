@@ -113,7 +113,7 @@ final class UnitScheduler implements SegmentLane.Listener, Outbox.Listener {
 
   void startPublishing(QueueListener engine) {
     listener = engine;
-context.writeAccess().setLapseObserver(this::retryUnits);
+    context.writeAccess().setLapseObserver(this::retryUnits);
     outbox.resendCommits();
     retryUnits();
   }
@@ -175,7 +175,10 @@ context.writeAccess().setLapseObserver(this::retryUnits);
     removed.forEach(this::closeEntry);
     reportFinishedNodes(removed);
     for (QueueEntry entry : removed) {
-for (QueueEntry successor : entry.referrers) { successor.unit.generation = Math.min(successor.unit.generation, entry.unit.generation); updateGeneration(successor.unit); }
+      for (QueueEntry successor : entry.referrers) {
+        successor.unit.generation = Math.min(successor.unit.generation, entry.unit.generation);
+        updateGeneration(successor.unit);
+      }
       if (entry.unit.entries.isEmpty()) {
         updateGeneration(entry.unit);
         retryUnit(entry.unit);
@@ -451,8 +454,10 @@ for (QueueEntry successor : entry.referrers) { successor.unit.generation = Math.
               } else if (lost.isEmpty()) {
                 addToLane(unit);
               } else {
-                updateIndex(unit.lane, onChange -> lost.removeIf(entry -> store.tryKeepSuccessor(entry, onChange)));
-withdrawEntries(lost);
+                updateIndex(
+                    unit.lane,
+                    onChange -> lost.removeIf(entry -> store.tryKeepSuccessor(entry, onChange)));
+                withdrawEntries(lost);
                 startUnit(unit);
               }
             });
@@ -555,8 +560,10 @@ withdrawEntries(lost);
   }
 
   /** After a grant, a scan must first find the queued edits whose files were removed before it. */
-private boolean canPublish() {
-    return listener != null && context.log().findWriteProblem().isEmpty() && context.writeAccess().isContinuousSince(Generations.OLDEST);
+  private boolean canPublish() {
+    return listener != null
+        && context.log().findWriteProblem().isEmpty()
+        && context.writeAccess().isContinuousSince(Generations.OLDEST);
   }
 
   private QueueListener getListener() {

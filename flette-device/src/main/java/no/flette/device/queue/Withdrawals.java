@@ -39,15 +39,18 @@ public final class Withdrawals {
       Set<String> savedPaths,
       Map<String, String> failuresByPath,
       List<Long> sequences) {
-public Discard() { this(new LinkedHashSet<>(), new LinkedHashSet<>(), new TreeMap<>(), new ArrayList<>()); } }
+    public Discard() {
+      this(new LinkedHashSet<>(), new LinkedHashSet<>(), new TreeMap<>(), new ArrayList<>());
+    }
+  }
 
   private final FolderContext context;
   private final EntryStore store;
   private final UnitScheduler scheduler;
   private @Nullable PathFilter appliedFilter;
-  
-/** The time from which the queued deletes were last withdrawn. */
-private long appliedLapseMillis = Long.MAX_VALUE;
+
+  /** The time from which the queued deletes were last withdrawn. */
+  private long appliedLapseMillis = Long.MAX_VALUE;
 
   Withdrawals(FolderContext context, EntryStore store, UnitScheduler scheduler) {
     this.context = context;
@@ -77,8 +80,7 @@ private long appliedLapseMillis = Long.MAX_VALUE;
    * @param keptPaths the changes outside {@code root} that are not captured yet
    */
   public Discard planDiscard(String root, Collection<String> keptPaths) {
-    Discard discard =
-        new Discard();
+    Discard discard = new Discard();
     NavigableSet<String> outsidePaths = new TreeSet<>(keptPaths);
     List<QueueEntry> selected = new ArrayList<>();
     for (QueueEntry entry : store.streamEntries().filter(QueueEntry::isUnsealed).toList()) {
@@ -134,12 +136,13 @@ private long appliedLapseMillis = Long.MAX_VALUE;
   void applyRules() {
     WriteAccess access = context.writeAccess();
     long lapseMillis = access.isGranted() ? Long.MAX_VALUE : access.getRetirementMillis();
-if (lapseMillis < appliedLapseMillis) {
+    if (lapseMillis < appliedLapseMillis) {
       // Such a device downloads the files again, so a later grant must not delete them (I10).
       withdrawIdle(
           store
               .streamEntries()
-              .filter(entry -> isSharedDelete(entry) && entry.getOperation().timeMillis() >= lapseMillis)
+              .filter(entry ->
+                  isSharedDelete(entry) && entry.getOperation().timeMillis() >= lapseMillis)
               .flatMap(entry -> store.listEntries(entry.getNode()).stream()));
     }
     appliedLapseMillis = lapseMillis;

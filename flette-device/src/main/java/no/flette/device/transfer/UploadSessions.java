@@ -114,8 +114,8 @@ final class UploadSessions {
   }
 
   /**
-   * Detaches {@code path} from its session. The session ends if {@code isCommitted} or its file is still there, and
-   * otherwise waits for the file's new name until it expires.
+   * Detaches {@code path} from its session. The session ends if {@code isCommitted} or its file is
+   * still there, and otherwise waits for the file's new name until it expires.
    */
   void releasePath(String path, boolean isCommitted) {
     Session session = sessionsByPath.remove(path);

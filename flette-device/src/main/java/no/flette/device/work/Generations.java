@@ -54,9 +54,11 @@ public final class Generations {
   }
 
   /** Returns the oldest generation that has work of {@code kind}, or else the current one. */
-public long getOldest(Kind kind) { return Math.min(current, getTracker(kind).getOldest()); }
+  public long getOldest(Kind kind) {
+    return Math.min(current, getTracker(kind).getOldest());
+  }
 
-public void addWork(Kind kind, long generation) {
+  public void addWork(Kind kind, long generation) {
     getTracker(kind).changeCount(generation, 1);
   }
 

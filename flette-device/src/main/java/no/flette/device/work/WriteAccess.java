@@ -24,7 +24,7 @@ public final class WriteAccess {
   private int lapseCount;
   private long firstGrantedGeneration;
   private Runnable onGrant = () -> {};
-private Runnable onLapseEnded = () -> {};
+  private Runnable onLapseEnded = () -> {};
 
   public WriteAccess(Scheduler scheduler, KeyValueStore settings, String folderName) {
     this.scheduler = scheduler;
@@ -39,9 +39,11 @@ private Runnable onLapseEnded = () -> {};
   }
 
   /** Runs {@code observer} when the changes of a time without access have been examined. */
-public void setLapseObserver(Runnable observer) { onLapseEnded = observer; }
+  public void setLapseObserver(Runnable observer) {
+    onLapseEnded = observer;
+  }
 
-public boolean isGranted() {
+  public boolean isGranted() {
     return isGranted;
   }
 
@@ -100,7 +102,7 @@ public boolean isGranted() {
               firstGrantedGeneration = Generations.OLDEST;
               settings.deleteKey(lapseKey);
               commitSettings();
-onLapseEnded.run();
+              onLapseEnded.run();
             }
           });
       firstGrantedGeneration = generations.getCurrent();

@@ -1,6 +1,7 @@
 package no.flette.server.service;
 
 import static no.flette.grid.format.FormatException.checkRange;
+
 import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -104,8 +105,11 @@ final class SegmentService {
             .setTimeMillis(context.clock().getWallMillis())
             .build();
     long lossCount = store.getExtents().getLossCount();
-    boolean isForReclamation = WritePurpose.DATA.raiseForSegment(header.references()) == WritePurpose.RECLAMATION;
-WriteOrigin origin = WriteOrigin.ofRequest(peer.fingerprint(), isForReclamation ? supplied : header.references());
+    boolean isForReclamation =
+        WritePurpose.DATA.raiseForSegment(header.references()) == WritePurpose.RECLAMATION;
+    WriteOrigin origin =
+        WriteOrigin.ofRequest(
+            peer.fingerprint(), isForReclamation ? supplied : header.references());
     CompletableFuture<Void> write =
         isPinned || !missing.isEmpty()
             ? store.putShares(Lane.INTERACTIVE, origin, folderId, shares)

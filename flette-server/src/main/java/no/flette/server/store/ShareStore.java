@@ -1,6 +1,7 @@
 package no.flette.server.store;
 
 import static no.flette.server.store.RecordFormat.newMetadata;
+
 import com.google.protobuf.ByteString;
 import java.io.Closeable;
 import java.io.IOException;

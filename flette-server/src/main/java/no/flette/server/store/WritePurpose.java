@@ -33,12 +33,16 @@ public enum WritePurpose {
   }
 
   /**
- * The same for a segment. Pinning stored content takes no space, so a segment of renames and
- * deletes may also reference other packs.
- */
-public WritePurpose raiseForSegment(List<PackRange> references) { return references.stream().anyMatch(range -> range.packId().isForReclamation()) ? RECLAMATION : this; }
+   * The same for a segment. Pinning stored content takes no space, so a segment of renames and
+   * deletes may also reference other packs.
+   */
+  public WritePurpose raiseForSegment(List<PackRange> references) {
+    return references.stream().anyMatch(range -> range.packId().isForReclamation())
+        ? RECLAMATION
+        : this;
+  }
 
-/** Returns the free space that must remain after the write. */
+  /** Returns the free space that must remain after the write. */
   long getMinFreeBytes(long reservedBytes) {
     return reservedBytes / 8 * remainingEighths;
   }

@@ -1,11 +1,12 @@
 package no.flette.testkit.scenario;
 
 import static org.assertj.core.api.Assertions.assertThat;
+
 import java.io.IOException;
 import java.util.Map;
 import no.flette.core.Permissions;
-import no.flette.device.history.HistoryApi.RestoreStatus;
 import no.flette.device.history.HistoryApi;
+import no.flette.device.history.HistoryApi.RestoreStatus;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;

@@ -1,6 +1,7 @@
 package no.flette.testkit.scenario;
 
 import static org.assertj.core.api.Assertions.assertThat;
+
 import java.io.IOException;
 import java.time.Duration;
 import java.util.HashMap;
@@ -154,7 +155,8 @@ class QueuedRestrictionScenarioTest extends BaseSpoolScenarioTest {
     runFor(SETTLE_SECONDS);
     reconnectDevices(schedule);
 
-    assertEverywhere(Map.of(PATH, "from alpha")); assertOwnerOnlyTexts("from alpha");
+    assertEverywhere(Map.of(PATH, "from alpha"));
+    assertOwnerOnlyTexts("from alpha");
   }
 
   @Test
@@ -276,7 +278,6 @@ class QueuedRestrictionScenarioTest extends BaseSpoolScenarioTest {
   }
 
   @Test
-  
   void chmodOfACopyAppliesToAVersionThatAnotherDeviceKept() throws IOException {
     chmodBesideAKeptVersionChangesNoMainFile(true, true);
 

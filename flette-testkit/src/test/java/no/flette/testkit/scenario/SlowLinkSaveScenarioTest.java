@@ -1,6 +1,7 @@
 package no.flette.testkit.scenario;
 
 import static org.assertj.core.api.Assertions.assertThat;
+
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
@@ -122,7 +123,7 @@ class SlowLinkSaveScenarioTest extends BaseSpoolScenarioTest {
         .filteredOn(entry -> entry.size() == size)
         .extracting(entry -> entry.path())
         .containsExactly("plans/draft.dwg");
-assertThat(beta.getDisk().readFile("plans/final.dwg")).isEqualTo(createRandomBytes(size, -1));
+    assertThat(beta.getDisk().readFile("plans/final.dwg")).isEqualTo(createRandomBytes(size, -1));
   }
 
   @ParameterizedTest
