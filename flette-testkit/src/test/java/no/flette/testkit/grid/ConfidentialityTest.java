@@ -16,6 +16,7 @@ import no.flette.core.DotSet;
 import no.flette.core.Hash;
 import no.flette.core.Item;
 import no.flette.core.PathState;
+import no.flette.core.SegmentMerge;
 import no.flette.grid.format.PageCodec;
 import no.flette.grid.format.SegmentCodec;
 import no.flette.grid.format.WireTypes;
@@ -66,7 +67,9 @@ class ConfidentialityTest {
   @Test
   void checkpointHasNoHashOfAnEntryPage() throws IOException {
     PathState state =
-        new PathState(List.of(TestClient.getVersion(commitDirectory(), 0)), DotSet.EMPTY);
+        new PathState(
+            List.of(new SegmentMerge(commitDirectory(), DotSet.EMPTY).getLiveRecord(0)),
+            DotSet.EMPTY);
     byte[] guess = PageCodec.encodeEntries(List.of(new CheckpointEntry(PATH, state)));
 
     cluster.getDevice(1).startProcess();
