@@ -331,7 +331,12 @@ public final class Capture {
   private void addRemove(String path, NodeView node, Chain chain, boolean isResolution) {
     DotSet versionDots = Version.collectDots(node.versions());
     buffer.addOperation(
-        path, chain, new Change.Remove(isResolution), node.getBase(), versionDots, null);
+        path,
+        chain.withNamesOf(path),
+        new Change.Remove(isResolution),
+        node.getBase(),
+        versionDots,
+        null);
   }
 
   private void addCollect(Chain chain, DotSet dots) {

@@ -46,6 +46,25 @@ public record Chain(@Nullable Chain parent, Link link) {
     return new Chain(parent, newLink);
   }
 
+  /**
+   * Returns this chain with the names of {@code path}. It is for a record that is never live, and
+   * whose path only the history reads.
+   */
+  Chain withNamesOf(String path) {
+    if (getPath().equals(path)) {
+      return this;
+    }
+    Link named =
+        new Link(
+            link.node(), PathKeys.getName(path), link.moveCount(), link.moveId(), link.modes());
+    String parentPath = PathKeys.getParent(path);
+    return new Chain(
+        parent == null || parentPath.isEmpty()
+            ? Chain.ofLegacyDirectory(parentPath)
+            : parent.withNamesOf(parentPath),
+        named);
+  }
+
   private StringBuilder appendPath(StringBuilder path) {
     return (parent == null ? path : parent.appendPath(path).append('/')).append(link.name());
   }

@@ -14,6 +14,8 @@ import no.flette.core.Dot;
 import no.flette.core.FileId;
 import no.flette.core.LiveRecord;
 import no.flette.core.NodeState;
+import no.flette.core.NodeView;
+import no.flette.core.PathKeys;
 import no.flette.core.PathView;
 import no.flette.core.Permissions;
 import no.flette.core.RecordId;
@@ -86,7 +88,26 @@ public final class RowTree implements WorkingTree {
 
   @Override
   public List<LiveRecord> listDisabledKeeps(RecordId guard) {
-    return index.listDisabledKeeps(guard);
+    List<String> vanishedPaths =
+        index.listLocalPaths(guard.node()).stream()
+            .filter(
+                path -> index.getEntry(path).local() instanceof LocalFile row && row.isRemoved())
+            .toList();
+    return index.listDisabledKeeps(guard).stream()
+        .filter(keep -> !hasRowBelow(keep, vanishedPaths))
+        .toList();
+  }
+
+  /**
+   * The delete of such a row follows, and replaces {@code keep}. Until then the KEEP supplies the
+   * name of the deleted directory, for which the file's SAVE has an earlier one.
+   */
+  private boolean hasRowBelow(LiveRecord keep, List<String> directories) {
+    return index.listLocalPaths(keep.getNode()).stream()
+        .filter(path -> PathKeys.findAncestor(path, directories::contains) != null)
+        .anyMatch(path ->
+            getView(path).findNode(keep.getNode()) instanceof NodeView node
+                && node.getBase().containsDot(keep.dot()));
   }
 
   @Override

@@ -150,7 +150,8 @@ public final class Restorations {
     }
     PathTask task = table.findTask(path);
     if ((task != null && task.change != null)
-        || (entry.local() != null && entry.local().isUnpublished())) {
+        || (entry.local() != null && entry.local().isUnpublished())
+        || entry.getLive().stream().anyMatch(version -> version.dot().isProvisional())) {
       throw new BusyException("the path has a local change that is not published yet");
     }
 

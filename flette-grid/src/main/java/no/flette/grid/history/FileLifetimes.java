@@ -253,6 +253,7 @@ public final class FileLifetimes {
           id,
           new Delete(change.getRank(), change.record().chain()),
           (first, second) -> first.rank() > second.rank() ? first : second);
+      deleteRanksByHome.computeIfAbsent(id.homePath(), _ -> new HashSet<>()).add(change.getRank());
     } else if (kind instanceof Change.Location) {
       legacyMovedNodes.add(id);
       addArrival(change);
