@@ -37,10 +37,19 @@ public final class FileLifetimes {
   /** A version of a file that has no live content. */
   private record FormerSave(FileId id, long rank, Item.File item) {}
 
+  /** A rename over a file is the REMOVE of that file and the SAVE of a new one, in one action. */
+  private record Action(String author, long timeMillis, String path) {
+    static Action ofChange(PathChange change) {
+      return new Action(change.record().author(), change.record().timeMillis(), change.getPath());
+    }
+  }
+
   private final CurrentTree tree;
   private final long restoredMillis;
   private final Map<String, Set<FormerSave>> formerSavesByHome = new HashMap<>();
   private final Map<FileId, Creation> creationsByFile = new HashMap<>();
+  private final Map<FileId, Action> creatingActions = new HashMap<>();
+  private final Map<FileId, Action> deletingActions = new HashMap<>();
   private final Map<FileId, Delete> deletesByFile = new HashMap<>();
   private final Map<String, Set<Long>> deleteRanksByHome = new HashMap<>();
 
@@ -150,7 +159,9 @@ public final class FileLifetimes {
     if (tree.findPath(former) != null) {
       return false;
     }
-    if (isRestoredFrom(present, former, version)) {
+    Action deletingAction = deletingActions.get(former);
+    if (isRestoredFrom(present, former, version)
+        || (deletingAction != null && deletingAction.equals(creatingActions.get(present)))) {
       return true;
     }
     Creation creation = creationsByFile.get(present);
@@ -249,6 +260,7 @@ public final class FileLifetimes {
     Change kind = change.record().change();
     Version version = change.record().findVersion();
     if (change.isDelete()) {
+      deletingActions.put(id, Action.ofChange(change));
       deletesByFile.merge(
           id,
           new Delete(change.getRank(), change.record().chain()),
@@ -263,6 +275,7 @@ public final class FileLifetimes {
           id, version, (first, second) -> first.rank() > second.rank() ? first : second);
     } else if (version != null && version.item() instanceof Item.File file) {
       if (isCreation(change) && change.getRank() >= restoredMillis) {
+        creatingActions.put(id, Action.ofChange(change));
         creationsByFile.put(id, new Creation(change.getRank(), file.content()));
       }
       if (file.getFileSize() > 0 && tree.findPath(id) == null) {
