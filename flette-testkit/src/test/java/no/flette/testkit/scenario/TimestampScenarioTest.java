@@ -102,6 +102,16 @@ class TimestampScenarioTest extends BaseHistoryScenarioTest {
   }
 
   @Test
+  void touchInADirectoryThatWasJustRenamedLosesToAConcurrentEdit() throws IOException {
+    beta.getDisk().createDirectory("Archive");
+    beta.getDisk().renamePath("P", "Archive/Q");
+    cluster.getWorld().runFor(Duration.ofMillis(500));
+    setModifiedMillis(beta, "Archive/Q/plan.dwg", getWallMillis());
+    alpha.writeText(PATH, "second");
+    assertEverywhere(Map.of("Archive/Q/plan.dwg", "second"));
+  }
+
+  @Test
   void touchWithoutAConcurrentChangeIsSynced() throws IOException {
     long modifiedNanos = touchFile(beta);
     assertEverywhere(Map.of(PATH, "first"));
