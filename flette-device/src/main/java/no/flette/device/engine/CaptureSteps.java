@@ -114,9 +114,11 @@ record CaptureSteps(EngineState state) {
     LocalFile previous = getRow(task.path);
     DiskState diskState = task.getChange().getState();
     long generation = task.getChange().generation;
-    if (diskState instanceof DiskState.Present present
-        && state.context().filter().classifyPath(task.path, present.isDirectory())
-            == PathFilter.Verdict.IGNORED) {
+    boolean isIgnored =
+        diskState instanceof DiskState.Present present
+            && state.context().filter().classifyPath(task.path, present.isDirectory())
+                == PathFilter.Verdict.IGNORED;
+    if (isIgnored) {
       state.rebuild().scope().addIgnoredPath(task.path);
     } else if (file != null) {
       state.scanIndexedState(task, previous, file.snapshot());
@@ -131,11 +133,15 @@ record CaptureSteps(EngineState state) {
       }
     }
     state.endChange(task);
-    if (previous == null
-        && file != null
-        && state.isUnmatched(task.path)
-        && FactReader.postdatesRebuild(state.context(), file.snapshot().stat())) {
-      // The next read copies the save, in case it is overwritten before the rebuild ends.
+    // The next read copies an unmatched save, in case it is overwritten before the rebuild ends.
+    boolean needsRead =
+        file != null
+            && !isIgnored
+            && (state.isUnmatched(task.path)
+                ? previous == null
+                    && FactReader.postdatesRebuild(state.context(), file.snapshot().stat())
+                : file.isUnpublished());
+    if (needsRead) {
       state.table().requireChange(task, generation);
     }
     state.table().wakeTask(task);
