@@ -98,7 +98,8 @@ public final class RowCapture {
   /** Adds the delete of the entry at {@code path}. A directory must have no child rows. */
   public void addDelete(String path) {
     LocalFile row = Objects.requireNonNull(index.getEntry(path).local());
-    if ((row.copy() == null || row.isConflictCopy()) && !isDuplicate(index, path, row)) {
+    if ((row.copy() == null || row.isConflictCopy())
+        && (row.isDirectory() || !isDuplicate(index, path, row))) {
       removeVersions(path, row);
       if (row.isDirectory()) {
         removeDirectory(path);
@@ -191,10 +192,7 @@ public final class RowCapture {
   /** Returns the view of the new version. */
   private PathView saveFile(@Nullable LocalFile main, Save save) {
     String path = save.path();
-    if (main != null
-        && main.isDirectory()
-        && !hasChildRows(path, main)
-        && !isDuplicate(index, path, main)) {
+    if (main != null && main.isDirectory() && !hasChildRows(path, main)) {
       removeDirectory(path);
     }
     LocalFile source = save.source();
@@ -265,7 +263,7 @@ public final class RowCapture {
 
   /**
    * Returns whether a merged move has left {@code row} behind, and another row shows its nodes at
-   * their new path. Its removal is then no delete.
+   * their new path. The removal of such a file is no delete.
    */
   public static boolean isDuplicate(FolderIndex index, String path, LocalFile row) {
     RowTree tree = new RowTree(index, _ -> true);

@@ -386,7 +386,9 @@ public final class FolderEngine {
       // No rename is examined while the rules are invalid.
       table
           .streamTasks()
-          .filter(task -> task.change != null && task.isWaitingFor(WaitCondition.IGNORE_RULES))
+          .filter(task ->
+              task.change != null
+                  && (task.isWaitingFor(WaitCondition.IGNORE_RULES) || task.blockage != null))
           .toList()
           .forEach(renames::repeatProposal);
       state.queue().resumePublishing();
