@@ -136,12 +136,6 @@ final class ReadSteps {
     }
     task.getChange().setResult(checked, context.getMonotonicNanos());
     state.getRenamePairs().observeState(task, checked);
-    // The next read must return the bytes, because the former name has no stored content.
-    task.getChange().isReuseDisabled |=
-        read.request().renamed() != null
-            && checked instanceof DiskState.Present present
-            && present.bytes() == null
-            && task.getChange().findStoredVersion(file, present) == null;
   }
 
   /** Returns {@code result}, or a state that repeats the read. */
