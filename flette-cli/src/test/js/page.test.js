@@ -408,9 +408,17 @@ test("a directory is restored to a time that is typed in", async () => {
   await clickLink("Skole");
   await page.getByRole("heading", { name: "Skole" }).waitFor();
   await page.getByText("Restore to an earlier time").click();
+  await page.getByLabel("Time").fill("2099-01-01T12:00");
+  await page.getByRole("button", { name: "Restore directory" }).click();
+  await page.getByText("That time is in the future").waitFor();
+  await page.getByRole("button", { name: "Close" }).last().click();
   await page.getByLabel("Time").fill(localTime.toISOString().slice(0, 19).replace(/:00$/, ""));
   await page.getByLabel("Also revert changed files").check();
   await page.getByRole("button", { name: "Restore directory" }).click();
+  await page.getByRole("dialog").getByRole("row", { name: "Skole/Anbud.pdf Restored" }).waitFor();
+  await saveScreenshot("restore-preview");
+  assert.equal(readFile("d000", "Skole/Anbud.pdf"), "overwritten");
+  await page.getByRole("button", { name: "Restore 1 item" }).click();
   await page.getByText("Skole: restored 1 item").waitFor();
   syncDevices();
   assert.equal(readFile("d001", "Skole/Anbud.pdf"), "tender");
@@ -502,6 +510,7 @@ test("an undo is refused if its notice has grown since the dialog opened", async
     route.fulfill({
       json: {
         file_count: 120,
+        unselected_paths: [],
         trees: ["x", "y"].map((name) => ({ name, is_directory: true, file_count: 60 })),
       },
     }),
@@ -549,6 +558,33 @@ test("a directory shows its size, and its syncing is turned off and on", async (
   await page.getByRole("row", { name: "Arkiv 3.5 kB" }).waitFor();
   syncDevices();
   DEVICES.forEach((device) => assert.equal(readFile(device, "Arkiv/liste.txt").length, 500));
+});
+
+test("an undo offers to sync a directory that is turned off, and counts what remains", async () => {
+  // Another folder keeps these deletes apart from the earlier ones.
+  const getTemplates = (/** @type {string} */ device) => getPath(device, "../Maler/Gamle");
+  for (let index = 0; index < 240; index++) {
+    writeFile("d001", `../Maler/Gamle/${index % 2 === 0 ? "x" : "y"}/${index}.dwt`, "template");
+  }
+  syncDevices();
+  runOnDevice("d000", "folder", "selection", "add", "Maler", "--exclude=Gamle", "--exclude=Borte");
+  syncDevices();
+  fs.rmSync(getTemplates("d001"), { recursive: true });
+  syncDevices();
+  await openTab("Overview");
+  await page.getByRole("button", { name: "Undo delete" }).click();
+  await page.getByText("Gamle is not synced to this computer").waitFor();
+  await saveScreenshot("undo-unselected");
+  assert.equal(await page.getByRole("button", { name: "Restore" }).count(), 0);
+  await page.getByRole("button", { name: "Sync here" }).click();
+  await page.getByLabel("y", { exact: true }).uncheck();
+  await page.getByRole("button", { name: "Restore 120 files" }).click();
+  await page.getByText("Gamle: restored 122 items").waitFor();
+  await waitUntil(() => runOnDevice("d001", "status").includes("of which 120 are still deleted"));
+  await page.getByText("turned off for Gamle").waitFor({ state: "detached" });
+  await page.getByRole("button", { name: "Remove this setting" }).click();
+  await page.getByText("turned off for Borte").waitFor({ state: "detached" });
+  await clickLink(FOLDER);
 });
 
 test("a conflict in an excluded directory is resolved by the page and by a command", async () => {
@@ -657,6 +693,9 @@ test("the grid's picture shows a stopped server", async () => {
     .getByRole("listitem")
     .filter({ hasText: /Server 4.*Offline/ })
     .waitFor();
+  await page.getByText("Saving stops if one more fails").waitFor();
+  assert.equal(await page.locator(".shares .ok").count(), 0);
+  assert.match(runOnDevice("d000", "status"), /saving stops if one more server fails/);
   await saveScreenshot("servers");
 });
 

@@ -29,6 +29,7 @@
  * @property {string} directory
  * @property {string} device
  * @property {number} delete_count
+ * @property {number} returned_count
  * @property {number} restore_time_millis
  */
 

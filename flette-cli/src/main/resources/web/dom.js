@@ -181,3 +181,12 @@ export function showMessage(tone, ...children) {
   }
   return message;
 }
+
+/** Shows a modal dialog, which is removed when it closes. @param {string} label @param {Child[]} children */
+export function showDialog(label, ...children) {
+  const dialog = createElement("dialog", { className: "card", ariaLabel: label }, ...children);
+  dialog.addEventListener("close", () => dialog.remove());
+  document.body.append(dialog);
+  dialog.showModal();
+  return dialog;
+}

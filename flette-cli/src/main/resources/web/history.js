@@ -6,7 +6,7 @@ import { createElement, createFileLink, createHint, createNotice, createTable } 
 import { setChildren } from "./dom.js";
 import { formatBytes, formatCount, formatError, formatSentence } from "./format.js";
 import { formatTime, getName } from "./format.js";
-import { runRestore } from "./restore.js";
+import { previewRestore, runRestore } from "./restore.js";
 
 /** @import { View } from "./api.js" */
 /** @import { Child } from "./dom.js" */
@@ -72,10 +72,14 @@ export function createDirectoryTools(folder, path, signal) {
   );
   const time = createElement("input", { type: "datetime-local", step: "1", required: true });
   const isOverwriting = createElement("input", { type: "checkbox" });
-  const restoreButton = createButton("Restore directory", async () => {
+  const restoreButton = createButton("Restore directory…", async () => {
     if (time.reportValidity()) {
-      await runRestore(folder, path, {
-        time_millis: String(new Date(time.value).getTime()),
+      const timeMillis = new Date(time.value).getTime();
+      if (timeMillis > (await sendRequest("GET", "history/time", { folder })).time_millis) {
+        throw new Error("That time is in the future. Choose an earlier one.");
+      }
+      await previewRestore(folder, path, {
+        time_millis: String(timeMillis),
         missing_only: String(!isOverwriting.checked),
       });
     }

@@ -12,7 +12,7 @@ import {
   formatUrl,
 } from "./format.js";
 import { createMassDeleteNotices } from "./mass-deletes.js";
-import { SHARE_COUNT } from "./servers.js";
+import { findSpareServerWarning, SHARE_COUNT } from "./servers.js";
 
 /** @import { FolderStatus, Status, Transfer, View } from "./api.js" */
 /** @import { Child } from "./dom.js" */
@@ -25,6 +25,8 @@ import { SHARE_COUNT } from "./servers.js";
 
 /** Every folder reports this, and the page's heading already says it. */
 const CONNECTIVITY_PROBLEM = /^\d+ of \d+ servers are reachable; writing requires \d+$/;
+
+const UNMATCHED_EXCLUDE_REASON = "nothing in the folder matches this excluded path";
 
 const QUEUE_REASONS = {
   BACKLOG: "Waiting for other changes",
@@ -46,9 +48,11 @@ export function createOverview() {
     element,
     async update(status) {
       const [title, detail] = summarizeDevice(status);
-      renderChanges(summary, [title, detail], () => [
+      const warning = findSpareServerWarning(status);
+      renderChanges(summary, [title, detail, warning], () => [
         createElement("h1", {}, title),
         createHint(detail),
+        warning !== undefined && createNotice("warning", warning),
       ]);
       for (const [name, card] of cardsByFolder) {
         if (!Object.hasOwn(status.folders, name)) {
@@ -93,6 +97,9 @@ function countPending(folder) {
 
 /** A problem, such as read-only access, can hold changes indefinitely. @param {FolderStatus} folder */
 function isSyncing(folder) {
+  if (folder.blocked.some(({ kind }) => kind === "NO_SPACE")) {
+    return false;
+  }
   return folder.problems.length === 0 ? countPending(folder) > 0 : folder.download_count > 0;
 }
 
@@ -274,6 +281,17 @@ function createFolderState(name, folder, badge, peakCount) {
         ),
         createButton("Publish withheld files", () =>
           sendRequest("POST", "withheld/publish", { folder: name }),
+        ),
+      ),
+    ...folder.warnings
+      .filter(({ reason }) => reason === UNMATCHED_EXCLUDE_REASON)
+      .map(({ path }) =>
+        createNotice(
+          "warning",
+          `Syncing is turned off for ${path}, which does not exist.`,
+          createButton("Remove this setting", () =>
+            sendRequest("POST", "folder/selection", { folder: name, path, synced: "true" }),
+          ),
         ),
       ),
     folder.conflict_count > 0 &&

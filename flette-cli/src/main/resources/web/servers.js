@@ -33,6 +33,8 @@ const STATES = /** @type {const} */ ({
   UNREACHABLE: ["error", "Offline"],
 });
 
+const UNWRITABLE_STATES = ["DRAINING", "DRAINED", "FULL", "FAILING", "UNREACHABLE"];
+
 /** Returns why changes cannot reach the servers, or undefined if they can. @param {Status} status */
 export function findSaveProblem(status) {
   if (status.is_paused) {
@@ -40,6 +42,13 @@ export function findSaveProblem(status) {
   }
   return status.reachable_server_count < SHARE_COUNT
     ? `${status.reachable_server_count} of ${status.server_count} servers are reachable, and saving needs ${SHARE_COUNT}.`
+    : undefined;
+}
+
+/** Returns a warning if failures have left no spare server for saving. @param {Status} status */
+export function findSpareServerWarning(status) {
+  return status.reachable_server_count === SHARE_COUNT && status.server_count > SHARE_COUNT
+    ? `Only ${SHARE_COUNT} of ${status.server_count} servers are reachable. Saving stops if one more fails.`
     : undefined;
 }
 
@@ -72,7 +81,9 @@ export function createServersView() {
     element: createElement("div", {}, createElement("h1", {}, "Servers"), saveNotice, content),
     async update(status) {
       const problem = findSaveProblem(status);
-      renderChanges(saveNotice, [problem], () => [
+      const warning = findSpareServerWarning(status);
+      renderChanges(saveNotice, [problem, warning], () => [
+        warning !== undefined && createNotice("warning", warning),
         problem !== undefined &&
           createNotice("warning", `${problem} New changes are only on this computer for now.`),
       ]);
@@ -101,9 +112,17 @@ function createRedundancyCard(shareCount, servers) {
       `${busyCount} servers are catching up or repairing. The redundancy is known when they finish.`,
     );
   }
-  const canSave = servers.length - offlineCount >= SHARE_COUNT;
+  const writableCount = servers.filter(({ state }) => !UNWRITABLE_STATES.includes(state)).length;
+  const spareServerCount = writableCount - SHARE_COUNT;
+  // A grid of the minimum size has no spare server even when it is healthy.
+  const canKeepSaving =
+    spareServerCount > 0 || (spareServerCount === 0 && servers.length === SHARE_COUNT);
   const tone =
-    canSave && spareCount >= REQUIRED_SHARE_COUNT ? "ok" : spareCount > 0 ? "warning" : "error";
+    canKeepSaving && spareCount >= REQUIRED_SHARE_COUNT
+      ? "ok"
+      : spareCount > 0
+        ? "warning"
+        : "error";
   const cells = Array.from({ length: SHARE_COUNT }, (_, index) =>
     createElement(
       "span",
@@ -125,6 +144,7 @@ function createRedundancyCard(shareCount, servers) {
     createHint(
       `Each version is stored as ${SHARE_COUNT} shares on different servers, and any ${REQUIRED_SHARE_COUNT} rebuild it. At least ${shareCount} are reachable from this computer.`,
     ),
+    createHint(`A save needs ${SHARE_COUNT} servers, and ${writableCount} can take one.`),
   );
 }
 

@@ -22,7 +22,10 @@ public final class BlockedPathsException extends IOException {
                     : "is incomplete",
                 paths.size(),
                 paths.stream()
-                    .limit(MAX_NAMED_PATH_COUNT)
+                    .limit(
+                        paths.getFirst().kind() == BlockedPath.Kind.NO_SPACE
+                            ? 1
+                            : MAX_NAMED_PATH_COUNT)
                     .map(BlockedPathsException::describePath)
                     .collect(Collectors.joining("; "))));
     this.paths = paths;

@@ -264,14 +264,12 @@ public final class Device implements DeviceApi, Closeable {
 
   @Override
   public HistoryApi getHistory(String folderName) throws IOException {
-    return folders.getOpenFolder(folderName).getHistory();
+    return folders.getHistory(folderName);
   }
 
   @Override
   public List<HistoryApi.MassDelete> listMassDeletes() {
-    return folders.listOpenFolders().stream()
-        .flatMap(folder -> folder.listMassDeletes().stream())
-        .toList();
+    return folders.listMassDeletes();
   }
 
   /** Closes the stores. The event loop must run no further task of this device. */

@@ -76,6 +76,7 @@ final class FolderStatusReporter {
                 spoolProblem.filter(_ -> !isWritable),
                 detector.getPoller().getWatchProblem(),
                 detector.getSideFileState().findWorksharingWarning(),
+                findSpaceProblem(),
                 findRebuildProblem(),
                 findLostCommitProblem(),
                 orphans.getProblem())
@@ -133,5 +134,14 @@ final class FolderStatusReporter {
         ? Optional.empty()
         : Optional.of(
             "existing files are being compared with the grid; they are published after that");
+  }
+
+  private Optional<String> findSpaceProblem() {
+    return engine
+        .streamBlocked()
+        .filter(path -> path.kind() == BlockedPath.Kind.NO_SPACE)
+        .findAny()
+        .map(_ ->
+            "the disk is too full for the remaining downloads; free space, or sync fewer directories");
   }
 }

@@ -14,6 +14,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import no.flette.device.filter.SelectionSetting;
 import no.flette.device.history.DeleteLog;
+import no.flette.device.history.HistoryApi;
 import no.flette.device.history.MassDeletes;
 import no.flette.device.index.DamagedStores;
 import no.flette.device.index.FolderIndex;
@@ -47,6 +48,7 @@ final class FolderTable {
   private final Map<String, FolderAccess> accessByName = new TreeMap<>();
   private final Map<String, WriteAccess> writeAccessByName = new TreeMap<>();
 
+  private List<String> retiredNames = List.of();
   private @Nullable String suspensionReason;
 
   FolderTable(
@@ -89,6 +91,23 @@ final class FolderTable {
                       + Names.describeSimilarName(name, openFolders.keySet())));
     }
     return folder;
+  }
+
+  /** Throws with the reason if the servers would refuse to send the history. */
+  HistoryApi getHistory(String name) throws IOException {
+    Folder folder = getOpenFolder(name);
+    if (!accessByName.containsKey(name)) {
+      throw new IOException(findAccessProblem(name).orElseThrow());
+    }
+    return folder.getHistory();
+  }
+
+  /** Omits the folders whose history this device can no longer read. */
+  List<HistoryApi.MassDelete> listMassDeletes() {
+    return openFolders.entrySet().stream()
+        .filter(folder -> accessByName.containsKey(folder.getKey()))
+        .flatMap(folder -> folder.getValue().listMassDeletes().stream())
+        .toList();
   }
 
   void addFolder(String name, FileSystem root, SelectionSetting selection) throws IOException {
@@ -153,6 +172,11 @@ final class FolderTable {
     if (membership.getMembership().findMember(identity.getFingerprint()).isEmpty()) {
       return Optional.of("device '" + shared.deviceName() + "' is revoked");
     }
+    if (retiredNames.contains(name) && !accessByName.containsKey(name)) {
+      return Optional.of(
+          "folder '%s' is retired; 'flette folder leave' stops syncing it and keeps the files"
+              .formatted(name));
+    }
     return accessByName.containsKey(name)
         ? shared.grid().findRefusal()
         : Optional.of(
@@ -164,6 +188,7 @@ final class FolderTable {
   }
 
   private void applyMembership() {
+    retiredNames = membership.getMembership().listRetiredNames(identity);
     accessByName.clear();
     for (FolderAccess access : membership.getMembership().listFolders(identity)) {
       accessByName.putIfAbsent(access.name(), access);

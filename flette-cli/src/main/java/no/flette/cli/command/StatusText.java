@@ -9,6 +9,7 @@ import no.flette.device.filter.PathWarning;
 import no.flette.device.history.HistoryApi;
 import no.flette.device.transfer.TransferProgress;
 import no.flette.device.work.BlockedPath;
+import no.flette.grid.placement.Placement;
 import no.flette.grid.pool.Direction;
 
 /** Renders a device's status as lines of text. */
@@ -23,6 +24,10 @@ final class StatusText {
                 status.reachableServerCount(),
                 status.serverCount(),
                 status.isPaused() ? " (paused; 'flette resume' reconnects)" : ""));
+    if (status.reachableServerCount() == Placement.HOLDER_COUNT
+        && status.serverCount() > Placement.HOLDER_COUNT) {
+      lines.add("warning: saving stops if one more server fails");
+    }
     status
         .folders()
         .forEach((name, folder) -> {
@@ -66,12 +71,16 @@ final class StatusText {
   }
 
   private static String formatMassDelete(HistoryApi.MassDelete notice) {
-    return "%s deleted %d files in %s/%s; to undo that, restore it with --missing-only --at %s"
+    return "%s deleted %d files in %s/%s%s; to undo that, restore it with --missing-only --at %s"
         .formatted(
             notice.device(),
             notice.deleteCount(),
             notice.folder(),
             notice.directory(),
+            notice.returnedCount() == 0
+                ? ""
+                : ", of which %d are still deleted"
+                    .formatted(notice.deleteCount() - notice.returnedCount()),
             Instant.ofEpochMilli(notice.restoreTimeMillis()));
   }
 

@@ -48,7 +48,9 @@ public final class NodeReports {
     folders.keySet().forEach(name -> deletedCounts.put(name, 0L));
     status
         .massDeletes()
-        .forEach(notice -> deletedCounts.merge(notice.folder(), notice.deleteCount(), Long::sum));
+        .forEach(notice ->
+            deletedCounts.merge(
+                notice.folder(), notice.deleteCount() - notice.returnedCount(), Long::sum));
     report.addFolderMetric(
         "flette_folder_mass_deleted_files",
         "Files in mass deletes that are neither undone nor dismissed.",

@@ -51,7 +51,8 @@ public record FolderJoiner(Home home) {
    */
   public record FolderList(List<FolderState> folders, @Nullable String warning) {}
 
-  private record SharedFolders(List<FolderAccess> folders, Optional<String> failure) {}
+  private record SharedFolders(
+      List<FolderAccess> folders, List<String> retiredNames, Optional<String> failure) {}
 
   public FolderList listFolders() throws IOException {
     Map<String, FolderState> folders = new TreeMap<>();
@@ -208,6 +209,9 @@ public record FolderJoiner(Home home) {
   private FolderAccess getSharedFolder(String name) throws IOException {
     SharedFolders shared = fetchSharedFolders();
     List<String> names = shared.folders().stream().map(FolderAccess::name).toList();
+    if (!names.contains(name) && shared.retiredNames().contains(name)) {
+      throw new IOException("folder '%s' is retired".formatted(name));
+    }
     if (!names.contains(name)) {
       throw new IOException(
           "folder '%s' is not shared with this device; its folders are %s%s%s"
@@ -225,6 +229,7 @@ public record FolderJoiner(Home home) {
       MembershipExchange.Result result = connection.exchangeStatements(Map.of());
       return new SharedFolders(
           connection.getMembership().listFolders(connection.getIdentity()),
+          connection.getMembership().listRetiredNames(connection.getIdentity()),
           result.reachedServers().isEmpty()
               ? Optional.of(
                   GridConnection.describeFailure("no server admitted this device", result))

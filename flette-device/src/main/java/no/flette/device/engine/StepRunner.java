@@ -356,9 +356,7 @@ final class StepRunner {
 
   private void startWait(PathTask task, Step.Wait wait) {
     TaskCounts.Group group = TaskCounts.findFailureGroup(task, wait);
-    if (group != null
-        && table.getCounts().getCount(group) >= MAX_FAILED_TASK_COUNT
-        && canPostpone(task)) {
+    if (group != null && isGroupFull(group, task) && canPostpone(task)) {
       if (task.change == null) {
         sweep.requestLaterSweep(group, task.installGeneration);
         fetches.postponeContent(task);
@@ -404,6 +402,18 @@ final class StepRunner {
     if (isRetry || (task.isStalled() && !(wasBlocked && !wait.paths().isEmpty()))) {
       table.wakeDependents(task.path);
     }
+  }
+
+  /**
+   * A task leaves its group during a retry, and must not lose its reported blockage to a new one.
+   */
+  private boolean isGroupFull(TaskCounts.Group group, PathTask task) {
+    int count = table.getCounts().getCount(group);
+    if (group == TaskCounts.Group.NO_SPACE && count > 0) {
+      return task.blockage == null
+          && Math.max(count, table.getBlockedTasks().size()) >= MAX_FAILED_TASK_COUNT;
+    }
+    return count >= MAX_FAILED_TASK_COUNT;
   }
 
   /** A change of the ignore rules scans everything, and a sweep finds every missing install. */

@@ -245,9 +245,13 @@ public final class FilterLoader {
     }
   }
 
-  /** Reloads the rules if the index row of the ignore file has changed. */
+  /**
+   * Reloads the rules if the index row of the ignore file, or the type of an included path, has
+   * changed.
+   */
   public void refreshRules() {
-    if (!index.getEntry(IGNORE_FILE_PATH).equals(loadedEntry)) {
+    if (!index.getEntry(IGNORE_FILE_PATH).equals(loadedEntry)
+        || matcher.updateFileIncludes(setting.getSelection())) {
       reloadRules();
     }
   }
@@ -341,7 +345,7 @@ public final class FilterLoader {
     if (!moved.equals(previous)) {
       setting.setSelection(moved);
       formerPaths = formerPaths.addPaths(previous);
-      filter = filter.withSelection(moved.addPaths(formerPaths));
+      filter = filter.withSelection(matcher.markFileIncludes(moved.addPaths(formerPaths)));
       scheduler.execute(this::reloadRules);
     }
   }
@@ -396,7 +400,7 @@ public final class FilterLoader {
     }
     endedRules.streamRetainedFiles().forEach(files::add);
     return new PathFilter(
-        setting.getSelection().addPaths(formerPaths),
+        matcher.markFileIncludes(setting.getSelection().addPaths(formerPaths)),
         areIncludesMatched,
         files,
         isAwaitingRules,

@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
@@ -25,6 +26,9 @@ public final class Selection {
   private final List<String> foldedIncludes;
   private final List<String> foldedExcludes;
 
+  /** The includes that are known to name a file. They select no other file of its ancestors. */
+  private final Set<String> foldedFileIncludes;
+
   /**
    * Creates a selection.
    *
@@ -33,6 +37,12 @@ public final class Selection {
    * @param excludedPaths never kept
    */
   public Selection(List<String> includedPaths, List<String> excludedPaths) {
+    this(includedPaths, excludedPaths, Set.of());
+  }
+
+  private Selection(
+      List<String> includedPaths, List<String> excludedPaths, Set<String> foldedFileIncludes) {
+    this.foldedFileIncludes = foldedFileIncludes;
     this.includedPaths = List.copyOf(includedPaths);
     this.excludedPaths = List.copyOf(excludedPaths);
     this.foldedIncludes = includedPaths.stream().map(Selection::foldPath).toList();
@@ -96,12 +106,13 @@ public final class Selection {
   public boolean equals(@Nullable Object other) {
     return other instanceof Selection selection
         && foldedIncludes.equals(selection.foldedIncludes)
-        && foldedExcludes.equals(selection.foldedExcludes);
+        && foldedExcludes.equals(selection.foldedExcludes)
+        && foldedFileIncludes.equals(selection.foldedFileIncludes);
   }
 
   @Override
   public int hashCode() {
-    return Objects.hash(foldedIncludes, foldedExcludes);
+    return Objects.hash(foldedIncludes, foldedExcludes, foldedFileIncludes);
   }
 
   @Override
@@ -173,10 +184,12 @@ public final class Selection {
         excludedPaths.stream().filter(isRetained).toList());
   }
 
+  Selection withFileIncludes(Set<String> foldedPaths) {
+    return new Selection(includedPaths, excludedPaths, Set.copyOf(foldedPaths));
+  }
+
   boolean containsPath(String path, boolean isDirectory) {
-    return isAll()
-        || (!excludesPath(path)
-            && includesDirectory(isDirectory ? path : PathKeys.getParent(path)));
+    return isAll() || (!excludesPath(path) && includesPath(path, isDirectory));
   }
 
   /** While an include matches nothing, it may be mistyped, so only excluded files are removed. */
@@ -196,12 +209,15 @@ public final class Selection {
     return foldedExcludes.stream().anyMatch(excluded -> PathKeys.isWithin(folded, excluded));
   }
 
-  private boolean includesDirectory(String directory) {
-    String folded = foldPath(directory);
+  private boolean includesPath(String path, boolean isDirectory) {
+    String folded = foldPath(path);
+    String directory = isDirectory ? folded : PathKeys.getParent(folded);
     return foldedIncludes.isEmpty()
         || foldedIncludes.stream()
             .anyMatch(included ->
-                PathKeys.isWithin(folded, included) || PathKeys.isWithin(included, folded));
+                PathKeys.isWithin(folded, included)
+                    || (PathKeys.isWithin(included, directory)
+                        && (isDirectory || !foldedFileIncludes.contains(included))));
   }
 
   private static List<String> mergePaths(List<String> paths, List<String> addedPaths) {

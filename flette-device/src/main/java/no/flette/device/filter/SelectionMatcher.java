@@ -1,9 +1,11 @@
 package no.flette.device.filter;
 
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.stream.Stream;
 import no.flette.core.PathKeys;
 import no.flette.device.index.Entry;
@@ -18,12 +20,37 @@ final class SelectionMatcher {
    */
   private final Map<String, String> indexPaths = new HashMap<>();
 
+  /** A deleted file stays, so that its delete does not select its siblings. */
+  private final Set<String> foldedFileIncludes = new HashSet<>();
+
   SelectionMatcher(FolderIndex index) {
     this.index = index;
   }
 
   List<String> listUnmatchedPaths(List<String> paths) {
     return paths.stream().filter(path -> !matchPath(path)).toList();
+  }
+
+  /**
+   * Finds the includes of {@code selection} that name a file, and returns whether they have
+   * changed.
+   */
+  boolean updateFileIncludes(Selection selection) {
+    boolean hasChanged = false;
+    for (String path : selection.getIncludedPaths()) {
+      Entry entry = index.getEntry(indexPaths.getOrDefault(path, path));
+      if (entry.hasLiveDirectory() || entry.childCount() > 0) {
+        hasChanged |= foldedFileIncludes.remove(Selection.foldPath(path));
+      } else if (entry.hasLiveFile()) {
+        hasChanged |= foldedFileIncludes.add(Selection.foldPath(path));
+      }
+    }
+    return hasChanged;
+  }
+
+  Selection markFileIncludes(Selection selection) {
+    updateFileIncludes(selection);
+    return selection.withFileIncludes(foldedFileIncludes);
   }
 
   boolean matchPath(String path) {

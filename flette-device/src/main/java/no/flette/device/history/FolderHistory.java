@@ -134,7 +134,7 @@ public final class FolderHistory implements HistoryApi {
 
   @Override
   public CompletableFuture<UndoPreview> previewUndo(long restoreTimeMillis) throws IOException {
-    return massDeletes.previewUndo(massDeletes.getNotice(restoreTimeMillis));
+    return massDeletes.previewUndo(massDeletes.getNotice(restoreTimeMillis), context.filter());
   }
 
   @Override

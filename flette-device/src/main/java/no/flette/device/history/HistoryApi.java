@@ -121,16 +121,26 @@ public interface HistoryApi {
    * Many deletes by one device in quick succession, all at or below {@code directory}.
    *
    * @param deleteCount the number of deleted files
+   * @param returnedCount how many of them exist again
    * @param restoreTimeMillis the last time before the first delete
    */
   record MassDelete(
-      String folder, String directory, String device, long deleteCount, long restoreTimeMillis) {}
+      String folder,
+      String directory,
+      String device,
+      long deleteCount,
+      long returnedCount,
+      long restoreTimeMillis) {}
 
   /** A child of a mass delete's directory, with the number of its files that are still deleted. */
   record DeletedTree(String name, boolean isDirectory, long fileCount) {}
 
-  /** What an undo would restore. The trees have the first of the {@code fileCount} files. */
-  record UndoPreview(long fileCount, List<DeletedTree> trees) {}
+  /**
+   * What an undo would restore. The trees have the first of the {@code fileCount} files.
+   *
+   * @param unselectedPaths where further files were deleted, which this device does not sync
+   */
+  record UndoPreview(long fileCount, List<DeletedTree> trees, List<String> unselectedPaths) {}
 
   /** The present time on the clock of the history, which is that of the servers. */
   record HistoryTime(long timeMillis) {}

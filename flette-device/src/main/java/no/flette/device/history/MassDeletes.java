@@ -13,12 +13,15 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import no.flette.core.CommittedSegment;
 import no.flette.core.NameKey;
 import no.flette.core.PathKeys;
+import no.flette.device.filter.PathFilter;
 import no.flette.device.history.HistoryApi.DeletedTree;
 import no.flette.device.history.HistoryApi.MassDelete;
 import no.flette.device.history.HistoryApi.UndoPreview;
@@ -50,6 +53,7 @@ public final class MassDeletes {
   private final DeleteLog deleteLog;
   private final KeyValueStore store;
   private final byte[] key;
+  private final ReturnedFileCounts returnedFiles;
 
   /** Newest first. Closed ones stay, so that a replay of the log does not reopen them. */
   private final List<DeleteGroup> notices = new ArrayList<>();
@@ -71,6 +75,7 @@ public final class MassDeletes {
     this.index = index;
     this.deleteLog = deleteLog;
     this.store = store;
+    this.returnedFiles = new ReturnedFileCounts(environment.scheduler(), this::visitMissingFiles);
     this.key = ("v1/mass-deletes/" + access.id()).getBytes(UTF_8);
     byte[] stored = store.getValue(key);
     if (stored != null) {
@@ -95,6 +100,7 @@ public final class MassDeletes {
                 group.directory(),
                 group.device(),
                 group.fileCount(),
+                returnedFiles.getCount(group),
                 group.getRestoreMillis()))
         .toList();
   }
@@ -119,12 +125,19 @@ public final class MassDeletes {
         .orElseThrow(() -> new IOException("the notice of this delete has ended or changed"));
   }
 
-  CompletableFuture<UndoPreview> previewUndo(DeleteGroup group) {
+  CompletableFuture<UndoPreview> previewUndo(DeleteGroup group, PathFilter filter) {
+    Set<String> unselectedPaths = new TreeSet<>();
     Map<String, DeletedTree> trees = new HashMap<>();
     long[] fileCount = {0};
     return visitMissingFiles(
             group,
             path -> {
+              if (filter.classifyPath(path, false) == PathFilter.Verdict.UNSELECTED) {
+                if (unselectedPaths.size() < MAX_PREVIEW_TREE_COUNT) {
+                  unselectedPaths.add(findUnselectedRoot(filter, path));
+                }
+                return true;
+              }
               fileCount[0]++;
               String name = group.getChildName(path);
               if (trees.size() < MAX_PREVIEW_TREE_COUNT || trees.containsKey(name)) {
@@ -142,7 +155,15 @@ public final class MassDeletes {
                     .sorted(
                         Comparator.comparing(
                             tree -> NameKey.ofName(tree.name(), tree.isDirectory())))
-                    .toList()));
+                    .toList(),
+                List.copyOf(unselectedPaths)));
+  }
+
+  private static String findUnselectedRoot(PathFilter filter, String path) {
+    String parent = PathKeys.getParent(path);
+    return filter.classifyPath(parent, true) == PathFilter.Verdict.UNSELECTED
+        ? findUnselectedRoot(filter, parent)
+        : path;
   }
 
   /** Ends the notice with {@code restoreMillis}, if all of its deletes are within {@code path}. */
@@ -223,6 +244,11 @@ public final class MassDeletes {
               () -> {
                 isReviewScheduled = false;
                 streamOpenNotices().toList().forEach(this::reviewNotice);
+                returnedFiles.updateCounts(
+                    streamOpenNotices()
+                        .filter(group ->
+                            !isIncomplete(group) && index.getKnowledge().containsAll(group.dots()))
+                        .toList());
               });
     }
   }

@@ -18,7 +18,7 @@ final class RunningTransfers {
   /** A rate covers the last one to two periods. */
   private static final long RATE_PERIOD_NANOS = Duration.ofSeconds(3).toNanos();
 
-  private record Mark(long nanos, long doneBytes) {}
+  private record Mark(long nanos, long transferredBytes) {}
 
   /** One attempt. */
   final class Transfer {
@@ -26,6 +26,7 @@ final class RunningTransfers {
     private final Priority priority;
     private final long totalBytes;
     private long doneBytes;
+    private long transferredBytes;
     private Mark older = new Mark(clock.getMonotonicNanos(), 0);
     private Mark newer = older;
     private boolean isCancelled;
@@ -41,11 +42,12 @@ final class RunningTransfers {
       return new FileTransfer(file, priority, guard, () -> isCancelled, this::addProgress);
     }
 
-    private void addProgress(int byteCount) {
-      doneBytes += byteCount;
+    private void addProgress(int byteCount, int reusedBytes) {
+      transferredBytes += byteCount;
+      doneBytes += (long) byteCount + reusedBytes;
       if (clock.getMonotonicNanos() - newer.nanos() >= RATE_PERIOD_NANOS) {
         older = newer;
-        newer = new Mark(clock.getMonotonicNanos(), doneBytes);
+        newer = new Mark(clock.getMonotonicNanos(), transferredBytes);
       }
     }
 
@@ -56,7 +58,7 @@ final class RunningTransfers {
           direction,
           doneBytes,
           Math.max(doneBytes, totalBytes),
-          (long) ((doneBytes - older.doneBytes()) / seconds));
+          (long) ((transferredBytes - older.transferredBytes()) / seconds));
     }
   }
 

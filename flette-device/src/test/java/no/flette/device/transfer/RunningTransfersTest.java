@@ -39,7 +39,7 @@ class RunningTransfersTest {
 
     for (int second = 0; second < 20; second++) {
       world.runFor(Duration.ofSeconds(1));
-      attached.getFirst().onProgress().accept(second < 10 ? 1000 : 100);
+      attached.getFirst().onProgress().addProgress(second < 10 ? 1000 : 100, 0);
     }
 
     assertThat(running.streamProgress())

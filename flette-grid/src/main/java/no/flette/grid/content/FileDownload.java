@@ -82,7 +82,7 @@ final class FileDownload {
             ? completedFuture(extents)
             : scheduler.offloadWork(Lane.BULK, () -> copyExtents(extents, initialSize, sources));
     return copied.thenCompose(missing -> {
-      target.onProgress().accept(sumSizes(extents) - sumSizes(missing));
+      target.onProgress().addProgress(0, sumSizes(extents) - sumSizes(missing));
       int unitBytes = context.store().getUnitBytes(Direction.DOWNLOAD);
       return Futures.awaitAll(
           ChunkLayout.groupElements(missing, Extent::getSize, unitBytes).stream()
@@ -120,7 +120,7 @@ final class FileDownload {
         .readExtents(order, extents, version.holders())
         .thenCompose(plaintexts ->
             Workers.runAction(scheduler, Lane.BULK, () -> writeExtents(extents, plaintexts)))
-        .thenRun(() -> target.onProgress().accept(sumSizes(extents)));
+        .thenRun(() -> target.onProgress().addProgress(sumSizes(extents), 0));
   }
 
   private void writeExtents(List<Extent> extents, List<byte[]> plaintexts) throws IOException {

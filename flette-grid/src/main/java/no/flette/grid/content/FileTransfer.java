@@ -3,7 +3,6 @@ package no.flette.grid.content;
 import java.io.IOException;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
-import java.util.function.IntConsumer;
 import java.util.function.Supplier;
 import no.flette.grid.Priority;
 import no.flette.platform.fs.FileHandle;
@@ -13,15 +12,22 @@ import org.jspecify.annotations.Nullable;
  * The local side of one attempt to upload or download a file.
  *
  * @param isCancelled ends the transfer after its running blocks, whose bytes are kept
- * @param onProgress receives, on the event loop, the size of each part that is transferred or
- *     reused
+ * @param onProgress is called on the event loop
  */
 public record FileTransfer(
     FileHandle file,
     Priority priority,
     Guard guard,
     BooleanSupplier isCancelled,
-    IntConsumer onProgress) {
+    ProgressListener onProgress) {
+  /** Receives the size of each finished part. */
+  public interface ProgressListener {
+    /**
+     * Reports {@code transferredBytes} that used the link, and {@code reusedBytes} that did not.
+     */
+    void addProgress(int transferredBytes, int reusedBytes);
+  }
+
   /** Runs on a worker after each read of an upload and before each write of a download. */
   public interface Guard {
     /**
@@ -32,7 +38,7 @@ public record FileTransfer(
 
   /** Returns a transfer that nothing observes. */
   public static FileTransfer of(FileHandle file, Priority priority) {
-    return new FileTransfer(file, priority, (_, _) -> {}, () -> false, _ -> {});
+    return new FileTransfer(file, priority, (_, _) -> {}, () -> false, (_, _) -> {});
   }
 
   /** Runs {@code step}, or fails if the transfer is cancelled. */

@@ -14,7 +14,6 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.IntConsumer;
 import java.util.stream.Collectors;
 import no.flette.core.ChunkRef;
 import no.flette.core.Content;
@@ -209,7 +208,7 @@ final class FileUpload implements BlockPipeline.Source {
   }
 
   private CompletableFuture<List<ChunkRef>> storeBlock(
-      Callable<List<Part>> encode, IntConsumer onProgress) {
+      Callable<List<Part>> encode, FileTransfer.ProgressListener onProgress) {
     CompletableFuture<List<ChunkRef>> result =
         environment
             .scheduler()
@@ -222,7 +221,8 @@ final class FileUpload implements BlockPipeline.Source {
     return result;
   }
 
-  private CompletableFuture<List<ChunkRef>> storePart(Part part, IntConsumer onProgress) {
+  private CompletableFuture<List<ChunkRef>> storePart(
+      Part part, FileTransfer.ProgressListener onProgress) {
     List<ChunkRef> chunks = part.chunks();
     List<ChunkRef> newChunks =
         chunks.stream()
@@ -232,7 +232,8 @@ final class FileUpload implements BlockPipeline.Source {
     CompletableFuture<Void> stored =
         newChunks.isEmpty() ? completedFuture(null) : storePack(part.pack(), newChunks);
     return stored.thenApply(_ -> {
-      onProgress.accept(chunks.stream().mapToInt(ChunkRef::size).sum());
+      int newBytes = newChunks.stream().mapToInt(ChunkRef::size).sum();
+      onProgress.addProgress(newBytes, chunks.stream().mapToInt(ChunkRef::size).sum() - newBytes);
       return chunks;
     });
   }
@@ -296,7 +297,7 @@ final class FileUpload implements BlockPipeline.Source {
             PipelineLimits.DEFAULT,
             starts,
             start -> Math.min(BLOCK_BYTES, bytes.length - start),
-            start -> storeBlock(() -> encodeManifestBlock(bytes, start), _ -> {}))
+            start -> storeBlock(() -> encodeManifestBlock(bytes, start), (_, _) -> {}))
         .thenApply(
             _ -> new Content(size, manifest.fileHash(), takeStoredChunks(), manifest.ranges()));
   }

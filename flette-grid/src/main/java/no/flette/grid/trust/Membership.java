@@ -261,6 +261,17 @@ public final class Membership {
 
   /** Returns the folders that the device with {@code identity} may read and has keys for. */
   public List<FolderAccess> listFolders(Identity identity) {
+    return listGrantedFolders(identity, /* isRetired= */ false);
+  }
+
+  /** Returns the names of the retired folders that were shared with the device {@code identity}. */
+  public List<String> listRetiredNames(Identity identity) {
+    return listGrantedFolders(identity, /* isRetired= */ true).stream()
+        .map(FolderAccess::name)
+        .toList();
+  }
+
+  private List<FolderAccess> listGrantedFolders(Identity identity, boolean isRetired) {
     Optional<DeviceInfo> device = findDevice(identity.getFingerprint());
     if (device.isEmpty()) {
       return List.of();
@@ -268,6 +279,7 @@ public final class Membership {
     ByteString sharedSecret = identity.computeSharedSecret(authority.exchangeKey());
     return index.folders.values().stream()
         .flatMap(facts -> unlockFolder(facts, device.get().name(), sharedSecret).stream())
+        .filter(access -> isRetired(access.id()) == isRetired)
         .toList();
   }
 
@@ -364,7 +376,9 @@ public final class Membership {
       FolderFacts facts, String device, ByteString sharedSecret) {
     FolderFact folder = facts.folder;
     KeyFact newest = facts.newestKeys.get(device);
-    if (folder == null || newest == null || !canRead(device, new FolderId(folder.getFolderId()))) {
+    if (folder == null
+        || newest == null
+        || index.getAccess(device, folder.getFolderId()) == Access.NONE) {
       return Optional.empty();
     }
     FolderId id = new FolderId(folder.getFolderId());

@@ -251,7 +251,7 @@ class GridFolderContentTest {
               throw new IOException("interrupted");
             },
             () -> false,
-            _ -> {});
+            (_, _) -> {});
     target.file().writeBytes(0, ByteBuffer.wrap(ORIGINAL, 0, 2 << 20));
 
     assertThatThrownBy(() -> world.awaitResult(folder.downloadFile(version, target, List.of())))

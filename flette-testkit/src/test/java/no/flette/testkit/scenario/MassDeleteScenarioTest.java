@@ -75,6 +75,8 @@ class MassDeleteScenarioTest extends BaseHistoryScenarioTest {
     assertEverywhere(expected);
     assertThat(beta.listEntries()).doesNotContainKey("site/part1");
     assertThat(previewUndo(gamma).fileCount()).isEqualTo(152);
+    runFor(1);
+    assertThat(getNotice(gamma).returnedCount()).isEqualTo(152);
   }
 
   @Test

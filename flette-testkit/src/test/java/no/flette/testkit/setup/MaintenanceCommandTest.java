@@ -245,7 +245,7 @@ class MaintenanceCommandTest extends SharedGridTest {
         .contains("in use");
 
     grid.runAdmin("retire-folder", folder);
-    grid.waitForOutput("not shared", OWNER, "status");
+    grid.waitForOutput("is retired", OWNER, "status");
     assertThat(grid.tryRun("admin", "admin", "purge-folder", folder).errorOutput())
         .contains("less than a day");
     writeFile(ownerRoot, "plan.txt", "second");
