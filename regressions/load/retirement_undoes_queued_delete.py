@@ -16,7 +16,7 @@ with Cluster("retirement-undoes-delete", 16200, server_count=10) as cluster:
     run_command("admin", "retire-folder", "a", "--home", admin_home).check_returncode()
     if not IS_CONTROL:
         run_command("resume", "--home", laptop.home).check_returncode()
-        assert wait_until(lambda: "not shared" in str(laptop.get_status()), 60) is not None
+        assert wait_until(lambda: "is retired" in str(laptop.get_status()), 60) is not None
         time.sleep(3)
     run_command("admin", "retire-folder", "a", "--cancel", "--home", admin_home).check_returncode()
     run_command("resume", "--home", laptop.home).check_returncode()
