@@ -158,6 +158,8 @@ public final class RowCapture {
             : shown.applyChange(selectOwnerOnly(before), selectOwnerOnly(after));
     if (!permissions.equals(shown) && !(save.item() instanceof Item.Symlink)) {
       capture.changePermissions(ownerPath, row.isDirectory(), permissions);
+      // The other files of a conflict keep their rows until the installer has changed their modes.
+      ownRowsByPath.putAll(tree.listRows(ownerPath));
     }
     if (row.copy() == null
         && save.item() instanceof Item.File file

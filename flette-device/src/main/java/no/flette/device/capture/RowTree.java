@@ -166,7 +166,8 @@ public final class RowTree implements WorkingTree {
     return own.isEmpty() ? row.markUnpublished(own) : row.withView(own, version).markPublished();
   }
 
-  private Map<String, LocalFile> listRows(String path) {
+  /** Returns the main row of {@code path} and those of its conflict copies. */
+  Map<String, LocalFile> listRows(String path) {
     Entry entry = index.getEntry(path);
     Map<String, LocalFile> rowsByPath = new LinkedHashMap<>();
     LocalFile main = entry.getMain();

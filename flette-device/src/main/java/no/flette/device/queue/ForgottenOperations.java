@@ -76,6 +76,11 @@ public final class ForgottenOperations {
     context
         .getScheduler()
         .observeFuture(
+            context.generations().awaitWork(Generations.Kind.DETECTION),
+            _ -> scheduler.reportFirstScan());
+    context
+        .getScheduler()
+        .observeFuture(
             context.generations().awaitWork(Generations.Kind.EXAMINATION),
             _ -> {
               inheritedSequenceLimit = store.getNextSequence();

@@ -65,6 +65,7 @@ final class UnitScheduler implements SegmentLane.Listener, Outbox.Listener {
   private final LargeUploads largeUploads;
   private @Nullable QueueListener listener;
   private @Nullable String lastFailure;
+  private boolean isFirstScanDone;
 
   UnitScheduler(
       FolderContext context,
@@ -115,6 +116,11 @@ final class UnitScheduler implements SegmentLane.Listener, Outbox.Listener {
     listener = engine;
     context.writeAccess().setLapseObserver(this::retryUnits);
     outbox.resendCommits();
+    retryUnits();
+  }
+
+  void reportFirstScan() {
+    isFirstScanDone = true;
     retryUnits();
   }
 
@@ -252,6 +258,13 @@ final class UnitScheduler implements SegmentLane.Listener, Outbox.Listener {
         || getListener().isMergingReachableLogs()) {
       deferUnit(unit, null);
       filter.getProblem().ifPresent(problem -> blockUnit(unit, problem));
+      return false;
+    } else if (!isFirstScanDone
+        && creations.stream()
+            .anyMatch(
+                entry -> filter.classifyPath(entry.path, false) == PathFilter.Verdict.UNSELECTED)) {
+      // Only until its seal is the absence of such a file a delete.
+      deferUnit(unit, null);
       return false;
     } else if (filter.equals(unit.checkedFilter)) {
       return true;

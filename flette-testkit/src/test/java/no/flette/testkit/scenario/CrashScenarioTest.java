@@ -169,12 +169,12 @@ class CrashScenarioTest extends BaseScenarioTest {
       waitUntil(() -> !beta.isRunning());
       beta.getDisk().runDurably(() -> beta.getDisk().renamePath(directory, "renamed-" + directory));
       beta.getNode().losePower();
-      boolean isMoved = containsText(beta, text);
+
       beta.startProcess();
       cluster.awaitSynced();
       assertThat(gamma.readAllTexts())
           .hasSize(attempt + 1)
-          .containsEntry((isMoved ? "renamed-" : "") + directory + "/f", text);
+          .containsEntry("renamed-" + directory + "/f", text);
     }
   }
 
