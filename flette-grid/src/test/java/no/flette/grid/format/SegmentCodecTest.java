@@ -14,7 +14,6 @@ import java.util.Random;
 import java.util.zip.CRC32C;
 import no.flette.core.Chain;
 import no.flette.core.Change;
-import no.flette.core.CommittedSegment;
 import no.flette.core.Content;
 import no.flette.core.Dot;
 import no.flette.core.DotSet;
@@ -23,7 +22,6 @@ import no.flette.core.LegacyRecords;
 import no.flette.core.Lineage;
 import no.flette.core.LogRecord;
 import no.flette.core.Permissions;
-import no.flette.core.RandomLogs;
 import no.flette.core.Segment;
 import no.flette.grid.proto.ChainProto;
 import no.flette.grid.proto.ChangeProto;
@@ -155,16 +153,6 @@ class SegmentCodecTest {
   void roundTripsEveryKindOfRecord() throws FormatException {
     Segment segment = new Segment(new Dot(1, 1), DotSet.EMPTY, Samples.listRecordsOfAllKinds());
     assertThat(Samples.decodeSegment(SegmentCodec.encodeSegment(segment))).isEqualTo(segment);
-  }
-
-  @Test
-  void roundTripsTheSegmentsOfRandomHistories() throws FormatException {
-    for (int seed = 0; seed < 20; seed++) {
-      for (CommittedSegment committed : RandomLogs.generateLog(seed)) {
-        Segment segment = committed.segment();
-        assertThat(Samples.decodeSegment(SegmentCodec.encodeSegment(segment))).isEqualTo(segment);
-      }
-    }
   }
 
   @Test

@@ -1,4 +1,4 @@
-package no.flette.grid.history;
+package no.flette.testkit.grid;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -14,26 +14,38 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Gatherers;
+import no.flette.core.Chain;
+import no.flette.core.Change;
 import no.flette.core.CheckpointEntry;
 import no.flette.core.CommittedSegment;
 import no.flette.core.Dot;
 import no.flette.core.DotSet;
+import no.flette.core.FileId;
+import no.flette.core.FolderState;
 import no.flette.core.Hash;
 import no.flette.core.Item;
+import no.flette.core.LegacyRecords;
 import no.flette.core.LiveRecord;
 import no.flette.core.LogRecord;
+import no.flette.core.NodeOperation;
+import no.flette.core.NodeState;
 import no.flette.core.PathKeys;
 import no.flette.core.PathState;
 import no.flette.core.RandomLogs;
+import no.flette.core.RecordSealer;
 import no.flette.core.Segment;
 import no.flette.core.SegmentMerge;
 import no.flette.core.ServerSet;
 import no.flette.core.TreeProjection;
 import no.flette.core.Version;
 import no.flette.grid.FolderId;
+import no.flette.grid.format.FormatException;
 import no.flette.grid.format.ParsedCheckpoint;
-import no.flette.grid.format.Samples;
+import no.flette.grid.format.SegmentCodec;
 import no.flette.grid.format.SignedCheckpoint;
+import no.flette.grid.history.FileScope;
+import no.flette.grid.history.LogSearch;
+import no.flette.grid.history.PointInTime;
 import no.flette.grid.proto.Signed;
 import org.junit.jupiter.api.Test;
 
@@ -43,11 +55,22 @@ class PointInTimeTest {
   private static final int REPLICA_COUNT = 4;
 
   /** The state that a device gets by merging. */
-  private static final class MergedState {
+  private static final class MergedState implements FolderState {
     final Map<String, PathState> statesByPath = new TreeMap<>();
     DotSet knowledge = DotSet.EMPTY;
 
-    PathState getState(String path) {
+    @Override
+    public DotSet getKnowledge() {
+      return knowledge;
+    }
+
+    @Override
+    public List<NodeState> listNodes(String path) {
+      return NodeState.listNodes(getHomeState(path).live(), _ -> false);
+    }
+
+    @Override
+    public PathState getHomeState(String path) {
       return statesByPath.getOrDefault(path, PathState.EMPTY);
     }
 
@@ -56,7 +79,7 @@ class PointInTimeTest {
       List<LogRecord> records = committed.segment().records();
       for (int index = 0; index < records.size(); index++) {
         String path = records.get(index).getHomePath();
-        statesByPath.put(path, merge.applyRecord(index, getState(path)));
+        statesByPath.put(path, merge.applyRecord(index, getHomeState(path)));
       }
       knowledge = merge.getKnowledge();
     }
@@ -99,12 +122,15 @@ class PointInTimeTest {
   }
 
   @Test
-  void equalsTheProjectionAfterRandomRenamesChoicesAndDeletes() {
+  void equalsTheProjectionAfterRandomRenamesChoicesAndDeletes() throws FormatException {
     for (int seed = 0; seed < 100; seed++) {
       List<CommittedSegment> log = RandomLogs.generateLog(seed);
       FakeSearch search = new FakeSearch(log, new SplittableRandom(seed));
       MergedState merged = new MergedState();
       for (int time = 0; time < log.size(); time++) {
+        Segment segment = log.get(time).segment();
+        SegmentCodec.Parsed parsed = SegmentCodec.parseSegment(SegmentCodec.encodeSegment(segment));
+        assertThat(SegmentCodec.decodeSegment(parsed, DotSet.EMPTY).toSegment()).isEqualTo(segment);
         merged.mergeSegment(log.get(time));
         if (time == seed) {
           search.addBase(merged, time);
@@ -136,7 +162,7 @@ class PointInTimeTest {
         List.of("a", "a b", "a b/x", "a.txt", "a/b", "a/b/c", "a/z", "a0", "a0/x", "b", "b/a");
     MergedState state = new MergedState();
     for (int index = 0; index < paths.size(); index++) {
-      LogRecord record = Samples.createRecord(paths.get(index), new Item.Directory());
+      LogRecord record = TestClient.createRecord(paths.get(index), new Item.Directory());
       state.mergeSegment(
           new CommittedSegment(
               new Segment(new Dot(1, index + 1), DotSet.EMPTY, List.of(record)),
@@ -256,15 +282,21 @@ class PointInTimeTest {
       MergedState writer = writers.get(replica);
       log.stream().filter(_ -> random.nextInt(3) == 0).forEach(writer::mergeSegment);
       String path = "file" + random.nextInt(4);
-      PathState state = writer.getState(path);
+      PathState state = writer.getHomeState(path);
       DotSet base =
           DotSet.ofDots(
               state.live().stream()
                   .map(LiveRecord::dot)
                   .filter(_ -> random.nextInt(4) > 0)
                   .toList());
-      Item item = random.nextInt(4) == 0 ? null : new Item.Symlink("target" + time);
-      LogRecord record = Samples.sealRecord(path, item, base, state, writer.knowledge, time);
+      Change change =
+          random.nextInt(4) == 0
+              ? new Change.Remove(false)
+              : new Change.Save(new Item.Symlink("target" + time), time);
+      Chain chain = LegacyRecords.createChain(FileId.ofRandom(path, 1), path);
+      LogRecord record =
+          RecordSealer.sealOperation(
+              writer, new NodeOperation(1, time, chain, change, base, base, null), time);
       Segment segment =
           new Segment(new Dot(replica, ++counters[replica]), writer.knowledge, List.of(record));
       log.add(new CommittedSegment(segment, "d" + replica, ServerSet.EMPTY));
