@@ -197,6 +197,17 @@ final class LocalChange {
         .orElse(null);
   }
 
+  /** Returns the file under its former name, if the grid has its content. */
+  @Nullable Snapshot findStoredSource() {
+    LocalFile file = renamedFrom == null ? null : renamedFrom.file();
+    return file != null
+            && file.version() != null
+            && !file.version().dot().isProvisional()
+            && file.snapshot().hasContentOf(file.version().item())
+        ? file.snapshot()
+        : null;
+  }
+
   /** Returns whether a read has confirmed an absence that has lasted long enough for a delete. */
   boolean isAbsenceSettled() {
     return state instanceof DiskState.Absent

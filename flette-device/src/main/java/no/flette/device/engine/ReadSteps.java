@@ -97,9 +97,7 @@ final class ReadSteps {
         new CaptureReader.Request(
             index.getDiskPath(task.path, change.diskName),
             entry.local(),
-            change.renamedFrom == null || state.queue().isUnacknowledged(change.renamedFrom.file())
-                ? null
-                : change.renamedFrom.file().snapshot(),
+            change.findStoredSource(),
             state.delayedSaves().findSnapshot(task.path),
             new FactReader(state, task, entry).getRebuildPhase() == RebuildPhase.HASHING
                 || localState instanceof LocalState.Unmatched
