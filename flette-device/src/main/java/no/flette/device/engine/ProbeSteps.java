@@ -105,6 +105,11 @@ final class ProbeSteps {
     if (hasChmod(task, matched)) {
       table.requireChange(task, Generations.OLDEST);
     }
+    Snapshot delayed = state.delayedSaves().findSnapshot(task.path);
+    if (delayed != null && matched.isPublished() && delayed.hasContentOf(matched.snapshot())) {
+      // After an install, that copy of an old version would pass for an overwritten save.
+      state.delayedSaves().discardSave(task.path);
+    }
     table.setRow(task, matched);
     table.requestInstall(task.path, task.lane, task.installGeneration);
   }

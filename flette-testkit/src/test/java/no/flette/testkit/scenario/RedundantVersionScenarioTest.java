@@ -144,7 +144,8 @@ class RedundantVersionScenarioTest extends BaseHistoryScenarioTest {
     syncAfterDelay();
 
     assertThat(gamma.listConflicts()).isEmpty();
-    assertThat(listSaves(PATH)).hasSize(4);
+    assertThat(listSaves(PATH)).filteredOn(entry -> entry.originalDevice() == null).hasSize(4);
+    assertThat(listSaves(PATH)).filteredOn(entry -> entry.size() == "second".length()).hasSize(1);
   }
 
   @ParameterizedTest
