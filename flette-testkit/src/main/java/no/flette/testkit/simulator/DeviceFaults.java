@@ -365,6 +365,12 @@ final class DeviceFaults {
         if (isWhole) {
           workstation.deleteAllEntries();
         }
+        if (!keepsTimestamps) {
+          // Writing the same bytes to a file is indistinguishable from a touch.
+          for (String path : workstation.device.listEntries().keySet()) {
+            workstation.editor.recordAction(EntryActions.Kind.TOUCH_FILE, path);
+          }
+        }
         files.restoreFiles(keepsTimestamps);
         context.ignoreActions.deleteUncoveredSecrets(workstation);
       });

@@ -105,6 +105,7 @@ final class Oracle {
       for (VersionKey key : shown) {
         if (isShownAs(write, key)
             && !RenameRules.survivesAsCopy(history, write, key.path())
+            && !survivesByChoice(write)
             && history.findVersions(key).stream()
                 .allMatch(version -> replaced.contains(version) && !version.isRepeatable)) {
           throw new Violation(
@@ -114,6 +115,29 @@ final class Oracle {
         }
       }
     }
+  }
+
+  /** A choice keeps {@code version} against another user's delete of it or of its successor. */
+  private static boolean survivesByChoice(Write version) {
+    List<Write> aliases = RenameGraph.listAliases(version);
+    List<Write> changes =
+        aliases.stream()
+            .flatMap(alias -> alias.possibleChildren.stream())
+            .filter(change -> change.pairedWrite == null || !aliases.contains(change.pairedWrite))
+            .toList();
+    return changes.stream()
+            .flatMap(change ->
+                RenameGraph.computeClosure(change, next -> next.possibleChildren.stream()).stream())
+            .anyMatch(change -> change.isDelete() || change.isOverwritingRename())
+        && aliases.stream()
+            .flatMap(alias -> alias.choices.stream())
+            .anyMatch(choice ->
+                choice.isRepeatable
+                    || changes.stream()
+                        .noneMatch(change ->
+                            change.machine.equals(choice.machine)
+                                && change.sequence > choice.sequence
+                                && !change.isOptional));
   }
 
   /** An optional write counts once a write that took effect has seen it. */

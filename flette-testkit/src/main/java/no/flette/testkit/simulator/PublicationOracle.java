@@ -36,7 +36,7 @@ record PublicationOracle(
       return;
     }
     List<Write> versions = listWrites(write -> contentIds.contains(write.contentId));
-    List<Write> saves = versions.stream().filter(write -> isQueued(write) && !write.isChoice).toList();
+    List<Write> saves = versions.stream().filter(this::isQueued).toList();
     saves.forEach(this::markPublished);
     if (versions.stream()
         .anyMatch(write -> write.isRepeatable || followsForgottenRename(write, path))) {

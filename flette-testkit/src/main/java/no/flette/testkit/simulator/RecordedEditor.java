@@ -113,6 +113,7 @@ final class RecordedEditor {
       List<ShownVersion> deleted = listTree(path);
       context.world.traceMessage(workstation.name + " deletes " + path);
       workstation.removedDirectories.addAll(listDirectories(path));
+      listDirectories(path).forEach(entry -> recordAction(EntryActions.Kind.USE_DIRECTORY, entry));
       workstation.disk.deleteRecursively(path);
       recordAction(EntryActions.Kind.USE_DIRECTORY, PathKeys.getParent(path));
       for (ShownVersion version : deleted) {
@@ -226,8 +227,8 @@ final class RecordedEditor {
 
   /**
    * While a version moves from a conflict copy to the main name both show it, and removing the copy
-   * may then mean no more than removing a duplicate. Otherwise it is a choice, which keeps the
-   * main file's version against a concurrent delete.
+   * may then mean no more than removing a duplicate. The removal of one version of a conflict
+   * is a choice of the others.
    */
   Write recordDelete(ShownVersion seen) throws IOException {
     Write write =
@@ -238,13 +239,20 @@ final class RecordedEditor {
       write.isCopyDelete = true;
       ShownVersion main = findMainFile(seen.key().path());
       write.isOptional |= isRacing || (main != null && main.key().equals(seen.key()));
-      if (main != null) {
-        Write choice = recordWrite(main.key(), List.of(main.key()));
-        choice.isChoice = true;
-        choice.isOptional = true;
-      }
+    }
+    for (ShownVersion sibling : listSiblings(seen)) {
+      context.history.findVersions(sibling.key()).forEach(version -> version.choices.add(write));
     }
     return write;
+  }
+
+  /** Returns the other files of a conflict, also those to which a colleague's rename has led. */
+  private List<ShownVersion> listSiblings(ShownVersion file) throws IOException {
+    Set<String> paths = context.history.renames.listNewPaths(file.key().path(), workstation.name);
+    return workstation.reader.listVersions(path ->
+        paths.contains(WorkingCopyReader.removeCopyMarkers(path))
+            && !path.equals(file.diskPath())
+            && !workstation.wasOpenSince(path, Long.MAX_VALUE - 1));
   }
 
   /** The device may have applied a colleague's rename to the main file, but not yet to its copy. */
@@ -302,7 +310,7 @@ final class RecordedEditor {
     return write;
   }
 
-  private void recordAction(EntryActions.Kind kind, String path) {
+  void recordAction(EntryActions.Kind kind, String path) {
     workstation.entryActions.addAction(kind, path, context.history.advanceSequence());
   }
 

@@ -37,6 +37,9 @@ final class Write {
   /** The new names of the main files that were renamed beside this version's conflict copy. */
   final List<Write> ownerTargets = new ArrayList<>();
 
+  /** The deletes of other versions of its conflict that left this version on the disk. */
+  final List<Write> choices = new ArrayList<>();
+
   /**
    * The paths at which its device may have queued it: its own, that of its conflict copy, and those
    * to which its user has moved it with a directory.
@@ -72,9 +75,6 @@ final class Write {
   boolean precedesIndex;
 
   boolean isResolution;
-
-  /** Whether it stands for the main file that stays when its user removes a conflict copy. */
-  boolean isChoice;
 
   /** Whether its user saw a file at its path. */
   boolean replacesFile;

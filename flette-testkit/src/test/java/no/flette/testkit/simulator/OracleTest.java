@@ -118,6 +118,29 @@ class OracleTest {
     assertThat(history.mayBeCollected(second, retention)).isFalse();
   }
 
+  @Test
+  void choiceKeepsAVersionAgainstAnotherUsersDeleteOnly() {
+    Write kept = addWrite("a", 1);
+    addWrite("b", 2);
+    addWrite("b", Write.NO_CONTENT, 1, 2);
+    assertRejected(Invariant.P2_REPLACED, 1);
+    kept.choices.add(addWrite("a", Write.NO_CONTENT, 2));
+    assertAccepted(1);
+    assertRejected(Invariant.P2_REPLACED, 2);
+    addWrite("a", Write.NO_CONTENT, 1);
+    assertRejected(Invariant.P2_REPLACED, 1);
+  }
+
+  @Test
+  void choiceKeepsNoVersionAgainstItsEdit() {
+    Write kept = addWrite("a", 1);
+    addWrite("b", 2);
+    kept.choices.add(addWrite("a", Write.NO_CONTENT, 2));
+    addWrite("b", 3, 1);
+    assertAccepted(3);
+    assertRejected(Invariant.P2_REPLACED, 1, 3);
+  }
+
   static void assertViolation(Invariant expected, Runnable check) {
     assertThatThrownBy(check::run)
         .isInstanceOfSatisfying(

@@ -137,7 +137,7 @@ class PublicationOracleTest {
   void choiceExplainsAKeepAndNoSave() {
     history.addWrite("x", KEY, List.of());
     assertUnexplained(() -> createOracle("y").checkChoice("a.dwg"));
-    history.addWrite("y", KEY, List.of(KEY)).isChoice = true;
+    history.addWrite("y", new VersionKey("a.dwg", Write.NO_CONTENT), List.of(KEY));
     createOracle("y").checkChoice("a.dwg");
     assertUnexplained(() -> createOracle("y").checkEdit("a.dwg", List.of(1)));
   }
