@@ -65,6 +65,10 @@ public final class Commands {
    */
   public CompletableFuture<Void> resolveConflict(
       String path, String keepPath, @Nullable String versionId) throws IOException {
+    if (context.index().isProjecting(path)) {
+      throw new IOException(
+          "a directory above %s is being moved; try again in a moment".formatted(path));
+    }
     Entry entry = context.index().getEntry(path);
 
     Version expected =
