@@ -180,7 +180,7 @@ resetIndex(evidence, isOutdated ? previous.keepIgnoreRows() : previous, stored !
   /** {@code hasWholeJournal} shows, beside a lost index, that the root is a copy: it was not replayed. */
 private void resetIndex(RootEvidence evidence, PreviousState previous, boolean hasWholeJournal) {
     boolean isRejected = metadata.isRejected() && evidence.findRestoreSign(metadata).isEmpty();
-    boolean isCurrentCopy = index.hasOriginalStore() && evidence.isCurrentCopyOf(metadata);
+    boolean isWholeCopy = evidence.isCurrentCopyOf(metadata.getRootBinding()); boolean isCurrentCopy = isWholeCopy && index.hasOriginalStore();
     boolean isRootIntact =
         metadata.getRootMarkers().isEmpty()
             ? evidence.markerNames().size() == 1 && !hasWholeJournal
@@ -196,8 +196,8 @@ private void resetIndex(RootEvidence evidence, PreviousState previous, boolean h
         isRetry
             ? metadata.isJoin()
             : metadata.getRootMarkers().isEmpty() && evidence.markerNames().isEmpty();
-    // The operations of a restored index may have been published and replaced since.
-index.resetIndex(/* keepsQueue= */ isRetry || isRejected || isCurrentCopy || (!metadata.getRootMarkers().isEmpty() && evidence.isOlderThan(metadata)));
+    // The queue of an index that is older than the files lacks the changes that they have.
+index.resetIndex(/* keepsQueue= */ isRetry || isRejected || isWholeCopy || (!metadata.getRootMarkers().isEmpty() && evidence.isOlderThan(metadata)));
     metadata.startRebuild(isRootIntact, isCurrentCopy, isJoin, startMillis);
     
     index.getJournal().setPreviousIndex(previous.index());

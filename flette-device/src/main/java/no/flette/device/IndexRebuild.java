@@ -73,7 +73,7 @@ final class IndexRebuild {
       scheduler.observeFuture(
           context.log().awaitBarrier(),
           _ -> {
-            index.getMetadata().finishLogMerge();
+            index.getMetadata().finishLogMerge(); engine.retryChanges();
             finishReplay();
           });
     }

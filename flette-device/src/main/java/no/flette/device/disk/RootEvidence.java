@@ -52,13 +52,10 @@ public record RootEvidence(
         && shownLogSize < index.getShownLogSize();
   }
 
-  /** Returns whether the working copy is a whole copy of the one that {@code index} describes. */
-  public boolean isCurrentCopyOf(IndexMetadata index) {
-    RootIdentity expectedIdentity = index.getRootIdentity();
-    return identity != null
-        && expectedIdentity != null
-        && identity.isCopyOf(expectedIdentity)
-        && findRestoreSign(index.getRootMarkers(), null, index.getChangeCount()).isEmpty();
+  /** Returns whether the working copy is a whole copy of the one that {@code binding} describes. */
+  public boolean isCurrentCopyOf(RootBinding binding) {
+    RootIdentity expectedIdentity = binding.identity();
+    return identity != null && expectedIdentity != null && identity.isCopyOf(expectedIdentity) && findRestoreSign(binding.markerNames(), null, binding.changeCount()).isEmpty();
   }
 
   /**

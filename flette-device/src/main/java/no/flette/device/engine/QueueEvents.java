@@ -1,5 +1,7 @@
 package no.flette.device.engine;
 
+import no.flette.core.Hash;
+
 import java.util.concurrent.CompletableFuture;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
@@ -20,7 +22,7 @@ record QueueEvents(EngineState state, IndexSweep sweep) implements QueueListener
 
   @Override
   public void onRowReverted(String path, Lane lane, long generation) {
-    state.restoreDetector().observeWithdrawal(path);
+    
     if (!state.table().isSwapping(path)) {
       state.table().requestRead(path, lane, generation);
     }
@@ -61,4 +63,6 @@ record QueueEvents(EngineState state, IndexSweep sweep) implements QueueListener
   public boolean isCatchingUp() {
     return !state.catchUp().isFinished();
   }
+
+@Override public void onSaveCollected(String path, Hash hash) { state.restoreDetector().addCollectedSave(path, hash); }
 }

@@ -1,5 +1,7 @@
 package no.flette.device.engine;
 
+import java.util.HashMap;
+
 import java.time.Duration;
 import java.util.HashSet;
 import java.util.Map;
@@ -67,7 +69,8 @@ public final class RestoreDetector {
    */
   private final Set<String> withdrawnPaths = new HashSet<>();
 
-  private @Nullable RestoreBurst burst;
+  private final Map<String, Hash> collectedHashesByPath = new HashMap<>();
+private @Nullable RestoreBurst burst;
   private long lastBackupFileNanos = Long.MIN_VALUE;
 
   RestoreDetector(FolderContext context, Rebuild rebuild) {
@@ -130,8 +133,7 @@ public final class RestoreDetector {
   private boolean mayBeObsolete(PathTask task, Entry entry, FileStat stat, Hash hash) {
     if (task.getChange().renamedFrom != null
         || releasedPaths.contains(task.path)
-        || !forgottenSaves.mayBeCollected(
-            stat, withdrawnPaths.contains(task.path) ? Long.MIN_VALUE : task.createdNanos)) {
+        || !(forgottenSaves.mayBeCollected(stat, task.createdNanos) || hash.equals(collectedHashesByPath.get(task.path)))) {
       return false;
     }
     LocalFile row = entry.local();
@@ -194,12 +196,11 @@ public final class RestoreDetector {
     backup.removePath(path);
   }
 
-  /** Notes that the queued save of {@code path} was withdrawn. */
-  void observeWithdrawal(String path) {
-    if (forgottenSaves.hasCheckpoint()) {
-      withdrawnPaths.add(path);
-    }
+  /** Notes that a queued save was withdrawn, because the grid has probably collected its version. */
+  void addCollectedSave(String path, Hash hash) {
+ collectedHashesByPath.put(path, hash);
   }
+
 
   /** Returns how long the task's save or delete must wait until it is read again. */
   HeuristicDelay getDelay(PathTask task, CatchUp catchUp) {

@@ -1,5 +1,7 @@
 package no.flette.device.index;
 
+import no.flette.core.DotSet;
+
 import java.io.IOException;
 import java.util.List;
 import java.util.Objects;
@@ -150,6 +152,10 @@ public final class Journal {
 
   public PreviousIndex readPreviousIndex() throws IOException {
     return PreviousIndex.readRows(store);
+  }
+
+  public DotSet readPreviousKnowledge() {
+ return RowCodec.parseRow(() -> PreviousIndex.readSummary(store, new byte[0])).knowledge();
   }
 
   public void setPreviousIndex(PreviousIndex previous) {

@@ -17,10 +17,12 @@ import no.flette.platform.store.KeyValueStore;
 import org.slf4j.LoggerFactory;
 
 /**
- * Replaces a lost or outdated index by the recovery journal, if that describes the working copy.
+ * Replaces a lost or outdated index by the recovery journal, if that describes the working copy. If it describes the original of a copy, the rebuild that follows keeps only its queue.
  */
 public record IndexRecovery(Environment environment, FileSystem root, FolderAccess folder) {
-  /**
+  private record Source(StoredJournal journal, boolean isOriginal) {}
+
+/**
    * Completes when the folder can be opened.
    *
    * @param onReplaced receives the store if {@code index} has become unusable, even after a failure
@@ -31,30 +33,28 @@ public record IndexRecovery(Environment environment, FileSystem root, FolderAcce
     return environment
         .scheduler()
         .offloadWork(Lane.INTERACTIVE, () -> findNewerJournal(binding))
-        .thenCompose(journal ->
-            journal.isEmpty()
+        .thenCompose(source -> source.isEmpty()
                 ? CompletableFuture.completedFuture(null)
-                : replayJournal(journal.get(), index.getMirror().startReplay(), onReplaced));
+                : replayJournal(source.get(), index.getMirror().startReplay(), onReplaced));
   }
 
-  private Optional<StoredJournal> findNewerJournal(RootBinding binding) throws IOException {
+  private Optional<Source> findNewerJournal(RootBinding binding) throws IOException {
     RootEvidence evidence = RootMarker.readEvidence(root, folder.id());
     if (!binding.markerNames().isEmpty() && !evidence.hasChangedSince(binding)) {
       return Optional.empty();
     }
     return Optional.ofNullable(StoredJournal.readJournal(root))
-        .filter(journal -> journal.describesRoot(evidence));
+        .map(journal -> new Source(journal, journal.describesRoot(evidence))).filter(source -> source.isOriginal() || evidence.isCurrentCopyOf(source.journal().getRootBinding()));
   }
 
-  private CompletableFuture<Void> replayJournal(
-      StoredJournal journal, IndexReplay replay, Consumer<KeyValueStore> onReplaced) {
+  private CompletableFuture<Void> replayJournal(Source source, IndexReplay replay, Consumer<KeyValueStore> onReplaced) {
     LoggerFactory.getLogger(IndexRecovery.class)
         .warn("folder {}: recovering the index from {}", folder.name(), JournalFile.PATH);
     CompletableFuture<Void> replaced = new CompletableFuture<>();
     environment
         .scheduler()
         .observeFuture(
-            journal.replayRecords(environment, replay),
+            source.journal().replayRecords(environment, replay, source.isOriginal()),
             _ -> {
               onReplaced.accept(replay.getStore());
               replaced.complete(null);

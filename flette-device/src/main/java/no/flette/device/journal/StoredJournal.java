@@ -72,8 +72,8 @@ public final class StoredJournal {
     requireSameEnd(repeated);
   }
 
-  /** Applies all records to {@code replay}, and finishes it. */
-  public CompletableFuture<Void> replayRecords(Environment environment, IndexReplay replay) {
+  /** Applies all records to {@code replay}, and finishes it. Unless {@code isOriginal}, the store counts as a restored one. */
+  public CompletableFuture<Void> replayRecords(Environment environment, IndexReplay replay, boolean isOriginal) {
     Scheduler scheduler = environment.scheduler();
     JournalReader repeated = reader.reopenJournal();
     return AsyncLoop.repeatStep(
@@ -86,7 +86,7 @@ public final class StoredJournal {
                     replay.applyChanges(batch);
                     if (batch.isEmpty()) {
                       requireSameEnd(repeated);
-                      replay.finishReplay(environment.clock().getWallMillis());
+                      replay.finishReplay(isOriginal ? environment.clock().getWallMillis() : 0);
                     }
                     scheduler.pauseDeferredTasks(replay.getStore().getBackpressure());
                     return CompletableFuture.completedFuture(!batch.isEmpty());

@@ -1,5 +1,7 @@
 package no.flette.device.queue;
 
+import no.flette.core.Item;
+
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -31,7 +33,7 @@ import no.flette.platform.fs.FileStat;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Removes the operations that this device published before its disks were rolled back to an image.
+ * Removes the operations that this device published after the disk image or backup that it was restored from.
  * Publishing one again would undo later changes. Only the device's own records, which the index
  * then lacks, show the rollback.
  */
@@ -45,6 +47,7 @@ public final class ForgottenOperations {
   private final EntryStore store;
   private final UnitScheduler scheduler;
   private final long startMillis;
+private final long firstSequence;
 
   /**
    * By source path, or else written path, the forgotten records whose actions the first scan may
@@ -67,7 +70,7 @@ public final class ForgottenOperations {
     this.context = context;
     this.index = context.index();
     this.store = store;
-    this.scheduler = scheduler;
+    this.scheduler = scheduler; this.firstSequence = store.getNextSequence();
     this.startMillis = context.environment().clock().getWallMillis();
   }
 
@@ -156,6 +159,8 @@ public final class ForgottenOperations {
 
   /** Returns whether {@code unit} must be deferred, because it is or may be published already. */
   boolean mustWait(Unit unit, boolean isCatchingUp) {
+// A recognized backup is likely to be outdated, so its operations wait without a timeout.
+if (unit.sequence < firstSequence && index.getMetadata().isAwaitingLog() && index.getMetadata().isRestore()) { return true; }
     return (isCatchingUp || checkpointDot != null || matchedUnits.contains(unit))
         && unit.entries.stream().anyMatch(this::mayBeInImage);
   }
@@ -234,8 +239,9 @@ public final class ForgottenOperations {
           || operation.timeMillis() >= Math.min(historyStartMillis, latest.checkpointMillis())
           || lacksEffect(operation, live)) {
         unpublishedNodes.add(entry.getNode());
-      } else if (Operations.findItem(operation) != null) {
-        collected.add(entry);
+      } else if (Operations.findItem(operation) instanceof Item item) {
+        collected.add(entry); String path = store.findLocalPath(entry);
+ if (path != null && Operations.isFileSave(operation)) { scheduler.getListener().onSaveCollected(path, Snapshot.getHash(item)); }
       }
     }
     if (!collected.isEmpty()) {

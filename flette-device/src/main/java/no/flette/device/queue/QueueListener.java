@@ -1,5 +1,7 @@
 package no.flette.device.queue;
 
+import no.flette.core.Hash;
+
 import java.util.concurrent.CompletableFuture;
 import java.util.function.UnaryOperator;
 import no.flette.core.Dot;
@@ -32,4 +34,7 @@ public interface QueueListener {
 
   /** Returns whether the log is being merged after an absence. That has a timeout. */
   boolean isCatchingUp();
+
+/** Reports a file whose save is withdrawn, because an earlier run has probably published it. */
+void onSaveCollected(String path, Hash hash);
 }

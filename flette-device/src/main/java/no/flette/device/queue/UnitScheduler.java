@@ -579,7 +579,7 @@ final class UnitScheduler implements SegmentLane.Listener, Outbox.Listener {
         && context.writeAccess().isContinuousSince(Generations.OLDEST);
   }
 
-  private QueueListener getListener() {
+  QueueListener getListener() {
     return Objects.requireNonNull(listener);
   }
 }

@@ -1,5 +1,8 @@
 package no.flette.device.recovery;
 
+import no.flette.device.index.FolderIndex;
+import no.flette.core.DotSet;
+
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
@@ -98,10 +101,6 @@ public final class ForgottenSaves {
         && !context.index().getKnowledge().containsDot(checkpointDot.dot());
   }
 
-  /** Returns whether a checkpoint has shown forgotten versions. */
-  public boolean hasCheckpoint() {
-    return checkpointDot != null;
-  }
 
   /**
    * Returns whether an earlier run may have published this file as a version that the grid has
@@ -125,8 +124,7 @@ public final class ForgottenSaves {
    */
   public static boolean isForgotten(FolderContext context, CommittedSegment committed) {
     return committed.author().equals(context.deviceName())
-        && !context.index().getMetadata().isRebuilding()
-        && !context.index().getKnowledge().containsAll(committed.segment().getDots());
+        && isUnknownToDisk(context.index(), committed.segment().firstDot());
   }
 
   /**
@@ -135,13 +133,15 @@ public final class ForgottenSaves {
   public static @Nullable LatestDot findForgottenDot(
       FolderContext context, Map<String, LatestDot> latestDotsByDevice) {
     LatestDot latest = latestDotsByDevice.get(context.deviceName());
-    IndexMetadata metadata = context.index().getMetadata();
-    return latest == null
-            || metadata.isRebuilding()
-            || metadata.isAwaitingLog()
-            || context.index().getKnowledge().containsDot(latest.dot())
-        ? null
-        : latest;
+    return latest != null && isUnknownToDisk(context.index(), latest.dot()) ? latest : null; }
+
+ /** A rebuild merges every dot again, so only the knowledge of the previous index tells. */
+ private static boolean isUnknownToDisk(FolderIndex index, Dot dot) {
+  if (index.getKnowledge().containsDot(dot)) { return false; }
+  IndexMetadata metadata = index.getMetadata();
+  if (!metadata.isRebuilding() && !metadata.isAwaitingLog()) { return true; }
+  DotSet previous = metadata.isRestore() ? index.getJournal().readPreviousKnowledge() : DotSet.EMPTY;
+  return !previous.isEmpty() && !previous.containsDot(dot);
   }
 
   /** Returns whether the file was written before this run, and so can be part of a rollback. */

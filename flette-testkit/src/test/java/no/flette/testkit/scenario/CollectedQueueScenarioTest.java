@@ -74,6 +74,29 @@ class CollectedQueueScenarioTest extends BaseSpoolScenarioTest {
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
+  void copiedWorkingCopyKeepsItsWholeQueue(boolean hasState) throws IOException {
+    writeFiles(gamma, Map.of("Draft/plan", "plan", "deleted", "deleted", "omitted", "omitted"));
+    runFor(SETTLE_SECONDS);
+    setPaused(gamma, true);
+    gamma.getDisk().renamePath("Draft", "Final");
+    gamma.getDisk().deleteFile("deleted");
+    saveTexts(gamma, "notes", SAVES);
+    alpha.writeText("other", "other");
+    runFor(COLLECTION_SECONDS);
+
+    restoreHome(new FileBackup(gamma.getDisk()), gamma.getNode().takeSnapshot(), true);
+    if (!hasState) {
+      gamma.getNode().wipeStores();
+    }
+    gamma.getDisk().deleteFile("omitted");
+    startGamma();
+
+    assertEverywhere(Map.of("Final/plan", "plan", "notes", SAVES.getLast(), "omitted", "omitted", "other", "other"));
+    assertThat(gamma.listOrphanPaths()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
   void oldBackupWithholdsOnlyTheSavesThatItHadQueued(boolean keepsTimestamps) throws IOException {
     long oldModifiedNanos = Duration.ofDays(365).toNanos();
     var _ = backUpQueuedSaves();
