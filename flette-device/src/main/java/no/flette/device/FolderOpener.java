@@ -133,13 +133,15 @@ final class FolderOpener {
   private CompletableFuture<WorkingCopy> rebuildIndex(
       RootEvidence evidence, @Nullable StoredJournal stored) {
     return scheduler
-        .offloadWork(
-            Lane.INTERACTIVE, () -> PreviousState.readState(root, stored))
+        .offloadWork(Lane.INTERACTIVE, () -> PreviousState.readState(root, stored))
         .thenCompose(previous -> {
           String newName = createMarkerName(evidence);
           List<String> delayedPaths = listDelayedPaths();
           boolean isOutdated = stored != null && stored.hasLostTransactions(evidence);
-resetIndex(evidence, isOutdated ? previous.keepIgnoreRows() : previous, stored != null && !isOutdated);
+          resetIndex(
+              evidence,
+              isOutdated ? previous.keepIgnoreRows() : previous,
+              stored != null && !isOutdated);
           return rotateMarker(evidence, false, newName, delayedPaths);
         })
         .thenCompose(workingCopy ->
@@ -174,13 +176,19 @@ resetIndex(evidence, isOutdated ? previous.keepIgnoreRows() : previous, stored !
   }
 
   private List<String> listDelayedPaths() {
-    return index.getJournal().getQueueTable().listDelayed().stream().map(SpooledFile::spoolPath).toList();
+    return index.getJournal().getQueueTable().listDelayed().stream()
+        .map(SpooledFile::spoolPath)
+        .toList();
   }
 
-  /** {@code hasWholeJournal} shows, beside a lost index, that the root is a copy: it was not replayed. */
-private void resetIndex(RootEvidence evidence, PreviousState previous, boolean hasWholeJournal) {
+  /**
+   * {@code hasWholeJournal} shows, beside a lost index, that the root is a copy: it was not
+   * replayed.
+   */
+  private void resetIndex(RootEvidence evidence, PreviousState previous, boolean hasWholeJournal) {
     boolean isRejected = metadata.isRejected() && evidence.findRestoreSign(metadata).isEmpty();
-    boolean isWholeCopy = evidence.isCurrentCopyOf(metadata.getRootBinding()); boolean isCurrentCopy = isWholeCopy && index.hasOriginalStore();
+    boolean isWholeCopy = evidence.isCurrentCopyOf(metadata.getRootBinding());
+    boolean isCurrentCopy = isWholeCopy && index.hasOriginalStore();
     boolean isRootIntact =
         metadata.getRootMarkers().isEmpty()
             ? evidence.markerNames().size() == 1 && !hasWholeJournal
@@ -197,9 +205,13 @@ private void resetIndex(RootEvidence evidence, PreviousState previous, boolean h
             ? metadata.isJoin()
             : metadata.getRootMarkers().isEmpty() && evidence.markerNames().isEmpty();
     // The queue of an index that is older than the files lacks the changes that they have.
-index.resetIndex(/* keepsQueue= */ isRetry || isRejected || isWholeCopy || (!metadata.getRootMarkers().isEmpty() && evidence.isOlderThan(metadata)));
+    index.resetIndex(
+        /* keepsQueue= */ isRetry
+            || isRejected
+            || isWholeCopy
+            || (!metadata.getRootMarkers().isEmpty() && evidence.isOlderThan(metadata)));
     metadata.startRebuild(isRootIntact, isCurrentCopy, isJoin, startMillis);
-    
+
     index.getJournal().setPreviousIndex(previous.index());
     if (index.getIgnoreTable().isEmpty()) {
       index.getIgnoreTable().importRows(previous.ignoreRows());
@@ -220,7 +232,11 @@ index.resetIndex(/* keepsQueue= */ isRetry || isRejected || isWholeCopy || (!met
         .listIntents()
         .forEach(intent ->
             Collections.addAll(usedPaths, intent.stagedPath(), DisplacedName.formatPath(intent)));
-    index.getJournal().getQueueTable().listSpooled().forEach(file -> usedPaths.add(file.spoolPath()));
+    index
+        .getJournal()
+        .getQueueTable()
+        .listSpooled()
+        .forEach(file -> usedPaths.add(file.spoolPath()));
     index
         .getJournal()
         .streamRetainedPages()
@@ -258,9 +274,6 @@ index.resetIndex(/* keepsQueue= */ isRetry || isRejected || isWholeCopy || (!met
           return workingCopy;
         });
   }
-
-
-
 
   /** Folders share transfers that cannot be cancelled one by one, so the whole device restarts. */
   private void stopDevice(RestoredBackupException error) {

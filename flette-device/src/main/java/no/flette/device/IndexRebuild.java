@@ -64,8 +64,7 @@ final class IndexRebuild {
 
   /** Starts after the subscription, and after the first scan was requested. */
   void startRebuild() {
-    if (index.getMetadata().isRebuilding()
-        && index.getMetadata().isRestore()) {
+    if (index.getMetadata().isRebuilding() && index.getMetadata().isRestore()) {
       engine.getRestoreDetector().expectFiles(rebuild.records().getTable());
     }
     lastRound.complete(null);
@@ -73,7 +72,8 @@ final class IndexRebuild {
       scheduler.observeFuture(
           context.log().awaitBarrier(),
           _ -> {
-            index.getMetadata().finishLogMerge(); engine.retryChanges();
+            index.getMetadata().finishLogMerge();
+            engine.retryChanges();
             finishReplay();
           });
     }
@@ -163,7 +163,7 @@ final class IndexRebuild {
       scans.startRenameSearch();
       scans.scanTree("", Lane.BULK, Generations.OLDEST);
     }
-    
+
     rebuild.scope().finishSearch(roots);
     index.getMoves().rebuildLookups().clearTables();
     rebuild.createdDirectories().clearPaths();

@@ -55,7 +55,10 @@ public record RootEvidence(
   /** Returns whether the working copy is a whole copy of the one that {@code binding} describes. */
   public boolean isCurrentCopyOf(RootBinding binding) {
     RootIdentity expectedIdentity = binding.identity();
-    return identity != null && expectedIdentity != null && identity.isCopyOf(expectedIdentity) && findRestoreSign(binding.markerNames(), null, binding.changeCount()).isEmpty();
+    return identity != null
+        && expectedIdentity != null
+        && identity.isCopyOf(expectedIdentity)
+        && findRestoreSign(binding.markerNames(), null, binding.changeCount()).isEmpty();
   }
 
   /**

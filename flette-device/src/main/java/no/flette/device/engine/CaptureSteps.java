@@ -151,6 +151,15 @@ record CaptureSteps(EngineState state) {
   PathView captureDetachedSave(String path, PathView base, Draft draft) {
     RowCapture action = beginAction(draft.saveMillis(), _ -> false);
     action.getTree().overrideView(path, base);
+    for (String parent = PathKeys.getParent(path);
+        !parent.isEmpty();
+        parent = PathKeys.getParent(parent)) {
+      Entry entry = state.context().index().getEntry(parent);
+      if (entry.local() == null) {
+        // A row for the missing directory would make its absence a delete.
+        action.getTree().overrideView(parent, entry.view().selectDirectories());
+      }
+    }
     action.getCapture().saveFile(path, draft.item(), base.getVersionDots(), null);
     // The save may be older than a wait that is in progress.
     commitAction(action, Lane.INTERACTIVE, Generations.OLDEST, draft.content(), List.of());

@@ -1,13 +1,12 @@
 package no.flette.device.engine;
 
-import no.flette.core.Hash;
-
 import java.util.concurrent.CompletableFuture;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import no.flette.core.Dot;
 import no.flette.core.DotSet;
 import no.flette.core.FileId;
+import no.flette.core.Hash;
 import no.flette.device.queue.QueueListener;
 import no.flette.device.reconcile.WaitCondition;
 import no.flette.platform.Lane;
@@ -22,7 +21,7 @@ record QueueEvents(EngineState state, IndexSweep sweep) implements QueueListener
 
   @Override
   public void onRowReverted(String path, Lane lane, long generation) {
-    
+
     if (!state.table().isSwapping(path)) {
       state.table().requestRead(path, lane, generation);
     }
@@ -64,5 +63,8 @@ record QueueEvents(EngineState state, IndexSweep sweep) implements QueueListener
     return !state.catchUp().isFinished();
   }
 
-@Override public void onSaveCollected(String path, Hash hash) { state.restoreDetector().addCollectedSave(path, hash); }
+  @Override
+  public void onSaveCollected(String path, Hash hash) {
+    state.restoreDetector().addCollectedSave(path, hash);
+  }
 }

@@ -1,8 +1,7 @@
 package no.flette.device.engine;
 
-import java.util.HashMap;
-
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
 import java.util.Objects;
@@ -63,14 +62,8 @@ public final class RestoreDetector {
   /** The withheld files that their user has decided to publish. */
   private final Set<String> releasedPaths = new HashSet<>();
 
-  /**
-   * The files whose saves a disk image had queued, and which were therefore detected before this
-   * run.
-   */
-  private final Set<String> withdrawnPaths = new HashSet<>();
-
   private final Map<String, Hash> collectedHashesByPath = new HashMap<>();
-private @Nullable RestoreBurst burst;
+  private @Nullable RestoreBurst burst;
   private long lastBackupFileNanos = Long.MIN_VALUE;
 
   RestoreDetector(FolderContext context, Rebuild rebuild) {
@@ -133,7 +126,8 @@ private @Nullable RestoreBurst burst;
   private boolean mayBeObsolete(PathTask task, Entry entry, FileStat stat, Hash hash) {
     if (task.getChange().renamedFrom != null
         || releasedPaths.contains(task.path)
-        || !(forgottenSaves.mayBeCollected(stat, task.createdNanos) || hash.equals(collectedHashesByPath.get(task.path)))) {
+        || !(forgottenSaves.mayBeCollected(stat, task.createdNanos)
+            || hash.equals(collectedHashesByPath.get(task.path)))) {
       return false;
     }
     LocalFile row = entry.local();
@@ -196,11 +190,12 @@ private @Nullable RestoreBurst burst;
     backup.removePath(path);
   }
 
-  /** Notes that a queued save was withdrawn, because the grid has probably collected its version. */
+  /**
+   * Notes that a queued save was withdrawn, because the grid has probably collected its version.
+   */
   void addCollectedSave(String path, Hash hash) {
- collectedHashesByPath.put(path, hash);
+    collectedHashesByPath.put(path, hash);
   }
-
 
   /** Returns how long the task's save or delete must wait until it is read again. */
   HeuristicDelay getDelay(PathTask task, CatchUp catchUp) {

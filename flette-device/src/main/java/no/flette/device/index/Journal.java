@@ -1,11 +1,10 @@
 package no.flette.device.index;
 
-import no.flette.core.DotSet;
-
 import java.io.IOException;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.Stream;
+import no.flette.core.DotSet;
 import no.flette.platform.store.KeyValueStore;
 import org.jspecify.annotations.Nullable;
 
@@ -155,7 +154,7 @@ public final class Journal {
   }
 
   public DotSet readPreviousKnowledge() {
- return RowCodec.parseRow(() -> PreviousIndex.readSummary(store, new byte[0])).knowledge();
+    return RowCodec.parseRow(() -> PreviousIndex.readSummary(store, new byte[0])).knowledge();
   }
 
   public void setPreviousIndex(PreviousIndex previous) {

@@ -17,15 +17,13 @@ public record PreviousIndex(byte[] shownRecords, long modifiedMillis, DotSet kno
       new PreviousIndex(new byte[0], Long.MIN_VALUE, DotSet.EMPTY);
 
   static PreviousIndex readRows(KeyValueStore store) throws IOException {
-    return readSummary(store, LargeValues.getValue(store, Table.UNMATCHED_RECORDS.getStartKey())); }
+    return readSummary(store, LargeValues.getValue(store, Table.UNMATCHED_RECORDS.getStartKey()));
+  }
 
-static PreviousIndex readSummary(KeyValueStore store, byte[] shownRecords) throws IOException {
-RowReader row = new RowReader(LargeValues.getValue(store, Table.PREVIOUS_INDEX.getStartKey()));
+  static PreviousIndex readSummary(KeyValueStore store, byte[] shownRecords) throws IOException {
+    RowReader row = new RowReader(LargeValues.getValue(store, Table.PREVIOUS_INDEX.getStartKey()));
     return row.hasRemaining()
-        ? new PreviousIndex(
-            shownRecords,
-            row.readSignedNumber(),
-            VersionRows.readDots(row))
+        ? new PreviousIndex(shownRecords, row.readSignedNumber(), VersionRows.readDots(row))
         : new PreviousIndex(shownRecords, Long.MIN_VALUE, DotSet.EMPTY);
   }
 

@@ -17,12 +17,13 @@ import no.flette.platform.store.KeyValueStore;
 import org.slf4j.LoggerFactory;
 
 /**
- * Replaces a lost or outdated index by the recovery journal, if that describes the working copy. If it describes the original of a copy, the rebuild that follows keeps only its queue.
+ * Replaces a lost or outdated index by the recovery journal, if that describes the working copy. If
+ * it describes the original of a copy, the rebuild that follows keeps only its queue.
  */
 public record IndexRecovery(Environment environment, FileSystem root, FolderAccess folder) {
   private record Source(StoredJournal journal, boolean isOriginal) {}
 
-/**
+  /**
    * Completes when the folder can be opened.
    *
    * @param onReplaced receives the store if {@code index} has become unusable, even after a failure
@@ -33,7 +34,8 @@ public record IndexRecovery(Environment environment, FileSystem root, FolderAcce
     return environment
         .scheduler()
         .offloadWork(Lane.INTERACTIVE, () -> findNewerJournal(binding))
-        .thenCompose(source -> source.isEmpty()
+        .thenCompose(source ->
+            source.isEmpty()
                 ? CompletableFuture.completedFuture(null)
                 : replayJournal(source.get(), index.getMirror().startReplay(), onReplaced));
   }
@@ -44,10 +46,13 @@ public record IndexRecovery(Environment environment, FileSystem root, FolderAcce
       return Optional.empty();
     }
     return Optional.ofNullable(StoredJournal.readJournal(root))
-        .map(journal -> new Source(journal, journal.describesRoot(evidence))).filter(source -> source.isOriginal() || evidence.isCurrentCopyOf(source.journal().getRootBinding()));
+        .map(journal -> new Source(journal, journal.describesRoot(evidence)))
+        .filter(source ->
+            source.isOriginal() || evidence.isCurrentCopyOf(source.journal().getRootBinding()));
   }
 
-  private CompletableFuture<Void> replayJournal(Source source, IndexReplay replay, Consumer<KeyValueStore> onReplaced) {
+  private CompletableFuture<Void> replayJournal(
+      Source source, IndexReplay replay, Consumer<KeyValueStore> onReplaced) {
     LoggerFactory.getLogger(IndexRecovery.class)
         .warn("folder {}: recovering the index from {}", folder.name(), JournalFile.PATH);
     CompletableFuture<Void> replaced = new CompletableFuture<>();

@@ -72,8 +72,12 @@ public final class StoredJournal {
     requireSameEnd(repeated);
   }
 
-  /** Applies all records to {@code replay}, and finishes it. Unless {@code isOriginal}, the store counts as a restored one. */
-  public CompletableFuture<Void> replayRecords(Environment environment, IndexReplay replay, boolean isOriginal) {
+  /**
+   * Applies all records to {@code replay}, and finishes it. Unless {@code isOriginal}, the store
+   * counts as a restored one.
+   */
+  public CompletableFuture<Void> replayRecords(
+      Environment environment, IndexReplay replay, boolean isOriginal) {
     Scheduler scheduler = environment.scheduler();
     JournalReader repeated = reader.reopenJournal();
     return AsyncLoop.repeatStep(

@@ -1,7 +1,5 @@
 package no.flette.device.queue;
 
-import no.flette.core.Item;
-
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -17,6 +15,7 @@ import no.flette.core.Change;
 import no.flette.core.CommittedSegment;
 import no.flette.core.Dot;
 import no.flette.core.FileId;
+import no.flette.core.Item;
 import no.flette.core.LiveRecord;
 import no.flette.core.LogRecord;
 import no.flette.core.NodeOperation;
@@ -33,9 +32,9 @@ import no.flette.platform.fs.FileStat;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Removes the operations that this device published after the disk image or backup that it was restored from.
- * Publishing one again would undo later changes. Only the device's own records, which the index
- * then lacks, show the rollback.
+ * Removes the operations that this device published after the disk image or backup that it was
+ * restored from. Publishing one again would undo later changes. Only the device's own records,
+ * which the index then lacks, show the rollback.
  */
 public final class ForgottenOperations {
   private static final int MAX_PATH_COUNT = 200_000;
@@ -47,7 +46,7 @@ public final class ForgottenOperations {
   private final EntryStore store;
   private final UnitScheduler scheduler;
   private final long startMillis;
-private final long firstSequence;
+  private final long firstSequence;
 
   /**
    * By source path, or else written path, the forgotten records whose actions the first scan may
@@ -70,7 +69,8 @@ private final long firstSequence;
     this.context = context;
     this.index = context.index();
     this.store = store;
-    this.scheduler = scheduler; this.firstSequence = store.getNextSequence();
+    this.scheduler = scheduler;
+    this.firstSequence = store.getNextSequence();
     this.startMillis = context.environment().clock().getWallMillis();
   }
 
@@ -159,8 +159,12 @@ private final long firstSequence;
 
   /** Returns whether {@code unit} must be deferred, because it is or may be published already. */
   boolean mustWait(Unit unit, boolean isCatchingUp) {
-// A recognized backup is likely to be outdated, so its operations wait without a timeout.
-if (unit.sequence < firstSequence && index.getMetadata().isAwaitingLog() && index.getMetadata().isRestore()) { return true; }
+    // A recognized backup is likely to be outdated, so its operations wait without a timeout.
+    if (unit.sequence < firstSequence
+        && index.getMetadata().isAwaitingLog()
+        && index.getMetadata().isRestore()) {
+      return true;
+    }
     return (isCatchingUp || checkpointDot != null || matchedUnits.contains(unit))
         && unit.entries.stream().anyMatch(this::mayBeInImage);
   }
@@ -240,8 +244,11 @@ if (unit.sequence < firstSequence && index.getMetadata().isAwaitingLog() && inde
           || lacksEffect(operation, live)) {
         unpublishedNodes.add(entry.getNode());
       } else if (Operations.findItem(operation) instanceof Item item) {
-        collected.add(entry); String path = store.findLocalPath(entry);
- if (path != null && Operations.isFileSave(operation)) { scheduler.getListener().onSaveCollected(path, Snapshot.getHash(item)); }
+        collected.add(entry);
+        String path = store.findLocalPath(entry);
+        if (path != null && Operations.isFileSave(operation)) {
+          scheduler.getListener().onSaveCollected(path, Snapshot.getHash(item));
+        }
       }
     }
     if (!collected.isEmpty()) {

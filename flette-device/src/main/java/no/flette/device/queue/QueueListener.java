@@ -1,12 +1,11 @@
 package no.flette.device.queue;
 
-import no.flette.core.Hash;
-
 import java.util.concurrent.CompletableFuture;
 import java.util.function.UnaryOperator;
 import no.flette.core.Dot;
 import no.flette.core.DotSet;
 import no.flette.core.FileId;
+import no.flette.core.Hash;
 import no.flette.platform.Lane;
 
 /** What the queue needs from the engine. */
@@ -35,6 +34,6 @@ public interface QueueListener {
   /** Returns whether the log is being merged after an absence. That has a timeout. */
   boolean isCatchingUp();
 
-/** Reports a file whose save is withdrawn, because an earlier run has probably published it. */
-void onSaveCollected(String path, Hash hash);
+  /** Reports a file whose save is withdrawn, because an earlier run has probably published it. */
+  void onSaveCollected(String path, Hash hash);
 }

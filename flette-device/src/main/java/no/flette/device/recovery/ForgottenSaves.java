@@ -1,8 +1,5 @@
 package no.flette.device.recovery;
 
-import no.flette.device.index.FolderIndex;
-import no.flette.core.DotSet;
-
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
@@ -11,10 +8,12 @@ import java.util.concurrent.TimeUnit;
 import no.flette.core.Change;
 import no.flette.core.CommittedSegment;
 import no.flette.core.Dot;
+import no.flette.core.DotSet;
 import no.flette.core.FileId;
 import no.flette.core.Hash;
 import no.flette.core.LogRecord;
 import no.flette.core.Version;
+import no.flette.device.index.FolderIndex;
 import no.flette.device.index.IndexMetadata;
 import no.flette.device.index.LocalFile;
 import no.flette.device.index.Snapshot;
@@ -101,7 +100,6 @@ public final class ForgottenSaves {
         && !context.index().getKnowledge().containsDot(checkpointDot.dot());
   }
 
-
   /**
    * Returns whether an earlier run may have published this file as a version that the grid has
    * collected.
@@ -133,15 +131,21 @@ public final class ForgottenSaves {
   public static @Nullable LatestDot findForgottenDot(
       FolderContext context, Map<String, LatestDot> latestDotsByDevice) {
     LatestDot latest = latestDotsByDevice.get(context.deviceName());
-    return latest != null && isUnknownToDisk(context.index(), latest.dot()) ? latest : null; }
+    return latest != null && isUnknownToDisk(context.index(), latest.dot()) ? latest : null;
+  }
 
- /** A rebuild merges every dot again, so only the knowledge of the previous index tells. */
- private static boolean isUnknownToDisk(FolderIndex index, Dot dot) {
-  if (index.getKnowledge().containsDot(dot)) { return false; }
-  IndexMetadata metadata = index.getMetadata();
-  if (!metadata.isRebuilding() && !metadata.isAwaitingLog()) { return true; }
-  DotSet previous = metadata.isRestore() ? index.getJournal().readPreviousKnowledge() : DotSet.EMPTY;
-  return !previous.isEmpty() && !previous.containsDot(dot);
+  /** A rebuild merges every dot again, so only the knowledge of the previous index tells. */
+  private static boolean isUnknownToDisk(FolderIndex index, Dot dot) {
+    if (index.getKnowledge().containsDot(dot)) {
+      return false;
+    }
+    IndexMetadata metadata = index.getMetadata();
+    if (!metadata.isRebuilding() && !metadata.isAwaitingLog()) {
+      return true;
+    }
+    DotSet previous =
+        metadata.isRestore() ? index.getJournal().readPreviousKnowledge() : DotSet.EMPTY;
+    return !previous.isEmpty() && !previous.containsDot(dot);
   }
 
   /** Returns whether the file was written before this run, and so can be part of a rollback. */

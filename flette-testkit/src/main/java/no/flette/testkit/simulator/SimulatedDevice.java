@@ -130,16 +130,15 @@ public final class SimulatedDevice extends SimulatedHost<Device> {
         });
   }
 
-  /** The same with the journal's records, as after a copy of the working copy to a new machine. */
+  /**
+   * The same with the journal's records, as in a copy of the working copy that lacks its identity
+   * file.
+   */
   public void wipeIndexOfCopiedRoot() throws IOException {
     getNode().wipeStores();
     for (String path : getDisk().listRecursively().keySet()) {
       if (path.startsWith(PRIVATE_DIRECTORY + "/identity-")) {
-        getDisk()
-            .runDurably(() -> {
-              getDisk().deleteFile(path);
-              getDisk().writeFile(path, new byte[0]);
-            });
+        getDisk().runDurably(() -> getDisk().deleteFile(path));
       }
     }
   }

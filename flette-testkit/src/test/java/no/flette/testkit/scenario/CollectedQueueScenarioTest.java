@@ -91,7 +91,16 @@ class CollectedQueueScenarioTest extends BaseSpoolScenarioTest {
     gamma.getDisk().deleteFile("omitted");
     startGamma();
 
-    assertEverywhere(Map.of("Final/plan", "plan", "notes", SAVES.getLast(), "omitted", "omitted", "other", "other"));
+    assertEverywhere(
+        Map.of(
+            "Final/plan",
+            "plan",
+            "notes",
+            SAVES.getLast(),
+            "omitted",
+            "omitted",
+            "other",
+            "other"));
     assertThat(gamma.listOrphanPaths()).isEmpty();
   }
 
