@@ -35,7 +35,8 @@ public final class RowTree implements WorkingTree {
   private final Set<String> vacatedPaths = new HashSet<>();
 
   /**
-   * Creates a tree without the vanished files, because their user has not chosen to keep them.
+   * Creates a tree without vanished files and duplicates, because their user has not chosen to keep
+   * them.
    *
    * @param isActedOn selects the paths whose rows count even if they have vanished
    */
@@ -184,6 +185,6 @@ public final class RowTree implements WorkingTree {
   }
 
   private boolean isShown(String path, LocalFile row) {
-    return !row.isRemoved() || isActedOn.test(path);
+    return isActedOn.test(path) || !(row.isRemoved() || RowCapture.isDuplicate(index, path, row));
   }
 }

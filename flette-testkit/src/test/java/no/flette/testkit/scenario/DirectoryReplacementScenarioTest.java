@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.Map;
 import java.util.function.BooleanSupplier;
+import no.flette.testkit.simulator.SimulatedDevice;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -110,6 +111,38 @@ class DirectoryReplacementScenarioTest extends BaseSpoolScenarioTest {
     reconnectDevices(schedule);
 
     assertEverywhere(Map.of("Final/plan", "saved"));
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void fileThatReplacedAnotherFollowsItsDirectoryAndNotTheName(Schedule schedule)
+      throws IOException {
+    disconnectDevices(schedule);
+    alpha.getDisk().renameReplacing("Draft/sub/site", "Draft/plan");
+    beta.getDisk().renamePath("Draft", "Final");
+    runFor(SETTLE_SECONDS);
+    beta.writeText("Draft/notes", "new");
+    runFor(SETTLE_SECONDS);
+    reconnectDevices(schedule);
+
+    assertEverywhere(Map.of("Final/plan", "site", "Draft/notes", "new"));
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void directoryThatSurvivedADeleteOutlivesItsLastFile(Schedule schedule) throws IOException {
+    disconnectDevices(schedule);
+    alpha.getDisk().deleteRecursively("Draft");
+    beta.writeText("Draft/notes", "new");
+    runFor(SETTLE_SECONDS);
+    reconnectDevices(schedule);
+
+    gamma.getDisk().deleteFile("Draft/notes");
+    syncAfterDelay();
+
+    for (SimulatedDevice device : cluster.getDevices()) {
+      assertThat(device.listEntries()).containsOnlyKeys("Draft");
+    }
   }
 
   private void renameAndDelete(Schedule schedule) throws IOException {

@@ -9,6 +9,7 @@ import java.util.Map;
 import java.util.function.BooleanSupplier;
 import no.flette.core.CopyNames;
 import no.flette.core.PathKeys;
+import no.flette.core.Permissions;
 import no.flette.simulation.FileSystemProfile;
 import no.flette.testkit.simulator.SimulatedCluster;
 import no.flette.testkit.simulator.SimulatedDevice;
@@ -120,6 +121,44 @@ class RejectedVersionScenarioTest extends BaseScenarioTest {
         Map.of(MOVED_PATH, "main edit", copyPath.replace("Draft", "Final"), "copy edit"));
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void copyStaysDeletedAfterTwoConcurrentRenamesOrChmods(boolean isRename) throws IOException {
+    createSettledConflict();
+    setAllPaused(true);
+
+    alpha.getDisk().deleteFile(findCopyPath(alpha));
+    for (SimulatedDevice device : List.of(beta, gamma)) {
+      if (isRename) {
+        device.getDisk().renamePath(PATH, device.getDeviceName() + ".dwg");
+      } else {
+        device.getDisk().setPermissions(PATH, Permissions.of(Permissions.OWNER_ONLY));
+      }
+      runFor(5);
+    }
+    setAllPaused(false);
+    syncAfterDelay();
+
+    assertEverywhere(Map.of(isRename ? gamma.getDeviceName() + ".dwg" : PATH, "from alpha"));
+  }
+
+  @Test
+  void editReplacesAVersionThatTwoUsersKept() throws IOException {
+    createSettledConflict();
+    setAllPaused(true);
+
+    for (SimulatedDevice device : List.of(findMainAuthor(), gamma)) {
+      device.getDisk().deleteFile(findCopyPath(device));
+    }
+    runFor(5);
+    gamma.writeText(PATH, "edit");
+    runFor(5);
+    setAllPaused(false);
+    syncAfterDelay();
+
+    assertEverywhere(Map.of(PATH, "edit"));
+  }
+
   /** P5. */
   @Test
   void renamesOfAResolvedConflictsDirectoryDelayNoEdit() throws IOException {
@@ -141,6 +180,12 @@ class RejectedVersionScenarioTest extends BaseScenarioTest {
     runFor(5);
 
     assertThat(gamma.readAllTexts()).isEqualTo(Map.of("D3/S/plan.dwg", "edit"));
+  }
+
+  private void setAllPaused(boolean isPaused) throws IOException {
+    for (SimulatedDevice device : cluster.getDevices()) {
+      setPaused(device, isPaused);
+    }
   }
 
   private void createSettledConflict() throws IOException {
