@@ -11,8 +11,8 @@ import no.flette.platform.Lane;
 
 /**
  * Installs the saves from just before a rebuild, if the replay of the log that hides them is slow
- * (P5). A save that precedes the end of the previous index stays hidden, because this working copy may
- * have replaced it.
+ * (P5). A save that precedes the end of the previous index stays hidden, because this working copy
+ * may have replaced it.
  */
 final class HiddenSaves {
   /** Most replays end within this time, and then no replaced version is installed. */

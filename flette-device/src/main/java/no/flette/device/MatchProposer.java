@@ -35,7 +35,6 @@ final class MatchProposer {
   private final LogSearch search;
 
   private final List<CompletableFuture<Void>> proposals = new ArrayList<>();
-  
 
   MatchProposer(FolderContext context, Rebuild rebuild, FolderEngine engine, LogSearch search) {
 
@@ -45,25 +44,38 @@ final class MatchProposer {
     this.rebuild = rebuild;
     this.engine = engine;
     this.search = search;
-    
   }
 
   /** Completes once every hashed file is matched, withheld or known to be new. */
   CompletableFuture<Void> matchFiles() {
     UnrecordedRenames renames = new UnrecordedRenames(context, rebuild);
- EditMatcher edits = new EditMatcher(context, rebuild, engine.getRestoreDetector()::hasFormerContent);
- HistorySearch history = new HistorySearch(context, search, this::needsSearch, (path, view) -> {
-   edits.addVersion(path, view);
-   rebuild.matcher().findMatches(path, view, this::proposeMatch);
- });
- return context.log().awaitBarrier().thenCompose(_ -> index.awaitProjection())
-  .thenCompose(_ -> visitIndex(entry -> { renames.addEntry(entry); proposeMatch(entry.path(), rebuild.matcher().findMatch(entry)); }))
-  .thenCompose(_ -> history.visitVersions())
-  .thenCompose(startMillis -> awaitProposals().thenCompose(_ -> recoverRenames(renames))
-     .thenCompose(_ -> visitIndex(entry -> decideUnmatchedFile(entry, edits, startMillis)))); }
-
-
-
+    EditMatcher edits =
+        new EditMatcher(context, rebuild, engine.getRestoreDetector()::hasFormerContent);
+    HistorySearch history =
+        new HistorySearch(
+            context,
+            search,
+            this::needsSearch,
+            (path, view) -> {
+              edits.addVersion(path, view);
+              rebuild.matcher().findMatches(path, view, this::proposeMatch);
+            });
+    return context
+        .log()
+        .awaitBarrier()
+        .thenCompose(_ -> index.awaitProjection())
+        .thenCompose(_ ->
+            visitIndex(entry -> {
+              renames.addEntry(entry);
+              proposeMatch(entry.path(), rebuild.matcher().findMatch(entry));
+            }))
+        .thenCompose(_ -> history.visitVersions())
+        .thenCompose(startMillis ->
+            awaitProposals()
+                .thenCompose(_ -> recoverRenames(renames))
+                .thenCompose(
+                    _ -> visitIndex(entry -> decideUnmatchedFile(entry, edits, startMillis))));
+  }
 
   private CompletableFuture<Void> recoverRenames(UnrecordedRenames renames) {
     if (!renames.hasSources()) {
@@ -78,10 +90,7 @@ final class MatchProposer {
         .thenCompose(_ -> awaitProposals());
   }
 
-
-
-  private void decideUnmatchedFile(
-      Entry entry, EditMatcher edits, long historyStartMillis) {
+  private void decideUnmatchedFile(Entry entry, EditMatcher edits, long historyStartMillis) {
     proposeMatch(entry.path(), rebuild.matcher().findLastMatch(entry, edits));
     if (rebuild.matcher().mustWithhold(entry, historyStartMillis)) {
       // Its directories may have been deleted with it.
@@ -105,10 +114,8 @@ final class MatchProposer {
   }
 
   boolean needsSearch() {
-    return index.getCount(Counter.UNPUBLISHED) > 0 ;
+    return index.getCount(Counter.UNPUBLISHED) > 0;
   }
-
-
 
   private void proposeMatch(String path, Step.@Nullable Match match) {
     if (match != null && rebuild.scope().getPhase(path) != RebuildPhase.DONE) {

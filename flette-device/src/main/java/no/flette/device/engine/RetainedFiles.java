@@ -88,13 +88,7 @@ final class RetainedFiles {
             PathKeys.getName(orphan.orphanPath()));
     RetainedFile file =
         new RetainedFile(
-            path,
-            privatePath,
-            orphan.snapshot(),
-            PathView.EMPTY,
-            getUseMillis(),
-            true,
-            isLastCopy);
+            path, privatePath, orphan.snapshot(), PathView.EMPTY, getUseMillis(), true, isLastCopy);
     // A start deletes each private file that has no row, and a poll each row that has no file.
     rows.storeRow(file);
     pendingOrphanPaths.add(privatePath);
@@ -316,8 +310,7 @@ final class RetainedFiles {
     } else {
       PathView saved =
           state.get().addDisplacedSave(file.path(), file.privatePath(), current, file.base());
-      rows.putFile(
-          file.withState(current, saved).markSaved(getUseMillis()));
+      rows.putFile(file.withState(current, saved).markSaved(getUseMillis()));
     }
   }
 

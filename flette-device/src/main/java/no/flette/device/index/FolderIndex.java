@@ -506,7 +506,8 @@ public final class FolderIndex implements FolderState, Closeable {
     guards.clearCache();
     mergedState.clearCache();
     Stream.of(Table.values())
-        .filter(table -> table.getRole() != Table.Role.PERMANENT).filter(table -> !keepsQueue || table.getRole() != Table.Role.QUEUED)
+        .filter(table -> table.getRole() != Table.Role.PERMANENT)
+        .filter(table -> !keepsQueue || table.getRole() != Table.Role.QUEUED)
         .forEach(table -> table.clearRows(store));
     stagedCheckpoint.endMerge();
     unmatchedCopies.clearCopies();

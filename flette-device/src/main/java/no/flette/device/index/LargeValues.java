@@ -19,7 +19,7 @@ final class LargeValues {
   /** Returns no bytes if there is no value. */
   static byte[] getValue(KeyValueStore store, byte[] key) {
     ByteArrayOutputStream value = new ByteArrayOutputStream();
-listFragments(store, key).forEach(row -> value.writeBytes(row.value()));
+    listFragments(store, key).forEach(row -> value.writeBytes(row.value()));
     return value.toByteArray();
   }
 

@@ -257,6 +257,11 @@ public final class LegacyRows {
   /** Returns the path and the snapshot of a spooled file, with the kind of a save. */
   public static SpooledFile readSpooledPrefix(byte[] bytes) throws IOException {
     RowReader row = new RowReader(bytes);
-    return new SpooledFile(row.readText(), row.readText(), LocalFileRows.readSnapshot(row, null), null, SpooledFile.Kind.SAVE);
+    return new SpooledFile(
+        row.readText(),
+        row.readText(),
+        LocalFileRows.readSnapshot(row, null),
+        null,
+        SpooledFile.Kind.SAVE);
   }
 }

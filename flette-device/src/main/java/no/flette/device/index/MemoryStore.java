@@ -1,11 +1,11 @@
 package no.flette.device.index;
 
-import org.jspecify.annotations.Nullable;
-import java.util.List;
-import java.util.TreeMap;
-import java.util.NavigableMap;
-import no.flette.platform.store.KeyValueStore;
 import java.util.Arrays;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import no.flette.platform.store.KeyValueStore;
+import org.jspecify.annotations.Nullable;
 
 /** A store on the heap, through which the tables' own readers decode {@link MirroredRows}. */
 final class MemoryStore implements KeyValueStore {
@@ -18,7 +18,10 @@ final class MemoryStore implements KeyValueStore {
 
   @Override
   public List<Row> scanRows(byte[] fromKey, byte[] toKey, int limit) {
-    return rows.subMap(fromKey, toKey).entrySet().stream().limit(limit).map(row -> new Row(row.getKey(), row.getValue())).toList();
+    return rows.subMap(fromKey, toKey).entrySet().stream()
+        .limit(limit)
+        .map(row -> new Row(row.getKey(), row.getValue()))
+        .toList();
   }
 
   @Override

@@ -1,26 +1,26 @@
 package no.flette.device.rebuild;
 
-import no.flette.core.Permissions;
-import java.util.function.Predicate;
-import no.flette.device.index.Entry;
-import no.flette.device.filter.PathFilter;
 import java.util.HashMap;
-import no.flette.device.recovery.ShownVersionTable;
-import no.flette.device.index.FolderIndex;
-import no.flette.device.index.StoredNode;
-import java.util.concurrent.TimeUnit;
-import no.flette.device.index.Snapshot;
-import no.flette.device.index.LocalFile;
+import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Predicate;
 import no.flette.core.Item;
 import no.flette.core.PathView;
-import java.util.Map;
-import org.jspecify.annotations.Nullable;
-import no.flette.platform.fs.FileStat;
-import no.flette.device.work.FolderContext;
+import no.flette.core.Permissions;
 import no.flette.core.Version;
+import no.flette.device.filter.PathFilter;
+import no.flette.device.index.Entry;
+import no.flette.device.index.FolderIndex;
+import no.flette.device.index.LocalFile;
+import no.flette.device.index.Snapshot;
+import no.flette.device.index.StoredNode;
 import no.flette.device.reconcile.Step;
 import no.flette.device.recovery.ShownVersion;
+import no.flette.device.recovery.ShownVersionTable;
+import no.flette.device.work.FolderContext;
+import no.flette.platform.fs.FileStat;
+import org.jspecify.annotations.Nullable;
 
 /** Gives an unmatched file the version that its path last showed as its base. Serves one search. */
 public final class EditMatcher {
@@ -33,10 +33,15 @@ public final class EditMatcher {
   private final ShownVersionTable records;
   private final Predicate<Entry> hasFormerContent;
 
-  /** The recorded versions of unmatched files whose nodes a colleague has moved away. They may be dead. */
+  /**
+   * The recorded versions of unmatched files whose nodes a colleague has moved away. They may be
+   * dead.
+   */
   private final Map<String, PathView> movedBasesByPath = new HashMap<>();
 
-  /** {@code hasFormerContent} tells whether an entry's file has a content that was replaced there. */
+  /**
+   * {@code hasFormerContent} tells whether an entry's file has a content that was replaced there.
+   */
   public EditMatcher(FolderContext context, Rebuild rebuild, Predicate<Entry> hasFormerContent) {
     this.context = context;
     this.index = context.index();
@@ -48,10 +53,16 @@ public final class EditMatcher {
   /** Reports a version of the history that {@code path} may have shown, as the view of its node. */
   public void addVersion(String path, PathView view) {
     Version version = view.listVersions().getFirst();
-    if (!index.getMetadata().isRestore() && records.wasShowing(path, version.dot()) && !rebuild.records().isReplaced(path)) {
+    if (!index.getMetadata().isRestore()
+        && records.wasShowing(path, version.dot())
+        && !rebuild.records().isReplaced(path)) {
       LocalFile file = index.getEntry(path).local();
-      StoredNode node = file != null && file.hasUnknownBase() ? index.findNode(version.node()) : null;
-      if (node != null && !node.isHidden() && !node.path().equals(path) && !mayHaveAppliedMove(node)) {
+      StoredNode node =
+          file != null && file.hasUnknownBase() ? index.findNode(version.node()) : null;
+      if (node != null
+          && !node.isHidden()
+          && !node.path().equals(path)
+          && !mayHaveAppliedMove(node)) {
         movedBasesByPath.put(path, view);
       }
     }
@@ -75,11 +86,15 @@ public final class EditMatcher {
     }
     Snapshot snapshot = file.snapshot();
     if (!base.item().permissions().isOwnerOnly()) {
-      // Without a record a restriction counts as a chmod, or the edit would be published without it.
-      snapshot = snapshot.withPermissions(Permissions.of(snapshot.stat().permissions().bits() & ~Permissions.OWNER_ONLY));
+      // Without a record a restriction counts as a chmod, or the edit would be published without
+      // it.
+      snapshot =
+          snapshot.withPermissions(
+              Permissions.of(snapshot.stat().permissions().bits() & ~Permissions.OWNER_ONLY));
     }
     snapshot = rebuild.matcher().applyRecordedPermissions(entry.path(), snapshot, base);
-    return new Step.Match(LocalFile.ofView(null, view, base, snapshot, file.diskName()).markUnpublished(view), true);
+    return new Step.Match(
+        LocalFile.ofView(null, view, base, snapshot, file.diskName()).markUnpublished(view), true);
   }
 
   /** The recorded version may have been a queued save, which had no dot yet. */
@@ -95,7 +110,10 @@ public final class EditMatcher {
         .map(version -> FileMatcher.selectVersion(entry.view(), version));
   }
 
-  /** A log of an earlier release lags behind a move, after which a file at the old path is a new one. */
+  /**
+   * A log of an earlier release lags behind a move, after which a file at the old path is a new
+   * one.
+   */
   private boolean mayHaveAppliedMove(StoredNode node) {
     LocalFile target = index.getEntry(node.path()).local();
     return target != null
@@ -114,10 +132,12 @@ public final class EditMatcher {
     FileStat stat = file.snapshot().stat();
     long modifiedMillis = TimeUnit.NANOSECONDS.toMillis(stat.modifiedNanos());
     if (records.hasQueuedSave(path, file.snapshot())
-        || (index.getMetadata().isRootIntact() && modifiedMillis > index.getMetadata().getRebuildStartMillis())) {
+        || (index.getMetadata().isRootIntact()
+            && modifiedMillis > index.getMetadata().getRebuildStartMillis())) {
       return false;
     }
-    // A backup may have read the file before the journal, and an aborted restore leaves a part of it.
+    // A backup may have read the file before the journal, and an aborted restore leaves a part of
+    // it.
     return hasFormerContent.test(entry)
         || modifiedMillis <= base.timeMillis()
         || (stat.size() % COPY_BLOCK_BYTES == 0 && stat.size() < base.item().getFileSize());

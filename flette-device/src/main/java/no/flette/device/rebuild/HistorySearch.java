@@ -1,13 +1,5 @@
 package no.flette.device.rebuild;
 
-import no.flette.core.NodeView;
-import no.flette.core.Chain;
-import no.flette.core.LegacyRecords;
-import no.flette.core.LiveRecord;
-import no.flette.core.Link;
-import no.flette.core.Change;
-import no.flette.core.PathView;
-
 import java.io.IOException;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
@@ -18,11 +10,18 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
+import no.flette.core.Chain;
+import no.flette.core.Change;
 import no.flette.core.CommittedSegment;
 import no.flette.core.DotSet;
 import no.flette.core.FileId;
+import no.flette.core.LegacyRecords;
+import no.flette.core.Link;
+import no.flette.core.LiveRecord;
 import no.flette.core.LogRecord;
+import no.flette.core.NodeView;
 import no.flette.core.PathKeys;
+import no.flette.core.PathView;
 import no.flette.core.SegmentMerge;
 import no.flette.core.Version;
 import no.flette.device.index.FolderIndex;
@@ -44,7 +43,6 @@ public final class HistorySearch {
   private final LogSearch search;
   private final BooleanSupplier isNeeded;
   private final BiConsumer<String, PathView> onVersion;
-  
 
   /** The unmatched paths that files have moved to. A second pass visits their versions there. */
   private final Map<FileId, Set<String>> movedPathsById = new HashMap<>();
@@ -55,15 +53,15 @@ public final class HistorySearch {
   /**
    * Creates a search that ends early once {@code isNeeded} is false.
    *
-   * @param onVersion receives each version, as the view of its node, with each path that may show it
-   
+   * @param onVersion receives each version, as the view of its node, with each path that may show
+   *     it
    */
   public HistorySearch(
       FolderContext context,
       LogSearch search,
       BooleanSupplier isNeeded,
       BiConsumer<String, PathView> onVersion) {
-    
+
     this.context = context;
     this.index = context.index();
     this.search = search;
@@ -157,31 +155,47 @@ public final class HistorySearch {
   }
 
   private void visitPage(CheckpointReader.Page page) {
- page.entries().forEach(entry -> LegacyRecords.translateLive(entry.state().live()).forEach(record -> visitRecord(record, record.change() instanceof Change.Keep ? entry.path() : null)));
+    page.entries()
+        .forEach(entry ->
+            LegacyRecords.translateLive(entry.state().live())
+                .forEach(record ->
+                    visitRecord(
+                        record, record.change() instanceof Change.Keep ? entry.path() : null)));
   }
 
   private void visitSegment(CommittedSegment committed) {
     SegmentMerge merge = new SegmentMerge(committed, index.getKnowledge());
     List<LogRecord> records = committed.segment().records();
     for (int position = 0; position < records.size(); position++) {
-      LiveRecord record = merge.getLiveRecord(position); if (record != null) { visitRecord(LegacyRecords.translateLive(List.of(record)).getFirst(), records.get(position).sourcePath()); }
+      LiveRecord record = merge.getLiveRecord(position);
+      if (record != null) {
+        visitRecord(
+            LegacyRecords.translateLive(List.of(record)).getFirst(),
+            records.get(position).sourcePath());
+      }
     }
   }
 
   /** {@code formerPath} is a path that the node had before {@code record} moved it. */
   private void visitRecord(LiveRecord record, @Nullable String formerPath) {
     Chain chain = record.chain();
-    String sourcePath = record.change() instanceof Change.Location location ? location.sourcePath() : formerPath;
+    String sourcePath =
+        record.change() instanceof Change.Location location ? location.sourcePath() : formerPath;
     if (sourcePath != null) {
       Stream.of(sourcePath, chain.getPath())
           .filter(this::mayBeUnmatched)
-          .forEach(path -> movedPathsById.computeIfAbsent(chain.getNode(), _ -> new LinkedHashSet<>()).add(path));
+          .forEach(path ->
+              movedPathsById
+                  .computeIfAbsent(chain.getNode(), _ -> new LinkedHashSet<>())
+                  .add(path));
     }
     Version version = record.findVersion();
     if (version != null) {
       Version shown = version.withPermissions(Link.combinePermissions(List.of(chain.link())));
       PathView view = PathView.of(NodeView.ofSave(chain.link(), chain.getParentNode(), shown));
-      Stream.concat(Stream.of(chain.getPath()), movedPathsById.getOrDefault(chain.getNode(), Set.of()).stream())
+      Stream.concat(
+              Stream.of(chain.getPath()),
+              movedPathsById.getOrDefault(chain.getNode(), Set.of()).stream())
           .distinct()
           .forEach(path -> onVersion.accept(path, view));
     }

@@ -1,14 +1,13 @@
 package no.flette.device.rebuild;
 
-import no.flette.core.Item;
-import no.flette.core.PathView;
-
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.Stream;
 import no.flette.core.Dot;
 import no.flette.core.DotSet;
+import no.flette.core.Item;
+import no.flette.core.PathView;
 import no.flette.core.Segment;
 import no.flette.core.Version;
 import no.flette.device.index.Entry;
@@ -28,8 +27,7 @@ public final class LogReplay {
   private final FolderIndex index;
   private final long minTimeMillis;
   private DotSet newDots = DotSet.EMPTY;
-  
-  
+
   private long visibleAfterMillis = Long.MAX_VALUE;
   private boolean isFinished;
 
@@ -48,7 +46,7 @@ public final class LogReplay {
 
   /** Reports a segment before its merge. The time excludes an old commit that is sent again. */
   public void addSegment(Segment segment, boolean isLive) {
-    
+
     if (!isFinished
         && ((isLive && isRecent(segment.records().getFirst().timeMillis()))
             || !newDots.computeDifference(segment.context()).equals(newDots))) {
@@ -78,7 +76,6 @@ public final class LogReplay {
     visibleAfterMillis = timeMillis;
   }
 
-
   public boolean isHidingVersions() {
     return !isFinished;
   }
@@ -88,12 +85,10 @@ public final class LogReplay {
     isFinished = true;
   }
 
-
-
-
   /** Returns {@code entry} with only the versions that are safe to install or already shown. */
   public Entry hideVersions(Entry entry) {
-    if (isFinished) { return entry;
+    if (isFinished) {
+      return entry;
     }
     DotSet visibleDots =
         Stream.concat(Stream.of(entry.path()), entry.copyPaths().stream())
@@ -104,7 +99,9 @@ public final class LogReplay {
     List<Version> visible =
         entry.getLive().stream()
             .filter(version ->
-                visibleDots.containsDot(version.dot()) || version.dot().isProvisional() || version.timeMillis() > visibleAfterMillis)
+                visibleDots.containsDot(version.dot())
+                    || version.dot().isProvisional()
+                    || version.timeMillis() > visibleAfterMillis)
             .toList();
     boolean isMoved = index.findTarget(entry.path()) != null;
     if (entry.childCount() == 0
@@ -113,8 +110,10 @@ public final class LogReplay {
       return Entry.ofEmpty(entry.path());
     }
     PathView files = entry.view().selectVersions(Version.collectDots(visible));
- boolean showsDirectory = entry.childCount() > 0 || visible.stream().anyMatch(version -> version.item() instanceof Item.Directory);
- return entry.withView(showsDirectory ? files.mergeView(entry.view().selectDirectories()) : files);
+    boolean showsDirectory =
+        entry.childCount() > 0
+            || visible.stream().anyMatch(version -> version.item() instanceof Item.Directory);
+    return entry.withView(
+        showsDirectory ? files.mergeView(entry.view().selectDirectories()) : files);
   }
-
 }

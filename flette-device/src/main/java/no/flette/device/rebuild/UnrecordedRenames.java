@@ -1,8 +1,5 @@
 package no.flette.device.rebuild;
 
-import no.flette.device.index.StoredNode;
-import no.flette.core.LiveRecord;
-
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -11,11 +8,13 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.function.BiConsumer;
 import java.util.stream.Stream;
+import no.flette.core.LiveRecord;
 import no.flette.core.PathKeys;
 import no.flette.device.filter.PathFilter;
 import no.flette.device.index.Entry;
 import no.flette.device.index.FolderIndex;
 import no.flette.device.index.LocalFile;
+import no.flette.device.index.StoredNode;
 import no.flette.device.recovery.ShownVersionTable;
 import no.flette.device.work.FolderContext;
 import org.jspecify.annotations.Nullable;
@@ -47,7 +46,6 @@ public final class UnrecordedRenames {
   private final Map<String, Source> sourcesByPath = new LinkedHashMap<>();
   private final Map<String, Integer> fileCountsByTarget = new HashMap<>();
   private final Map<Rename, Integer> matchCountsByRename = new LinkedHashMap<>();
-  
 
   public UnrecordedRenames(FolderContext context, Rebuild rebuild) {
     this.context = context;
@@ -103,15 +101,15 @@ public final class UnrecordedRenames {
   }
 
   /**
-   * Reports the source and target of each unambiguous rename after the second pass. Returns
-   * whether there was one.
+   * Reports the source and target of each unambiguous rename after the second pass. Returns whether
+   * there was one.
    */
   public boolean visitMoves(BiConsumer<String, String> onMove) {
     List<Rename> candidates = matchCountsByRename.keySet().stream().filter(this::isLikely).toList();
     boolean hasRename = false;
     for (Rename rename : candidates) {
       if (candidates.stream().filter(rename::overlapsRename).count() == 1 && canMove(rename)) {
-        
+
         hasRename = true;
         rebuild.matcher().addMove(rename.source().recordedPath(), rename.targetPath());
         onMove.accept(rename.source().path(), rename.targetPath());
@@ -119,7 +117,6 @@ public final class UnrecordedRenames {
     }
     return hasRename;
   }
-
 
   private boolean isMissingDirectory(Entry entry) {
     return entry.hasLiveDirectory()
@@ -150,7 +147,8 @@ public final class UnrecordedRenames {
     for (StoredNode node : entry.listNodes()) {
       Stream<String> formerPaths =
           Stream.concat(
-                  node.published().stream().map(record -> record.chain().getPath()), Stream.of(node.id().homePath()))
+                  node.published().stream().map(record -> record.chain().getPath()),
+                  Stream.of(node.id().homePath()))
               .filter(path ->
                   index.getEntry(path).local() == null
                       && !rebuild.records().isReplaced(path)
@@ -158,7 +156,9 @@ public final class UnrecordedRenames {
       String recordedPath =
           Stream.concat(Stream.of(entry.path()), formerPaths)
               .filter(path ->
-                  node.published().stream().map(LiveRecord::findVersion).filter(Objects::nonNull)
+                  node.published().stream()
+                      .map(LiveRecord::findVersion)
+                      .filter(Objects::nonNull)
                       .anyMatch(version -> records.wasShowing(path, version.dot())))
               .findFirst()
               .orElse(null);
@@ -189,7 +189,6 @@ public final class UnrecordedRenames {
     Source source = rename.source();
     return isMissingDirectory(index.getEntry(source.path()))
         && isUnknownDirectory(rename.targetPath())
-        
         && listTree(source.path()).stream()
             .noneMatch(entry ->
                 hasQueuedChange(entry) || PathKeys.findProblem(mapPath(rename, entry)).isPresent());
@@ -197,7 +196,10 @@ public final class UnrecordedRenames {
 
   private boolean hasQueuedChange(Entry entry) {
     LocalFile row = entry.local();
-    return entry.nodes().stream().anyMatch(node -> !node.queued().isEmpty()) || (row != null && (row.isUnpublished() || row.isRemoved())) || entry.getLive().stream().anyMatch(version -> records.getChangedDots().containsDot(version.dot()));
+    return entry.nodes().stream().anyMatch(node -> !node.queued().isEmpty())
+        || (row != null && (row.isUnpublished() || row.isRemoved()))
+        || entry.getLive().stream()
+            .anyMatch(version -> records.getChangedDots().containsDot(version.dot()));
   }
 
   private List<Entry> listTree(String root) {
@@ -209,5 +211,4 @@ public final class UnrecordedRenames {
   private static String mapPath(Rename rename, Entry entry) {
     return PathKeys.replacePrefix(entry.path(), rename.source().path(), rename.targetPath());
   }
-
 }

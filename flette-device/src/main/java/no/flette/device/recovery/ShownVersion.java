@@ -1,16 +1,15 @@
 package no.flette.device.recovery;
 
-import no.flette.core.DotSet;
-import no.flette.core.LiveRecord;
-import no.flette.core.BaseRecord;
-
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.nio.ByteBuffer;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
+import no.flette.core.BaseRecord;
 import no.flette.core.Dot;
+import no.flette.core.DotSet;
 import no.flette.core.Hash;
+import no.flette.core.LiveRecord;
 import no.flette.core.Permissions;
 import no.flette.device.index.Entry;
 import no.flette.device.index.LocalFile;
@@ -72,7 +71,9 @@ public record ShownVersion(
     }
   }
 
-  /** Returns the record of {@code entry}. For a queued save it has the version that this replaces. */
+  /**
+   * Returns the record of {@code entry}. For a queued save it has the version that this replaces.
+   */
   static ShownVersion fromEntry(Entry entry, boolean isUnread) {
     LocalFile local = entry.local();
     String path = entry.path();
@@ -84,18 +85,25 @@ public record ShownVersion(
       return absent;
     }
     DotSet.Interval interval = local.base().getInterval(0);
-    Dot dot = local.version() != null ? local.version().dot() : new Dot(interval.replicaId(), interval.first());
-    Kind kind = hasQueuedMove(entry, local) ? Kind.MOVED : local.isRemoved() ? Kind.REMOVED : Kind.SHOWN;
+    Dot dot =
+        local.version() != null
+            ? local.version().dot()
+            : new Dot(interval.replicaId(), interval.first());
+    Kind kind =
+        hasQueuedMove(entry, local) ? Kind.MOVED : local.isRemoved() ? Kind.REMOVED : Kind.SHOWN;
     if (!dot.isProvisional()) {
       return new ShownVersion(path, kind, dot, local.snapshot(), isUnread);
     }
     return entry.nodes().stream()
         .filter(node -> local.view().findNode(node.id()) != null)
-        .flatMap(node -> node.published().stream().filter(record -> node.queued().replacedDots().containsDot(record.dot())))
+        .flatMap(node ->
+            node.published().stream()
+                .filter(record -> node.queued().replacedDots().containsDot(record.dot())))
         .map(LiveRecord::findVersion)
         .filter(Objects::nonNull)
         .findFirst()
-        .map(base -> new ShownVersion(path, kind, base.dot(), Snapshot.ofItem(base.item()), isUnread))
+        .map(base ->
+            new ShownVersion(path, kind, base.dot(), Snapshot.ofItem(base.item()), isUnread))
         .orElse(absent);
   }
 
@@ -103,7 +111,8 @@ public record ShownVersion(
   private static boolean hasQueuedMove(Entry entry, LocalFile local) {
     return local.view().nodes().stream()
             .flatMap(node -> node.records().stream())
-            .anyMatch(record -> record.kind() == BaseRecord.Kind.KEEP && record.dot().isProvisional())
+            .anyMatch(
+                record -> record.kind() == BaseRecord.Kind.KEEP && record.dot().isProvisional())
         && entry.nodes().stream()
             .filter(node -> local.view().findNode(node.id()) != null)
             .flatMap(node -> node.published().stream())

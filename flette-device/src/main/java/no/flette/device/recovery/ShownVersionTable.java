@@ -251,8 +251,6 @@ public final class ShownVersionTable {
     return shownDot != null ? shownDot : findChangedDot(path);
   }
 
-
-
   /** Returns whether the record of {@code path} has {@code kind} and {@code version}. */
   public boolean hasRecord(String path, ShownVersion.Kind kind, Version version) {
     return version.dot().equals(findDot(path, Snapshot.ofItem(version.item()), kind));

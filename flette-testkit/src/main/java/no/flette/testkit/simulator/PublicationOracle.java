@@ -6,8 +6,8 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Predicate;
-import no.flette.testkit.simulator.Violation.Invariant;
 import no.flette.core.PathKeys;
+import no.flette.testkit.simulator.Violation.Invariant;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -57,7 +57,8 @@ record PublicationOracle(
   /**
    * Checks the KEEP of a file that has moved to {@code path}, alone or with a directory.
    *
-   * @param previousSequence when this machine last sealed a move of that version to {@code path}, or 0
+   * @param previousSequence when this machine last sealed a move of that version to {@code path},
+   *     or 0
    */
   void checkMove(String path, long previousSequence) {
     boolean isRepeated = previousSequence > 0;

@@ -59,7 +59,10 @@ record Race(String setupSteps, String steps, List<String> acceptedTrees) {
               "D/b.dwg=b e.dwg=x"),
           createRace("0 mv D F; 1 mv D/a.dwg D/c.dwg", "F/b.dwg=b F/c.dwg=a"),
           createRace("0 mv D F; 1 mv D/a.dwg D/c.dwg; 2 write D/a.dwg x", "F/b.dwg=b F/c.dwg=x"),
-          createRace("0 mv D E/D; 1 mv E D/E", "D/E/e.dwg=e D/a.dwg=a D/b.dwg=b", "E/D/a.dwg=a E/D/b.dwg=b E/e.dwg=e")
+          createRace(
+                  "0 mv D E/D; 1 mv E D/E",
+                  "D/E/e.dwg=e D/a.dwg=a D/b.dwg=b",
+                  "E/D/a.dwg=a E/D/b.dwg=b E/e.dwg=e")
               .withSetup("0 write E/e.dwg e"),
           // Conflicts arise at, and move to, the new path.
           createRace("0 mv D/a.dwg c.dwg; 1 write c.dwg x", "D/b.dwg=b c.dwg=a|x"),

@@ -227,8 +227,8 @@ final class RecordedEditor {
 
   /**
    * While a version moves from a conflict copy to the main name both show it, and removing the copy
-   * may then mean no more than removing a duplicate. The removal of one version of a conflict
-   * is a choice of the others.
+   * may then mean no more than removing a duplicate. The removal of one version of a conflict is a
+   * choice of the others.
    */
   Write recordDelete(ShownVersion seen) throws IOException {
     Write write =

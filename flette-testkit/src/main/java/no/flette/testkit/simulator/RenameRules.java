@@ -1,7 +1,6 @@
 package no.flette.testkit.simulator;
 
 import java.time.Duration;
-import java.util.Set;
 import java.util.function.Predicate;
 
 /** Decides, from a {@link History} alone, what a device must publish for a rename. */
