@@ -64,6 +64,8 @@ public record LiveRecord(
     KeptSave kept = save.lineage() == null ? null : save.lineage().keptSave();
     Change.Save.Origin origin =
         kept == null ? save.origin() : new Change.Save.Origin(kept.author(), kept.timeMillis());
+    // Only such a record has a rank below its time.
+    boolean isLegacyChmodOfCopy = kept != null && save.rank() < timeMillis;
     return new Version(
         dot,
         origin == null ? author : origin.author(),
@@ -73,6 +75,7 @@ public record LiveRecord(
         holders,
         getNode(),
         save.editCount(),
-        save.absorbed());
+        save.absorbed(),
+        origin == null || isLegacyChmodOfCopy ? null : author);
   }
 }

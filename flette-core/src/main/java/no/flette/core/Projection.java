@@ -60,7 +60,7 @@ public record Projection(boolean isDirectory, @Nullable Sibling main, List<Sibli
 
   private static Version selectMain(List<Version> ranked, String deviceName) {
     return ranked.stream()
-        .filter(version -> version.author().equals(deviceName))
+        .filter(version -> version.getWriter().equals(deviceName))
         .findFirst()
         .orElse(ranked.getFirst());
   }

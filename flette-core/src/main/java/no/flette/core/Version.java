@@ -1,6 +1,7 @@
 package no.flette.core;
 
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One content of a node.
@@ -12,6 +13,7 @@ import java.util.List;
  * @param holders a hint: the servers that stored the content when it was committed
  * @param editCount exceeds that of every version that its author had at the path
  * @param absorbed the other nodes whose versions it or its predecessors replaced, newest first
+ * @param resolver the device that has saved this content again, to resolve a conflict
  */
 public record Version(
     Dot dot,
@@ -22,7 +24,8 @@ public record Version(
     ServerSet holders,
     FileId node,
     long editCount,
-    List<FileId> absorbed) {
+    List<FileId> absorbed,
+    @Nullable String resolver) {
   public static final int MAX_ABSORBED_COUNT = 8;
 
   /** Creates a version that has replaced no version of another node. */
@@ -35,13 +38,18 @@ public record Version(
       ServerSet holders,
       FileId node,
       long editCount) {
-    this(dot, author, timeMillis, rank, item, holders, node, editCount, List.of());
+    this(dot, author, timeMillis, rank, item, holders, node, editCount, List.of(), null);
   }
 
   public static DotSet collectDots(List<Version> versions) {
     return versions.size() == 1
         ? DotSet.of(versions.getFirst().dot)
         : DotSet.ofDots(versions.stream().map(Version::dot).toList());
+  }
+
+  /** Returns the device that wrote the SAVE, and so had this version under the file's name. */
+  public String getWriter() {
+    return resolver == null ? author : resolver;
   }
 
   public boolean hasContentOf(Version other) {
@@ -62,14 +70,17 @@ public record Version(
   }
 
   public Version withItem(Item newItem) {
-    return new Version(dot, author, timeMillis, rank, newItem, holders, node, editCount, absorbed);
+    return new Version(
+        dot, author, timeMillis, rank, newItem, holders, node, editCount, absorbed, resolver);
   }
 
   public Version withDot(Dot newDot) {
-    return new Version(newDot, author, timeMillis, rank, item, holders, node, editCount, absorbed);
+    return new Version(
+        newDot, author, timeMillis, rank, item, holders, node, editCount, absorbed, resolver);
   }
 
   public Version withHolders(ServerSet newHolders) {
-    return new Version(dot, author, timeMillis, rank, item, newHolders, node, editCount, absorbed);
+    return new Version(
+        dot, author, timeMillis, rank, item, newHolders, node, editCount, absorbed, resolver);
   }
 }

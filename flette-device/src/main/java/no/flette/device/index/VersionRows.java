@@ -44,6 +44,7 @@ public final class VersionRows {
           writeNode(row, version.node());
           row.writeNumber(version.editCount());
           row.writeList(version.absorbed(), VersionRows::writeNode);
+          row.writeOptional(version.resolver(), RowWriter::writeText);
         });
   }
 
@@ -166,7 +167,8 @@ public final class VersionRows {
         readHolders(row),
         readNode(row),
         row.readNumber(),
-        row.readList(VersionRows::readNode));
+        row.readList(VersionRows::readNode),
+        row.readOptional(RowReader::readText));
   }
 
   private static DotSet.Interval readInterval(RowReader row) throws FormatException {

@@ -136,8 +136,8 @@ final class RecordDecoder {
             ServerSet.EMPTY,
             node,
             checkCount("edit count", proto.getEditCount()),
-            decodeNodes(
-                "absorbed node count", proto.getAbsorbedList(), Version.MAX_ABSORBED_COUNT));
+            decodeNodes("absorbed node count", proto.getAbsorbedList(), Version.MAX_ABSORBED_COUNT),
+            proto.getResolver().isEmpty() ? null : proto.getResolver());
     List<FileId> peers = decodeNodes("peer count", proto.getPeersList(), Integer.MAX_VALUE);
     List<RecordId> guard = new ArrayList<>();
     for (ChangeProto.Keep.Guard id : proto.getGuardList()) {

@@ -149,6 +149,7 @@ final class RecordEncoder {
             .setItem(ItemCodec.toProto(version.item()))
             .setEditCount(version.editCount())
             .addAllAbsorbed(encodeNodes(version.absorbed()))
+            .setResolver(Objects.requireNonNullElse(version.resolver(), ""))
             .addAllPeers(encodeNodes(keep.peers()));
     for (RecordId guard : keep.guard()) {
       proto.addGuard(

@@ -136,12 +136,14 @@ public final class Samples {
             ServerSet.EMPTY,
             node,
             7,
-            nodes);
+            nodes,
+            "d004");
     Lineage lineage =
         new Lineage(
             node.nonce(), "c/d/e", new Dot(1, 2), new KeptSave("d", 3, new Dot(4, 5), true));
     return Stream.of(
-            new Change.Save(createSmallFile(2), 2, 3, dots, nodes, lineage),
+            new Change.Save(
+                createSmallFile(2), 2, 3, dots, nodes, new Change.Save.Origin("d005", 1), lineage),
             new Change.Save(new Item.Directory(), 2, 0, DotSet.EMPTY, List.of(), Lineage.NONE),
             new Change.Keep(
                 kept, nodes, List.of(new RecordId(nodes.getLast(), new Dot(3, 2))), dots),
