@@ -33,17 +33,17 @@ confirmed cause. Scripts are in `regressions/`.
 
 | Item | Harm | Outcome | Test | Result |
 |---|---|---|---|---|
-| A1 | Loss | Two users choose different versions of a conflict, and one changes the extension. The other's version vanishes. | `CopyChangeScenarioTest#choiceWhileStoppedSurvives*`; none for the checkpoint | Open |
-| A2 | Loss | The kept version of a renamed conflict vanishes against a delete of the whole conflict. | `CopyChangeScenarioTest#copyKeptAfterARenameSurvivesADeleteThatArrives*`; none for the checkpoint and the directory rename | Open |
+| A1 | Loss | Two users choose different versions of a conflict, and one changes the extension. The other's version vanishes. | `CopyChangeScenarioTest#choiceWhileStoppedSurvives*`, `tree-outcomes.txt` | Fixed: [tree model](tree-model.md) |
+| A2 | Loss | The kept version of a renamed conflict vanishes against a delete of the whole conflict. | `CopyChangeScenarioTest#copyKeptAfterARenameSurvivesADeleteThatArrives*`, `tree-outcomes.txt` | Fixed: [tree model](tree-model.md) |
 | A3 | Loss | A rename of over 1,024 entries is interrupted, and loses files to a concurrent delete until the renamer returns. | None | Open |
-| A4 | Wrong | An offline delete of a conflict copy brings back the kept version beside its edit. | `ConcurrentRepublicationScenarioTest#offlineCopyDeleteYieldsToAThirdUsersEdit*` | Open |
+| A4 | Wrong | An offline delete of a conflict copy brings back the kept version beside its edit. | `ConcurrentRepublicationScenarioTest#offlineCopyDeleteYieldsToAThirdUsersEdit*`, `tree-outcomes.txt` | Fixed: [tree model](tree-model.md) |
 | A5 | Wrong | A version that is renamed out of a conflict, and then over another file, also stays at the intermediate name. | None | Open |
-| A6 | Wrong | A deleted conflict copy returns after two concurrent renames or `chmod`s. | None | Open |
-| A7 | Access | A `chmod 600` of a conflict's version stays local if another device has kept that version or changed its mode. | `QueuedRestrictionScenarioTest#chmodOfACopyAppliesTo*` | Open |
+| A6 | Wrong | A deleted conflict copy returns after two concurrent renames or `chmod`s. | `tree-outcomes.txt` | Fixed: [tree model](tree-model.md) |
+| A7 | Access | A `chmod 600` of a conflict's version stays local if another device has kept that version or changed its mode. | `QueuedRestrictionScenarioTest#chmodOfACopyAppliesTo*`, `tree-outcomes.txt` | Fixed: [tree model](tree-model.md) |
 | A8 | Access | A `chmod 600` stays local if a colleague renames another file over that file. | None | Open |
 | A9 | Access | A `chmod 600` is lost against an edit with a new extension and a restart or, for a conflict copy, against a new extension. | `MissedRestrictionScenarioTest#editedFileWithANewExtension*AfterARestart` | Open |
-| A10 | Wrong | A `chmod 600` that a colleague lifted with an edit stays after a restart or a checkpoint. | `MissedRestrictionScenarioTest#liftThat*` | Open |
-| A11 | Wrong | An edit conflicts with its predecessor after two users removed the same version of a conflict. | None | Open |
+| A10 | Wrong | A `chmod 600` that a colleague lifted with an edit stays after a restart or a checkpoint. | `MissedRestrictionScenarioTest#liftThat*` | Fixed: [tree model](tree-model.md) |
+| A11 | Wrong | An edit conflicts with its predecessor after two users removed the same version of a conflict. | `tree-outcomes.txt` | Fixed: [tree model](tree-model.md) |
 | A12 | Wrong | An edit that release 0.1.0 saved stays at the old name if the renamer learns of it from a checkpoint. | `rename_against_edit_before_upgrade.py checkpoint` | Open |
 | A13 | Wrong | A deleted conflict copy returns after a colleague's directory rename. Deleting it again gives a lasting false conflict. | None | Open |
 | A14 | Wrong | While a copy's delete settles, a colleague's edit appears as a conflict with its predecessor. | None | Open |
@@ -55,8 +55,8 @@ confirmed cause. Scripts are in `regressions/`.
 | A20 | Lead | A backup file stayed readable after a concurrent `chmod 600`. | None | Open |
 | A21 | Stall | After a resolved conflict, each directory rename delays an edit by another 30 s. | None | Open |
 | B1 | Wrong | A deleted file returns if a colleague renames its directory, and that directory once survived a delete. | `UndoneDeleteScenarioTest#deleteFollowsTheRename*` | Open |
-| B2 | Wrong | A file that is renamed over another stays at the old path if a colleague renames its directory and reuses the name. | None | Open |
-| B3 | Wrong | A directory that survived a delete vanishes with its last file. | None | Open |
+| B2 | Wrong | A file that is renamed over another stays at the old path if a colleague renames its directory and reuses the name. | `tree-outcomes.txt` | Fixed: [tree model](tree-model.md) |
+| B3 | Wrong | A directory that survived a delete vanishes with its last file. | `tree-outcomes.txt` | Fixed: [tree model](tree-model.md) |
 | C1 | Wrong | A file that is deleted or renamed while the index is missing returns. | `UnrecordedChangeScenarioTest#deleteWhileTheIndexIsMissing*` | Open |
 | C2 | Wrong | A file that arrived within 50 ms of the index's loss (150 ms with a power loss) returns or appears twice. | `UnrecordedChangeScenarioTest#collectedVersionThatArrived*` | Open |
 | C3 | Wrong | A directory that is renamed while the index is missing keeps both names. | None | Open |

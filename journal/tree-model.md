@@ -38,6 +38,7 @@ The rules were first run as a Python model. `TreeModelTest` runs its scenarios a
 | A save leaves the other nodes of its conflict alone | It removed the SAVE that superseded their KEEPs, and two deleted versions returned. 1 of 8,000 histories of the Java code; 20,000 of the Python model had missed it. |
 | A directory's delete collects the KEEPs that its applied records guard | During a gap, its base also has a version whose SAVE is missing. The deleted tree returned. |
 | No SAVE for an implied directory that only repeats an explicit one of an old log | Its children's chains were the only record of a `chmod`. |
+| An edit of a file that has inherited a restriction changes no mode | It made the restriction the file's own, which then reached a third file. 2 of 30,000 histories. |
 
 ## Choices in the code
 
@@ -52,3 +53,16 @@ The rules were first run as a Python model. `TreeModelTest` runs its scenarios a
   remove its old version on a reader that lacks the successor, until that arrives. At least 6 of 2,000 of the dense random histories had this, and the oracle accepts
   exactly that case. Pending dots per node would remove it, at the price of another key in the index and in checkpoints. Replacing only the live records of the own node is no
   fix: the result would depend on the order of arrival, and checkpoint verification compares states.
+- **`flette resolve` is a SAVE with an origin.** As a KEEP it would yield to a concurrent edit of the rejected version, which must be a conflict. The origin keeps the device and
+  time in the name of a later conflict copy. At first it also decided who gets the version under the file's name, and the resolver's main file was swapped. So a version names its resolver too.
+
+## What the model lacked
+
+The first run of the device's conflict, rename and permission scenarios failed 73 of 561 cases. Many expected a reaction's outcome. These were mistakes:
+
+| Assumption | Failure | Now |
+|---|---|---|
+| An action is captured at once | A copy's delete settles for 1 s. It then kept a later save of the main file, which returned after its own delete. | That delete is a plain REMOVE. |
+| A version's dot is known | A queued file became a copy beside a directory, under a name that changed at the seal. A wait never ended. | The planner omits a copy until its version is sealed. |
+| A working copy is the projection of its applied records | The installer moves a directory file by file, so both paths exist for a while. A backup that an editor wrote to the old one conflicted with the moved one. | The old row loses its nodes. |
+| A directory has one node | During a gap, a renamed directory and its successor share a path. The local access rights of the first were lost. | They are kept per node. |

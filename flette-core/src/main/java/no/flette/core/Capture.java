@@ -101,7 +101,8 @@ public final class Capture {
     buffer.addOperation(
         path,
         setPermissions(buffer.getChain(path, node), permissions),
-        createSave(files, node.getId(), item.withPermissions(permissions), replaced),
+        ChangeFactory.createSave(
+            files, node.getId(), item.withPermissions(permissions), replaced, wallMillis),
         node.getBase()
             .computeDifference(remaining)
             .computeDifference(node.selectDots(record -> record.belongsTo(remaining))),
@@ -219,7 +220,7 @@ public final class Capture {
       DotSet base =
           node.selectDots(record -> !guardDots.isEmpty() && record.guard().equals(guardDots));
       for (Version version : node.versions()) {
-        Change keep = createKeep(view.listFiles(), node, version, move.guard());
+        Change keep = ChangeFactory.createKeep(view.listFiles(), node, version, move.guard());
         buffer.addOperation(path, chain, keep, base, DotSet.EMPTY, sourcePath);
       }
     }
@@ -322,7 +323,7 @@ public final class Capture {
     DotSet base = node.getBase().computeDifference(remaining).computeDifference(times);
     for (Version version : node.versions()) {
       if (remaining.containsDot(version.dot())) {
-        Change keep = createKeep(files, node, version, List.of());
+        Change keep = ChangeFactory.createKeep(files, node, version, List.of());
         buffer.addOperation(path, chain, keep, base, removed, sourcePath);
       }
     }
@@ -360,53 +361,6 @@ public final class Capture {
       parentChain = parent == null ? null : findMovedChain(move, root, parentPath, parent);
     }
     return parentChain == null ? null : new Chain(parentChain, node.link());
-  }
-
-  private Change createSave(List<NodeView> files, FileId node, Item item, DotSet replaced) {
-    List<Version> versions = new PathView(files).listVersions();
-    List<Version> keptOnly =
-        files.stream()
-            .flatMap(file -> file.versions().stream().filter(version -> !file.hasSaveOf(version)))
-            .toList();
-    List<Version> predecessors =
-        versions.stream().filter(version -> replaced.containsDot(version.dot())).toList();
-    List<FileId> absorbed =
-        Stream.concat(
-                predecessors.stream().map(Version::node),
-                predecessors.stream().flatMap(version -> version.absorbed().stream()))
-            .filter(id -> !id.equals(node))
-            .distinct()
-            .limit(Version.MAX_ABSORBED_COUNT)
-            .toList();
-    Change.Save.Origin origin =
-        predecessors.stream()
-            .filter(version -> predecessors.size() > 1 && item.hasContentAndTimeOf(version.item()))
-            .map(version -> new Change.Save.Origin(version.author(), version.timeMillis()))
-            .findFirst()
-            .orElse(null);
-    return new Change.Save(
-        item,
-        Causality.raiseRank(wallMillis, versions),
-        1 + versions.stream().mapToLong(Version::editCount).max().orElse(0),
-        Version.collectDots(keptOnly).computeDifference(replaced),
-        absorbed,
-        origin,
-        null);
-  }
-
-  private static Change createKeep(
-      List<NodeView> nodes, NodeView node, Version version, List<RecordId> guard) {
-    if (node.isDirectory()) {
-      return new Change.Keep(version, List.of(), guard, DotSet.EMPTY);
-    }
-    DotSet keptDot = DotSet.of(version.dot());
-    DotSet others = new PathView(nodes).getVersionDots().computeDifference(keptDot);
-    // A version that only a KEEP shows is already in conflict with the SAVEs of the other nodes.
-    List<FileId> peers =
-        node.hasSaveOf(version)
-            ? nodes.stream().map(NodeView::getId).filter(id -> !id.equals(node.getId())).toList()
-            : List.of();
-    return new Change.Keep(version, peers, guard, others.computeUnion(node.getRivals(keptDot)));
   }
 
   /** Only the flags that the user changed count, because a conflict copy may show a later chmod. */
