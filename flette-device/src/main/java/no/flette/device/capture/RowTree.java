@@ -14,7 +14,6 @@ import no.flette.core.Dot;
 import no.flette.core.FileId;
 import no.flette.core.LiveRecord;
 import no.flette.core.NodeState;
-import no.flette.core.NodeView;
 import no.flette.core.PathKeys;
 import no.flette.core.PathView;
 import no.flette.core.Permissions;
@@ -91,8 +90,10 @@ public final class RowTree implements WorkingTree {
   public List<LiveRecord> listDisabledKeeps(RecordId guard) {
     List<String> vanishedPaths =
         index.listLocalPaths(guard.node()).stream()
-            .filter(
-                path -> index.getEntry(path).local() instanceof LocalFile row && row.isRemoved())
+            .filter(path -> {
+              LocalFile row = index.getEntry(path).local();
+              return row != null && row.isRemoved();
+            })
             .toList();
     return index.listDisabledKeeps(guard).stream()
         .filter(keep -> !hasRowBelow(keep, vanishedPaths))
@@ -106,9 +107,8 @@ public final class RowTree implements WorkingTree {
   private boolean hasRowBelow(LiveRecord keep, List<String> directories) {
     return index.listLocalPaths(keep.getNode()).stream()
         .filter(path -> PathKeys.findAncestor(path, directories::contains) != null)
-        .anyMatch(path ->
-            getView(path).findNode(keep.getNode()) instanceof NodeView node
-                && node.getBase().containsDot(keep.dot()));
+        .map(path -> getView(path).findNode(keep.getNode()))
+        .anyMatch(node -> node != null && node.getBase().containsDot(keep.dot()));
   }
 
   @Override

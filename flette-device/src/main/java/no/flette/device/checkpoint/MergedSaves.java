@@ -58,10 +58,10 @@ final class MergedSaves {
     return nodesBySegment.values().stream()
         .flatMap(List::stream)
         .limit(MAX_NODE_COUNT)
-        .flatMap(id ->
-            index.findChain(id) instanceof Chain chain
-                ? Stream.of(chain.getPath())
-                : index.listLocalPaths(id).stream())
+        .flatMap(id -> {
+          Chain chain = index.findChain(id);
+          return chain != null ? Stream.of(chain.getPath()) : index.listLocalPaths(id).stream();
+        })
         .toList();
   }
 

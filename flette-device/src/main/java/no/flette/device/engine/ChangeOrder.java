@@ -27,7 +27,7 @@ record ChangeOrder(EngineState state, PathTask task, Entry entry) {
                 !other.equals(task)
                     && !other.equals(partner)
                     && !other.isStalled()
-                    && !state.table().awaitsTask(other, task))
+                    && !state.table().awaitsTask(/* task= */ other, /* other= */ task))
             .map(other -> other.path)
             .findFirst()
             .orElse(null),
@@ -64,16 +64,18 @@ record ChangeOrder(EngineState state, PathTask task, Entry entry) {
         .streamTasks()
         .filter(target ->
             !target.equals(task)
-                && target.change instanceof LocalChange change
-                && change.directoryStat != null
+                && target.change != null
+                && target.change.directoryStat != null
                 && state
                     .renameCandidates()
-                    .listDirectorySources(target.path, change.directoryStat, change.startNanos)
+                    .listDirectorySources(
+                        target.path, target.change.directoryStat, target.change.startNanos)
                     .stream()
                     .anyMatch(source ->
                         source.path().equals(task.path)
                             && !RenameCandidates.isReusedInode(
-                                source.stat(), Objects.requireNonNull(change.directoryStat))));
+                                source.stat(),
+                                Objects.requireNonNull(target.change.directoryStat))));
   }
 
   private @Nullable PathTask findReplacingAncestor() {

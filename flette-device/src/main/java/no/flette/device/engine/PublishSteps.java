@@ -13,7 +13,6 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.stream.Stream;
 import no.flette.core.Content;
 import no.flette.core.Item;
 import no.flette.core.PathKeys;
@@ -223,7 +222,7 @@ final class PublishSteps {
         .thenApply(result -> {
           SpooledFile file = result.file();
           if (!canCopy(attempt)) {
-            spool.deleteFiles(Stream.ofNullable(file).toList());
+            spool.deleteFiles(file == null ? List.of() : List.of(file));
             return true;
           } else if (file == null) {
             task.getChange().spooledState = result.isTransient() ? null : present.withoutBytes();

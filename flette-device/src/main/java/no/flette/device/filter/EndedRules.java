@@ -156,8 +156,8 @@ final class EndedRules {
 
   /** Returns whether {@code save} has the role of a KEEP in log format 2. */
   private static boolean isRepublication(Change.Save save) {
-    return save.lineage() instanceof Lineage lineage
-        && (lineage.keptSave() != null || lineage.originalDot() != null);
+    Lineage lineage = save.lineage();
+    return lineage != null && (lineage.keptSave() != null || lineage.originalDot() != null);
   }
 
   /** Reports that the sources are only what the disk shows, and that no live version differs. */

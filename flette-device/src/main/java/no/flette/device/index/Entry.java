@@ -180,7 +180,8 @@ public record Entry(
   static PathView projectNodes(List<StoredNode> nodes, DotSet departed) {
     List<PlacedNode> placed = new ArrayList<>(nodes.size());
     for (StoredNode node : nodes) {
-      if (node.placed() instanceof PlacedNode shown) {
+      PlacedNode shown = node.placed();
+      if (shown != null) {
         placed.add(shown);
       }
     }

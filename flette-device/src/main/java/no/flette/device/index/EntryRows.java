@@ -125,7 +125,8 @@ record EntryRows(PendingSets pendingSets, DirectoryTable directories) {
     if (!node.unappliedKeeps().isEmpty()) {
       VersionRows.writeDots(row, node.unappliedKeeps());
     }
-    if (node.position() instanceof NodePosition position && position.isImplied()) {
+    NodePosition position = node.position();
+    if (position != null && position.isImplied()) {
       writeChainNumber(row, position.chain());
       RecordRows.writeModes(row, position.modes());
       row.writeNumber(position.distance());

@@ -234,7 +234,8 @@ public final class FolderIndex implements FolderState, Closeable {
 
   /** Implements {@link WorkingTree#getState}. */
   public NodeState getState(FileId id) {
-    return findNode(id) instanceof StoredNode node ? node.state() : NodeState.ofEmpty(id);
+    StoredNode node = findNode(id);
+    return node != null ? node.state() : NodeState.ofEmpty(id);
   }
 
   /** Implements {@link WorkingTree#listDependents}. */

@@ -48,7 +48,8 @@ final class HomeDraft {
   }
 
   StoredNode getNode(FileId id) {
-    return nodes.get(id) instanceof StoredNode node ? node : StoredNode.ofEmpty(id);
+    StoredNode node = nodes.get(id);
+    return node != null ? node : StoredNode.ofEmpty(id);
   }
 
   /**
@@ -56,7 +57,8 @@ final class HomeDraft {
    */
   StoredNode getSuccessor(StoredNode stored) {
     for (LiveRecord record : stored.published()) {
-      if (nodes.get(record.getNode()) instanceof StoredNode node && !node.isHidden()) {
+      StoredNode node = nodes.get(record.getNode());
+      if (node != null && !node.isHidden()) {
         return node;
       }
     }

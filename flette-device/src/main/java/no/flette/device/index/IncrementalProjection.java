@@ -234,8 +234,9 @@ final class IncrementalProjection {
 
   /** The child that implies a directory can be displaced, so a vote alone does not show it. */
   private void addChildren(StoredNode child, int delta) {
+    FileId parent = child.parent();
     if (!child.isHidden()
-        && child.parent() instanceof FileId parent
+        && parent != null
         && directories.addChildren(parent, delta)
         && getNode(parent).isImplied()) {
       unplacedHomes.add(openHome(parent.homePath()));

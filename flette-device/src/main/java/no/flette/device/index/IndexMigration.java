@@ -179,9 +179,8 @@ final class IndexMigration {
   }
 
   private @Nullable LocalFile readLocal(RowReader row, String path) throws IOException {
-    return LegacyRows.readLocal(row, path) instanceof LegacyLocalFile old
-        ? convertLocal(old, path)
-        : null;
+    LegacyLocalFile old = LegacyRows.readLocal(row, path);
+    return old != null ? convertLocal(old, path) : null;
   }
 
   private LocalFile convertLocal(LegacyLocalFile old, String path) {

@@ -30,9 +30,10 @@ record LocalNodes(EntryTable entries, EntryWriter writer) {
   List<String> listLocalPaths(FileId id) {
     List<String> paths = new ArrayList<>(entries.getEntry(id.homePath()).home().localPaths());
     paths.addFirst(id.homePath());
-    paths.removeIf(path ->
-        !(entries.getEntry(path).local() instanceof LocalFile file)
-            || file.view().findNode(id) == null);
+    paths.removeIf(path -> {
+      LocalFile file = entries.getEntry(path).local();
+      return file == null || file.view().findNode(id) == null;
+    });
     return paths;
   }
 

@@ -22,7 +22,8 @@ record NodeTable(EntryTable entries) {
   }
 
   @Nullable NodePosition findPosition(FileId id) {
-    return findNode(id) instanceof StoredNode node ? node.position() : null;
+    StoredNode node = findNode(id);
+    return node != null ? node.position() : null;
   }
 
   List<StoredNode> listHomeNodes(Entry home) {

@@ -109,9 +109,10 @@ final class ProjectionCursors {
     }
     // Descendants follow their directory, so a cursor that has not passed it will visit them.
     Predicate<String> coversSource =
-        root ->
-            lastPaths.get(Range.ofSubtree(root)) instanceof String lastPath
-                && PathKeys.compareInIndexOrder(lastPath, sourcePath) < 0;
+        root -> {
+          String lastPath = lastPaths.get(Range.ofSubtree(root));
+          return lastPath != null && PathKeys.compareInIndexOrder(lastPath, sourcePath) < 0;
+        };
     if (PathKeys.findAncestor(sourcePath, coversSource) == null) {
       unstableRoots.add(sourcePath);
       startCursor(Range.ofSubtree(sourcePath));

@@ -243,7 +243,8 @@ public final class ForgottenOperations {
           || operation.timeMillis() >= Math.min(historyStartMillis, latest.checkpointMillis())
           || lacksEffect(operation, live)) {
         unpublishedNodes.add(entry.getNode());
-      } else if (Operations.findItem(operation) instanceof Item item) {
+      } else if (Operations.findItem(operation) != null) {
+        Item item = Operations.findItem(operation);
         collected.add(entry);
         String path = store.findLocalPath(entry);
         if (path != null && Operations.isFileSave(operation)) {

@@ -428,10 +428,13 @@ final class UnitScheduler implements SegmentLane.Listener, Outbox.Listener {
             .forEach(units::add);
       } else if (!canPublish() || forgotten.mustWait(unit, getListener().isCatchingUp())) {
         deferUnit(unit, null);
-      } else if (guardedKeeps.findRemainingWait(unit) instanceof Duration delay) {
-        deferUnit(unit, delay);
-      } else if (confirmUnit(unit)) {
-        storeContents(unit);
+      } else {
+        Duration delay = guardedKeeps.findRemainingWait(unit);
+        if (delay != null) {
+          deferUnit(unit, delay);
+        } else if (confirmUnit(unit)) {
+          storeContents(unit);
+        }
       }
     }
   }

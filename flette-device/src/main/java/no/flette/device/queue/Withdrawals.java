@@ -106,8 +106,8 @@ public final class Withdrawals {
       } else if (!keepsRenames || entry.getOperation().sourcePath() == null) {
         discard.paths.add(path);
         discard.sequences.add(entry.getSequence());
-        if (entry.getOperation().change() instanceof Change.Save
-            && store.findLocalPath(entry) instanceof String localPath) {
+        String localPath = store.findLocalPath(entry);
+        if (entry.getOperation().change() instanceof Change.Save && localPath != null) {
           discard.savedPaths.add(localPath);
         }
       }

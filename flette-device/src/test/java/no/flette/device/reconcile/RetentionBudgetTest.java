@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
-import no.flette.core.DotSet;
+import no.flette.core.PathView;
 import no.flette.device.index.RetainedFile;
 import no.flette.device.index.Snapshot;
 import no.flette.device.reconcile.RetentionBudget.Usage;
@@ -81,7 +81,7 @@ class RetentionBudgetTest {
         "plan.dwg",
         "private-" + displacedMillis,
         new Snapshot(stat, Snapshot.DIRECTORY_HASH, false),
-        DotSet.EMPTY,
+        PathView.EMPTY,
         displacedMillis,
         isBulk,
         false);
