@@ -57,18 +57,18 @@ confirmed cause. Scripts are in `regressions/`.
 | B1 | Wrong | A deleted file returns if a colleague renames its directory, and that directory once survived a delete. | `UndoneDeleteScenarioTest#deleteFollowsTheRename*` | Open |
 | B2 | Wrong | A file that is renamed over another stays at the old path if a colleague renames its directory and reuses the name. | `tree-outcomes.txt` | Fixed: [tree model](tree-model.md) |
 | B3 | Wrong | A directory that survived a delete vanishes with its last file. | `tree-outcomes.txt` | Fixed: [tree model](tree-model.md) |
-| C1 | Wrong | A file that is deleted or renamed while the index is missing returns. | `UnrecordedChangeScenarioTest#deleteWhileTheIndexIsMissing*` | Open |
-| C2 | Wrong | A file that arrived within 50 ms of the index's loss (150 ms with a power loss) returns or appears twice. | `UnrecordedChangeScenarioTest#collectedVersionThatArrived*` | Open |
-| C3 | Wrong | A directory that is renamed while the index is missing keeps both names. | None | Open |
-| C4 | Wrong | After a lost index, a queued delete of a conflict's main file is undone if the copy or that version was edited. | Two in `LostResolutionScenarioTest` | Open |
-| C5 | Wrong | A directory that is deleted before the rebuild reaches the servers returns. | `LostQueueScenarioTest#directoryDeleteDuring*` | Open |
-| C6 | Wrong | After a lost index, a file that a queued rename overwrote returns. | `LostQueueScenarioTest#fileThatARenameAndItsReversal*`; `lost_index_deletes_file_renamed_back.py` | Open |
-| C7 | Wrong | After a lost index, a deleted conflict copy returns. | None | Open |
-| C8 | Wrong | After a lost index and an absence beyond the retention, a renamed version that a colleague replaced or deleted returns. | None | Open |
-| C9 | Loss | After a lost index, a rename over a file replaces that file although a colleague has renamed it. | None | Open |
-| C10 | Wrong | A file that is emptied, or cut to a multiple of 512 bytes, while the index is missing conflicts with its predecessor. | `UnrecordedChangeScenarioTest#fileThatIsEmptied*` | Open |
-| C11 | Loss | Copying a home to a new disk after an absence beyond the retention withholds its offline saves. No conflict is flagged, and both waits exit with 0. | None | Open |
-| C12 | Lead | A conflict copy was edited and deleted, and the index was lost before the acknowledgement. The file returned. | None | Open |
+| C1 | Wrong | A file that is deleted or renamed while the index is missing returns. | `UnrecordedChangeScenarioTest#deleteWhileTheIndexIsMissing*` | Fixed: [one journal](recovery-journal.md) |
+| C2 | Wrong | A file that arrived within 50 ms of the index's loss (150 ms with a power loss) returns or appears twice. | `UnrecordedChangeScenarioTest#collectedVersionThatArrived*` | Fixed: [one journal](recovery-journal.md) |
+| C3 | Wrong | A directory that is renamed while the index is missing keeps both names. | `RecoveryJournalScenarioTest#directoryThatIsRenamed*` | Fixed: [one journal](recovery-journal.md) |
+| C4 | Wrong | After a lost index, a queued delete of a conflict's main file is undone if the copy or that version was edited. | Two in `LostResolutionScenarioTest` | Fixed: [one journal](recovery-journal.md) |
+| C5 | Wrong | A directory that is deleted before the rebuild reaches the servers returns. | `LostQueueScenarioTest#directoryDeleteAfter*` | Fixed: [one journal](recovery-journal.md) |
+| C6 | Wrong | After a lost index, a file that a queued rename overwrote returns. | `LostQueueScenarioTest#indexLoss*`; `lost_index_deletes_file_renamed_back.py` | Fixed: [one journal](recovery-journal.md) |
+| C7 | Wrong | After a lost index, a deleted conflict copy returns. | `LostResolutionScenarioTest#indexLoss*` | Fixed: [one journal](recovery-journal.md) |
+| C8 | Wrong | After a lost index and an absence beyond the retention, a renamed version that a colleague replaced or deleted returns. | `CollectedQueueScenarioTest#recoveredRename*` | Fixed: [one journal](recovery-journal.md) |
+| C9 | Loss | After a lost index, a rename over a file replaces that file although a colleague has renamed it. | `LostQueueScenarioTest#indexLoss*` | Fixed: [one journal](recovery-journal.md) |
+| C10 | Wrong | A file that is emptied, or cut to a multiple of 512 bytes, while the index is missing conflicts with its predecessor. | `UnrecordedChangeScenarioTest#fileThatIsEmptied*` | Fixed: [one journal](recovery-journal.md) |
+| C11 | Loss | Copying a home to a new disk after an absence beyond the retention withholds its offline saves. No conflict is flagged, and both waits exit with 0. | `CollectedQueueScenarioTest#copied*` | Fixed: [evidence instead of times](bugs/saves-withheld-without-evidence.md) |
+| C12 | Lead | A conflict copy was edited and deleted, and the index was lost before the acknowledgement. The file returned. | `LostResolutionScenarioTest#indexLoss*` | Fixed: [one journal](recovery-journal.md) |
 | E1 | Loss | A save through a hidden handle to a replaced file is lost once such files exceed a tenth of the free space, or 250,000. | `RetainedFileLimitScenarioTest#*LowDiskSpace`, `#rebootFrees*` | Fixed: [kept until a reboot](bugs/hidden-handle-after-many-installs.md) |
 | E2 | Loss | An application that shows no sign of an open document saves over a colleague's version with no conflict. | `UndecidableCaseScenarioTest#staleSave*`, `#preview*` | [Undecidable](undecidable-cases.md#documents), awaiting refutation |
 | E3 | Loss | So does one whose save leaves the name vacant for over 30 s. | `UndecidableCaseScenarioTest#longVacancy*` | [Undecidable](undecidable-cases.md#documents), awaiting refutation |
@@ -90,8 +90,8 @@ confirmed cause. Scripts are in `regressions/`.
 | F3 | Loss | A slow restore into a running folder publishes its files, possibly half-written. | `UndecidableCaseScenarioTest#stalledRestore*` | [Undecidable](undecidable-cases.md#restores), awaiting refutation |
 | F4 | Loss | Removing the root at up to 100 files in 30 s deletes those files elsewhere. | `UndecidableCaseScenarioTest#slowRemoval*` | [Undecidable](undecidable-cases.md#restores), awaiting refutation |
 | F5 | Wrong | A directory that is renamed between a restore and the daemon's start can keep both names. | None | Open |
-| F6 | Wrong | A backup that is older than the retention publishes its queued saves again if it is restored without modification times, and otherwise withholds saves that were never published. | None | Open |
-| F7 | Loss | After the restore of an old backup, a new file with an old modification time is withheld, and a wait exits with 0. | None | Open |
+| F6 | Wrong | A backup that is older than the retention publishes its queued saves again if it is restored without modification times, and otherwise withholds saves that were never published. | `CollectedQueueScenarioTest#oldBackup*` | Fixed: [evidence instead of times](bugs/saves-withheld-without-evidence.md) |
+| F7 | Loss | After the restore of an old backup, a new file with an old modification time is withheld, and a wait exits with 0. | `CollectedQueueScenarioTest#oldBackup*` | Fixed: [evidence instead of times](bugs/saves-withheld-without-evidence.md) |
 | F8 | Wrong | A restore that keeps birth times, as Robocopy's does, is not recognized. Read from the code. | None | Open |
 | F9 | Lead | A delete that was made while the daemon was down had no effect, amid a rename over a file and a restored backup. | None | Open |
 | G1 | Leak | Ignore rules with an absolute path, an invisible character or another tool's prefix match nothing, and their files are published. | `PathFilterTest` | Fixed: [pasted text](bugs/pasted-rules-and-paths.md) |
