@@ -237,14 +237,14 @@ public final class ForgottenOperations {
                       && !operation.base().containsDot(record.dot())
                       && isSameAction(operation, record.chain(), record.change()))
               .findFirst();
+      Item item = Operations.findItem(operation);
       if (published.isPresent()) {
         scheduler.removePublished(entry, published.get().dot(), published.get());
       } else if (unpublishedNodes.contains(entry.getNode())
           || operation.timeMillis() >= Math.min(historyStartMillis, latest.checkpointMillis())
           || lacksEffect(operation, live)) {
         unpublishedNodes.add(entry.getNode());
-      } else if (Operations.findItem(operation) != null) {
-        Item item = Operations.findItem(operation);
+      } else if (item != null) {
         collected.add(entry);
         String path = store.findLocalPath(entry);
         if (path != null && Operations.isFileSave(operation)) {

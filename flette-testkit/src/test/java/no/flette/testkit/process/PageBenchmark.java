@@ -11,13 +11,16 @@ import java.util.Map;
 import java.util.function.IntFunction;
 import no.flette.cli.api.LocalApiClient;
 import no.flette.cli.api.LoopBridge;
+import no.flette.core.Change;
 import no.flette.core.ChunkRef;
 import no.flette.core.CommittedSegment;
 import no.flette.core.Content;
 import no.flette.core.Dot;
 import no.flette.core.DotSet;
+import no.flette.core.FileId;
 import no.flette.core.Hash;
 import no.flette.core.Item;
+import no.flette.core.LegacyRecords;
 import no.flette.core.LogRecord;
 import no.flette.core.PackId;
 import no.flette.core.PackRange;
@@ -152,14 +155,18 @@ public final class PageBenchmark {
       ChunkRef chunk =
           new ChunkRef(new PackRange(new PackId(fileCount, index), 0, 1400), 0, 4096, hash);
       Item item = new Item.File(new Content(4096, hash, List.of(chunk), List.of()), 0, false);
+      String path = writer.formatPath().apply(index);
       records.add(
           new LogRecord(
-              writer.formatPath().apply(index),
-              writer.deletedDots().isEmpty() ? item : null,
+              LegacyRecords.createChain(FileId.ofRandom(path, 1), path),
+              writer.deletedDots().isEmpty() ? new Change.Save(item, 1) : new Change.Remove(false),
               System.currentTimeMillis(),
-              1,
+              true,
               DotSet.EMPTY,
-              DotSet.EMPTY));
+              DotSet.EMPTY,
+              DotSet.EMPTY,
+              DotSet.EMPTY,
+              null));
     }
     return new CommittedSegment(
         new Segment(new Dot(fileCount, first + 1L), writer.deletedDots(), records),
