@@ -17,6 +17,15 @@ final class Oracle {
 
   /** Checks a working copy after all devices have published everything. */
   void checkConverged(String machine, Set<VersionKey> shown, Predicate<String> isSelected) {
+    for (VersionKey key : shown) {
+      List<Write> versions = history.findVersions(key);
+      if (isSelected.test(key.path())
+          && !versions.isEmpty()
+          && versions.stream().allMatch(version -> version.earlyPaths.contains(key.path()))) {
+        throw new Violation(
+            Invariant.RENAME, machine + " shows " + key + " under its directory's old name");
+      }
+    }
     checkPaths(machine, shown, isSelected);
   }
 
@@ -204,7 +213,11 @@ final class Oracle {
   private boolean survivesAsEdit(Write target, Write delete, Set<VersionKey> shown) {
     RenameGraph.Rename rename = target.rename;
     return rename != null
-        && history.getWrites(rename.source).stream()
+        && Stream.concat(
+                Stream.of(rename.source),
+                RenameGraph.listOldNames(target).stream().map(old -> old.path))
+            .distinct()
+            .flatMap(path -> history.getWrites(path).stream())
             .filter(edit -> !edit.isDelete() && !delete.hasCertainAncestor(edit))
             .filter(edit -> !target.renameSources.contains(edit))
             .flatMap(edit ->

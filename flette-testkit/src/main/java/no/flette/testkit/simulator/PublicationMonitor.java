@@ -150,7 +150,11 @@ final class PublicationMonitor implements SimulatedNetwork.FrameObserver {
     }
     switch (record.change()) {
       case Change.Save _ when item instanceof Item.Directory -> oracle.checkDirectory(path, false);
-      case Change.Keep _ when item instanceof Item.Directory -> oracle.checkDirectory(path, true);
+      // Without inode numbers, a deleted and a new empty directory look like a rename.
+      case Change.Keep _ when item instanceof Item.Directory ->
+          oracle.checkDirectory(
+              path,
+              author.hasInodeNumbers() || !author.removedDirectories.contains(record.sourcePath()));
       case Change.Save save -> {
         publishedBytesByPath.merge(path, save.item().getFileSize(), Long::sum);
         oracle.checkEdit(path, contentIds);

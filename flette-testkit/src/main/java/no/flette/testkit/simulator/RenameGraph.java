@@ -85,7 +85,9 @@ final class RenameGraph {
 
   /** Returns whether {@code version} was written at {@code path}, or can follow renames to it. */
   boolean canAppearAt(Write version, String path) {
-    if (version.path.equals(path) || version.deferredPaths.contains(path)) {
+    if (version.path.equals(path)
+        || version.deferredPaths.contains(path)
+        || version.earlyPaths.contains(path)) {
       return true;
     }
     if (renames.isEmpty()
@@ -122,6 +124,21 @@ final class RenameGraph {
   void allowCopyBeside(Write version, String path) {
     if (hasSameExtension(version.path, path) && listConnectedPaths(path).contains(version.path)) {
       version.deferredPaths.add(path);
+    }
+  }
+
+  /**
+   * A version can arrive before the earlier rename of its directory. Allows it at {@code path}
+   * until the devices converge, if renames of directories lead from there to where it was saved.
+   */
+  void allowOldDirectory(Write version, String path) {
+    Function<String, Stream<String>> listTargets =
+        name ->
+            renames.stream()
+                .filter(rename -> rename.isDirectory)
+                .flatMap(rename -> rename.mapPath(name, rename.source, rename.target));
+    if (computeClosure(path, listTargets).contains(version.path)) {
+      version.earlyPaths.add(path);
     }
   }
 

@@ -122,6 +122,11 @@ final class WorkingCopyReader {
     if (isDirectory && contentId == ContentRegistry.UNKNOWN) {
       return null;
     }
+    if (history.findVersions(key).isEmpty()) {
+      history.getWrites().stream()
+          .filter(write -> write.contentId == contentId)
+          .forEach(write -> history.renames.allowOldDirectory(write, diskPath));
+    }
     if (!history.findVersions(key).isEmpty()) {
       return new ShownVersion(
           diskPath, key, diskPath, isDirectory ? Role.EMPTY_DIRECTORY : Role.MAIN, type);

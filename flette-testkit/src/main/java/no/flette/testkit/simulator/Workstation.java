@@ -204,13 +204,17 @@ final class Workstation {
 
   /** Records that the device may have no watcher events for its unacknowledged renames. */
   void recordLostEvents() {
-    if (disk.listRecursively().values().stream().allMatch(stat -> stat.inode() == 0)) {
+    if (!hasInodeNumbers()) {
       for (Write write : context.history.listUnacknowledged(name)) {
         if (write.rename != null) {
           write.rename.isUntraceable = true;
         }
       }
     }
+  }
+
+  boolean hasInodeNumbers() {
+    return disk.listRecursively().values().stream().anyMatch(stat -> stat.inode() != 0);
   }
 
   boolean isBusy(String path) {

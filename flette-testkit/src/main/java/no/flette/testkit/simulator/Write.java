@@ -34,6 +34,9 @@ final class Write {
   /** The old names of its file, beside which a device has shown it before applying a rename. */
   final Set<String> deferredPaths = new HashSet<>();
 
+  /** Where a device has shown it before the rename of its directory had arrived. */
+  final Set<String> earlyPaths = new HashSet<>();
+
   /** The new names of the main files that were renamed beside this version's conflict copy. */
   final List<Write> ownerTargets = new ArrayList<>();
 

@@ -141,6 +141,17 @@ class OracleTest {
     assertRejected(Invariant.P2_REPLACED, 1, 3);
   }
 
+  @Test
+  void versionPrecedesItsDirectorysRenameOnlyUntilTheDevicesConverge() {
+    history.renames.addRename("draft", "final", true);
+    Write save = history.addWrite("a", new VersionKey("final/p", 1), List.of());
+    history.renames.allowOldDirectory(save, "other/p");
+    history.renames.allowOldDirectory(save, "draft/p");
+    assertThat(save.earlyPaths).containsExactly("draft/p");
+    Set<VersionKey> shown = Set.of(new VersionKey("draft/p", 1));
+    assertViolation(Invariant.RENAME, () -> oracle.checkConverged("x", shown, _ -> true));
+  }
+
   static void assertViolation(Invariant expected, Runnable check) {
     assertThatThrownBy(check::run)
         .isInstanceOfSatisfying(
