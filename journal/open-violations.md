@@ -35,16 +35,16 @@ confirmed cause. Scripts are in `regressions/`.
 |---|---|---|---|---|
 | A1 | Loss | Two users choose different versions of a conflict, and one changes the extension. The other's version vanishes. | `CopyChangeScenarioTest#choiceWhileStoppedSurvives*`, `tree-outcomes.txt` | Fixed: [tree model](tree-model.md) |
 | A2 | Loss | The kept version of a renamed conflict vanishes against a delete of the whole conflict. | `CopyChangeScenarioTest#copyKeptAfterARenameSurvivesADeleteThatArrives*`, `tree-outcomes.txt` | Fixed: [tree model](tree-model.md) |
-| A3 | Loss | A rename of over 1,024 entries is interrupted, and loses files to a concurrent delete until the renamer returns. | None | Open |
+| A3 | Loss | A rename of over 1,024 entries is interrupted, and loses files to a concurrent delete until the renamer returns. | `CompoundRenameScenarioTest#interruptedLargeRename*` | [Undecidable](undecidable-cases.md#servers), awaiting refutation |
 | A4 | Wrong | An offline delete of a conflict copy brings back the kept version beside its edit. | `ConcurrentRepublicationScenarioTest#offlineCopyDeleteYieldsToAThirdUsersEdit*`, `tree-outcomes.txt` | Fixed: [tree model](tree-model.md) |
-| A5 | Wrong | A version that is renamed out of a conflict, and then over another file, also stays at the intermediate name. | None | Open |
+| A5 | Wrong | A version that is renamed out of a conflict, and then over another file, also stays at the intermediate name. | `CompoundRenameScenarioTest#copyThatIsRenamedTwice*` | Open. Four timings pass, but they pass on ccf6866 too, so they miss the trigger. |
 | A6 | Wrong | A deleted conflict copy returns after two concurrent renames or `chmod`s. | `tree-outcomes.txt` | Fixed: [tree model](tree-model.md) |
 | A7 | Access | A `chmod 600` of a conflict's version stays local if another device has kept that version or changed its mode. | `QueuedRestrictionScenarioTest#chmodOfACopyAppliesTo*`, `tree-outcomes.txt` | Fixed: [tree model](tree-model.md) |
-| A8 | Access | A `chmod 600` stays local if a colleague renames another file over that file. | None | Open |
-| A9 | Access | A `chmod 600` is lost against an edit with a new extension and a restart or, for a conflict copy, against a new extension. | `MissedRestrictionScenarioTest#editedFileWithANewExtension*AfterARestart` | Open |
+| A8 | Access | A `chmod 600` stays local if a colleague renames another file over that file. | `CompoundRenameScenarioTest#concurrentRestrictionOfEitherName*` | Fixed: [the tree model](tree-model.md) |
+| A9 | Access | A `chmod 600` is lost against an edit with a new extension and a restart or, for a conflict copy, against a new extension. | `MissedRestrictionScenarioTest#editedFileWithANewExtension*AfterARestart`; `CompoundRenameScenarioTest#concurrentRestrictionFollowsACopy*` | Fixed: [the tree model](tree-model.md) |
 | A10 | Wrong | A `chmod 600` that a colleague lifted with an edit stays after a restart or a checkpoint. | `MissedRestrictionScenarioTest#liftThat*` | Fixed: [tree model](tree-model.md) |
 | A11 | Wrong | An edit conflicts with its predecessor after two users removed the same version of a conflict. | `tree-outcomes.txt` | Fixed: [tree model](tree-model.md) |
-| A12 | Wrong | An edit that release 0.1.0 saved stays at the old name if the renamer learns of it from a checkpoint. | `rename_against_edit_before_upgrade.py checkpoint` | Open |
+| A12 | Wrong | An edit that release 0.1.0 saved stays at the old name of a concurrently renamed file, and its predecessor at the new one. | `rename_against_edit_before_upgrade.py` | Open without a checkpoint, since the tree model: the merged state does not link the two files. With one it is [undecidable](undecidable-cases.md#renames), awaiting refutation. |
 | A13 | Wrong | A deleted conflict copy returns after a colleague's directory rename. Deleting it again gives a lasting false conflict. | None | Open |
 | A14 | Wrong | While a copy's delete settles, a colleague's edit appears as a conflict with its predecessor. | None | Open |
 | A15 | Wrong | After an absence beyond the retention, an offline rename revives a conflict copy that a colleague deleted. | None | Open |
@@ -52,9 +52,9 @@ confirmed cause. Scripts are in `regressions/`.
 | A17 | Lead | A laptop returned with offline saves of two versions of a conflict, and showed a version that it had replaced as a copy. | None | Open |
 | A18 | Lead | Two replaced versions returned after racing renames and deletes of copies. | None | Open |
 | A19 | Lead | After a colleague's rename and a sync wait, a device briefly showed a version that it had replaced. | None | Open |
-| A20 | Lead | A backup file stayed readable after a concurrent `chmod 600`. | None | Open |
+| A20 | Lead | A backup file stayed readable after a concurrent `chmod 600`. | `CompoundRenameScenarioTest#concurrentRestrictionOfEitherName*` | Fixed: [a save names its source](bugs/backup-over-backup-misses-restriction.md) |
 | A21 | Stall | After a resolved conflict, each directory rename delays an edit by another 30 s. | None | Open |
-| B1 | Wrong | A deleted file returns if a colleague renames its directory, and that directory once survived a delete. | `UndoneDeleteScenarioTest#deleteFollowsTheRename*` | Open |
+| B1 | Wrong | A deleted file returns if a colleague renames its directory, and that directory once survived a delete. | `UndoneDeleteScenarioTest#deleteFollowsTheRename*` | Open only while nothing has changed in the directory since. It then has no record that could guard its files. |
 | B2 | Wrong | A file that is renamed over another stays at the old path if a colleague renames its directory and reuses the name. | `tree-outcomes.txt` | Fixed: [tree model](tree-model.md) |
 | B3 | Wrong | A directory that survived a delete vanishes with its last file. | `tree-outcomes.txt` | Fixed: [tree model](tree-model.md) |
 | C1 | Wrong | A file that is deleted or renamed while the index is missing returns. | `UnrecordedChangeScenarioTest#deleteWhileTheIndexIsMissing*` | Fixed: [one journal](recovery-journal.md) |
@@ -74,7 +74,7 @@ confirmed cause. Scripts are in `regressions/`.
 | E3 | Loss | So does one whose save leaves the name vacant for over 30 s. | `UndecidableCaseScenarioTest#longVacancy*` | [Undecidable](undecidable-cases.md#documents), awaiting refutation |
 | E4 | Loss | So does, except on Linux, one whose save drops its lock file for over 2 s. | `UndecidableCaseScenarioTest#longGap*` | [Undecidable](undecidable-cases.md#documents), awaiting refutation |
 | E5 | Loss | A rename over a file that a colleague renames replaces it if the source is unpublished or has another extension. | `UndecidableCaseScenarioTest#renameOverAFile*` | [Undecidable](undecidable-cases.md#renames), awaiting refutation |
-| E6 | Loss | Without inode numbers and events, a renamed directory that is replaced at once loses files to a concurrent delete. | None | Open |
+| E6 | Loss | Without inode numbers and events, a renamed directory that is replaced at once loses files to a concurrent delete. | `UndecidableCaseScenarioTest#recreatedDirectoryEqualsAnEmptied*` | [Undecidable](undecidable-cases.md#renames), awaiting refutation |
 | E7 | Access | Local modes such as 0750 stay with the names if a colleague swaps two directories, or replaces an entry by a rename, within 1 s. | `RenamedAccessScenarioTest#directoryThatReplacesADeletedOne*` | Open |
 | E8 | Access | A file that is deleted, and created again over 30 s later, gets the rights of a new file. | `RenamedAccessScenarioTest#fileThatIsCreatedAgain*`; `recreated_tree_keeps_access.py` | Fixed: [templates without a timeout](bugs/recreated-file-loses-access.md) |
 | E9 | Wrong | A lockless document that was loaded through a hard link outside the folder conflicts with its predecessor. | `read_through_outside_hard_link.py` | [Undecidable](undecidable-cases.md#documents), awaiting refutation |
@@ -82,9 +82,9 @@ confirmed cause. Scripts are in `regressions/`.
 | E11 | Wrong | An install clears the setgid bit of a read-only directory. | `read_only_directory_loses_setgid.py` | Fixed: [cause](bugs/temporary-write-access-cleared-setgid.md) |
 | E12 | Access | On macOS, a replaced file loses its inherited ACL entries. Read from the code. | Two in `MacFileSystemOnLinuxTest`; never run on macOS | Fixed: [cause](bugs/macos-inherited-acl.md) |
 | E13 | Stall | At the inotify watch limit, each save rescans every unwatched directory. | `RetryCostScenarioTest#saveAtTheWatchLimit*` | Fixed: [cause](bugs/watch-limit-rescans.md) |
-| E14 | Lead | After `mv E D/T; mv D Q; cp -a Q D` within 1 s, a file got a time from before the move. | None | Open |
-| E15 | Lead | One reused file name makes a replaced directory count as a saved bundle. Read from the code. | None | Open |
-| E16 | Loss | A conflict copy that is renamed over another file replaces that file although a colleague has renamed it. | None | Open |
+| E14 | Lead | After `mv E D/T; mv D Q; cp -a Q D` within 1 s, a file got a time from before the move. | `CompoundRenameScenarioTest#copyOfAMovedTree*` | Not reproduced: pauses of 0, 20 and 300 ms, online and offline, on the tree model. |
+| E15 | Lead | One reused file name makes a replaced directory count as a saved bundle. Read from the code. | `UndecidableCaseScenarioTest#recreatedDirectoryWithAReusedName*` | [Undecidable](undecidable-cases.md#renames), awaiting refutation |
+| E16 | Loss | A conflict copy that is renamed over another file replaces that file although a colleague has renamed it. | `CompoundRenameScenarioTest#copyThatIsRenamedOverARenamed*` | Fixed: [the tree model](tree-model.md) |
 | F1 | Loss | Files that are restored without `.flette` are published as edits. | `UndecidableCaseScenarioTest#restoreWithout*` | [Undecidable](undecidable-cases.md#restores), awaiting refutation |
 | F2 | Loss | A restore with `--delete-before` publishes its deletes. | `UndecidableCaseScenarioTest#restoreThatDeletes*` | [Undecidable](undecidable-cases.md#restores), awaiting refutation |
 | F3 | Loss | A slow restore into a running folder publishes its files, possibly half-written. | `UndecidableCaseScenarioTest#stalledRestore*` | [Undecidable](undecidable-cases.md#restores), awaiting refutation |
@@ -99,24 +99,24 @@ confirmed cause. Scripts are in `regressions/`.
 | G3 | Wrong | Outside the selection, a save conflicts with its predecessor if the file was closed between them. | `UndecidableCaseScenarioTest#secondSave*` | [Undecidable](undecidable-cases.md#documents), awaiting refutation |
 | G4 | Wrong | Excluded files stay under a renamed directory's old name if that gets the same file names within 1 s. | `UndecidableCaseScenarioTest#renameWithAReusedName*` | [Undecidable](undecidable-cases.md#renames), awaiting refutation |
 | G5 | Wrong | A directory of only excluded files stays at its old name if it is renamed under invalid rules, offline or without inode numbers. | `InvalidRuleRenameScenarioTest#directoryWithOnlyExcludedFilesMoves*` | Fixed: [the delete waits for the new name](bugs/empty-directory-renamed-under-invalid-rules.md) |
-| H1 | Wrong | A restore skips, as another file, one that an earlier restore brought back after a failed commit, if it was edited since. | `RestoreIdentityScenarioTest#*UploadedAgainAndEdited` | Open |
+| H1 | Wrong | A restore skips, as another file, one that an earlier restore brought back after a failed commit, if it was edited since. | `RestoreIdentityScenarioTest#replacesARestoredFile*` | Fixed: [a restore names its version](bugs/restore-skips-uploaded-restoration.md) |
 | H2 | Text | After a restore has removed ransomware's files, other devices advise undoing that. After a partial undo, they still offer all of it. | None | Open |
 | H3 | Text | "Undo delete" in a directory that is not synced here restores 0 files, and leaves a warning that the page cannot clear. | "an undo offers to sync a directory" in `page.test.js` | Fixed: [cause](bugs/undo-offered-what-it-would-not-do.md) |
 | H4 | Text | "Restore" refuses the earlier version of a file that was deleted and exported again. A directory restore duplicates moved files without a preview, and the page accepts a future time. | None | Open |
-| H5 | Lead | `restore --remove-new` does not restore a directory's owner-only mode, keeps an emptied new directory at a file's former name, and skips a hard-linked sibling until it is repeated. | None | Open |
-| H6 | Lead | One `restore --at` differed from the recorded tree, on b7462c8. It did not recur in 11 snapshots on ccf6866. | None | Open |
-| H7 | Lead | One intermediate save that 0.1.0 had queued was missing from the history after the upgrade. | None | Open |
+| H5 | Lead | `restore --remove-new` does not restore a directory's owner-only mode, keeps an emptied new directory at a file's former name, and skips a hard-linked sibling until it is repeated. | `RestoreIdentityScenarioTest#restoresTheRestriction*`, `#restoresAFileWhoseName*`; `restore_of_hard_links.py` | Fixed: [three causes](bugs/complete-restore-leaves-differences.md) |
+| H6 | Lead | One `restore --at` differed from the recorded tree, on b7462c8. It did not recur in 11 snapshots on ccf6866. | None | Not reproduced: only those 11 snapshots were tried. |
+| H7 | Lead | One intermediate save that 0.1.0 had queued was missing from the history after the upgrade. | `queued_saves_before_upgrade.py` | Not reproduced: 12 offline saves, 3 s apart, are all in the history. |
 | I1 | Wrong | `wait --until synced` omits, with a warning, the saves that only written-off servers hold. | `RemovedServerScenarioTest#syncWaitIncludes*` | Fixed: [the wait fails](bugs/sync-wait-omits-written-off-servers.md) |
 | I2 | Wrong | It misses the newest saves in a cut-off site if a server was added elsewhere with `--force`, `--offline` or `--replace`. | `CutOffServersScenarioTest` | [Undecidable](undecidable-cases.md#servers), awaiting refutation |
-| I3 | Wrong | With only 3 servers reachable, a file has its old name if it was renamed while they were down. | `ThreeServersScenarioTest#holdersOfTheContent*` | Open |
+| I3 | Wrong | With only 3 servers reachable, a file has its old name if it was renamed while they were down. | `ThreeServersScenarioTest#holdersOfTheContent*` | [Undecidable](undecidable-cases.md#servers), awaiting refutation |
 | I4 | Stall | A new, far-behind or rebuilding device, or one whose disk an import saturates, takes over 60 s to show an older import or to remove deleted files. | None | Open |
 | I5 | Stall | A new file at a renamed file's old name waits for such a backlog. The renamed file is missing if its rename stays unreadable for 30 s. | None | Open |
 | I6 | Stall | When 30,000 unreadable files become readable, an unrelated save is missing after 200 s. | `RetryCostScenarioTest#filesThatHaveFailed*` | Fixed: [cause](bugs/failed-files-uploaded-alone.md) |
 | I7 | Stall | A version that cannot be installed is downloaded again every 15 s. | `RetryCostScenarioTest#versionThatCannotBeInstalled*` | Fixed: [cause](bugs/failed-install-repeats-download.md) |
 | I8 | Lead | Under load, a new grid with 10 of 23 servers up did not acknowledge its first save within 120 s, in 1 of 4 runs. | `lost_segment_with_draining_servers.py` | Open |
 | I9 | Lead | One server was unreachable for 60 s, once, at a load average of 150. | `undo_revives_rejected_conflict_versions.py` | Open |
-| I10 | Lead | `refusedPageKeys` is volatile, so a full server that restarts often may block collection. Read from the code. | None | Open |
-| I11 | Lead | Deletes that were queued shortly before `retire-folder` were undone once. Five directed variants kept them. | None | Open |
+| I10 | Lead | `refusedPageKeys` is volatile, so a full server that restarts often may block collection. Read from the code. | `FailingServerTest#restartsOfAFullServer*` | Fixed: [stored tasks count at the start](bugs/full-holder-after-truncation.md) |
+| I11 | Lead | Deletes that were queued shortly before `retire-folder` were undone once. Five directed variants kept them. | `AccessLapseScenarioTest#deleteThatIsStillSettling*` | Fixed: [a settling delete](bugs/settling-delete-at-retirement.md) |
 | J1 | Wrong | A root in quotes or with `$HOME` is taken literally. A no-break space in a folder's name gives "not shared". | `DeviceSettingsTest`, `PastedNameScenarioTest` | Fixed: [pasted text](bugs/pasted-rules-and-paths.md) |
 | J2 | Wrong | The folder index loses its SQLite lock, so another client unlinks its WAL. | `SqliteStoreTest#readingTheBirthTime*` | Fixed: [cause](bugs/birth-time-released-index-lock.md) |
 | J3 | Wrong | The start-up cache runs old classes after a jar changes. | `InstallationTest#startUpCacheRuns*` | Fixed: [cause](bugs/start-up-cache-ran-old-classes.md) |

@@ -30,6 +30,9 @@ In each, the evidence was ambiguous, but one answer was safe for both histories.
 |---|---|---|---|---|
 | E5 | An application saves through a temporary file, and the save must follow a colleague's rename. | A user replaces the file by an unrelated one. | History | For a published source with another extension, keeping both files is possible. Slow saves would then stay at the old name. |
 | G4 | An application saves a bundle: `mv B B.old`, and the same names again. Excluded files must stay, or removing `B.old` takes them out of the document. | A user archives a project, and copies a template to its name. | All files | Only the names' meaning differs. |
+| E15 | An application deletes a bundle and writes it again with fewer files. The save must follow a colleague's rename. | A user deletes a directory, and creates another with one equal file name. The colleague's renamed files should survive. | History | Taking every such directory for a new one keeps them, but splits a renamed bundle between two names. |
+| E6 | With the daemon stopped, on FAT, a user deletes a directory's files and adds another. | The user deletes the directory, and creates it again. | History | The calls differ, but no event or inode number shows it. A creation time would, where the system records one and does not pass it to a reused name. |
+| A12 | Under 0.1.0 a file is deleted, and another created with its name. A colleague's rename keeps the first. | It is edited, which gave it a new ID in that release. | Both files | Only a checkpoint makes them equal: `rename_against_edit_before_upgrade.py checkpoint`, with and without `recreated`. That script compares the outcomes, not the checkpoints. |
 
 ## Restores
 
@@ -57,3 +60,8 @@ No frame crosses the partition, and the 3 have the same membership in both. The 
 
 Failing the wait, as for I1, would fail it whenever a server is down that could have been replaced, although nobody had forced anything. Refusing `--force` would leave a grid with
 3 destroyed servers unable to write for good. `approve` refuses by default, so only a wrong statement by the administrator leads here.
+
+I3. Three servers that were down during a rename have the same state as without it. A reader that reaches only those gets the file under its old name, and the new name when others return.
+
+A3. A device stops while it publishes a large rename, which is not yet acknowledged. The rest exists only on that device, as if it had been offline, so a colleague's delete of the
+directory takes effect until it returns. All files then have the new name. One record that protects the whole tree would shorten the window, but not remove it.

@@ -17,6 +17,9 @@ recognizes by its inode that the directory at a vacated name was renamed too.
 **Open.** An immediate swap of two names, or `rm -r B; mv A B`, is no move, because applications save bundles in that way. The rights stay with
 the names. The expected failure is `RenamedAccessScenarioTest.directoryThatReplacesADeletedOneKeepsItsOwnRights`.
 
+That is no undecidable case, since the stricter rights would be safe for both histories. But only the renamer sees the inode, so it must either capture a delete and a move, or name the source
+directory in a record. Neither was built.
+
 The same review found that a new file took the rights of any equal file that its segment deleted. It now needs the same modification time too.
 
 **Cost.** The private copies, at most 4,096, do not survive a restart. For a moment, the files of a directory that keeps its path are

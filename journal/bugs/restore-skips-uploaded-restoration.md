@@ -9,8 +9,9 @@
 
 **Fix.** A file also counts while it has the bytes and the modification time of one of the deleted file's versions.
 
-**Still open.** Once such a file is edited, it cannot be told from another that began as a `cp -p` of the same template. The restore skips and reports it.
+**Second fix.** Once such a file was edited, its content could not tell it from a `cp -p` of the same template. The restore knows which version it writes, so its
+record now names that in `predecessors`. The new queue keeps the chunks after a failed commit, so the test that needs this restores an empty version.
 
 **Cost.** An unedited `cp -p` of that template, at the deleted file's name, is replaced. The history has its bytes.
 
-**Test.** `RestoreIdentityScenarioTest#replacesARestoredFileThatWasUploadedAgain*`, one of them an expected failure.
+**Test.** `RestoreIdentityScenarioTest#replacesARestoredFileThatWasUploadedAgain*`.

@@ -1,4 +1,7 @@
-"""A rename after the upgrade must carry a concurrent edit that was saved under 0.1.0, and not revive the replaced version."""
+"""A rename after the upgrade must carry a concurrent edit that was saved under 0.1.0, and not revive the replaced version.
+
+With `checkpoint`, that edit equals a delete and a new file (`recreated`), so both files must stay.
+"""
 import os, signal, sys, time
 import harness
 from harness import Cluster, exit_with_result, list_files, start_nodes
@@ -40,6 +43,9 @@ def find_violations(cluster):
     require_condition(start_nodes(cluster.nodes), "the nodes start")
     sync_devices(desktop, laptop)
     laptop.call_api("pause", "POST")
+    if "recreated" in sys.argv:
+        os.remove(f"{desktop.root}/draft.dwg")
+        sync_devices(desktop)
     desktop.write_file("draft.dwg", b"second version")
     sync_devices(desktop)
     harness.FLETTE_BINARY = NEW_BINARY
@@ -55,6 +61,8 @@ def find_violations(cluster):
     sync_devices(laptop, desktop)
     read_tree = lambda device: {path: device.read_file(path) for path in list_files(device.root)}
     expected_tree = {"final.dwg": b"second version"}
+    if USES_CHECKPOINT:
+        expected_tree = {"draft.dwg": b"second version", "final.dwg": b"first version"}
     harness.wait_until(lambda: all(read_tree(device) == expected_tree for device in cluster.devices), 30)
     return [f"{device.name} has {read_tree(device)}; expected {expected_tree}"
             for device in cluster.devices if read_tree(device) != expected_tree]

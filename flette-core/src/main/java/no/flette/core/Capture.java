@@ -57,25 +57,45 @@ public final class Capture {
    * @param source the files that it was made from or was renamed over; normally empty
    */
   public void createNode(String path, Item item, PathView source) {
+    addCreation(path, item, source, DotSet.EMPTY);
+  }
+
+  /** Captures the restore of a version of a deleted file. The history links the two nodes. */
+  public void restoreNode(String path, Item item, Dot restoredDot) {
+    addCreation(path, item, PathView.EMPTY, DotSet.of(restoredDot));
+  }
+
+  private void addCreation(String path, Item item, PathView source, DotSet predecessors) {
     buffer.saveDerivedAncestors(path);
     Chain chain = buffer.createNodeChain(path, item.permissions());
-    if (item instanceof Item.File) {
-      List<Link> links =
-          source.listFiles().stream()
-              .map(NodeView::link)
-              .filter(link -> !link.modes().getPermissions().isOwnerOnly())
-              .toList();
-      List<FileId> sources =
-          Stream.concat(
-                  links.stream().map(Link::node),
-                  links.stream().flatMap(link -> link.sources().stream()))
-              .distinct()
-              .limit(Link.MAX_SOURCE_COUNT)
-              .toList();
-      chain = chain.withLink(chain.link().withSources(sources));
-    }
     Change save = new Change.Save(item, wallMillis);
-    buffer.addOperation(path, chain, save, DotSet.EMPTY, DotSet.EMPTY, null);
+    buffer.addOperation(
+        path, addSources(chain, item, source), save, DotSet.EMPTY, predecessors, null);
+  }
+
+  /**
+   * Lets a concurrent restriction of the files of {@code source} apply to the node of {@code
+   * chain}.
+   */
+  private static Chain addSources(Chain chain, Item item, PathView source) {
+    if (!(item instanceof Item.File) || source.isEmpty()) {
+      return chain;
+    }
+    List<Link> links =
+        source.listFiles().stream()
+            .map(NodeView::link)
+            .filter(link -> !link.modes().getPermissions().isOwnerOnly())
+            .toList();
+    List<FileId> sources =
+        Stream.concat(
+                links.stream().map(Link::node),
+                Stream.concat(Stream.of(chain.link()), links.stream())
+                    .flatMap(link -> link.sources().stream()))
+            .filter(node -> !node.equals(chain.getNode()))
+            .distinct()
+            .limit(Link.MAX_SOURCE_COUNT)
+            .toList();
+    return chain.withLink(chain.link().withSources(sources));
   }
 
   /**
@@ -85,6 +105,12 @@ public final class Capture {
    * @param edited the node to continue if several have a replaced version; null for the first
    */
   public void saveFile(String path, Item item, DotSet replaced, @Nullable FileId edited) {
+    saveFile(path, item, replaced, edited, PathView.EMPTY);
+  }
+
+  /** The same for a save that renames the file {@code source} to {@code path}. */
+  public void saveFile(
+      String path, Item item, DotSet replaced, @Nullable FileId edited, PathView source) {
     List<NodeView> files = buffer.getView(path).listFiles();
     NodeView node =
         files.stream()
@@ -92,7 +118,7 @@ public final class Capture {
             .min(Comparator.comparing(file -> !file.getId().equals(edited)))
             .orElse(null);
     if (node == null) {
-      createNode(path, item, PathView.EMPTY);
+      createNode(path, item, source);
       return;
     }
     buffer.saveDerivedAncestors(path);
@@ -100,7 +126,7 @@ public final class Capture {
     DotSet remaining = Version.collectDots(node.versions()).computeDifference(replaced);
     buffer.addOperation(
         path,
-        setPermissions(buffer.getChain(path, node), permissions),
+        addSources(setPermissions(buffer.getChain(path, node), permissions), item, source),
         ChangeFactory.createSave(
             files, node.getId(), item.withPermissions(permissions), replaced, wallMillis),
         node.getBase()

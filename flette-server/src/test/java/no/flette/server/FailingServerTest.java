@@ -183,4 +183,19 @@ class FailingServerTest {
   private State getState(int number) throws IOException {
     return grid.readStatus().servers().get(number).state();
   }
+
+  @Test
+  void restartsOfAFullServerDoNotDelayTheCollection() throws IOException {
+    List<TestSegment> segments = grid.writeRandomSegments(40);
+    grid.getDisk(10).setUsableBytes(RESERVED_BYTES * 3 / 8 + 450);
+    grid.writeCheckpoint(segments, List.of(dead));
+
+    for (int index = 0; index < 5; index++) {
+      grid.runForSeconds(20);
+      grid.crashServers(List.of(10));
+      grid.startServers(List.of(10));
+    }
+
+    assertThat(grid.hasShare(0, dead)).isFalse();
+  }
 }

@@ -207,13 +207,21 @@ public final class RowCapture {
       }
       replaced = DotSet.EMPTY;
     }
-    if (replaced.isEmpty()) {
+    Version restored = main == null || !main.view().isEmpty() ? null : main.version();
+    if (restored != null && source == null && !restored.dot().isProvisional()) {
+      capture.restoreNode(path, save.item(), restored.dot());
+    } else if (replaced.isEmpty()) {
       LocalFile origin = source == null && main == null ? index.getEntry(path).local() : source;
       PathView sources = origin == null ? PathView.EMPTY : origin.view();
       capture.createNode(
           path, save.item(), main == null ? sources : sources.mergeView(main.view()));
     } else {
-      capture.saveFile(path, save.item(), replaced, findNode(main));
+      capture.saveFile(
+          path,
+          save.item(),
+          replaced,
+          findNode(main),
+          source == null ? PathView.EMPTY : source.view());
     }
     return getView(path).selectVersions(getSavedDots());
   }

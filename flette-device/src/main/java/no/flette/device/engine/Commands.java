@@ -10,6 +10,7 @@ import no.flette.core.CopyNames;
 import no.flette.core.NodeState;
 import no.flette.core.PathKeys;
 import no.flette.core.PathView;
+import no.flette.core.Permissions;
 import no.flette.core.Projection;
 import no.flette.core.Version;
 import no.flette.device.capture.RowCapture;
@@ -201,6 +202,22 @@ public final class Commands {
     install.failure = null;
     install.command = new InstallProgress.Command(operation, new CompletableFuture<>());
     return install.command.result();
+  }
+
+  /** Makes a directory owner-only as its user would. */
+  CompletableFuture<Void> restrictDirectory(String path, Lane lane) {
+    String diskPath = context.index().getDiskPath(path);
+    return Workers.runAction(
+            context.getScheduler(),
+            lane,
+            () -> {
+              context.workingCopy().verifyRoot();
+              context
+                  .getFileSystem()
+                  .setPermissions(diskPath, Permissions.of(Permissions.OWNER_ONLY));
+              context.getFileSystem().syncPaths(List.of(diskPath));
+            })
+        .thenRun(() -> state.scans().scanPath(path, lane, context.getGeneration()));
   }
 
   /** Removes a directory as its user would. Fails unless it is empty, so no file can be lost. */

@@ -139,7 +139,7 @@ record FactReader(EngineState state, PathTask task, Entry entry) {
         change.isFresh,
         context.getElapsed(change.getStateStartNanos()),
         context.writeAccess().isContinuousSince(change.generation)
-            || (row != null && isUnshared(row)),
+            || (row != null && (isUnshared(row) || precedesRetirement(row))),
         isHeldDocument(),
         readChildren(),
         findBusyOwner(),
@@ -275,5 +275,10 @@ record FactReader(EngineState state, PathTask task, Entry entry) {
             && proposal.match().file().snapshot().hasContentOf(snapshot)
         ? proposal.match()
         : match;
+  }
+
+  private boolean precedesRetirement(LocalFile row) {
+    return row.isRemoved()
+        && row.removedMillis() < state.context().writeAccess().getRetirementMillis();
   }
 }

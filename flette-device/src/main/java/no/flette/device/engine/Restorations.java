@@ -59,16 +59,24 @@ public final class Restorations {
     return new Restorations(state, commands, true);
   }
 
+  /** Returns the entry at {@code path}, which is empty if this dry run has removed it. */
+  public Entry getEntry(String path) {
+    return isDryRun && plannedRemovals.contains(index.getDiskPath(path))
+        ? Entry.ofEmpty(path)
+        : index.getEntry(path);
+  }
+
   /**
    * Puts {@code version} at {@code path}, whose parent exists.
    *
    * @param version null for a directory with the default permissions
-   * @param mayReplace whether a published file with other content is replaced
+   * @param mayReplace whether a published file with other content is replaced, or an existing
+   *     directory restricted
    * @return whether the path changed; fails with an {@link IOException} that names the cause
    */
   public CompletableFuture<Boolean> restorePath(
       String path, @Nullable Version version, boolean mayReplace, Lane lane) {
-    Entry entry = index.getEntry(path);
+    Entry entry = getEntry(path);
     LocalFile local = entry.local();
     if (version != null && local != null && local.view().getPermissions().isOwnerOnly()) {
       // Only a chmod lifts a restriction.
@@ -80,7 +88,13 @@ public final class Restorations {
         new Operation.Target(null, local == null ? PathView.EMPTY : local.view(), version, true);
     try {
       if (local != null && local.isDirectory() && target.isDirectory()) {
-        return CompletableFuture.completedFuture(false);
+        boolean needsChmod =
+            mayReplace
+                && target.getItem().permissions().isOwnerOnly()
+                && !local.snapshot().stat().permissions().isOwnerOnly();
+        return needsChmod && !isDryRun
+            ? commands.restrictDirectory(path, lane).thenApply(_ -> true)
+            : CompletableFuture.completedFuture(needsChmod);
       }
       requireIdle(entry, target.isDirectory());
       if (local != null && local.showsContentAndMode(target.getItem())) {

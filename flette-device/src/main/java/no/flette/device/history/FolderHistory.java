@@ -16,6 +16,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import no.flette.core.Dot;
 import no.flette.core.FileId;
@@ -201,8 +202,7 @@ public final class FolderHistory implements HistoryApi {
             .thenCompose(_ ->
                 remover == null
                     ? completedFuture(null)
-                    : remover.removePaths(
-                        newPath -> run.countRemoval(newPath, workingCopy.removePath(newPath)))));
+                    : removeNewPaths(run, remover, workingCopy)));
     if (output == null && !isDryRun && source instanceof Time time) {
       context
           .getScheduler()
@@ -252,6 +252,16 @@ public final class FolderHistory implements HistoryApi {
     return new Dot(
         HexFormat.fromHexDigitsToLong(id, 0, separatorIndex),
         Long.parseLong(id.substring(separatorIndex + 1)));
+  }
+
+  private CompletableFuture<Void> removeNewPaths(
+      RestoreRun run, NewPathRemover remover, WorkingCopyDestination workingCopy) {
+    Function<String, CompletableFuture<Void>> removePath =
+        path -> run.countRemoval(path, workingCopy.removePath(path));
+    return run.restoreDeferredPaths(
+            directory -> remover.removeTree(directory, removePath),
+            () -> awaitSyncedWithin(DIRECTORY_SYNC_TIMEOUT))
+        .thenCompose(_ -> remover.removePaths(removePath));
   }
 
   /** With a remover, moved files get their former paths back, and lose the present ones. */

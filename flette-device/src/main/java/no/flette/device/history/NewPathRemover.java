@@ -5,11 +5,14 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Deque;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.stream.LongStream;
 import no.flette.core.Hash;
+import no.flette.core.PathKeys;
 import no.flette.device.index.Entry;
 import no.flette.device.work.FolderContext;
 import no.flette.platform.AsyncLoop;
@@ -28,6 +31,7 @@ final class NewPathRemover {
   private final LongStream.Builder keptHashes = LongStream.builder();
 
   private final Deque<String> newDirectories = new ArrayDeque<>();
+  private final Set<String> removedTrees = new HashSet<>();
   private String lastPath = "";
 
   NewPathRemover(FolderContext context, String root) {
@@ -37,6 +41,15 @@ final class NewPathRemover {
 
   void keepPath(String path) {
     keptHashes.add(hashPath(path));
+  }
+
+  /** Removes {@code directory} with everything in it. {@link #removePaths} then skips it. */
+  CompletableFuture<Void> removeTree(
+      String directory, Function<String, CompletableFuture<Void>> removePath) {
+    removedTrees.add(directory);
+    return new NewPathRemover(context, directory)
+        .removePaths(removePath)
+        .thenCompose(_ -> removePath.apply(directory));
   }
 
   /** Removes the files, and then the directories, children first. Call once, after the restore. */
@@ -64,7 +77,9 @@ final class NewPathRemover {
     List<CompletableFuture<Void>> removals = new ArrayList<>();
     for (Entry entry : entries) {
       lastPath = entry.path();
-      if (!entry.isLive() || Arrays.binarySearch(sortedHashes, hashPath(entry.path())) >= 0) {
+      if (!entry.isLive()
+          || PathKeys.findAncestor(entry.path(), removedTrees::contains) != null
+          || Arrays.binarySearch(sortedHashes, hashPath(entry.path())) >= 0) {
         continue;
       }
       if (entry.isLocalDirectory()) {

@@ -9,6 +9,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import no.flette.core.DotSet;
 import no.flette.core.FileId;
+import no.flette.core.Hash;
 import no.flette.core.LiveRecord;
 import no.flette.core.PathKeys;
 import no.flette.core.Version;
@@ -19,10 +20,16 @@ import no.flette.device.work.FolderContext;
 import no.flette.grid.history.FileLifetimes;
 import no.flette.grid.history.FileScope;
 import no.flette.grid.history.LogSearch;
+import no.flette.platform.fs.FileStat;
 import org.jspecify.annotations.Nullable;
 
 /** Keeps one restore from replacing, removing or exposing what it was not asked to. */
 final class RestoreGuard {
+  private record InodeState(long inode, long modifiedNanos, Hash hash) {}
+
+  /** Replacing one of these paths sets the change time of its other hard links. */
+  private final Map<InodeState, String> pathsByUnchangedInode = new HashMap<>();
+
   private final FolderContext context;
   private final boolean removesNewPaths;
   private final DotSet requestKnowledge;
@@ -41,6 +48,10 @@ final class RestoreGuard {
     ancestors = new FileLifetimes(new IndexTree(context.index()), Long.MAX_VALUE);
     requestKnowledge = context.index().getKnowledge();
     requestMillis = context.environment().clock().getWallMillis();
+  }
+
+  boolean removesNewPaths() {
+    return removesNewPaths;
   }
 
   /** Sets what the log says about the deleted files that are restored next. */
@@ -130,7 +141,7 @@ final class RestoreGuard {
     if (main == null || main.isDirectory()) {
       return;
     }
-    if (hasChangedSinceRequest(main)) {
+    if (hasChangedSinceRequest(entry.path(), main)) {
       throw new IOException("the file changed after the restore was requested");
     }
     for (Version live : entry.getLive()) {
@@ -157,11 +168,18 @@ final class RestoreGuard {
   }
 
   /** The change time also covers local saves, and versions that were merged but not installed. */
-  private boolean hasChangedSinceRequest(LocalFile main) {
+  private boolean hasChangedSinceRequest(String path, LocalFile main) {
     Version version = main.version();
     long changeMillis = TimeUnit.NANOSECONDS.toMillis(main.snapshot().stat().changeNanos());
-    return (changeMillis > requestMillis
-            && changeMillis <= context.environment().clock().getWallMillis())
+    FileStat stat = main.snapshot().stat();
+    InodeState inode = new InodeState(stat.inode(), stat.modifiedNanos(), main.snapshot().hash());
+    boolean hasLaterTime =
+        changeMillis > requestMillis
+            && changeMillis <= context.environment().clock().getWallMillis();
+    if (!hasLaterTime && stat.inode() != 0) {
+      pathsByUnchangedInode.putIfAbsent(inode, path);
+    }
+    return (hasLaterTime && pathsByUnchangedInode.getOrDefault(inode, path).equals(path))
         || (version != null
             && !version.author().equals(context.deviceName())
             && !requestKnowledge.containsDot(version.dot()));

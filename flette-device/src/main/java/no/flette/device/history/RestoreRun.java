@@ -11,6 +11,9 @@ import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import no.flette.core.Item;
 import no.flette.core.PathKeys;
 import no.flette.core.Projection;
 import no.flette.core.Sibling;
@@ -22,6 +25,7 @@ import no.flette.device.work.FolderContext;
 import no.flette.grid.content.ContentUnavailableException;
 import no.flette.grid.pool.ServerPool;
 import no.flette.platform.Errors;
+import no.flette.platform.Futures;
 import no.flette.platform.Lane;
 import org.jspecify.annotations.Nullable;
 
@@ -49,6 +53,9 @@ final class RestoreRun implements HistoryApi.Restore {
   private NavigableMap<String, List<Version>> remaining = new TreeMap<>();
   private CompletableFuture<Void> pageDone = completedFuture(null);
   private boolean isSliceScheduled;
+
+  /** The former files whose names are those of new directories, which the restore removes. */
+  private final NavigableMap<String, List<Version>> deferredVersionsByPath = new TreeMap<>();
 
   /** Set once a download has used all its retries, so that a large restore waits only once. */
   private boolean hasUnavailableContent;
@@ -170,7 +177,35 @@ final class RestoreRun implements HistoryApi.Restore {
     }
   }
 
+  /**
+   * Ends the writes. It calls {@code removeTree} only now, because a file that has moved into a new
+   * directory must first be restored at its former path.
+   */
+  CompletableFuture<Void> restoreDeferredPaths(
+      Function<String, CompletableFuture<Void>> removeTree,
+      Supplier<CompletableFuture<?>> awaitSynced) {
+    totalCount -= deferredVersionsByPath.size();
+    return deferredVersionsByPath.isEmpty()
+        ? completedFuture(null)
+        : Futures.awaitAll(deferredVersionsByPath.keySet().stream().map(removeTree).toList())
+            .thenCompose(_ -> awaitSynced.get())
+            .thenCompose(_ -> restorePaths(new TreeMap<>(deferredVersionsByPath)));
+  }
+
+  private boolean hasRemainingDescendant(String path) {
+    String descendant = remaining.ceilingKey(path + "/");
+    return descendant != null && PathKeys.isWithin(descendant, path);
+  }
+
   private void startPath(String path, List<Version> versions) {
+    if (guard.removesNewPaths()
+        && destination.getEntry(path).isLocalDirectory()
+        && !hasRemainingDescendant(path)
+        && versions.stream().noneMatch(version -> version.item() instanceof Item.Directory)
+        && deferredVersionsByPath.putIfAbsent(path, versions) == null) {
+
+      return;
+    }
     runningCount++;
     context
         .getScheduler()
@@ -221,12 +256,8 @@ final class RestoreRun implements HistoryApi.Restore {
       return CompletableFuture.failedFuture(error);
     }
     Entry current = destination.getEntry(path);
-    String descendant = remaining.ceilingKey(path + "/");
     Projection former =
-        Projection.projectVersions(
-            versions,
-            context.deviceName(),
-            descendant != null && PathKeys.isWithin(descendant, path));
+        Projection.projectVersions(versions, context.deviceName(), hasRemainingDescendant(path));
     CompletableFuture<Boolean> isChanged =
         former.isDirectory()
             ? ensureDirectory(current.path(), findRestrictedVersion(former))

@@ -40,7 +40,7 @@ final class WorkingCopyDestination implements Destination {
 
   @Override
   public Entry getEntry(String folderPath) {
-    return context.index().getEntry(folderPath);
+    return restorations.getEntry(folderPath);
   }
 
   @Override
@@ -51,7 +51,8 @@ final class WorkingCopyDestination implements Destination {
   @Override
   public CompletableFuture<Boolean> createDirectory(
       String path, @Nullable Version version, Lane lane) {
-    return retryWhileBusy(() -> restorations.restorePath(path, version, false, lane));
+    return retryWhileBusy(
+        () -> restorations.restorePath(path, version, guard.removesNewPaths(), lane));
   }
 
   @Override

@@ -105,6 +105,12 @@ public record Snapshot(FileStat stat, Hash hash, boolean isRacy) {
 
   /** Returns whether {@code current} shows no sign of a change since this observation. */
   public boolean matchesStat(FileStat current) {
+    return matchesStatExceptChangeTime(current)
+        && (isDirectory() || current.changeNanos() == stat.changeNanos());
+  }
+
+  /** The rename or removal of another hard link sets only the change time. */
+  public boolean matchesStatExceptChangeTime(FileStat current) {
     if (current.type() != stat.type()
         || !stat.permissions().matchesRecorded(current.permissions())) {
       return false;
@@ -112,7 +118,6 @@ public record Snapshot(FileStat stat, Hash hash, boolean isRacy) {
     return isDirectory()
         || (current.size() == stat.size()
             && current.modifiedNanos() == stat.modifiedNanos()
-            && current.changeNanos() == stat.changeNanos()
             && current.inode() == stat.inode());
   }
 

@@ -173,7 +173,7 @@ public final class SwapExecutor {
     Snapshot expected = previous.snapshot();
     FileStat stat = fileSystem.statPath(intent.diskPath());
     if (stat == null
-        || !expected.matchesStat(stat)
+        || !expected.matchesStatExceptChangeTime(stat)
         || WorkingCopy.findTypeProblem(stat).isPresent()) {
       return Outcome.of(Kind.CHANGED);
     }
@@ -187,9 +187,9 @@ public final class SwapExecutor {
     return hasContent(intent.diskPath(), stat, expected) ? null : Outcome.of(Kind.CHANGED);
   }
 
-  /** Reads the entry only if its {@code stat}, which matches {@code expected}, proves nothing. */
+  /** Reads the entry only if its {@code stat} proves nothing. */
   private boolean hasContent(String diskPath, FileStat stat, Snapshot expected) throws IOException {
-    if (expected.isDirectory() || (!expected.isRacy() && stat.changeNanos() != 0)) {
+    if (expected.isDirectory() || (expected.isCurrent(stat) && stat.changeNanos() != 0)) {
       return true;
     }
     Snapshot current = workingCopy.takeSnapshot(diskPath);

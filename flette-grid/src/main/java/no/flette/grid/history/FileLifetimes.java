@@ -16,6 +16,7 @@ import no.flette.core.Change;
 import no.flette.core.CheckpointEntry;
 import no.flette.core.CommittedSegment;
 import no.flette.core.Content;
+import no.flette.core.DotSet;
 import no.flette.core.FileId;
 import no.flette.core.Item;
 import no.flette.core.LegacyRecords;
@@ -51,6 +52,8 @@ public final class FileLifetimes {
   private final Map<FileId, Action> creatingActions = new HashMap<>();
   private final Map<FileId, Action> deletingActions = new HashMap<>();
   private final Map<FileId, Delete> deletesByFile = new HashMap<>();
+  private final Map<FileId, DotSet> dotsByDeletedFile = new HashMap<>();
+  private final Map<FileId, DotSet> restoredDotsByFile = new HashMap<>();
   private final Map<String, Set<Long>> deleteRanksByHome = new HashMap<>();
 
   private final Map<FileId, Version> newestVersionsByDirectory = new HashMap<>();
@@ -87,7 +90,11 @@ public final class FileLifetimes {
   void addSegment(CommittedSegment committed) {
     List<LogRecord> records = committed.segment().records();
     for (int index = 0; index < records.size(); index++) {
-      addChange(PathChange.ofRecord(committed, index));
+      PathChange change = PathChange.ofRecord(committed, index);
+      addChange(change);
+      if (isCreation(change) && !records.get(index).predecessors().isEmpty()) {
+        restoredDotsByFile.put(change.getNode(), records.get(index).predecessors());
+      }
     }
   }
 
@@ -186,8 +193,8 @@ public final class FileLifetimes {
   }
 
   /**
-   * A restore reuses the stored chunks, which a new copy of the same bytes does not. After a failed
-   * commit it uploads them again, and is then recognized only until it is edited.
+   * A restore names the restored version. One in log format 2 is recognized by its reused chunks
+   * or, if it uploaded them again, until it is edited.
    */
   private boolean isRestoredFrom(FileId present, FileId former, Version version) {
     Creation creation = creationsByFile.get(present);
@@ -202,7 +209,11 @@ public final class FileLifetimes {
             ? List.of()
             : tree.listVersions(path).stream().filter(live -> live.node().equals(present)).toList();
     return creation != null
-        && (items.stream().anyMatch(item -> item.content().equals(creation.content()))
+        && (!restoredDotsByFile
+                .getOrDefault(present, DotSet.EMPTY)
+                .intersect(dotsByDeletedFile.getOrDefault(former, DotSet.EMPTY))
+                .isEmpty()
+            || items.stream().anyMatch(item -> item.content().equals(creation.content()))
             || (!shown.isEmpty()
                 && shown.stream()
                     .allMatch(live ->
@@ -277,6 +288,9 @@ public final class FileLifetimes {
       if (isCreation(change) && change.getRank() >= restoredMillis) {
         creatingActions.put(id, Action.ofChange(change));
         creationsByFile.put(id, new Creation(change.getRank(), file.content()));
+      }
+      if (tree.findPath(id) == null) {
+        dotsByDeletedFile.merge(id, DotSet.of(version.dot()), DotSet::computeUnion);
       }
       if (file.getFileSize() > 0 && tree.findPath(id) == null) {
         formerSavesByHome

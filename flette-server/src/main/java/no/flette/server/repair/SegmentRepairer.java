@@ -53,6 +53,12 @@ final class SegmentRepairer {
               isRetryDue = true;
               resumeRepairs();
             });
+    // The previous run may have failed to store these. Reporting them only after the next attempt
+    // would restart the peers' timers.
+    queue.listTasks(RepairQueue.UNRANKED, BATCH_TASK_COUNT).stream()
+        .map(Task::key)
+        .filter(key -> key.kind() == SegmentKey.Kind.PAGES)
+        .forEach(refusedPageKeys::add);
   }
 
   /** Retries failed repairs soon, because more sources may be reachable. */

@@ -3,6 +3,7 @@ package no.flette.testkit.scenario;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
+import java.time.Duration;
 import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -41,6 +42,21 @@ class AccessLapseScenarioTest extends BaseSpoolScenarioTest {
 
     assertEverywhere(Map.of("kept", "kept"));
     assertThat(alpha.listEntries()).containsOnlyKeys("kept");
+  }
+
+  @Test
+  void deleteThatIsStillSettlingAtTheRetirementIsPublished() throws IOException {
+    gamma.getDisk().deleteFile("kept");
+    cluster.getWorld().runFor(Duration.ofMillis(300));
+    long wallMillis = alpha.getEnvironment().clock().getWallMillis();
+    changeMembership(edit -> edit.retireFolder(getFolderId(), wallMillis));
+    runFor(60);
+
+    changeMembership(edit -> edit.cancelRetirement(getFolderId()));
+    setPaused(beta, false);
+    runFor(60);
+
+    assertEverywhere(Map.of());
   }
 
   @Test

@@ -231,11 +231,15 @@ class OpenFileScenarioTest extends BaseScenarioTest {
   }
 
   @Test
-  void displacedFileIsDeletedWhenTheDiskIsNearlyFull() throws IOException {
+  void displacedFileIsDeletedFromANearlyFullDiskAfterAReboot() throws IOException {
     openUndetected().close();
     writeAndSync(alpha, PATH, "second");
     runFor(60);
     assertThat(beta.getDisk().listRecursively().keySet()).anyMatch(path -> path.endsWith(".old"));
+    writeAndSync(beta, "notes", "text");
+    beta.getNode().losePower();
+    beta.startProcess();
+    runFor(1);
     beta.getDisk().setUsableBytes(20);
     runFor(60);
     assertThat(beta.getDisk().listRecursively().keySet()).noneMatch(path -> path.endsWith(".old"));

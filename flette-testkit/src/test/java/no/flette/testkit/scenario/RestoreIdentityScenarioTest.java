@@ -15,7 +15,6 @@ import no.flette.device.history.HistoryApi;
 import no.flette.device.history.HistoryApi.HistoryEntry;
 import no.flette.device.history.HistoryApi.RestoreStatus;
 import no.flette.simulation.FileSystemProfile;
-import no.flette.testkit.ExpectedFailure;
 import no.flette.testkit.simulator.SimulatedCluster;
 import no.flette.testkit.simulator.SimulatedDevice;
 import org.junit.jupiter.api.Test;
@@ -262,14 +261,28 @@ class RestoreIdentityScenarioTest extends BaseHistoryScenarioTest {
     assertEverywhere(Map.of("letter", "first"));
   }
 
-  /** It cannot be told from another file that began as a {@code cp -p} of the same template. */
   @Test
-  @ExpectedFailure(messagePart = "another file has this name")
   void replacesARestoredFileThatWasUploadedAgainAndEdited() throws IOException {
     restoreLetterWithAFailedCommit();
     writeAndSync(gamma, "letter", "edited");
 
     assertThat(restoreLetter("second").skipped()).isEmpty();
+  }
+
+  /** Like a version that is uploaded again, an empty one shares no chunk with its restored file. */
+  @Test
+  void replacesARestoredFileWithoutSharedChunksAfterAnEdit() throws IOException {
+    writeAndSync(alpha, "letter", "");
+    runFor(5);
+    alpha.writeText("letter", "second");
+    HistoryApi.Time time = markTime();
+    deleteAndSync("letter");
+    restoreLetter("first");
+    syncAfterDelay();
+    writeAndSync(gamma, "letter", "edited");
+
+    assertThat(restorePath(gamma, "", time).skipped()).isEmpty();
+    assertEverywhere(Map.of("letter", "second"));
   }
 
   private void restoreLetterWithAFailedCommit() throws IOException {
@@ -292,6 +305,40 @@ class RestoreIdentityScenarioTest extends BaseHistoryScenarioTest {
             .toList()
             .get(text.equals("first") ? 0 : 1);
     return restorePath(gamma, "letter", toSource(entry));
+  }
+
+  @Test
+  void restoresTheRestrictionOfAnExistingDirectory() throws IOException {
+    alpha.writeText("Payroll/salaries", "salaries");
+    alpha.getDisk().setPermissions("Payroll", Permissions.of(Permissions.OWNER_ONLY));
+    HistoryApi.Time time = markTime();
+    deleteAndSync("Payroll/salaries");
+    alpha.getDisk().setPermissions("Payroll", Permissions.DEFAULT);
+    syncAfterDelay();
+
+    restorePath(gamma, "", removeNewPaths(time));
+
+    assertEverywhere(Map.of("Payroll/salaries", "salaries"));
+    assertThat(beta.listEntries().get("Payroll").permissions().isOwnerOnly()).isTrue();
+  }
+
+  @Test
+  void restoresAFileWhoseNameANewDirectoryHas() throws IOException {
+    alpha.writeText("plan", "plan");
+    HistoryApi.Time time = markTime();
+    deleteAndSync("plan");
+    writeAndSync(alpha, "plan/sub/new", "new");
+
+    RestoreStatus preview =
+        restorePath(gamma, "", new HistoryApi.Time(time.timeMillis(), false, false, true, true));
+    RestoreStatus status = restorePath(gamma, "", removeNewPaths(time));
+
+    assertThat(preview.planned())
+        .as("%s", preview)
+        .contains(new HistoryApi.PlannedChange("plan", false))
+        .hasSize(4);
+    assertThat(status.skipped()).isEmpty();
+    assertEverywhere(Map.of("plan", "plan"));
   }
 
   @Test

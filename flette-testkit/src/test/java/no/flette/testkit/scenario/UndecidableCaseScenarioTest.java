@@ -148,6 +148,29 @@ class UndecidableCaseScenarioTest extends BaseHistoryScenarioTest {
   }
 
   @Test
+  void recreatedDirectoryWithAReusedNameEqualsTheSaveOfABundle() throws IOException {
+    Action recreate =
+        () -> {
+          beta.getDisk().deleteRecursively("D");
+          saveBuffer("D/a");
+        };
+    compareHistories(
+        this::renameDirectoryOffline,
+        new UserHistory(recreate, "E/a=third"),
+        new UserHistory(recreate, "D/a=third", "E/a=first", "E/b=second"));
+  }
+
+  @Test
+  void recreatedDirectoryEqualsAnEmptiedOneWithoutInodesAndEvents() throws IOException {
+    profile = FileSystemProfile.WINDOWS;
+    compareHistories(
+        this::renameDirectoryOffline,
+        new UserHistory(() -> replaceWhileStopped(List.of("D/a", "D/b")), "E/c=third"),
+        new UserHistory(
+            () -> replaceWhileStopped(List.of("D")), "D/c=third", "E/a=first", "E/b=second"));
+  }
+
+  @Test
   void secondSaveOutsideTheSelectionEqualsAnotherScanWithTheFreeName() throws IOException {
     compareHistories(
         () -> {
@@ -311,5 +334,21 @@ class UndecidableCaseScenarioTest extends BaseHistoryScenarioTest {
       beta.getDisk().deleteRecursively(path);
       runFor(61);
     }
+  }
+
+  private void renameDirectoryOffline() throws IOException {
+    writeFiles(alpha, Map.of("D/a", "first", "D/b", "second"));
+    runFor(5);
+    setPaused(alpha, true);
+    alpha.getDisk().renamePath("D", "E");
+  }
+
+  private void replaceWhileStopped(List<String> deletedPaths) throws IOException {
+    beta.getNode().crashNode();
+    for (String path : deletedPaths) {
+      beta.getDisk().deleteRecursively(path);
+    }
+    saveBuffer("D/c");
+    beta.startProcess();
   }
 }

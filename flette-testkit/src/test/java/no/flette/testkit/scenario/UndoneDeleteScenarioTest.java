@@ -3,6 +3,7 @@ package no.flette.testkit.scenario;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Map;
+import no.flette.testkit.ExpectedFailure;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -65,6 +66,28 @@ class UndoneDeleteScenarioTest extends BaseScenarioTest {
     syncAfterDelay();
     writeAndSync(gamma, "D/deleted", "deleted");
     runFor(60);
+
+    setPaused(alpha, true);
+    alpha.getDisk().renamePath("D", "F");
+    beta.getDisk().deleteFile("D/deleted");
+    runFor(6);
+    setPaused(alpha, false);
+
+    assertEverywhere(Map.of("F/kept", "kept"));
+  }
+
+  @Test
+  @ExpectedFailure(messagePart = "F/deleted")
+  void deleteFollowsTheRenameOfAnImpliedDirectory() throws IOException {
+    writeAndSync(alpha, "D/old", "old");
+    runFor(3);
+    setPaused(beta, true);
+    beta.writeText("D/kept", "kept");
+    beta.writeText("D/deleted", "deleted");
+    gamma.getDisk().deleteRecursively("D");
+    runFor(6);
+    setPaused(beta, false);
+    syncAfterDelay();
 
     setPaused(alpha, true);
     alpha.getDisk().renamePath("D", "F");
