@@ -57,6 +57,9 @@ final class LegacyQueue {
   /** By path, the versions that its user has rejected. Empty if the file only needs a KEEP. */
   private final Map<String, DotSet> rejectedDotsByPath = new TreeMap<>();
 
+  /** The targets of the unpublished locations whose node a colleague has deleted. */
+  private final Set<String> deletedTargetPaths = new HashSet<>();
+
   private final Set<String> signedPaths = new HashSet<>();
   private long nextSequence = 1;
 
@@ -103,6 +106,12 @@ final class LegacyQueue {
           commitAction(action, null);
         });
     captureRemovedFiles(rowsBySequence.values());
+    for (Move move : moves) {
+      StoredNode stored = index.findNode(move.node());
+      if (stored == null || !stored.state().hasEnabledRecord()) {
+        deletedTargetPaths.add(move.targetPath());
+      }
+    }
     moves.stream().sorted(Comparator.comparing(Move::targetPath)).forEach(this::captureMove);
     rejectedDotsByPath.forEach(this::captureChoice);
     rowsBySequence.values().stream()
@@ -182,8 +191,18 @@ final class LegacyQueue {
     String sourcePath =
         stored == null || stored.isHidden() ? move.location().sourcePath() : stored.path();
     PathView view = tree.getView(targetPath);
+    boolean survivesDelete =
+        deletedTargetPaths.contains(targetPath)
+            && deletedTargetPaths.contains(
+                PathKeys.getAncestor(targetPath, move.location().depth()));
     NodeView node = view.findNode(move.node());
-    if (node == null || sourcePath.equals(targetPath) || isLinkedAt(tree, node, targetPath)) {
+    if (node == null && survivesDelete) {
+      // Without a live record, only the row tells that the node is a directory.
+      node = view.findNode(FileId.ofLegacyDirectory(move.node().homePath()));
+    }
+    if (node == null
+        || sourcePath.equals(targetPath)
+        || (!survivesDelete && isLinkedAt(tree, node, targetPath))) {
       return;
     }
     tree.overrideView(sourcePath, view);
