@@ -157,15 +157,7 @@ record FactReader(EngineState state, PathTask task, Entry entry) {
   private PathFilter.Verdict getVerdict() {
     PathFilter filter = state.context().filter();
     LocalFile row = entry.local();
-    if (task.change != null
-        && task.change.getState() instanceof DiskState.Absent
-        && row != null
-        && isUnshared(row)
-        && filter.classifyEntry(entry) != PathFilter.Verdict.IGNORED) {
-      // Its queued saves are published although the path is no longer selected, so its delete is
-      // too.
-      return PathFilter.Verdict.SYNCED;
-    }
+
     // Until its content changes, a copy belongs to its owner.
     return task.change != null
             && task.change.getState() instanceof DiskState.Present present

@@ -7,6 +7,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 import no.flette.core.DotSet;
 import no.flette.core.Segment;
+import no.flette.device.filter.PathFilter;
 import no.flette.device.index.Counter;
 import no.flette.device.index.Entry;
 import no.flette.device.index.FolderIndex;
@@ -174,6 +175,7 @@ public final class FolderEngine {
     if (stat == null) {
 
       change.setHint(new DiskState.Absent(), nowNanos);
+      markIfUnshared(task, entry);
     } else {
       change.size = stat.size();
       change.diskName = diskName;
@@ -417,6 +419,20 @@ public final class FolderEngine {
             .filter(task -> task.change == null && task.install.failure != null)
             .toList()) {
       table.requestInstall(task.path, task.lane, task.installGeneration);
+    }
+  }
+
+  /**
+   * The queued saves of a new file are published even at an unselected path, so its delete is too.
+   */
+  private void markIfUnshared(PathTask task, Entry entry) {
+    LocalFile row = entry.local();
+    if (row != null
+        && !row.isRemoved()
+        && !row.view().isEmpty()
+        && row.listNodes().stream().noneMatch(state.queue().getWithdrawals()::isShared)
+        && context.filter().classifyEntry(entry) == PathFilter.Verdict.UNSELECTED) {
+      table.setRow(task, state.markRemoved(row));
     }
   }
 

@@ -9,26 +9,21 @@ import java.util.Collection;
 import java.util.Deque;
 import java.util.EnumMap;
 import java.util.LinkedHashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
-import java.util.stream.Collectors;
 import no.flette.core.Change;
 import no.flette.core.Dot;
 import no.flette.core.DotSet;
 import no.flette.core.FileId;
-import no.flette.core.Item;
 import no.flette.core.LiveRecord;
 import no.flette.device.engine.AutomaticBackups;
 import no.flette.device.filter.PathFilter;
 import no.flette.device.index.OutboxCommit;
-import no.flette.device.index.SpooledFile;
 import no.flette.device.transfer.FileChangedException;
 import no.flette.device.transfer.TransferSlots;
 import no.flette.device.work.Backoff;
@@ -60,12 +55,11 @@ final class UnitScheduler implements SegmentLane.Listener, Outbox.Listener {
   private final GuardedKeeps guardedKeeps;
   private final ForgottenOperations forgotten;
   private final Map<Lane, SegmentLane> segmentLanes = new EnumMap<>(Lane.class);
-  private final Set<Unit> deferredUnits = new LinkedHashSet<>();
-  private final Map<Unit, BlockedPath> blockagesByUnit = new LinkedHashMap<>();
+  private final UnitStates states;
+  private final CreationFilter creationFilter;
   private final LargeUploads largeUploads;
   private @Nullable QueueListener listener;
   private @Nullable String lastFailure;
-  private boolean isFirstScanDone;
 
   UnitScheduler(
       FolderContext context,
@@ -79,6 +73,8 @@ final class UnitScheduler implements SegmentLane.Listener, Outbox.Listener {
     this.spool = spool;
     this.largeUploads = largeUploads;
     this.backups = backups;
+    this.states = new UnitStates(context, this::retryUnit);
+    this.creationFilter = new CreationFilter(context, this, states);
     this.graph =
         new DependencyGraph(sequence -> {
           QueueEntry entry = store.findEntry(sequence);
@@ -109,7 +105,7 @@ final class UnitScheduler implements SegmentLane.Listener, Outbox.Listener {
   }
 
   Collection<BlockedPath> listBlocked() {
-    return blockagesByUnit.values();
+    return states.listBlocked();
   }
 
   void startPublishing(QueueListener engine) {
@@ -120,7 +116,7 @@ final class UnitScheduler implements SegmentLane.Listener, Outbox.Listener {
   }
 
   void reportFirstScan() {
-    isFirstScanDone = true;
+    creationFilter.reportFirstScan();
     retryUnits();
   }
 
@@ -143,7 +139,7 @@ final class UnitScheduler implements SegmentLane.Listener, Outbox.Listener {
   /** Starts the deferred units again, without waiting for their timers. */
   void retryUnits() {
     if (canPublish()) {
-      List.copyOf(deferredUnits).forEach(this::retryUnit);
+      states.listDeferred().forEach(this::retryUnit);
     }
   }
 
@@ -183,10 +179,10 @@ final class UnitScheduler implements SegmentLane.Listener, Outbox.Listener {
     for (QueueEntry entry : removed) {
       for (QueueEntry successor : entry.referrers) {
         successor.unit.generation = Math.min(successor.unit.generation, entry.unit.generation);
-        updateGeneration(successor.unit);
+        states.updateGeneration(successor.unit);
       }
       if (entry.unit.entries.isEmpty()) {
-        updateGeneration(entry.unit);
+        states.updateGeneration(entry.unit);
         retryUnit(entry.unit);
       }
     }
@@ -210,7 +206,7 @@ final class UnitScheduler implements SegmentLane.Listener, Outbox.Listener {
       List<QueueEntry> entries,
       Function<AutomaticBackups.Backup, CompletableFuture<Void>> runBackup) {
     List<Unit> units = entries.stream().map(entry -> entry.unit).distinct().toList();
-    units.forEach(unit -> setState(unit, Unit.State.STORING));
+    units.forEach(unit -> states.setState(unit, Unit.State.STORING));
     AutomaticBackups.Backup backup = SpoolBackups.createBackup(context, store, entries);
     return (backup == null
             ? CompletableFuture.<Void>completedFuture(null)
@@ -221,7 +217,7 @@ final class UnitScheduler implements SegmentLane.Listener, Outbox.Listener {
         .whenComplete((_, error) -> {
           for (Unit unit : units) {
             if (unit.prerequisiteCount > 0) {
-              setState(unit, Unit.State.WAITING);
+              states.setState(unit, Unit.State.WAITING);
             } else if (error != null) {
               onFailed(unit, Futures.requireIoException(error));
             } else {
@@ -241,42 +237,15 @@ final class UnitScheduler implements SegmentLane.Listener, Outbox.Listener {
             _ -> {});
   }
 
+  /** Starts {@code unit} again after the loss of its segment. */
+  void reopenUnit(Unit unit) {
+    openUnit(unit);
+    startUnit(unit);
+  }
+
   @Override
   public boolean confirmUnit(Unit unit) {
-    List<QueueEntry> creations =
-        unit.entries.stream()
-            .filter(entry ->
-                Operations.isCreation(entry.getOperation())
-                    && !entry.path.equals(PathFilter.IGNORE_FILE_PATH)
-                    && (entry.row.spooled() == null || !entry.row.spooled().isDisplaced()))
-            .toList();
-    PathFilter filter = context.filter();
-    if (creations.isEmpty()) {
-      return true;
-    } else if (filter.getProblem().isPresent()
-        || filter.isAwaitingRules()
-        || getListener().isMergingReachableLogs()) {
-      deferUnit(unit, null);
-      filter.getProblem().ifPresent(problem -> blockUnit(unit, problem));
-      return false;
-    } else if (!isFirstScanDone
-        && creations.stream()
-            .anyMatch(
-                entry -> filter.classifyPath(entry.path, false) == PathFilter.Verdict.UNSELECTED)) {
-      // Only until its seal is the absence of such a file a delete.
-      deferUnit(unit, null);
-      return false;
-    } else if (filter.equals(unit.checkedFilter)) {
-      return true;
-    }
-    List<QueueEntry> ignored =
-        creations.stream().filter(entry -> isIgnored(filter, entry)).toList();
-    if (ignored.isEmpty()) {
-      unit.checkedFilter = filter;
-    } else {
-      withdrawAutomatically(ignored);
-    }
-    return ignored.isEmpty();
+    return creationFilter.confirmUnit(unit);
   }
 
   /** Binds the dots: the commit, the merge and the new bases become durable in one transaction. */
@@ -289,7 +258,7 @@ final class UnitScheduler implements SegmentLane.Listener, Outbox.Listener {
     lastFailure = null;
     spool.cancelSync();
     outbox.addCommit(prepared, entries);
-    units.forEach(unit -> setState(unit, Unit.State.SEALED));
+    units.forEach(unit -> states.setState(unit, Unit.State.SEALED));
     entries.forEach(this::closeEntry);
   }
 
@@ -301,7 +270,7 @@ final class UnitScheduler implements SegmentLane.Listener, Outbox.Listener {
     }
     unit.entries.forEach(entry -> store.setUpload(entry, null));
     unit.isGridFull = GridErrors.isDiskFull(error);
-    deferUnit(unit, Backoff.getDelay(unit.failureCount++));
+    states.deferUnit(unit, Backoff.getDelay(unit.failureCount++));
     List<QueueEntry> obstructing =
         unit.isGridFull
             ? unit.entries.stream().filter(this::obstructsReclamation).toList()
@@ -309,7 +278,7 @@ final class UnitScheduler implements SegmentLane.Listener, Outbox.Listener {
     if (!obstructing.isEmpty()) {
       withdrawAutomatically(obstructing);
     } else if (error instanceof FileSystemException && unit.failureCount >= BLOCKED_FAILURE_COUNT) {
-      blockUnit(unit, Errors.describeError(error));
+      states.blockUnit(unit, Errors.describeError(error));
     }
   }
 
@@ -322,53 +291,10 @@ final class UnitScheduler implements SegmentLane.Listener, Outbox.Listener {
     entries.stream().map(entry -> entry.unit).distinct().forEach(this::startUnit);
   }
 
-  /**
-   * Servers do not repair a prepared segment, so replacing its holders during the writer's absence
-   * loses it (P6). Nothing that depends on its operations is sealed yet, so they are simply queued
-   * again. One that a colleague has replaced since is not, and the history lacks its bytes (I8).
-   */
   @Override
   public CompletableFuture<Void> onLost(OutboxCommit commit, DotSet dots) {
-    List<QueueEntry> entries = listEntries(commit);
-    Map<Boolean, List<QueueEntry>> entriesByIsNeeded =
-        entries.stream().collect(Collectors.partitioningBy(this::isStillEffective));
-    List<QueueEntry> replaced = entriesByIsNeeded.getOrDefault(false, List.of());
-    List<SpooledFile> files = new ArrayList<>(commit.legacySaves());
-    replaced.stream()
-        .map(entry -> entry.row.spooled())
-        .filter(Objects::nonNull)
-        .forEach(files::add);
-    return SpoolBackups.backUpFiles(context, backups, files)
-        .thenCompose(_ ->
-            entries.isEmpty()
-                ? getListener().republishFiles(dots)
-                : CompletableFuture.completedFuture(null))
-        .thenRun(() -> {
-          store.removeAcknowledged(replaced);
-          reportFinishedNodes(replaced);
-          spool.deleteFiles(commit.legacySaves());
-          for (QueueEntry entry : entriesByIsNeeded.getOrDefault(true, List.of())) {
-            updateIndex(entry.unit.lane, onChange -> store.reopenEntry(entry, onChange));
-          }
-          for (Unit unit : entries.stream().map(entry -> entry.unit).distinct().toList()) {
-            openUnit(unit);
-            startUnit(unit);
-          }
-        });
-  }
-
-  static boolean isIgnored(PathFilter filter, QueueEntry entry) {
-    return filter.classifyPath(
-            entry.path, Operations.findItem(entry.getOperation()) instanceof Item.Directory)
-        == PathFilter.Verdict.IGNORED;
-  }
-
-  /** An index that was reset has none of the dots, and its rebuild publishes the files. */
-  private boolean isStillEffective(QueueEntry entry) {
-    Dot dot = Objects.requireNonNull(entry.sealedDot);
-    return entry.getOperation().change().canBeLive()
-        ? context.index().getHomeState(entry.getNode().homePath()).isLive(dot)
-        : context.index().getKnowledge().containsDot(dot);
+    return new LostSegment(context, store, spool, backups, this)
+        .requeueOperations(commit, listEntries(commit), dots);
   }
 
   /** A save that full servers refuse must not hold back a delete or a much smaller save. */
@@ -387,7 +313,7 @@ final class UnitScheduler implements SegmentLane.Listener, Outbox.Listener {
         .toList();
   }
 
-  private void reportFinishedNodes(List<QueueEntry> entries) {
+  void reportFinishedNodes(List<QueueEntry> entries) {
     entries.stream()
         .map(QueueEntry::getNode)
         .filter(node -> store.listEntries(node).isEmpty())
@@ -399,7 +325,7 @@ final class UnitScheduler implements SegmentLane.Listener, Outbox.Listener {
       guardedKeeps.addEntry(entry);
       largeUploads.addEntry(entry);
     }
-    setState(unit, Unit.State.WAITING);
+    states.setState(unit, Unit.State.WAITING);
   }
 
   /** Releases what waits for the seal or the withdrawal of {@code entry}. */
@@ -422,16 +348,16 @@ final class UnitScheduler implements SegmentLane.Listener, Outbox.Listener {
     while (!units.isEmpty()) {
       Unit unit = units.remove();
       if (unit.entries.isEmpty()) {
-        setState(unit, Unit.State.FINISHED);
+        states.setState(unit, Unit.State.FINISHED);
         graph.removeUnit(unit).stream()
             .filter(next -> next.state == Unit.State.WAITING)
             .forEach(units::add);
       } else if (!canPublish() || forgotten.mustWait(unit, getListener().isCatchingUp())) {
-        deferUnit(unit, null);
+        states.deferUnit(unit, null);
       } else {
         Duration delay = guardedKeeps.findRemainingWait(unit);
         if (delay != null) {
-          deferUnit(unit, delay);
+          states.deferUnit(unit, delay);
         } else if (confirmUnit(unit)) {
           storeContents(unit);
         }
@@ -444,7 +370,7 @@ final class UnitScheduler implements SegmentLane.Listener, Outbox.Listener {
       addToLane(unit);
       return;
     }
-    setState(unit, Unit.State.STORING);
+    states.setState(unit, Unit.State.STORING);
     List<QueueEntry> lost = new ArrayList<>(0);
     List<IOException> errors = new ArrayList<>(0);
     List<CompletableFuture<Void>> results = new ArrayList<>(unit.entries.size());
@@ -480,7 +406,7 @@ final class UnitScheduler implements SegmentLane.Listener, Outbox.Listener {
   }
 
   private void addToLane(Unit unit) {
-    setState(unit, Unit.State.READY);
+    states.setState(unit, Unit.State.READY);
     getSegmentLane(unit.lane).addUnit(unit);
   }
 
@@ -508,71 +434,6 @@ final class UnitScheduler implements SegmentLane.Listener, Outbox.Listener {
         }
       }
     }
-  }
-
-  private void deferUnit(Unit unit, @Nullable Duration retryDelay) {
-    setState(unit, Unit.State.DEFERRED);
-    deferredUnits.add(unit);
-    if (retryDelay != null) {
-      unit.timer = context.getScheduler().scheduleTask(retryDelay, () -> retryUnit(unit));
-    }
-  }
-
-  /** Reports {@code unit} and what depends on it, and exempts them from waits. */
-  private void blockUnit(Unit unit, String reason) {
-    Deque<Unit> units = new ArrayDeque<>(List.of(unit));
-    while (!units.isEmpty()) {
-      Unit next = units.remove();
-      if (!blockagesByUnit.containsKey(next)) {
-        if (!next.entries.isEmpty()) {
-          blockagesByUnit.put(
-              next,
-              new BlockedPath(next.entries.getFirst().path, reason, BlockedPath.Kind.UNSAVED));
-        }
-        updateGeneration(next);
-        units.addAll(next.dependents);
-      }
-    }
-  }
-
-  private void unblockUnit(Unit unit) {
-    Deque<Unit> units = new ArrayDeque<>(List.of(unit));
-    while (!units.isEmpty()) {
-      Unit next = units.remove();
-      if (blockagesByUnit.remove(next) != null || next.entries.isEmpty()) {
-        updateGeneration(next);
-        units.addAll(next.dependents);
-      }
-    }
-  }
-
-  private void setState(Unit unit, Unit.State state) {
-    if (unit.timer != null) {
-      unit.timer.cancel();
-      unit.timer = null;
-    }
-    if (unit.state == Unit.State.DEFERRED) {
-      deferredUnits.remove(unit);
-    }
-    unit.state = state;
-    if (blockagesByUnit.containsKey(unit)) {
-      unblockUnit(unit);
-    }
-    updateGeneration(unit);
-  }
-
-  private void updateGeneration(Unit unit) {
-    boolean isAwaited =
-        !unit.entries.isEmpty()
-            && unit.state != Unit.State.SEALED
-            && !blockagesByUnit.containsKey(unit);
-    unit.countedGeneration =
-        context
-            .generations()
-            .moveWork(
-                Generations.Kind.PUBLICATION,
-                unit.countedGeneration,
-                isAwaited ? unit.generation : Generations.NONE);
   }
 
   /** After a grant, a scan must first find the queued edits whose files were removed before it. */

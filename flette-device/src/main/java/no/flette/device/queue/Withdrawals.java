@@ -156,7 +156,7 @@ public final class Withdrawals {
                   entry.getOperation().change() instanceof Change.Save
                       && !isShared(entry.getNode())
                       && (entry.row.spooled() == null || !entry.row.spooled().isDisplaced())
-                      && UnitScheduler.isIgnored(filter, entry)));
+                      && CreationFilter.isIgnored(filter, entry)));
     }
   }
 

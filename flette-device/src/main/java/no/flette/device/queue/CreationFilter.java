@@ -1,0 +1,68 @@
+package no.flette.device.queue;
+
+import java.util.List;
+import no.flette.core.Item;
+import no.flette.device.filter.PathFilter;
+import no.flette.device.work.FolderContext;
+
+/** Applies the present ignore rules and selection to the new nodes that were captured earlier. */
+final class CreationFilter {
+  private final FolderContext context;
+  private final UnitScheduler scheduler;
+  private final UnitStates states;
+  private boolean isFirstScanDone;
+
+  CreationFilter(FolderContext context, UnitScheduler scheduler, UnitStates states) {
+    this.context = context;
+    this.scheduler = scheduler;
+    this.states = states;
+  }
+
+  void reportFirstScan() {
+    isFirstScanDone = true;
+  }
+
+  /** Returns whether {@code unit} may proceed. Otherwise it is deferred, or loses operations. */
+  boolean confirmUnit(Unit unit) {
+    List<QueueEntry> creations =
+        unit.entries.stream()
+            .filter(entry ->
+                Operations.isCreation(entry.getOperation())
+                    && !entry.path.equals(PathFilter.IGNORE_FILE_PATH)
+                    && (entry.row.spooled() == null || !entry.row.spooled().isDisplaced()))
+            .toList();
+    PathFilter filter = context.filter();
+    if (creations.isEmpty()) {
+      return true;
+    } else if (filter.getProblem().isPresent()
+        || filter.isAwaitingRules()
+        || scheduler.getListener().isMergingReachableLogs()) {
+      states.deferUnit(unit, null);
+      filter.getProblem().ifPresent(problem -> states.blockUnit(unit, problem));
+      return false;
+    } else if (!isFirstScanDone
+        && creations.stream()
+            .anyMatch(
+                entry -> filter.classifyPath(entry.path, false) == PathFilter.Verdict.UNSELECTED)) {
+      // Only until its seal is the absence of such a file a delete.
+      states.deferUnit(unit, null);
+      return false;
+    } else if (filter.equals(unit.checkedFilter)) {
+      return true;
+    }
+    List<QueueEntry> ignored =
+        creations.stream().filter(entry -> isIgnored(filter, entry)).toList();
+    if (ignored.isEmpty()) {
+      unit.checkedFilter = filter;
+    } else {
+      scheduler.withdrawAutomatically(ignored);
+    }
+    return ignored.isEmpty();
+  }
+
+  static boolean isIgnored(PathFilter filter, QueueEntry entry) {
+    return filter.classifyPath(
+            entry.path, Operations.findItem(entry.getOperation()) instanceof Item.Directory)
+        == PathFilter.Verdict.IGNORED;
+  }
+}
