@@ -1,7 +1,6 @@
 package no.flette.device.queue;
 
 import static org.assertj.core.api.Assertions.assertThat;
-
 import java.util.ArrayList;
 import java.util.List;
 import java.util.regex.Pattern;
@@ -32,7 +31,8 @@ class DependencyGraphTest {
     "remove a d/a; save b d/b, []",
     "move a old a; save b a, [1]",
     "moveDirectory d e d; save a d/a, [1]",
-    "chmod d d; save a d/a, [1]",
+    "moveDirectory d private/d d; save a private/d/a, [1]",
+"chmod d d; save a d/a, [1]",
     "remove a d/a; move b b d/b; remove c c; remove d d, '[1, 2]'",
     "collect a d/e/a; remove d d, [1]",
     "moveDirectory b b a/b; moveDirectory a b/a a, [1]",
@@ -87,9 +87,7 @@ class DependencyGraphTest {
             0,
             item,
             ServerSet.EMPTY,
-            QueueFixture.getNode(nodeName),
-            0,
-            List.of());
+            QueueFixture.getNode(nodeName), 0);
     return new Change.Keep(version, List.of(), List.of(), DotSet.EMPTY);
   }
 }
