@@ -161,8 +161,8 @@ final class DependencyGraph {
     }
     if (Operations.isDirectoryMove(operation)) {
       keys.add(new DirectoryMovesKey());
-// A later save below it would otherwise appear at the old path, which others may read.
-keys.add(new NameKey(chain.getParentNode(), chain.link().name()));
+      // A later save below it would otherwise appear at the old path, which others may read.
+      keys.add(new NameKey(chain.getParentNode(), chain.link().name()));
     }
     if (operation.change() instanceof Change.Remove && chain.parent() != null) {
       keys.add(new DescendantsKey(chain.parent().getNode()));

@@ -39,6 +39,7 @@ public final class OperationQueue {
   private final UnitScheduler scheduler;
   private final Withdrawals withdrawals;
   private final Map<Priority, SpoolCopier> copiersByPriority = new EnumMap<>(Priority.class);
+  private boolean isResumeScheduled;
 
   /** Loads the operations of earlier runs, and shows them in the projection. */
   public OperationQueue(
@@ -58,10 +59,21 @@ public final class OperationQueue {
     scheduler.startPublishing(listener);
   }
 
-  /** Reports a change of the connectivity, the access rights or the ignore rules. */
+  /**
+   * Reports a change of the connectivity, the access rights or the ignore rules. It takes effect in
+   * a task of its own, because a change of the queue can itself change the rules.
+   */
   public void resumePublishing() {
-    withdrawals.applyRules();
-    scheduler.retryUnits();
+    if (!isResumeScheduled) {
+      isResumeScheduled = true;
+      context
+          .getScheduler()
+          .execute(() -> {
+            isResumeScheduled = false;
+            withdrawals.applyRules();
+            scheduler.retryUnits();
+          });
+    }
   }
 
   /** Returns the sequence number of the next action's first operation. */

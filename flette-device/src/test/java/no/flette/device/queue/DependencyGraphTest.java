@@ -1,6 +1,7 @@
 package no.flette.device.queue;
 
 import static org.assertj.core.api.Assertions.assertThat;
+
 import java.util.ArrayList;
 import java.util.List;
 import java.util.regex.Pattern;
@@ -32,7 +33,7 @@ class DependencyGraphTest {
     "move a old a; save b a, [1]",
     "moveDirectory d e d; save a d/a, [1]",
     "moveDirectory d private/d d; save a private/d/a, [1]",
-"chmod d d; save a d/a, [1]",
+    "chmod d d; save a d/a, [1]",
     "remove a d/a; move b b d/b; remove c c; remove d d, '[1, 2]'",
     "collect a d/e/a; remove d d, [1]",
     "moveDirectory b b a/b; moveDirectory a b/a a, [1]",
@@ -81,13 +82,7 @@ class DependencyGraphTest {
   private static Change createKeep(String nodeName, Item item) {
     Version version =
         new Version(
-            new Dot(1, 1),
-            "d000",
-            0,
-            0,
-            item,
-            ServerSet.EMPTY,
-            QueueFixture.getNode(nodeName), 0);
+            new Dot(1, 1), "d000", 0, 0, item, ServerSet.EMPTY, QueueFixture.getNode(nodeName), 0);
     return new Change.Keep(version, List.of(), List.of(), DotSet.EMPTY);
   }
 }
