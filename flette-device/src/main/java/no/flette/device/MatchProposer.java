@@ -2,6 +2,8 @@ package no.flette.device;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import no.flette.core.PathKeys;
@@ -51,6 +53,8 @@ final class MatchProposer {
     UnrecordedRenames renames = new UnrecordedRenames(context, rebuild);
     EditMatcher edits =
         new EditMatcher(context, rebuild, engine.getRestoreDetector()::hasFormerContent);
+    // The search for renamed directories needs these files unmatched.
+    Map<String, Step.Match> movedCopiesByPath = new TreeMap<>();
     HistorySearch history =
         new HistorySearch(
             context,
@@ -58,6 +62,7 @@ final class MatchProposer {
             this::needsSearch,
             (path, view) -> {
               edits.addVersion(path, view);
+              rebuild.matcher().findMovedCopies(view, movedCopiesByPath::put);
               rebuild.matcher().findMatches(path, view, this::proposeMatch);
             });
     return context
@@ -67,12 +72,15 @@ final class MatchProposer {
         .thenCompose(_ ->
             visitIndex(entry -> {
               renames.addEntry(entry);
+              rebuild.matcher().addEntry(entry);
               proposeMatch(entry.path(), rebuild.matcher().findMatch(entry));
             }))
         .thenCompose(_ -> history.visitVersions())
         .thenCompose(startMillis ->
             awaitProposals()
                 .thenCompose(_ -> recoverRenames(renames))
+                .thenRun(() -> movedCopiesByPath.forEach(this::proposeMatch))
+                .thenCompose(_ -> awaitProposals())
                 .thenCompose(
                     _ -> visitIndex(entry -> decideUnmatchedFile(entry, edits, startMillis))));
   }

@@ -105,6 +105,14 @@ final class InstallView implements InstallFacts {
   }
 
   @Override
+  public boolean isOnlyCopy() {
+    LocalFile file = state.context().index().getEntry(task.path).local();
+    return file != null
+        && file.version() != null
+        && state.queue().needsLocalFile(file.version().dot());
+  }
+
+  @Override
   public boolean isBackupOfOpenDocument() {
     String directory = PathKeys.getParent(task.path);
     String name = PathKeys.getName(task.path);

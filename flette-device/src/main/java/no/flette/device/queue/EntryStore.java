@@ -331,12 +331,14 @@ final class EntryStore {
 
   /** Returns the path of a local file that had the content of {@code entry} when last read. */
   @Nullable String findLocalPath(QueueEntry entry) {
-    Item item = Objects.requireNonNull(Operations.findItem(entry.getOperation()));
-    return listRows(List.of(entry.getNode())).entrySet().stream()
-        .filter(row -> row.getValue().snapshot().hasContentOf(item))
-        .map(Map.Entry::getKey)
-        .findFirst()
-        .orElse(null);
+    Item item = Operations.findItem(entry.getOperation());
+    return item == null
+        ? null
+        : listRows(List.of(entry.getNode())).entrySet().stream()
+            .filter(row -> row.getValue().snapshot().hasContentOf(item))
+            .map(Map.Entry::getKey)
+            .findFirst()
+            .orElse(null);
   }
 
   private boolean tryBypassEntry(QueueEntry referrer, QueueEntry withdrawn) {

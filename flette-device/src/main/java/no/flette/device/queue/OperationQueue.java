@@ -125,6 +125,15 @@ public final class OperationQueue {
     return store.resolveDot(dot);
   }
 
+  /** Returns whether {@code dot} is an unsealed save whose bytes the spool does not have. */
+  public boolean needsLocalFile(Dot dot) {
+    QueueEntry entry = dot.isProvisional() ? store.findEntry(dot.getSequence()) : null;
+    return entry != null
+        && entry.isUnsealed()
+        && entry.getSize() > 0
+        && entry.row.spooled() == null;
+  }
+
   /** Returns the newest operation of {@code node} that is not acknowledged. */
   public @Nullable Long findLastSequence(FileId node) {
     List<QueueEntry> entries = store.listEntries(node);

@@ -6,10 +6,12 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.function.BiConsumer;
 import no.flette.core.CopyNames;
 import no.flette.core.Dot;
 import no.flette.core.DotSet;
+import no.flette.core.Hash;
 import no.flette.core.Item;
 import no.flette.core.PathKeys;
 import no.flette.core.PathView;
@@ -35,6 +37,9 @@ public final class FileMatcher {
 
   /** The versions that a conflict copy showed before the rebuild had installed any. */
   private final Set<Dot> conflictCopyDots = new HashSet<>();
+
+  /** The unmatched files that are named like copies, during a search of the history. */
+  private final Map<Hash, Set<String>> copyPathsByHash = new HashMap<>();
 
   /** Whether the recorded permissions are those of these files. A copy may have lost them. */
   private final boolean isOriginalRoot;
@@ -117,6 +122,34 @@ public final class FileMatcher {
           && index.hasUnmatchedCopy(PathKeys.getParent(path))) {
         LocalFile.Copy.listCopies(path, version)
             .forEach((copyPath, copy) -> matchFile(copyPath, copy, view, version, onMatch));
+      }
+    }
+  }
+
+  /** Reports each entry before a search of the history. */
+  public void addEntry(Entry entry) {
+    LocalFile file = entry.local();
+    if (file != null
+        && file.hasUnknownBase()
+        && !file.isDirectory()
+        && CopyNames.hasMarker(PathKeys.getName(entry.path()))) {
+      copyPathsByHash
+          .computeIfAbsent(file.snapshot().hash(), _ -> new TreeSet<>())
+          .add(entry.path());
+    }
+  }
+
+  /**
+   * Reports the copies of the version of {@code view} in any directory, which may have been
+   * renamed.
+   */
+  public void findMovedCopies(PathView view, BiConsumer<String, Step.Match> onMatch) {
+    Version version = view.listVersions().getFirst();
+    for (String path : copyPathsByHash.getOrDefault(Snapshot.getHash(version.item()), Set.of())) {
+      LocalFile.Copy copy =
+          LocalFile.Copy.findCopy(path, version, view.nodes().getFirst().link().name());
+      if (copy != null) {
+        matchFile(path, copy, view, version, onMatch);
       }
     }
   }

@@ -81,6 +81,9 @@ public interface InstallFacts {
   /** Returns whether the operation removes a file only because it is outside the selection. */
   boolean isEviction();
 
+  /** Returns whether the file is the only copy of a queued save. */
+  boolean isOnlyCopy();
+
   /** Returns whether the file is named like the backup of a document that may be open. */
   boolean isBackupOfOpenDocument();
 

@@ -44,6 +44,8 @@ final class InstallRules {
       "the file is outside the selection, and stays for %d hours after its last save, because it may still be open"
           .formatted(LOCKLESS_EVICTION_DELAY.toHours());
 
+  private static final Duration SPOOL_POLL_INTERVAL = Duration.ofSeconds(1);
+
   private InstallRules() {}
 
   static Step decideStep(InstallFacts facts) {
@@ -227,6 +229,10 @@ final class InstallRules {
   private static Step decideExecution(InstallFacts facts, Operation operation) {
     if (operation.awaitsSeal()) {
       return new Step.Wait(WaitCondition.ACKNOWLEDGEMENT);
+    } else if (!operation.isRebase() && facts.isOnlyCopy()) {
+      // The file has moved to a path that cannot take it, as on a full disk. The spool may still do
+      // so.
+      return new Step.Wait(WaitCondition.ACKNOWLEDGEMENT, SPOOL_POLL_INTERVAL);
     }
     return switch (operation.needsStaging() ? facts.getDownload() : InstallFacts.Download.STAGED) {
       case NOT_STARTED ->

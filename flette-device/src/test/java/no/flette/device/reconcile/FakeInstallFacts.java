@@ -96,6 +96,11 @@ final class FakeInstallFacts implements InstallFacts {
   }
 
   @Override
+  public boolean isOnlyCopy() {
+    return false;
+  }
+
+  @Override
   public Optional<Duration> findTimeSinceChange() {
     return Optional.of(age);
   }

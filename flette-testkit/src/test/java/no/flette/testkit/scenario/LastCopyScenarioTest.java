@@ -9,8 +9,10 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicBoolean;
 import no.flette.device.filter.PathWarning;
 import no.flette.grid.FolderId;
+import no.flette.grid.proto.Frame;
 import no.flette.platform.fs.FileHandle;
 import no.flette.platform.fs.FileStat;
 import no.flette.platform.fs.FileSystem;
@@ -334,5 +336,35 @@ class LastCopyScenarioTest extends BaseHistoryScenarioTest {
       }
     }
     return texts;
+  }
+
+  @Test
+  void queuedSaveStaysIfAFullDiskPreventsItsMove() throws IOException {
+    writeAndSync(alpha, "Draft/plan", "plan");
+    runFor(5);
+    fillDiskAfterStartup(gamma);
+    alpha.getDisk().renamePath("Draft", "Final");
+    runFor(5);
+
+    AtomicBoolean hasPrepared = new AtomicBoolean();
+    gamma.getDisk().setUsableBytes(100);
+    gamma.writeText("Draft/notes", "only copy");
+    gamma.getDisk().setUsableBytes(0);
+    // The upload has begun, and must be repeated from the file.
+    cluster
+        .getWorld()
+        .getNetwork()
+        .addFrameObserver((_, _, _, message) -> {
+          if (((Frame) message).getRequest().hasPrepare() && !hasPrepared.getAndSet(true)) {
+            gamma.setIsolated(true);
+          }
+        });
+    runFor(30);
+    gamma.getDisk().setUsableBytes(1L << 40);
+    gamma.setIsolated(false);
+    gamma.restartProcess();
+    syncAfterDelay();
+
+    assertThat(alpha.readAllTexts()).containsValue("only copy");
   }
 }
