@@ -134,7 +134,10 @@ record PublicationOracle(
         isWithinRenamedDirectory(path)
             || (!isMove
                 && (queuedActions.hasAction(EntryActions.Kind.USE_DIRECTORY, isBelow)
-                    || hasQueuedWrite(write -> isBelow.test(write.path)))),
+                    || hasQueuedWrite(write -> isBelow.test(write.path))
+                    || !listWrites(write ->
+                            write.isRepeatable && !write.isDelete() && isBelow.test(write.path))
+                        .isEmpty())),
         isMove ? "a directory's move" : "a directory",
         path);
   }

@@ -59,6 +59,18 @@ class PublicationOracleTest {
   }
 
   @Test
+  void repeatableVersionExplainsItsDirectoryOnAnyMachine() {
+    Write write = history.addWrite("x", new VersionKey("d/a.dwg", 1), List.of());
+    history.acknowledgeOperations("x", _ -> true);
+    assertUnexplained(() -> createOracle("y").checkDirectory("d", false));
+
+    write.isRepeatable = true;
+
+    createOracle("y").checkDirectory("d", false);
+    assertUnexplained(() -> createOracle("y").checkDirectory("e", false));
+  }
+
+  @Test
   void twoSavesExplainTwoRecordsInAnyOrder() {
     history.addWrite("x", KEY, List.of());
     PublicationOracle earlierSegment = createOracle("x");
