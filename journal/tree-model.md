@@ -66,3 +66,4 @@ The first run of the device's conflict, rename and permission scenarios failed 7
 | A version's dot is known | A queued file became a copy beside a directory, under a name that changed at the seal. A wait never ended. | The planner omits a copy until its version is sealed. |
 | A working copy is the projection of its applied records | The installer moves a directory file by file, so both paths exist for a while. A backup that an editor wrote to the old one conflicted with the moved one. | The old row loses its nodes. |
 | A directory has one node | During a gap, a renamed directory and its successor share a path. The local access rights of the first were lost. | They are kept per node. |
+| A working copy never shows a version beside its successor | An old conflict copy stays until the new one is installed. An edit of the new one kept the old one, which returned (simulator seed 1427). | An action ignores a replaced copy beside its author's later save. |

@@ -181,7 +181,28 @@ public final class RowTree implements WorkingTree {
         rowsByPath.put(copyPath, copy);
       }
     }
+    List<LocalFile> rows = List.copyOf(rowsByPath.values());
+    rowsByPath
+        .entrySet()
+        .removeIf(
+            row -> isSuperseded(row.getValue(), rows, entry) && !isActedOn.test(row.getKey()));
     return rowsByPath;
+  }
+
+  /**
+   * Returns whether {@code copy} only awaits its removal, because one of {@code rows} shows its
+   * author's later save. An action that kept it would bring back an overwritten version.
+   */
+  private static boolean isSuperseded(LocalFile copy, List<LocalFile> rows, Entry owner) {
+    Version version = copy.copy() == null ? null : copy.version();
+    return version != null
+        && !owner.view().getVersionDots().containsDot(version.dot())
+        && rows.stream()
+            .flatMap(row -> row.view().listVersions().stream())
+            .anyMatch(other ->
+                other.node().equals(version.node())
+                    && other.author().equals(version.author())
+                    && other.editCount() > version.editCount());
   }
 
   private boolean isShown(String path, LocalFile row) {
