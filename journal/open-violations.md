@@ -45,15 +45,15 @@ confirmed cause. Scripts are in `regressions/`.
 | A10 | Wrong | A `chmod 600` that a colleague lifted with an edit stays after a restart or a checkpoint. | `MissedRestrictionScenarioTest#liftThat*` | Fixed: [tree model](tree-model.md) |
 | A11 | Wrong | An edit conflicts with its predecessor after two users removed the same version of a conflict. | `tree-outcomes.txt` | Fixed: [tree model](tree-model.md) |
 | A12 | Wrong | An edit that release 0.1.0 saved stays at the old name of a concurrently renamed file, and its predecessor at the new one. | `rename_against_edit_before_upgrade.py` | Open without a checkpoint, since the tree model: the merged state does not link the two files. With one it is [undecidable](undecidable-cases.md#renames), awaiting refutation. |
-| A13 | Wrong | A deleted conflict copy returns after a colleague's directory rename. Deleting it again gives a lasting false conflict. | None | Open |
-| A14 | Wrong | While a copy's delete settles, a colleague's edit appears as a conflict with its predecessor. | None | Open |
-| A15 | Wrong | After an absence beyond the retention, an offline rename revives a conflict copy that a colleague deleted. | None | Open |
-| A16 | Lead | Amid directory moves, a colleague deleted a version's conflict copy, and its author edited it 1.1 s later. It returned beside its successor on six devices. | None | Open |
-| A17 | Lead | A laptop returned with offline saves of two versions of a conflict, and showed a version that it had replaced as a copy. | None | Open |
+| A13 | Wrong | A deleted conflict copy returns after a colleague's directory rename. Deleting it again gives a lasting false conflict. | `RejectedVersionScenarioTest#copyThatIsDeletedDuring*` | Fixed: [capture](capture.md) |
+| A14 | Wrong | While a copy's delete settles, a colleague's edit appears as a conflict with its predecessor. | `RejectedVersionScenarioTest#editIsNotShownBeside*` | Fixed: [capture](capture.md) |
+| A15 | Wrong | After an absence beyond the retention, an offline rename revives a conflict copy that a colleague deleted. | `RejectedVersionScenarioTest#offlineRenameRevives*` | Fixed: [capture](capture.md) |
+| A16 | Lead | Amid directory moves, a colleague deleted a version's conflict copy, and its author edited it 1.1 s later. It returned beside its successor on six devices. | `RejectedVersionScenarioTest#versionWhoseCopyWasDeleted*` | Not reproduced: [capture](capture.md) |
+| A17 | Lead | A laptop returned with offline saves of two versions of a conflict, and showed a version that it had replaced as a copy. | `RejectedVersionScenarioTest#offlineSavesOfBoth*` | Fixed: [capture](capture.md) |
 | A18 | Lead | Two replaced versions returned after racing renames and deletes of copies. | None | Open |
 | A19 | Lead | After a colleague's rename and a sync wait, a device briefly showed a version that it had replaced. | None | Open |
 | A20 | Lead | A backup file stayed readable after a concurrent `chmod 600`. | `CompoundRenameScenarioTest#concurrentRestrictionOfEitherName*` | Fixed: [a save names its source](bugs/backup-over-backup-misses-restriction.md) |
-| A21 | Stall | After a resolved conflict, each directory rename delays an edit by another 30 s. | None | Open |
+| A21 | Stall | After a resolved conflict, each directory rename delays an edit by another 30 s. | `RejectedVersionScenarioTest#renamesOfAResolved*` | Fixed: [capture](capture.md) |
 | B1 | Wrong | A deleted file returns if a colleague renames its directory, and that directory once survived a delete. | `UndoneDeleteScenarioTest#deleteFollowsTheRename*` | Open only while nothing has changed in the directory since. It then has no record that could guard its files. |
 | B2 | Wrong | A file that is renamed over another stays at the old path if a colleague renames its directory and reuses the name. | `tree-outcomes.txt` | Fixed: [tree model](tree-model.md) |
 | B3 | Wrong | A directory that survived a delete vanishes with its last file. | `tree-outcomes.txt` | Fixed: [tree model](tree-model.md) |

@@ -32,6 +32,7 @@ public final class RowTree implements WorkingTree {
   private final Predicate<String> isActedOn;
   private final Map<String, PathView> overridesByPath = new HashMap<>();
   private final Set<String> vacatedPaths = new HashSet<>();
+  private @Nullable String movingRoot;
 
   /**
    * Creates a tree without vanished files and duplicates, because their user has not chosen to keep
@@ -55,6 +56,11 @@ public final class RowTree implements WorkingTree {
   public void moveView(String path, String otherPath) {
     overrideView(otherPath, getView(path));
     vacatedPaths.add(path);
+  }
+
+  /** Omits from {@link #listPaths} the rows below {@code root}, whose chains lack its rename. */
+  public void setMovingRoot(String root) {
+    movingRoot = root;
   }
 
   @Override
@@ -121,6 +127,7 @@ public final class RowTree implements WorkingTree {
     return index.listLocalPaths(node).stream()
         .map(path -> Objects.requireNonNull(index.getEntry(path).local()).getOwnerPath(path))
         .distinct()
+        .filter(path -> movingRoot == null || !PathKeys.isWithin(path, movingRoot))
         .filter(path -> getView(path).findNode(node) != null)
         .toList();
   }

@@ -38,7 +38,14 @@ record MoveView(EngineState state, FolderIndex index, PathTask task, Entry entry
       return removed;
     }
     String targetPath = index.findTarget(task.path);
-    return getOutgoing(main, targetPath != null ? targetPath : task.install.contentTargetPath);
+    Move move = getOutgoing(main, targetPath != null ? targetPath : task.install.contentTargetPath);
+    // Until its save is sealed, the file may have the only durable copy of its bytes (I8).
+    boolean isOnlyCopy =
+        targetPath != null
+            && main.version() != null
+            && main.version().dot().isProvisional()
+            && !isShownAt(index.getEntry(targetPath), main);
+    return move instanceof Move.None && isOnlyCopy ? new Move.AwaitingSeal() : move;
   }
 
   Move getCopyMove(Operation operation) {

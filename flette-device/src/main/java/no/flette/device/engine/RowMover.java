@@ -90,16 +90,23 @@ final class RowMover {
       onDone.run();
       return;
     }
-    if (index.getEntry(targetPath).local() == null) {
+    boolean isResumed = index.getEntry(targetPath).local() != null;
+    if (!isResumed) {
+      matchDirectory(sourcePath);
+    }
+    RowCapture action = beginAction(_ -> true);
+    if (isResumed) {
+      action.getTree().overrideView(sourcePath, getRow(targetPath).view());
+      action.getTree().overrideView(targetPath, PathView.EMPTY);
+    }
+    DirectoryMove move = action.getCapture().beginDirectoryMove(sourcePath, targetPath);
+    commitAction(action, Lane.INTERACTIVE, request);
+    if (!isResumed) {
       followRename(request);
       moveRoot(request);
     }
     isBusy = true;
     index.getMoves().rowMoves().addMove(request.move());
-    RowCapture action = beginAction(_ -> true);
-    action.getTree().overrideView(sourcePath, getRow(targetPath).view());
-    DirectoryMove move = action.getCapture().beginDirectoryMove(sourcePath, targetPath);
-    commitAction(action, Lane.INTERACTIVE, request);
     moveDescendants(request, move, "", onDone);
   }
 
@@ -111,16 +118,19 @@ final class RowMover {
     state.context().filterLoader().followRename(sourcePath, request::mapPath);
   }
 
+  /** Gives a directory that the rebuild has yet to match the nodes at its path. */
+  private void matchDirectory(String path) {
+    PathView directories = index.getEntry(path).view().selectDirectories();
+    if (state.isUnmatched(path) && !directories.isEmpty()) {
+      index.setLocal(path, getRow(path).withView(directories, null).markPublished());
+    }
+  }
+
   private void moveRoot(Request request) {
     Entry root = index.getEntry(request.move().sourcePath());
     LocalFile row = getRow(root.path());
-    PathView directories = root.view().selectDirectories();
-    boolean isUnmatched = state.isUnmatched(root.path()) && !directories.isEmpty();
     moveRow(root.path(), request);
     LocalFile moved = row.withDiskName(request.diskName()).markPresent();
-    if (isUnmatched) {
-      moved = moved.withView(directories, null).markPublished();
-    }
     index.setLocal(
         request.move().targetPath(),
         moved.view().isEmpty() ? moved.markUnpublished(PathView.EMPTY) : moved);
@@ -136,6 +146,7 @@ final class RowMover {
     List<Entry> entries = index.listDescendants(move.sourcePath(), afterPath, SLICE_ENTRY_COUNT);
     index.cacheEntries(entries);
     RowCapture action = beginAction(path -> !isDeleted(path, move.targetPath()));
+    action.getTree().setMovingRoot(move.targetPath());
     List<String> movedPaths = new ArrayList<>();
     for (Entry entry : entries) {
       if (tryMoveEntry(index.getEntry(entry.path()), request, action.getTree())) {

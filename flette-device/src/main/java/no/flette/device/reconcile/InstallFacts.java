@@ -53,6 +53,9 @@ public interface InstallFacts {
     /** The path's file is still at {@code sourcePath}, where another step may be in progress. */
     record Incoming(String sourcePath, boolean isSourceBusy) implements Move {}
 
+    /** The file has a queued save, which its new path does not show yet. */
+    record AwaitingSeal() implements Move {}
+
     /** The task of {@code targetPath} is about to move or copy the local file. */
     record Outgoing(String targetPath) implements Move {}
 

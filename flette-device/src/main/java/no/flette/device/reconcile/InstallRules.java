@@ -80,6 +80,8 @@ final class InstallRules {
         switch (move) {
           case InstallFacts.Move.AwaitingNewName(List<String> targetPaths) ->
               new Step.Wait(WaitCondition.NEW_NAME, targetPaths, NEW_NAME_POLL_INTERVAL, null);
+          case InstallFacts.Move.AwaitingSeal _ ->
+              new Step.Wait(WaitCondition.ACKNOWLEDGEMENT, RELEASE_POLL_INTERVAL);
           case InstallFacts.Move.RemovedAtSource(String sourcePath) -> awaitPath(sourcePath);
           case InstallFacts.Move.Outgoing(String targetPath) -> awaitPath(targetPath);
           default -> decideDelay(facts);
