@@ -51,6 +51,7 @@ The first run passed 254 of 309 scenarios of detection, deletes and conflicts. T
 
 On `ccf68664`, 12 cases of `RejectedVersionScenarioTest` fail: those of A6, A11, A13, A14, A15 and A17 in [open-violations.md](open-violations.md).
 The scenarios of A16, A21, B2 and B3 pass there too, so they show only today's outcome. The code that caused B2 and B3 is deleted.
+The reproductions of A13 and A21 on real processes now pass.
 
 ## Limits
 
