@@ -18,7 +18,6 @@ import no.flette.device.reconcile.Outcome;
 import no.flette.device.reconcile.Step;
 import no.flette.device.reconcile.WaitCondition;
 import no.flette.device.transfer.FileStager;
-import no.flette.device.transfer.PostponedDownloads;
 import no.flette.device.transfer.TransferQueue;
 import no.flette.device.transfer.TransferSlots;
 import no.flette.device.work.FolderContext;

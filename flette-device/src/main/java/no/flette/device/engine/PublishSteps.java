@@ -24,7 +24,7 @@ import no.flette.device.index.LocalFile;
 import no.flette.device.index.Snapshot;
 import no.flette.device.index.SpooledFile;
 import no.flette.device.publish.CaptureReader;
-import no.flette.device.publish.Draft;
+import no.flette.device.queue.Draft;
 import no.flette.device.queue.SavedContent;
 import no.flette.device.queue.Spool;
 import no.flette.device.queue.UploadBatch;

@@ -11,7 +11,7 @@ import no.flette.device.index.Entry;
 import no.flette.device.index.FolderIndex;
 import no.flette.device.index.LocalFile;
 import no.flette.device.publish.CaptureReader;
-import no.flette.device.publish.Draft;
+import no.flette.device.queue.Draft;
 import no.flette.device.reconcile.DiskState;
 import no.flette.device.reconcile.LocalState;
 import no.flette.device.reconcile.RebuildPhase;

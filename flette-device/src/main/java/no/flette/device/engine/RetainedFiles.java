@@ -19,6 +19,7 @@ import no.flette.device.filter.PathWarning;
 import no.flette.device.index.RetainedFile;
 import no.flette.device.index.Snapshot;
 import no.flette.device.install.SwapExecutor;
+import no.flette.device.queue.AutomaticBackups;
 import no.flette.device.reconcile.RetentionBudget;
 import no.flette.device.work.FolderContext;
 import no.flette.platform.Errors;

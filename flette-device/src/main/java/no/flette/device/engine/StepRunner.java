@@ -8,6 +8,7 @@ import java.util.concurrent.CompletableFuture;
 import no.flette.core.PathKeys;
 import no.flette.device.index.Entry;
 import no.flette.device.index.LocalFile;
+import no.flette.device.queue.AutomaticBackups;
 import no.flette.device.queue.OperationQueue;
 import no.flette.device.rebuild.Rebuild;
 import no.flette.device.reconcile.DeleteBurst;

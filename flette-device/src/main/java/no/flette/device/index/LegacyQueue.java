@@ -30,11 +30,7 @@ import no.flette.core.PathKeys;
 import no.flette.core.PathView;
 import no.flette.core.ServerSet;
 import no.flette.core.Version;
-import no.flette.device.capture.RowCapture;
-import no.flette.device.capture.RowTree;
-import no.flette.device.capture.Save;
 import no.flette.device.proto.OutboxCommitProto;
-import no.flette.device.publish.Draft;
 import no.flette.platform.Lane;
 import no.flette.platform.store.KeyValueStore;
 import org.jspecify.annotations.Nullable;
@@ -258,25 +254,23 @@ final class LegacyQueue {
               file, index.getEntry(file.path()).view().selectVersions(displacedBase));
       return;
     }
-    Draft draft = createDraft(file);
-    RowCapture action = beginAction(draft.saveMillis());
+    RowCapture action = beginAction(file.getSaveMillis());
     action.addSave(
-        new Save(file.path(), draft.item(), file.snapshot(), file.diskName(), null, false));
+        new Save(file.path(), createItem(file), file.snapshot(), file.diskName(), null, false));
     commitAction(action, file);
   }
 
   /** Returns the view that follows {@code base}. */
   private PathView captureDetachedSave(SpooledFile file, PathView base) {
-    Draft draft = createDraft(file);
-    RowCapture action = beginAction(draft.saveMillis());
+    RowCapture action = beginAction(file.getSaveMillis());
     action.getTree().overrideView(file.path(), base);
-    action.getCapture().saveFile(file.path(), draft.item(), base.getVersionDots(), null);
+    action.getCapture().saveFile(file.path(), createItem(file), base.getVersionDots(), null);
     commitAction(action, file);
     return action.getView(file.path());
   }
 
-  private static Draft createDraft(SpooledFile file) {
-    return Draft.ofSpooled(file, file.snapshot().stat().permissions());
+  private static Item createItem(SpooledFile file) {
+    return file.toItem(file.snapshot().stat().permissions());
   }
 
   /** Gives the files of {@code path} their parts of {@code view}. */

@@ -1,6 +1,11 @@
 package no.flette.device.index;
 
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import no.flette.core.Content;
+import no.flette.core.Item;
 import no.flette.core.PathKeys;
+import no.flette.core.Permissions;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,5 +33,17 @@ public record SpooledFile(
 
   public boolean isDisplaced() {
     return kind == Kind.DISPLACED;
+  }
+
+  /** The queue completes the item when it reads the file: with the chunks, or a link's target. */
+  public Item toItem(Permissions permissions) {
+    Content content = new Content(snapshot.stat().size(), snapshot.hash(), List.of(), List.of());
+    return snapshot.isFile()
+        ? new Item.File(content, snapshot.stat().modifiedNanos(), permissions)
+        : new Item.Symlink(spoolPath);
+  }
+
+  public long getSaveMillis() {
+    return TimeUnit.NANOSECONDS.toMillis(snapshot.stat().getLastChangeNanos());
   }
 }

@@ -7,7 +7,6 @@ import java.util.function.UnaryOperator;
 import no.flette.device.index.QueueTable;
 import no.flette.device.index.Snapshot;
 import no.flette.device.index.SpooledFile;
-import no.flette.device.publish.Draft;
 import no.flette.device.reconcile.DiskState;
 import org.jspecify.annotations.Nullable;
 

@@ -8,7 +8,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 import no.flette.core.Dot;
 import no.flette.core.DotSet;
-import no.flette.device.engine.AutomaticBackups;
 import no.flette.device.index.OutboxCommit;
 import no.flette.device.index.SpooledFile;
 import no.flette.device.work.FolderContext;

@@ -15,7 +15,6 @@ import no.flette.core.Dot;
 import no.flette.core.FileId;
 import no.flette.core.NodeOperation;
 import no.flette.core.NodeView;
-import no.flette.device.engine.AutomaticBackups;
 import no.flette.device.index.LocalFile;
 import no.flette.device.index.OutboxCommit;
 import no.flette.device.index.QueuedOperation;

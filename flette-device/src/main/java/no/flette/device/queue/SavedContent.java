@@ -21,7 +21,7 @@ public record SavedContent(
     ServerSet holders,
     @Nullable LocalFile previousRow) {
 
-  static final SavedContent NONE = new SavedContent(null, null, ServerSet.EMPTY, null);
+  public static final SavedContent NONE = new SavedContent(null, null, ServerSet.EMPTY, null);
 
   /** Returns the content of a SAVE whose item has the chunks of {@code version}. */
   public static SavedContent ofStored(Version version) {

@@ -6,7 +6,6 @@ import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import no.flette.core.PathKeys;
 import no.flette.device.disk.DiscardedFiles;
-import no.flette.device.engine.AutomaticBackups;
 import no.flette.device.index.Snapshot;
 import no.flette.device.index.SpooledFile;
 import no.flette.device.work.Backoff;

@@ -21,7 +21,6 @@ import no.flette.core.Dot;
 import no.flette.core.DotSet;
 import no.flette.core.FileId;
 import no.flette.core.LiveRecord;
-import no.flette.device.engine.AutomaticBackups;
 import no.flette.device.filter.PathFilter;
 import no.flette.device.index.OutboxCommit;
 import no.flette.device.transfer.FileChangedException;

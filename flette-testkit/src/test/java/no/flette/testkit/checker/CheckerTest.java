@@ -498,7 +498,7 @@ class CheckerTest {
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void acceptsARepublishedRenameOnlyAfterADelete(boolean isDeleted) {
+  void rejectsARepublishedRename(boolean isDeleted) {
     renamePath(FIRST, OperationKind.RENAME, PATH, RENAMED_PATH);
     if (isDeleted) {
       runOperation(SECOND, OperationKind.DELETE, "delete", "v1");
@@ -506,8 +506,7 @@ class CheckerTest {
     Event.Publication publication =
         new Event.Publication(SECOND, RENAMED_PATH, false, sizesById.get("v1"));
     addEvent(READER, new Event.PublicationsListed(advanceTime(), List.of(publication)));
-    assertThat(finishWith(Map.of(RENAMED_PATH, "v1")))
-        .isEqualTo(isDeleted ? List.of() : List.of(Promise.USER_ACTION));
+    assertThat(finishWith(Map.of(RENAMED_PATH, "v1"))).containsExactly(Promise.USER_ACTION);
   }
 
   @Test

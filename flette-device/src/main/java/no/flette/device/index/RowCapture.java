@@ -1,4 +1,4 @@
-package no.flette.device.capture;
+package no.flette.device.index;
 
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -16,9 +16,6 @@ import no.flette.core.PathKeys;
 import no.flette.core.PathView;
 import no.flette.core.Permissions;
 import no.flette.core.Version;
-import no.flette.device.index.Entry;
-import no.flette.device.index.FolderIndex;
-import no.flette.device.index.LocalFile;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -1,4 +1,4 @@
-package no.flette.device.capture;
+package no.flette.device.index;
 
 import java.util.Comparator;
 import java.util.HashMap;
@@ -20,10 +20,6 @@ import no.flette.core.Permissions;
 import no.flette.core.RecordId;
 import no.flette.core.Version;
 import no.flette.core.WorkingTree;
-import no.flette.device.index.Entry;
-import no.flette.device.index.FolderIndex;
-import no.flette.device.index.LocalFile;
-import no.flette.device.index.Snapshot;
 import org.jspecify.annotations.Nullable;
 
 /** The local rows as the {@link WorkingTree} of one action. */

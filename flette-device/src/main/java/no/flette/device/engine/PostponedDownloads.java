@@ -1,4 +1,4 @@
-package no.flette.device.transfer;
+package no.flette.device.engine;
 
 import java.time.Duration;
 import java.util.ArrayList;
@@ -6,6 +6,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.SequencedMap;
 import no.flette.core.Dot;
+import no.flette.device.transfer.FileStager;
 import no.flette.device.work.FolderContext;
 import org.jspecify.annotations.Nullable;
 

@@ -1,14 +1,9 @@
-package no.flette.device.publish;
+package no.flette.device.queue;
 
-import java.util.List;
-import java.util.concurrent.TimeUnit;
-import no.flette.core.Content;
 import no.flette.core.Item;
 import no.flette.core.Permissions;
 import no.flette.device.index.Snapshot;
 import no.flette.device.index.SpooledFile;
-import no.flette.device.queue.SavedContent;
-import no.flette.platform.fs.FileStat;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -35,22 +30,14 @@ public record Draft(
         permissions);
   }
 
-  /**
-   * Returns the save in {@code file}, whose original has a later state. The queue completes the
-   * item when it reads the file: with the chunks, or with the target of a link.
-   */
+  /** Returns the save in {@code file}, whose original has a later state. */
   public static Draft ofSpooled(SpooledFile file, Permissions permissions) {
-    Snapshot snapshot = file.snapshot();
-    FileStat stat = snapshot.stat();
-    Content content = new Content(stat.size(), snapshot.hash(), List.of(), List.of());
     return new Draft(
-        snapshot.isFile()
-            ? new Item.File(content, stat.modifiedNanos(), permissions)
-            : new Item.Symlink(file.spoolPath()),
-        snapshot,
+        file.toItem(permissions),
+        file.snapshot(),
         file.diskName(),
         SavedContent.ofSpooled(file),
-        TimeUnit.NANOSECONDS.toMillis(stat.getLastChangeNanos()),
+        file.getSaveMillis(),
         true);
   }
 }

@@ -1,4 +1,4 @@
-package no.flette.device.engine;
+package no.flette.device.queue;
 
 import java.io.IOException;
 import java.time.Duration;
@@ -24,7 +24,7 @@ public final class AutomaticBackups {
   private List<String> directories = List.of();
   private boolean isPollScheduled;
 
-  AutomaticBackups(FolderContext context) {
+  public AutomaticBackups(FolderContext context) {
     this.context = context;
     context.getScheduler().observeFuture(readDirectories(), _ -> {});
   }
@@ -42,7 +42,7 @@ public final class AutomaticBackups {
         .thenCompose(_ -> readDirectories());
   }
 
-  Optional<PathWarning> findWarning() {
+  public Optional<PathWarning> findWarning() {
     return directories.isEmpty()
         ? Optional.empty()
         : Optional.of(

@@ -1,8 +1,6 @@
-package no.flette.device.capture;
+package no.flette.device.index;
 
 import no.flette.core.Item;
-import no.flette.device.index.LocalFile;
-import no.flette.device.index.Snapshot;
 import org.jspecify.annotations.Nullable;
 
 /**
