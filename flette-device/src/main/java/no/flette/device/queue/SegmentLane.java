@@ -41,6 +41,7 @@ final class SegmentLane {
   private final FolderContext context;
   private final FolderIndex index;
   private final Lane lane;
+  private final LegacyMoves legacyMoves;
   private final Listener listener;
   private final SealQueue units = new SealQueue();
   private boolean isBusy;
@@ -49,10 +50,11 @@ final class SegmentLane {
   /** Whether the last segment has left units behind, which a linger would only delay. */
   private boolean hasBacklog;
 
-  SegmentLane(FolderContext context, Lane lane, Listener listener) {
+  SegmentLane(FolderContext context, Lane lane, LegacyMoves legacyMoves, Listener listener) {
     this.context = context;
     this.index = context.index();
     this.lane = lane;
+    this.legacyMoves = legacyMoves;
     this.listener = listener;
   }
 
@@ -95,7 +97,10 @@ final class SegmentLane {
     for (Unit unit : sealed) {
       for (QueueEntry entry : unit.entries) {
         records.add(
-            RecordSealer.sealOperation(index, entry.getOperation(), chooseTime(entry, wallMillis)));
+            RecordSealer.sealOperation(
+                index,
+                legacyMoves.resolveOperation(entry.getOperation()),
+                chooseTime(entry, wallMillis)));
         if (entry.upload != null && seenUploads.add(entry.upload)) {
           uploads.add(entry.upload);
         }

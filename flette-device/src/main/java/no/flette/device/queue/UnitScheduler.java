@@ -46,6 +46,7 @@ final class UnitScheduler implements SegmentLane.Listener, Outbox.Listener {
 
   private final FolderContext context;
   private final EntryStore store;
+  private final LegacyMoves legacyMoves;
   private final Spool spool;
   private final AutomaticBackups backups;
   private final DependencyGraph graph;
@@ -69,6 +70,7 @@ final class UnitScheduler implements SegmentLane.Listener, Outbox.Listener {
       AutomaticBackups backups) {
     this.context = context;
     this.store = store;
+    this.legacyMoves = new LegacyMoves(context.index(), store);
     this.spool = spool;
     this.largeUploads = largeUploads;
     this.backups = backups;
@@ -244,6 +246,11 @@ final class UnitScheduler implements SegmentLane.Listener, Outbox.Listener {
 
   @Override
   public boolean confirmUnit(Unit unit) {
+    if (unit.entries.stream().map(QueueEntry::getOperation).anyMatch(LegacyMoves::deletesOldNode)
+        && getListener().isMergingReachableLogs()) {
+      states.deferUnit(unit, null);
+      return false;
+    }
     return creationFilter.confirmUnit(unit);
   }
 
@@ -410,7 +417,8 @@ final class UnitScheduler implements SegmentLane.Listener, Outbox.Listener {
   }
 
   private SegmentLane getSegmentLane(Lane lane) {
-    return segmentLanes.computeIfAbsent(lane, _ -> new SegmentLane(context, lane, this));
+    return segmentLanes.computeIfAbsent(
+        lane, _ -> new SegmentLane(context, lane, legacyMoves, this));
   }
 
   /** Gives the prerequisites of a save its lane, so that it does not wait behind an import. */
