@@ -44,6 +44,8 @@ The first run passed 254 of 309 scenarios of detection, deletes and conflicts. T
 | A directory whose new path exists is a leftover | The installer creates that path within the 1 s of `rm -r`. Only the children were deleted, so no guard fired, and the renamed files were lost. | A directory that has its node is never a leftover. |
 | Only the owner's path must wait for a changed copy | After a directory's rename, the deleted copy appeared at the new path. | Every path of the same nodes waits. |
 | Every copy on disk is kept by a delete of the main file | A copy that a merged move had duplicated revived the version that its user deleted at the new path. | Duplicates are in no other action's view. |
+| The copies at a capture are those that the user saw | One that was installed while the main file's delete waited was kept, and outlived its author's delete. | A copy with a later change time is not kept. |
+| A renamed directory's rows all follow by their parent links | A row that the installer had yet to move elsewhere returned to its old path. | It gets a move of its own. |
 | A captured save is safe from the installer | A merged rename removed the file while its bytes were only in memory, and a crash lost the save. | The file stays until the seal. |
 | A scan restores the generation of a change in time | Capture is faster than the former seal, so a wait missed a directory that had replaced a file. | The change keeps its generation. |
 
@@ -59,3 +61,4 @@ The reproductions of A13 and A21 on real processes now pass.
   could revive the first files. This was not observed.
 - That a delete has settled while it waits for a rebuild is known only in memory. After a restart, a new file at its path is an edit.
 - A rename saves no derived directory of a cycle that is itself below the renamed one, although the model does.
+- On a file system without change times, a delayed delete of a main file still keeps a copy that was installed meanwhile.

@@ -59,6 +59,10 @@ final class RowMover {
   private final EngineState state;
   private final FolderIndex index;
   private final IndexSweep sweep;
+
+  /** The moved rows of the running rename whose nodes have their parent outside the directory. */
+  private final List<String> foreignPaths = new ArrayList<>();
+
   private boolean isBusy;
 
   RowMover(EngineState state, IndexSweep sweep) {
@@ -154,6 +158,9 @@ final class RowMover {
       }
     }
     movedPaths.forEach(path -> action.getCapture().keepDescendant(move, move.targetPath(), path));
+    movedPaths.stream()
+        .filter(path -> hasForeignParent(path, action.getTree()))
+        .forEach(foreignPaths::add);
     if (entries.size() == SLICE_ENTRY_COUNT) {
       commitAction(action, Lane.BULK, request);
       state
@@ -165,8 +172,17 @@ final class RowMover {
     action.getCapture().finishDirectoryMove(move, move.targetPath());
     commitAction(action, Lane.INTERACTIVE, request);
     if (request.successor() != null) {
-      request.successor().listRootPaths().forEach(path -> captureReturn(path, request));
+      // They were captured before the rename was found, so they name the renamed directory.
+      request
+          .successor()
+          .listRootPaths()
+          .forEach(path -> captureOwnMove(request.getTargetPath(path), path, request));
     }
+    for (String path : foreignPaths) {
+      captureOwnMove(
+          PathKeys.replacePrefix(path, move.targetPath(), move.sourcePath()), path, request);
+    }
+    foreignPaths.clear();
     index.getMoves().rowMoves().removeMove(request.move());
     isBusy = false;
     onDone.run();
@@ -250,12 +266,24 @@ final class RowMover {
     }
   }
 
+  /** Returns whether the installer had yet to move the row at {@code path} out of its directory. */
+  private boolean hasForeignParent(String path, RowTree tree) {
+    LocalFile row = index.getEntry(path).getMain();
+    LocalFile parent = index.getEntry(PathKeys.getParent(path)).getMain();
+    return row != null
+        && parent != null
+        && !row.base().isEmpty()
+        && row.view().nodes().stream()
+            .noneMatch(
+                node -> node.parent() != null && parent.view().findNode(node.parent()) != null)
+        && !tree.getView(path).isEmpty()
+        && !RowCapture.isDuplicate(index, path, row);
+  }
+
   /**
-   * Moves the nodes at {@code path} into the successor. They were captured before the rename was
-   * found, so they name the renamed directory as their ancestor.
+   * Captures a move from {@code movedPath} for the nodes whose rows are already at {@code path}.
    */
-  private void captureReturn(String path, Request request) {
-    String movedPath = request.getTargetPath(path);
+  private void captureOwnMove(String movedPath, String path, Request request) {
     RowCapture action = beginAction(_ -> true);
     PathView view = action.getView(path);
     action.getTree().moveView(path, movedPath);

@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
 import no.flette.core.Chain;
 import no.flette.core.Dot;
@@ -180,7 +181,9 @@ public final class RowTree implements WorkingTree {
     }
     for (String copyPath : entry.copyPaths()) {
       LocalFile copy = Objects.requireNonNull(index.getEntry(copyPath).local());
-      if (copy.isConflictCopy() && isShown(copyPath, copy)) {
+      if (copy.isConflictCopy()
+          && isShown(copyPath, copy)
+          && (isActedOn.test(copyPath) || !postdatesRemoval(copy, main))) {
         rowsByPath.put(copyPath, copy);
       }
     }
@@ -210,5 +213,13 @@ public final class RowTree implements WorkingTree {
 
   private boolean isShown(String path, LocalFile row) {
     return isActedOn.test(path) || !(row.isRemoved() || RowCapture.isDuplicate(index, path, row));
+  }
+
+  /** Returns whether {@code copy} was installed after the user had removed {@code main}. */
+  private static boolean postdatesRemoval(LocalFile copy, @Nullable LocalFile main) {
+    return main != null
+        && main.isRemoved()
+        && TimeUnit.NANOSECONDS.toMillis(copy.snapshot().stat().changeNanos())
+            > main.removedMillis();
   }
 }

@@ -159,6 +159,32 @@ class RejectedVersionScenarioTest extends BaseScenarioTest {
     assertEverywhere(Map.of(PATH, "edit"));
   }
 
+  @Test
+  void delayedDeleteKeepsNoCopyThatWasInstalledMeanwhile() throws IOException {
+    writeFiles(alpha, Map.of(".fletteignore", "", "plan.dwg", "original"));
+    setPaused(beta, true);
+    beta.writeText("plan.dwg", "from beta");
+    alpha.writeText("plan.dwg", "from alpha");
+    runFor(5);
+    // The invalid rule holds back the new name, and so the delete of the old one.
+    alpha.writeText(".fletteignore", "Payroll\\*\n");
+    runFor(1);
+    alpha.getDisk().renamePath("plan.dwg", "plan.txt");
+    runFor(1);
+    setPaused(beta, false);
+    waitUntil(() -> containsText(alpha, "from beta"));
+
+    setPaused(beta, true);
+    beta.getDisk().deleteFile(findCopyPath(beta));
+    beta.getDisk().deleteFile("plan.dwg");
+    alpha.writeText(".fletteignore", "");
+    runFor(5);
+    setPaused(beta, false);
+    syncAfterDelay();
+
+    assertEverywhere(Map.of(".fletteignore", "", "plan.txt", "from alpha"));
+  }
+
   /** P5. */
   @Test
   void renamesOfAResolvedConflictsDirectoryDelayNoEdit() throws IOException {
