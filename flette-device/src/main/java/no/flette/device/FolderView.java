@@ -88,7 +88,7 @@ public final class FolderView {
     return new Page<>(
         paths.stream()
             .limit(PAGE_ROW_COUNT)
-            .filter(path -> !awaitsResolution(path))
+            .filter(path -> !awaitsResolution(path) && !index.isProjecting(path))
             .map(this::describeConflict)
             .toList(),
         findNextCursor(paths, path -> path));

@@ -45,6 +45,8 @@ final class JournalFile {
   private volatile boolean hasDroppedRecord;
   private volatile long size = INVALID_SIZE;
   private volatile long snapshotSize;
+  private volatile long sliceByteCount;
+  private long replacementSliceByteCount;
   private long replacementSize = INVALID_SIZE;
 
   /** {@code onFailure} is called, on any thread, when the journal stops being current. */
@@ -69,6 +71,11 @@ final class JournalFile {
     return snapshotSize;
   }
 
+  /** Returns the size of the snapshot without the transactions between its slices. */
+  long getSliceByteCount() {
+    return sliceByteCount;
+  }
+
   long getPendingByteCount() {
     return pendingByteCount.get();
   }
@@ -78,12 +85,17 @@ final class JournalFile {
    */
   void resumeFile(JournalReader reader) {
     snapshotSize = reader.getSnapshotSize();
+    sliceByteCount = reader.getSliceByteCount();
     size = reader.getOffset();
   }
 
   /** Queues a transaction for both files, or a slice of the snapshot for the replacement. */
   void addRecord(byte[] changes, boolean isSnapshotSlice) {
-    byte[] record = ChecksummedRecords.encodeRecord(changes);
+    byte[] record =
+        ChecksummedRecords.encodeRecord(
+            isSnapshotSlice && !isSnapshotEnd(changes)
+                ? SnapshotSlices.compressSlice(changes)
+                : changes);
     if (hasDroppedRecord || pendingByteCount.get() + record.length > MAX_PENDING_BYTES) {
       hasDroppedRecord = true;
     } else {
@@ -97,6 +109,7 @@ final class JournalFile {
     for (PendingRecord record; (record = pending.poll()) != null; ) {
       pendingByteCount.addAndGet(-record.bytes().remaining());
       records.add(record);
+      replacementSliceByteCount += record.isSnapshotSlice() ? record.bytes().remaining() : 0;
     }
     if (hasDroppedRecord) {
       replacementSize = INVALID_SIZE;
@@ -137,6 +150,7 @@ final class JournalFile {
     discardReplacement();
     root.openFile(REPLACEMENT_PATH, FileSystem.OpenMode.CREATE_NEW).close();
     replacementSize = 0;
+    replacementSliceByteCount = 0;
   }
 
   synchronized void writeReplacement() throws IOException {
@@ -171,6 +185,7 @@ final class JournalFile {
     root.renamePath(REPLACEMENT_PATH, PATH);
     root.syncPaths(List.of(PathKeys.METADATA_DIRECTORY));
     snapshotSize = replacementSize;
+    sliceByteCount = replacementSliceByteCount;
     size = replacementSize;
     replacementSize = INVALID_SIZE;
   }

@@ -24,6 +24,7 @@ public final class JournalReader {
   private final FileStat stat;
   private long offset;
   private long snapshotSize;
+  private long sliceByteCount;
 
   private JournalReader(FileSystem root, String path, FileStat stat) {
     this.root = root;
@@ -70,7 +71,12 @@ public final class JournalReader {
       offset = startOffset + input.position();
       boolean isSnapshotEnd = JournalFile.isSnapshotEnd(payload);
       snapshotSize = isSnapshotEnd ? offset : snapshotSize;
-      batch.add(isSnapshotEnd ? new byte[0] : payload);
+      if (SnapshotSlices.isSlice(payload)) {
+        sliceByteCount += payload.length;
+        batch.add(SnapshotSlices.decompressSlice(payload));
+      } else {
+        batch.add(isSnapshotEnd ? new byte[0] : payload);
+      }
     }
     return batch;
   }
@@ -87,6 +93,10 @@ public final class JournalReader {
   /** Returns the end of the snapshot, or 0 if that was not read. */
   long getSnapshotSize() {
     return snapshotSize;
+  }
+
+  long getSliceByteCount() {
+    return sliceByteCount;
   }
 
   /** Returns whether a record can be appended after the last one that was read. */

@@ -32,6 +32,11 @@ public final class RecoveryJournal {
 
   private static final long MIN_COMPACTION_BYTES = 256 << 10;
   private static final int MAX_GROWTH_FACTOR = 2;
+
+  /** A journal without a transaction for this long is compacted at a lower threshold. */
+  private static final Duration IDLE_DELAY = Duration.ofSeconds(30);
+
+  private static final double MAX_IDLE_GROWTH_FACTOR = 1.25;
   private static final long MIN_BACKPRESSURE_BYTES = 16 << 20;
   private static final Duration BACKPRESSURE_PAUSE = Duration.ofMillis(100);
 
@@ -43,6 +48,7 @@ public final class RecoveryJournal {
   /** Null until the root has a marker, without which nothing is rewritten in the background. */
   private @Nullable WorkingCopy workingCopy;
 
+  private Scheduler.@Nullable Timer idleTimer;
   private boolean isWriteScheduled;
   private boolean isRewriting;
   private int failureCount;
@@ -114,7 +120,25 @@ public final class RecoveryJournal {
   }
 
   private void scheduleRewrite() {
-    long maxSize = Math.max(MIN_COMPACTION_BYTES, MAX_GROWTH_FACTOR * file.getSnapshotSize());
+    // The slices count twice, because they are compressed and the transactions are not.
+    rewriteAboveSize(
+        Math.max(
+            MIN_COMPACTION_BYTES,
+            MAX_GROWTH_FACTOR * (file.getSnapshotSize() + file.getSliceByteCount())));
+    if (idleTimer != null) {
+      idleTimer.cancel();
+    }
+    idleTimer =
+        file.getSize() > getMaxIdleSize()
+            ? scheduler.scheduleTask(IDLE_DELAY, () -> rewriteAboveSize(getMaxIdleSize()))
+            : null;
+  }
+
+  private long getMaxIdleSize() {
+    return MIN_COMPACTION_BYTES + (long) (MAX_IDLE_GROWTH_FACTOR * file.getSliceByteCount());
+  }
+
+  private void rewriteAboveSize(long maxSize) {
     if (workingCopy != null && !isRewriting && (!file.isCurrent() || file.getSize() > maxSize)) {
       isRewriting = true;
       scheduler.scheduleTask(
