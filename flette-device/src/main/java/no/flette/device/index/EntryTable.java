@@ -22,6 +22,7 @@ final class EntryTable {
   private final SharedBudget.Account cachedEntries;
   private final SequencedMap<String, Entry> cache = new LinkedHashMap<>();
   private final Map<String, Entry> dirty = new LinkedHashMap<>();
+  private boolean isFlushDeferred;
 
   EntryTable(KeyValueStore store, EntryRows codec, SharedBudget cacheBudget) {
     this.cachedEntries = cacheBudget.openAccount();
@@ -44,9 +45,13 @@ final class EntryTable {
 
   void putEntry(Entry entry) {
     dirty.put(entry.path(), entry);
-    if (dirty.size() >= MAX_DIRTY_COUNT) {
+    if (dirty.size() >= MAX_DIRTY_COUNT && !isFlushDeferred) {
       flushEntries();
     }
+  }
+
+  void setFlushDeferred(boolean isDeferred) {
+    isFlushDeferred = isDeferred;
   }
 
   List<Entry> listChildren(String directory, String afterName, int limit) {

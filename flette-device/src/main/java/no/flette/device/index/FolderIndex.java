@@ -170,6 +170,13 @@ public final class FolderIndex implements FolderState, Closeable {
     return new IndexMirror(store, transactions);
   }
 
+  /** Runs a bounded {@code update} that changes entries repeatedly, and encodes each only once. */
+  public void batchWrites(Runnable update) {
+    entries.setFlushDeferred(true);
+    update.run();
+    entries.setFlushDeferred(false);
+  }
+
   public Transactions getTransactions() {
     return transactions;
   }

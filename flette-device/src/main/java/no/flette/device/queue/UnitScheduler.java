@@ -259,7 +259,12 @@ final class UnitScheduler implements SegmentLane.Listener, Outbox.Listener {
   public void onPrepared(Lane lane, List<Unit> units, FolderLog.PreparedSegment prepared) {
     List<QueueEntry> entries = units.stream().flatMap(unit -> unit.entries.stream()).toList();
     entries.forEach(entry -> SaveTrace.PREPARED.recordStage(context, entry.path));
-    updateIndex(lane, onChange -> store.recordSeal(entries, prepared.segment(), onChange));
+    updateIndex(
+        lane,
+        onChange ->
+            context
+                .index()
+                .batchWrites(() -> store.recordSeal(entries, prepared.segment(), onChange)));
     getListener().onSealed(store::resolveDot);
     lastFailure = null;
     spool.cancelSync();

@@ -192,15 +192,22 @@ public final class ServerPool {
 
   private Stream<Integer> streamWritableNumbers() {
     return store.getMembership().listServers().stream()
-        .filter(info -> !info.isDraining())
-        .map(ServerInfo::number)
-        .filter(number -> servers.containsKey(number) && getServer(number).isReachable());
+        .filter(this::isWritable)
+        .map(ServerInfo::number);
+  }
+
+  private boolean isWritable(ServerInfo info) {
+    GridServer server = servers.get(info.number());
+    return !info.isDraining() && server != null && server.isReachable();
   }
 
   public Optional<String> findQuorumProblem() {
-    long writableCount = streamWritableNumbers().limit(HOLDER_COUNT).count();
-    if (writableCount >= HOLDER_COUNT) {
-      return Optional.empty();
+    // An import calls this twice per file, so it uses no stream.
+    int writableCount = 0;
+    for (ServerInfo info : store.getMembership().listServers()) {
+      if (isWritable(info) && ++writableCount == HOLDER_COUNT) {
+        return Optional.empty();
+      }
     }
     int reachableCount = listReachableServers().size();
     String draining =
