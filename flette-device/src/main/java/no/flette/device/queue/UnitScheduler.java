@@ -172,16 +172,14 @@ final class UnitScheduler implements SegmentLane.Listener, Outbox.Listener {
           removed.addAll(
               store.withdrawEntries(
                   entries, onChange, (entry, path) -> unitsByRevertedPath.put(path, entry.unit)));
+          removed.forEach(states::passGeneration);
           unitsByRevertedPath.forEach(
               (path, unit) -> getListener().onRowReverted(path, unit.lane, unit.generation));
         });
     removed.forEach(this::closeEntry);
     reportFinishedNodes(removed);
     for (QueueEntry entry : removed) {
-      for (QueueEntry successor : entry.referrers) {
-        successor.unit.generation = Math.min(successor.unit.generation, entry.unit.generation);
-        states.updateGeneration(successor.unit);
-      }
+
       if (entry.unit.entries.isEmpty()) {
         states.updateGeneration(entry.unit);
         retryUnit(entry.unit);

@@ -75,6 +75,14 @@ final class UnitStates {
     updateGeneration(unit);
   }
 
+  /** Makes the waits that covered {@code withdrawn} cover its successors. */
+  void passGeneration(QueueEntry withdrawn) {
+    for (QueueEntry successor : withdrawn.referrers) {
+      successor.unit.generation = Math.min(successor.unit.generation, withdrawn.unit.generation);
+      updateGeneration(successor.unit);
+    }
+  }
+
   void updateGeneration(Unit unit) {
     boolean isAwaited =
         !unit.entries.isEmpty()

@@ -63,7 +63,12 @@ public final class Withdrawals {
    * delete follows them, so they would replace the file everywhere.
    */
   public void withdrawNode(FileId node) {
-    withdrawIdle(store.listEntries(node).stream());
+    // The removed file may have been a conflict copy beside the edited one.
+    if (store.listEntries(node).stream()
+        .noneMatch(entry ->
+            Operations.isFileSave(entry.getOperation()) && store.findLocalPath(entry) != null)) {
+      withdrawIdle(store.listEntries(node).stream());
+    }
   }
 
   /** Returns whether the grid has a record of {@code node}. */

@@ -79,6 +79,25 @@ class RemovedSaveScenarioTest extends BaseHistoryScenarioTest {
         .containsExactly("withdrawn");
   }
 
+  @Test
+  void removedConflictCopyWithdrawsNoEditOfItsOwner() throws IOException {
+    createConflict("plan");
+    grantAlphaAccess(false);
+    for (String text : List.of("first", "second")) {
+      alpha.writeText("plan", text);
+      runFor(5);
+    }
+    alpha.getDisk().deleteFile(findPath(alpha, "from beta"));
+    runFor(5);
+
+    grantAlphaAccess(true);
+
+    assertConflictEverywhere("plan", "second", "from beta");
+    assertThat(readVersion(beta, listVersions(beta, "plan").get(1)))
+        .asString(UTF_8)
+        .isEqualTo("first");
+  }
+
   private void grantAlphaAccess(boolean canWrite) throws IOException {
     changeMembership(edit -> edit.grantAccess(alpha.getDeviceName(), getFolderId(), canWrite));
   }

@@ -65,7 +65,7 @@ class ThreeServersScenarioTest extends BaseHistoryScenarioTest {
     alpha.getDisk().renamePath("draft.dwg", "plan.dwg");
     alpha.awaitAcknowledged();
 
-    assertReadableFromAnyThree("plan.dwg", content, 7);
+    assertReadableFromAnyThree("plan.dwg", content, 10);
   }
 
   /** The stopped servers have the same state with and without the rename. */
