@@ -37,9 +37,11 @@ with Cluster("old-backup-queued-saves", 16700, server_count=10, retention="30d" 
         subprocess.run(["cp", "-a", f"{backup}/{name}", laptop.home], check=True)
     assert start_nodes([laptop])
     laptop.call_api("resume", "POST")
-    wait_for_sync()
-    time.sleep(5)
-    wait_for_sync()
+    for _ in range(2):
+        assert laptop.wait_for_state("synced", 120) if IS_CONTROL else (
+            not laptop.wait_for_state("synced", 120) and "withheld" in laptop.last_wait_error)
+        time.sleep(5)
+    assert desktop.wait_for_state("synced", 120)
     expected = {"plan.dwg": b"version 3", "notes.txt": b"note 29"}
     tree = {path: desktop.read_file(path) for path in list_files(desktop.root)}
     exit_with_result([] if tree == expected else [f"{desktop.name} has {tree}; expected {expected}"])

@@ -2,6 +2,7 @@ package no.flette.device.index;
 
 /** A count of entries that the index maintains with every write, so that no query scans it. */
 public enum Counter {
+  ENTRIES,
   FILES,
   CONFLICTS,
   UNSETTLED,
@@ -13,6 +14,7 @@ public enum Counter {
   boolean includesEntry(Entry entry) {
     LocalFile local = entry.local();
     return switch (this) {
+      case ENTRIES -> !entry.isEmpty();
       case FILES -> entry.hasLiveFile();
       case CONFLICTS -> entry.isConflict();
       case UNSETTLED -> !entry.isSettled() && !entry.isConflict() && !entry.isLocalOnly();

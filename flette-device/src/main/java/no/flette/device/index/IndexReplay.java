@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
 public final class IndexReplay {
   private final KeyValueStore store;
   private byte[] metadataRow = new byte[0];
+  private long entryCount;
 
   IndexReplay(KeyValueStore store) {
     this.store = store;
@@ -38,10 +39,14 @@ public final class IndexReplay {
     store.commitWrites();
   }
 
+  /** Rejects the result if the journal's snapshot was taken from a store that had lost entries. */
   public void finishReplay(long wallMillis) throws IOException {
+    MetadataProto metadata = MetadataProto.parseFrom(metadataRow);
+    boolean isIncomplete = entryCount != metadata.getCountersOrDefault(Counter.ENTRIES.name(), 0);
     putRow(
         Table.METADATA.getStartKey(),
-        MetadataProto.parseFrom(metadataRow).toBuilder()
+        metadata.toBuilder()
+            .setIsRejected(metadata.getIsRejected() || isIncomplete)
             .setReplayMillis(wallMillis)
             .build()
             .toByteArray());
@@ -49,6 +54,9 @@ public final class IndexReplay {
   }
 
   private void applyChange(byte[] key, byte @Nullable [] value) {
+    if (Table.ENTRIES.containsKey(key)) {
+      entryCount += Boolean.compare(value != null, store.getValue(key) != null);
+    }
     if (value == null) {
       store.deleteKey(key);
     } else if (Table.METADATA.containsKey(key)) {

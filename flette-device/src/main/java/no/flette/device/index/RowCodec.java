@@ -33,7 +33,8 @@ final class RowCodec {
       return parser.parse();
     } catch (IOException e) {
       throw new UncheckedIOException(
-          "the folder index is damaged; remove the state directory to rebuild it", e);
+          "the folder index is damaged; remove the state directory and the folder's .flette/journal-v1 to rebuild it",
+          e);
     }
   }
 

@@ -189,6 +189,22 @@ class RecoveryJournalScenarioTest extends BaseSpoolScenarioTest {
     assertEverywhere(Map.of("omitted", "1", "kept", "2"));
   }
 
+  @Test
+  void snapshotOfAStoreWithLostRowsLeadsToARebuild() throws IOException {
+    restartWithSelection(gamma, List.of(), List.of("d"));
+    writeFiles(alpha, Map.of("d/lost", "1", "d/kept", "2"));
+    runFor(SETTLE_SECONDS);
+    gamma.getNode().loseStoreRows("lost");
+    gamma.getDisk().deleteFile(RecoveryJournal.PATH);
+    gamma.restartProcess();
+    runFor(SETTLE_SECONDS);
+
+    gamma.getNode().damageStores();
+    restartWithSelection(gamma, List.of(), List.of());
+
+    assertEverywhere(Map.of("d/lost", "1", "d/kept", "2"));
+  }
+
   private void startClusterWithProfile(FileSystemProfile profile) throws IOException {
     startCluster(1, SERVER_COUNT, profile);
     gamma = beta;
