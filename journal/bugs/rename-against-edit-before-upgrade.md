@@ -10,7 +10,10 @@ returns. The new name had the replaced bytes and the old name the edit, with no 
 **Fix.** A later release deletes a file before it creates another at its path. So a creation that itself replaces a live file is an edit
 of 0.1.0, and the renaming device moves that version instead.
 
-**Limit.** The evidence is in the segment. After a checkpoint, a gap, or a restart before the rename is found, the state equals that of a
+The tree model lost that fix with the other reactions. The translation cannot restore it, because a state must project alike from a log and
+from a checkpoint. So the queue's `LegacyEdits` adds the edit's node to the peers of the rename's KEEP, and renames that node too.
+
+**Limit.** The evidence is in the segment. After a checkpoint, a gap, or a restart before the rename is sealed, the state equals that of a
 delete and a creation, which must keep both files.
 
 **Test.** `regressions/load/rename_against_edit_before_upgrade.py`. Its argument `checkpoint` shows the limit, as an open case.

@@ -67,6 +67,7 @@ final class LogReceiver implements FolderLog.Listener {
 
   private void mergeSegment(CommittedSegment committed, boolean isLive) {
     Segment segment = committed.segment();
+    engine.getQueue().getLegacyEdits().observeSegment(segment);
     boolean isSave = !committed.isImport();
     boolean isUrgent = isSave && (isLive || engine.hasSpareInteractiveCapacity());
     // A sweep follows the checkpoint, which the installs of an import would delay.

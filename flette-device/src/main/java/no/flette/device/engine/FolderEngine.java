@@ -13,6 +13,7 @@ import no.flette.device.index.Entry;
 import no.flette.device.index.FolderIndex;
 import no.flette.device.index.LocalFile;
 import no.flette.device.queue.ForgottenOperations;
+import no.flette.device.queue.OperationQueue;
 import no.flette.device.rebuild.HashingOrder;
 import no.flette.device.rebuild.Rebuild;
 import no.flette.device.reconcile.DeleteRules;
@@ -362,6 +363,10 @@ public final class FolderEngine {
   /** Reports a merged segment, after the installs of its paths were requested. */
   public void linkRenames(Segment segment) {
     state.contentLinks().linkTasks(segment);
+  }
+
+  public OperationQueue getQueue() {
+    return state.queue();
   }
 
   /** Completes once the unmatched file at {@code path} has taken or refused {@code match}. */

@@ -12,8 +12,7 @@ import no.flette.device.index.FolderIndex;
 
 /**
  * Lets a rename in log format 2 win against a concurrent delete on this device (P4). Such a rename
- * has no KEEP, so the entry survives only if the delete has no effect. This is the only record that
- * depends on the merged state.
+ * has no KEEP, so the entry survives only if the delete has no effect.
  */
 final class LegacyMoves {
   private final FolderIndex index;

@@ -36,6 +36,7 @@ public final class OperationQueue {
   private final EntryStore store;
   private final LargeUploads largeUploads;
   private final UnitScheduler scheduler;
+  private final LegacyEdits legacyEdits;
   private final Withdrawals withdrawals;
   private final Map<Priority, SpoolCopier> copiersByPriority = new EnumMap<>(Priority.class);
   private boolean isResumeScheduled;
@@ -48,7 +49,9 @@ public final class OperationQueue {
     this.delayedSaves = new DelayedSaves(context.index().getJournal().getQueueTable(), spool);
     this.store = new EntryStore(context, spool);
     this.largeUploads = new LargeUploads(context.transfers().getUploader());
-    this.scheduler = new UnitScheduler(context, store, spool, largeUploads, uploadSlots, backups);
+    this.legacyEdits = new LegacyEdits(context.index(), this);
+    this.scheduler =
+        new UnitScheduler(context, store, spool, largeUploads, uploadSlots, backups, legacyEdits);
     this.withdrawals = new Withdrawals(context, store, scheduler);
     loadOperations();
   }
@@ -182,6 +185,10 @@ public final class OperationQueue {
 
   public DelayedSaves getDelayedSaves() {
     return delayedSaves;
+  }
+
+  public LegacyEdits getLegacyEdits() {
+    return legacyEdits;
   }
 
   public Withdrawals getWithdrawals() {

@@ -7,6 +7,7 @@ import java.util.Collections;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Set;
+import java.util.function.UnaryOperator;
 import no.flette.core.LiveRecord;
 import no.flette.core.LogRecord;
 import no.flette.core.NodeOperation;
@@ -41,7 +42,7 @@ final class SegmentLane {
   private final FolderContext context;
   private final FolderIndex index;
   private final Lane lane;
-  private final LegacyMoves legacyMoves;
+  private final UnaryOperator<NodeOperation> resolveOperation;
   private final Listener listener;
   private final SealQueue units = new SealQueue();
   private boolean isBusy;
@@ -50,11 +51,15 @@ final class SegmentLane {
   /** Whether the last segment has left units behind, which a linger would only delay. */
   private boolean hasBacklog;
 
-  SegmentLane(FolderContext context, Lane lane, LegacyMoves legacyMoves, Listener listener) {
+  SegmentLane(
+      FolderContext context,
+      Lane lane,
+      UnaryOperator<NodeOperation> resolveOperation,
+      Listener listener) {
     this.context = context;
     this.index = context.index();
     this.lane = lane;
-    this.legacyMoves = legacyMoves;
+    this.resolveOperation = resolveOperation;
     this.listener = listener;
   }
 
@@ -99,7 +104,7 @@ final class SegmentLane {
         records.add(
             RecordSealer.sealOperation(
                 index,
-                legacyMoves.resolveOperation(entry.getOperation()),
+                resolveOperation.apply(entry.getOperation()),
                 chooseTime(entry, wallMillis)));
         if (entry.upload != null && seenUploads.add(entry.upload)) {
           uploads.add(entry.upload);

@@ -46,6 +46,7 @@ final class UnitScheduler implements SegmentLane.Listener, Outbox.Listener {
 
   private final FolderContext context;
   private final EntryStore store;
+  private final LegacyEdits legacyEdits;
   private final LegacyMoves legacyMoves;
   private final Spool spool;
   private final AutomaticBackups backups;
@@ -67,9 +68,11 @@ final class UnitScheduler implements SegmentLane.Listener, Outbox.Listener {
       Spool spool,
       LargeUploads largeUploads,
       TransferSlots slots,
-      AutomaticBackups backups) {
+      AutomaticBackups backups,
+      LegacyEdits legacyEdits) {
     this.context = context;
     this.store = store;
+    this.legacyEdits = legacyEdits;
     this.legacyMoves = new LegacyMoves(context.index(), store);
     this.spool = spool;
     this.largeUploads = largeUploads;
@@ -244,7 +247,10 @@ final class UnitScheduler implements SegmentLane.Listener, Outbox.Listener {
 
   @Override
   public boolean confirmUnit(Unit unit) {
-    if (unit.entries.stream().map(QueueEntry::getOperation).anyMatch(LegacyMoves::deletesOldNode)
+    if (unit.entries.stream()
+            .map(QueueEntry::getOperation)
+            .anyMatch(operation ->
+                LegacyMoves.deletesOldNode(operation) || LegacyEdits.renamesOldFile(operation))
         && getListener().isMergingReachableLogs()) {
       states.deferUnit(unit, null);
       return false;
@@ -269,6 +275,7 @@ final class UnitScheduler implements SegmentLane.Listener, Outbox.Listener {
     outbox.addCommit(prepared, entries);
     units.forEach(unit -> states.setState(unit, Unit.State.SEALED));
     entries.forEach(this::closeEntry);
+    entries.forEach(entry -> legacyEdits.moveEdit(entry.getOperation(), lane));
   }
 
   @Override
@@ -421,7 +428,13 @@ final class UnitScheduler implements SegmentLane.Listener, Outbox.Listener {
 
   private SegmentLane getSegmentLane(Lane lane) {
     return segmentLanes.computeIfAbsent(
-        lane, _ -> new SegmentLane(context, lane, legacyMoves, this));
+        lane,
+        _ ->
+            new SegmentLane(
+                context,
+                lane,
+                operation -> legacyEdits.resolveOperation(legacyMoves.resolveOperation(operation)),
+                this));
   }
 
   /** Gives the prerequisites of a save its lane, so that it does not wait behind an import. */
