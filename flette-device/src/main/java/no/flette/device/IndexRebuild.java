@@ -153,8 +153,29 @@ final class IndexRebuild {
     boolean isEmpty =
         !proposer.needsSearch()
             && (index.getCount(Counter.PUBLISHED) == 0 || !index.getMetadata().isRebuilding());
-    return (isEmpty ? CompletableFuture.<Void>completedFuture(null) : proposer.matchFiles())
+    return (isEmpty ? CompletableFuture.<Void>completedFuture(null) : matchFiles())
         .thenCompose(_ -> finishRoots(roots));
+  }
+
+  /**
+   * A match needs a barrier, and so more servers than a save. A file that was saved after a join
+   * needs no match, even if the first scan has found it.
+   */
+  private CompletableFuture<Void> matchFiles() {
+    if (!index.getMetadata().isJoin() || !index.getMetadata().isRebuilding()) {
+      return proposer.matchFiles();
+    }
+    CompletableFuture<Boolean> needsMatch = context.log().awaitBarrier().thenApply(_ -> true);
+    scheduler.scheduleTask(PARTIAL_VIEW_DELAY, () -> {
+      if (!needsMatch.isDone()) {
+        scheduler.observeFuture(proposer.hasOnlyNewFiles(), areNew -> {
+          if (areNew) {
+            needsMatch.complete(false);
+          }
+        });
+      }
+    });
+    return needsMatch.thenCompose(isNeeded -> isNeeded ? proposer.matchFiles() : CompletableFuture.completedFuture(null));
   }
 
   private CompletableFuture<Void> finishRoots(List<String> roots) {

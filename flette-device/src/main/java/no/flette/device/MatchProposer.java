@@ -1,5 +1,7 @@
 package no.flette.device;
 
+import java.util.concurrent.TimeUnit;
+import no.flette.platform.fs.FileStat;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -119,6 +121,22 @@ final class MatchProposer {
                 scheduler.observeFuture(awaitProposals(), _ -> scheduler.executeDeferred(nextPage)),
             this::needsSearch,
             visitor);
+  }
+
+  /** Returns whether every unmatched entry was written after the rebuild began, or contains others. */
+  CompletableFuture<Boolean> hasOnlyNewFiles() {
+    long startNanos = TimeUnit.MILLISECONDS.toNanos(index.getMetadata().getRebuildStartMillis());
+    boolean[] isNew = {true};
+    return visitIndex(entry -> {
+          LocalFile file = entry.local();
+          if (file != null && file.hasUnknownBase()) {
+            FileStat stat = file.snapshot().stat();
+            isNew[0] &= file.isDirectory()
+                ? !index.listChildren(entry.path(), "", 1).isEmpty()
+                : Math.min(stat.modifiedNanos(), stat.changeNanos()) >= startNanos;
+          }
+        })
+        .thenApply(_ -> isNew[0]);
   }
 
   boolean needsSearch() {

@@ -92,6 +92,7 @@ final class SwapRecorder {
     index.getJournal().removeIntent(intent);
     if (result.outcome().kind() == Outcome.Kind.APPLIED) {
       state.rebuild().hashing().countInstall();
+      state.scans().reportInstall(task.path);
       if (index.isLocalDirectory(task.path) && (next == null || !next.isDirectory())) {
         forgetUnpublishedDirectories(task.path);
       }

@@ -159,6 +159,10 @@ public final class ChangeDetector {
 
   void compareAbsent(Entry entry, Lane lane, Request request) {
     long generation = request.generation();
+    if (entry.local() != null && scans.predatesInstall(request, entry.path())) {
+      scans.scanPath(entry.path(), lane, generation);
+      return;
+    }
     if (entry.local() != null && !entry.isLocalDirectory() && tryDefer(entry, null, request)) {
       return;
     }

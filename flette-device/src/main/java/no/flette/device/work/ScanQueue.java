@@ -1,5 +1,8 @@
 package no.flette.device.work;
 
+import java.util.HashSet;
+import java.util.Set;
+import java.util.IdentityHashMap;
 import java.util.ArrayList;
 import java.util.EnumMap;
 import java.util.LinkedHashMap;
@@ -68,6 +71,9 @@ public final class ScanQueue {
       new EnumMap<>(
           Map.of(
               ChangeType.ABSENT, new LinkedHashMap<>(), ChangeType.PRESENT, new LinkedHashMap<>()));
+
+  /** By running batch, the paths that were installed since it began. */
+  private final IdentityHashMap<List<Request>, Set<String>> installedPathsByBatch = new IdentityHashMap<>();
 
   private Runnable consumer = () -> {};
   private boolean isConsumerScheduled;
@@ -266,6 +272,17 @@ public final class ScanQueue {
     return countBatch(lane, batch, 1);
   }
 
+  /** Reports that an install has changed the disk and the index at {@code path}. */
+  public void reportInstall(String path) {
+    installedPathsByBatch.values().forEach(paths -> paths.add(path));
+  }
+
+  /** Returns whether the running scan of {@code request} may have read {@code path} before its install. */
+  public boolean predatesInstall(Request request, String path) {
+    return installedPathsByBatch.entrySet().stream()
+        .anyMatch(batch -> batch.getValue().contains(path) && batch.getKey().contains(request));
+  }
+
   public void finishBatch(Lane lane, List<Request> batch) {
     countBatch(lane, batch, -1)
         .forEach(request -> moveWork(request.generation(), Generations.NONE));
@@ -278,6 +295,9 @@ public final class ScanQueue {
   }
 
   private List<Request> countBatch(Lane lane, List<Request> batch, int delta) {
+    if (!batch.isEmpty()) {
+      installedPathsByBatch.compute(batch, (_, _) -> delta > 0 ? new HashSet<>() : null);
+    }
     if (!batch.isEmpty() && lane == Lane.INTERACTIVE) {
       interactiveBatchCount += delta;
     } else if (!batch.isEmpty()) {
