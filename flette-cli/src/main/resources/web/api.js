@@ -31,6 +31,7 @@
  * @property {number} delete_count
  * @property {number} returned_count
  * @property {number} restore_time_millis
+ * @property {boolean} is_restore
  */
 
 /**

@@ -34,6 +34,11 @@ function createMassDeleteNotice(massDelete) {
     time_millis: String(restore_time_millis),
     delete_count: String(delete_count),
   };
+  const dismissButton = createButton("Dismiss", () => sendRequest("POST", "mass-deletes/dismiss", parameters));
+  if (massDelete.is_restore) {
+    return createNotice("warning",
+      `${device} restored an earlier state, which removed ${formatCount(delete_count, "newer file")} in ${formatPath(folder, directory)}. They stay in the history.`, dismissButton);
+  }
   return createNotice(
     "warning",
     createElement(
@@ -45,7 +50,7 @@ function createMassDeleteNotice(massDelete) {
         `${formatTime(restore_time_millis)}.${remainder} Undo brings them back on every computer.`,
       ),
     ),
-    createButton("Dismiss", () => sendRequest("POST", "mass-deletes/dismiss", parameters)),
+    dismissButton,
     createButton("Undo delete…", () => showUndoDialog(directory, parameters), {
       className: "primary",
     }),

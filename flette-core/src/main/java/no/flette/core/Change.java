@@ -106,8 +106,13 @@ public sealed interface Change {
    *
    * @param isResolution whether its author left a version of another node at the path
    * @param rank orders it in the history, after the versions that it follows; 0 before the seal
+   * @param isRestore whether a restore to an earlier time removed the file; only for notices
    */
-  record Remove(boolean isResolution, long rank) implements Change {
+  record Remove(boolean isResolution, long rank, boolean isRestore) implements Change {
+    public Remove(boolean isResolution, long rank) {
+      this(isResolution, rank, false);
+    }
+
     public Remove(boolean isResolution) {
       this(isResolution, 0);
     }

@@ -71,6 +71,10 @@ final class StatusText {
   }
 
   private static String formatMassDelete(HistoryApi.MassDelete notice) {
+    if (notice.isRestore()) {
+      return "%s restored an earlier state, which removed %d newer files in %s/%s; they stay in the history"
+          .formatted(notice.device(), notice.deleteCount(), notice.folder(), notice.directory());
+    }
     return "%s deleted %d files in %s/%s%s; to undo that, restore it with --missing-only --at %s"
         .formatted(
             notice.device(),

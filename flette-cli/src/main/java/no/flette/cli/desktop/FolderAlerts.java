@@ -60,9 +60,9 @@ public final class FolderAlerts {
                 sample.massDeletes(),
                 HistoryApi.MassDelete::restoreTimeMillis)
             .map(delete ->
-                "%s deleted at least %d files in %s"
+                "%s%s deleted at least %d files in %s"
                     .formatted(
-                        delete.device(), delete.deleteCount(), formatPath(delete.directory()))));
+                        delete.isRestore() ? "A restore on " : "", delete.device(), delete.deleteCount(), formatPath(delete.directory()))));
     addAlert(
         alerts,
         "A colleague also has this document open",

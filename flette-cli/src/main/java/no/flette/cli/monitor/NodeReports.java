@@ -47,7 +47,7 @@ public final class NodeReports {
     Map<String, Long> deletedCounts = new TreeMap<>();
     folders.keySet().forEach(name -> deletedCounts.put(name, 0L));
     status
-        .massDeletes()
+        .massDeletes().stream().filter(notice -> !notice.isRestore())
         .forEach(notice ->
             deletedCounts.merge(
                 notice.folder(), notice.deleteCount() - notice.returnedCount(), Long::sum));

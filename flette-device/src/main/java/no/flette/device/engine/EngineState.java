@@ -39,6 +39,7 @@ record EngineState(
     RetentionTracker retentionTracker,
     AutomaticBackups automaticBackups,
     LoadedDocuments loadedDocuments,
+    RestoreRemovals restoreRemovals,
     Rebuild rebuild) {
   RenamePairs getRenamePairs() {
     return new RenamePairs(table, context.index(), renameCandidates);

@@ -84,6 +84,7 @@ final class StepRunner {
             new RetentionTracker(context),
             automaticBackups,
             new LoadedDocuments(context, table),
+            new RestoreRemovals(),
             rebuild);
     this.sweep = new IndexSweep(state);
     this.reads = new ReadSteps(state);

@@ -19,6 +19,7 @@ import no.flette.grid.history.PointInTime;
  * @param dots empty in a notice of release 0.1.0, which covers its whole time range
  * @param isClosed whether its notice has ended
  * @param arrivalMillis when this device merged the first delete; 0 in a replay of the log
+ * @param isRestore whether a restore removed all of its files
  */
 record DeleteGroup(
     String device,
@@ -28,7 +29,7 @@ record DeleteGroup(
     long lastMillis,
     DotSet dots,
     boolean isClosed,
-    long arrivalMillis) {
+    long arrivalMillis, boolean isRestore) {
   static final long MAX_GAP_MILLIS = 5_000;
 
   /** A large delete can stall for this long, as on a slow disk or at a confirmation dialog. */
@@ -45,8 +46,7 @@ record DeleteGroup(
         deletes.getFirst().timeMillis(),
         deletes.getLast().timeMillis(),
         DotSet.ofDots(deletes.stream().map(DeletedPath::dot).toList()),
-        false,
-        arrivalMillis);
+false, arrivalMillis, deletes.stream().filter(DeletedPath::isFile).allMatch(DeletedPath::isRestore));
   }
 
   static DeleteGroup fromProto(DeleteBurstProto proto) throws FormatException {
@@ -58,7 +58,7 @@ record DeleteGroup(
         proto.getLastMillis(),
         WireTypes.fromProto(proto.getDots()),
         proto.getIsClosed(),
-        proto.getArrivalMillis());
+        proto.getArrivalMillis(), proto.getIsRestore());
   }
 
   DeleteBurstProto toProto() {
@@ -69,7 +69,7 @@ record DeleteGroup(
         .setFirstMillis(firstMillis)
         .setLastMillis(lastMillis)
         .setDots(WireTypes.toProto(dots))
-        .setIsClosed(isClosed)
+        .setIsClosed(isClosed).setIsRestore(isRestore)
         .setArrivalMillis(arrivalMillis)
         .build();
   }
@@ -124,6 +124,7 @@ record DeleteGroup(
     }
     if (isClosed
         || other.isClosed
+        || (isRestore != other.isRestore && fileCount > 0 && other.fileCount > 0)
         || dots.isEmpty()
         || other.dots.isEmpty()
         || !device.equals(other.device)) {
@@ -145,12 +146,12 @@ record DeleteGroup(
         Math.max(lastMillis, other.lastMillis),
         dots.computeUnion(other.dots),
         false,
-        Math.min(arrivalMillis, other.arrivalMillis));
+        Math.min(arrivalMillis, other.arrivalMillis), isRestore && other.isRestore);
   }
 
   DeleteGroup markClosed() {
     return new DeleteGroup(
-        device, directory, fileCount, firstMillis, lastMillis, dots, true, arrivalMillis);
+        device, directory, fileCount, firstMillis, lastMillis, dots, true, arrivalMillis, isRestore);
   }
 
   private static String findCommonPath(String left, String right) {

@@ -328,6 +328,7 @@ public final class FolderHistory implements HistoryApi {
 
   private CompletableFuture<Void> restoreVersion(
       RestoreRun run, RestoreGuard guard, FileScope scope, Dot dot) {
+    guard.markVersionChosen();
     String path = scope.getRoot();
     return RecentChanges.findChange(search, scope, dot)
         // No record has the path of a deleted file below a directory that was renamed later.
@@ -413,7 +414,7 @@ public final class FolderHistory implements HistoryApi {
                   lifetimes == null
                       ? page.versionsByPath()
                       : movedFiles.mapRestorePaths(
-                          page.versionsByPath(), path, lifetimes, run::skipTakenName))
+                          page.versionsByPath(), path, lifetimes, run))
               .thenCompose(_ -> {
                 if (nextPath != null) {
                   return restoreTime(run, guard, scope, time, undoneBurst, followsMoves, nextPath);

@@ -102,7 +102,7 @@ public final class MassDeletes {
                 group.device(),
                 group.fileCount(),
                 returnedFiles.getCount(group),
-                group.getRestoreMillis()))
+                group.getRestoreMillis(), group.isRestore()))
         .toList();
   }
 

@@ -98,18 +98,21 @@ record MovedFiles(Scheduler scheduler, FolderIndex index) {
    * Returns the versions {@code former} under the paths to which a restore of {@code root} writes
    * them. It follows each file, or the directory of a deleted file, but not out of the root.
    *
-   * @param onNameTaken receives the path of each file that is omitted, because another one has
-   *     moved there
+   * @param run receives each file that is omitted, because it has left the root or another one has moved to its path
    */
   NavigableMap<String, List<Version>> mapRestorePaths(
       Map<String, List<Version>> former,
       String root,
       FileLifetimes lifetimes,
-      Consumer<String> onNameTaken) {
+      RestoreRun run) {
     Map<String, List<FormerVersion>> versionsByTarget = new TreeMap<>();
     former.forEach((path, versions) -> {
       for (Version version : versions) {
         String current = lifetimes.findCurrentPath(version, path);
+        if (!PathKeys.isWithin(current, root) && new IndexTree(index).findPath(version.node()) != null) {
+          run.omitMovedEntry(path, version, index.getEntry(current));
+          continue;
+        }
         String target =
             PathKeys.isWithin(current, root) && PathKeys.findProblem(current).isEmpty()
                 ? current
@@ -122,7 +125,7 @@ record MovedFiles(Scheduler scheduler, FolderIndex index) {
     NavigableMap<String, List<Version>> mapped = new TreeMap<>();
     versionsByTarget.forEach((target, versions) -> {
       if (versions.size() > 1 && removeDisplacedVersions(target, versions)) {
-        onNameTaken.accept(target);
+        run.skipTakenName(target);
       }
       mapped.put(target, versions.stream().map(FormerVersion::version).toList());
     });

@@ -40,6 +40,7 @@ final class RestoreGuard {
 
   private final FileLifetimes ancestors;
   private @Nullable FileLifetimes lifetimes;
+  private boolean isVersionChosen;
 
   /** Create it when the restore is requested. */
   RestoreGuard(FolderContext context, boolean removesNewPaths) {
@@ -57,6 +58,11 @@ final class RestoreGuard {
   /** Sets what the log says about the deleted files that are restored next. */
   void setLifetimes(@Nullable FileLifetimes newLifetimes) {
     lifetimes = newLifetimes;
+  }
+
+  /** Reports that the user has chosen one version for one path. */
+  void markVersionChosen() {
+    isVersionChosen = true;
   }
 
   /** Reads the history of the deleted directories above {@code path}, if there are any. */
@@ -91,7 +97,7 @@ final class RestoreGuard {
   void checkReplacement(Entry entry, Version version) throws IOException {
     if (hasOtherContent(entry, List.of(version))) {
       checkRemoval(entry);
-      if (!removesNewPaths) {
+      if (!removesNewPaths && !(isVersionChosen && wasCreatedAgain(entry, version))) {
         checkIdentity(entry, List.of(version));
       }
     }
@@ -152,6 +158,12 @@ final class RestoreGuard {
                 .formatted(formerPath));
       }
     }
+  }
+
+  /** Returns whether the file of {@code version} was deleted, and that of {@code entry} was never renamed. */
+  private boolean wasCreatedAgain(Entry entry, Version version) {
+    return new IndexTree(context.index()).findPath(version.node()) == null
+        && entry.view().listFiles().stream().allMatch(node -> node.link().moveCount() == 0);
   }
 
   private static boolean hasOtherContent(Entry entry, List<Version> versions) {

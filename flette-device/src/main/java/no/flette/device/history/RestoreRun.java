@@ -1,5 +1,6 @@
 package no.flette.device.history;
 
+import no.flette.core.Item;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import java.io.IOException;
@@ -60,6 +61,7 @@ final class RestoreRun implements HistoryApi.Restore {
   /** Set once a download has used all its retries, so that a large restore waits only once. */
   private boolean hasUnavailableContent;
 
+  private boolean hasMovedEntry;
   private int runningCount;
   private long totalCount;
   private long restoredCount;
@@ -113,6 +115,20 @@ final class RestoreRun implements HistoryApi.Restore {
   void skipTakenName(String path) {
     totalCount++;
     skipPath(path, RestoreGuard.createTakenNameError());
+  }
+
+  /** Reports that the entry with {@code version} has moved from {@code path} out of the restored tree. */
+  void omitMovedEntry(String path, Version version, Entry current) {
+    totalCount++;
+    if (!isMissingOnly && !(version.item() instanceof Item.Directory) && current.getLive().stream().noneMatch(version::hasContentOf)) {
+      skipPath(path, new IOException("it was moved to '%s' and changed; restore that path".formatted(current.path())));
+      return;
+    }
+    unchangedCount++;
+    if (!hasMovedEntry) {
+      hasMovedEntry = true;
+      addWarning("what was moved elsewhere stays there: '%s' is now '%s'".formatted(path, current.path()));
+    }
   }
 
   /** Counts the result of {@code removal}. Never fails. */

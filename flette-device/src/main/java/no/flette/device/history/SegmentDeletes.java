@@ -85,7 +85,7 @@ public final class SegmentDeletes {
                 segment.getDot(index),
                 committed.author(),
                 record.timeMillis(),
-                isFile && !remove.isResolution()));
+                isFile && !remove.isResolution(), remove.isRestore()));
       }
     }
     return deletes;

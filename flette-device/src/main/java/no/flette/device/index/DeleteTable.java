@@ -20,6 +20,8 @@ import no.flette.platform.store.KeyValueStore;
  * notices read it; it has no part in a merge.
  */
 public final class DeleteTable {
+  private static final int IS_FILE = 1;
+  private static final int IS_RESTORE = 2;
 
   private final Scheduler scheduler;
   private final KeyValueStore store;
@@ -48,7 +50,7 @@ public final class DeleteTable {
       row.writeText(delete.path());
       row.writeNumber(delete.dot().counter() - first.dot().counter());
       row.writeNumber(lastMillis - delete.timeMillis());
-      row.writeNumber(delete.isFile() ? 1 : 0);
+      row.writeNumber((delete.isFile() ? IS_FILE : 0) | (delete.isRestore() ? IS_RESTORE : 0));
     }
     byte[] timeKey = getKey(lastMillis);
     store.putValue(
@@ -113,13 +115,11 @@ public final class DeleteTable {
     long lastMillis = row.readSignedNumber();
     List<DeletedPath> deletes = new ArrayList<>();
     for (int count = row.readCount(); count > 0; count--) {
-      deletes.add(
-          new DeletedPath(
-              row.readText(),
-              new Dot(first.replicaId(), first.counter() + row.readNumber()),
-              device,
-              lastMillis - row.readNumber(),
-              row.readNumber() == 1));
+      String path = row.readText();
+      Dot dot = new Dot(first.replicaId(), first.counter() + row.readNumber());
+      long timeMillis = lastMillis - row.readNumber();
+      long flags = row.readNumber();
+      deletes.add(new DeletedPath(path, dot, device, timeMillis, (flags & IS_FILE) != 0, (flags & IS_RESTORE) != 0));
     }
     return deletes;
   }

@@ -34,6 +34,11 @@ public final class RecordRows {
   private static final int ATTRIBUTE = 4;
   private static final int REMOVE = 5;
   private static final int COLLECT = 6;
+
+  // The flags of a REMOVE.
+  private static final int IS_RESOLUTION = 1;
+  private static final int IS_RESTORE = 2;
+
   private static final int LOCATION = 7;
 
   private RecordRows() {}
@@ -84,7 +89,7 @@ public final class RecordRows {
       }
       case Change.Remove remove -> {
         row.writeNumber(REMOVE);
-        row.writeNumber(remove.isResolution() ? 1 : 0);
+        row.writeNumber((remove.isResolution() ? IS_RESOLUTION : 0) | (remove.isRestore() ? IS_RESTORE : 0));
       }
       case Change.Collect _ -> row.writeNumber(COLLECT);
       case Change.Location location -> {
@@ -110,7 +115,10 @@ public final class RecordRows {
               VersionRows.readDots(row));
       case ATTRIBUTE ->
           new Change.Attribute(row.readOptional(VersionRows::readDot), row.readSignedNumber());
-      case REMOVE -> new Change.Remove(row.readNumber() != 0);
+      case REMOVE -> {
+ long flags = row.readNumber();
+ yield new Change.Remove((flags & IS_RESOLUTION) != 0, 0, (flags & IS_RESTORE) != 0);
+}
       case COLLECT -> new Change.Collect();
       case LOCATION ->
           new Change.Location(
