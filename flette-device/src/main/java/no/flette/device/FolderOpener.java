@@ -269,7 +269,8 @@ final class FolderOpener {
           metadata.setChangeCount(marker.getDurableChangeCount());
           metadata.setRootIdentity(marker.getIdentity());
           metadata.setShownLogSize(IndexMetadata.UNKNOWN_SIZE);
-          metadata.setMarkerBirthNanos(marker.getBirthNanos());
+          metadata.setMarkerIdentity(marker.getBirthNanos(), marker.getInode());
+          index.recordStoreInode();
 
           return workingCopy;
         });

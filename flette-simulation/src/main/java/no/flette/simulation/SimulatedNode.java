@@ -249,6 +249,12 @@ public final class SimulatedNode {
         .forEach(store -> store.birthNanos = Duration.ofMillis(clock.getWallMillis()).toNanos());
   }
 
+  /** Like {@link #restoreStores}, with a tool that preserves creation times. */
+  public void restoreStoresWithBirthTimes(Snapshot snapshot) {
+    restoreStores(snapshot);
+    stores.values().forEach(store -> store.birthNanos = 1);
+  }
+
   /** Crashes the process and empties all disks and stores. */
   public void wipeDisks() {
     restoreSnapshot(new Snapshot());

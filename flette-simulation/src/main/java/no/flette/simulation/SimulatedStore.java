@@ -125,4 +125,9 @@ final class SimulatedStore implements KeyValueStore, SimulatedProcess.Resource {
   public long readBirthNanos() {
     return state.birthNanos;
   }
+
+  @Override
+  public long readInode() {
+    return state.inode;
+  }
 }

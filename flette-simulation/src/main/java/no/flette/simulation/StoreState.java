@@ -15,6 +15,8 @@ final class StoreState {
   /** Precedes every simulated time, unless the store was restored. */
   long birthNanos = 1;
 
+  long inode = 1;
+
   @SuppressWarnings("ArrayRecordComponent") // Never compared.
   private record Undo(byte[] key, byte @Nullable [] previousValue) {}
 
@@ -71,6 +73,7 @@ final class StoreState {
     copy.rows.putAll(rows);
     copy.lostKeys.addAll(lostKeys);
     copy.isDamaged = isDamaged;
+    copy.inode = inode + 1;
     copy.undoWrites(transaction);
     return copy;
   }

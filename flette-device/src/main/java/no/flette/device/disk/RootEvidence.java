@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
  * @param identity null if the identity file is missing
  * @param changeCount the value of the {@link ChangeCounter}
  * @param markerBirthNanos the birth time of the only marker; 0 if unknown
+ * @param markerInode its inode; 0 if unknown
  * @param shownLogSize the size of the log of shown versions; the maximum if unknown
  */
 public record RootEvidence(
@@ -24,7 +25,11 @@ public record RootEvidence(
     @Nullable RootIdentity identity,
     long changeCount,
     long markerBirthNanos,
+    long markerInode,
     long shownLogSize) {
+  /** FAT and exFAT, which have this resolution, can renumber a renamed file. */
+  private static final long FAT_BIRTH_TICK_NANOS = 10_000_000;
+
 
   /** Returns why this working copy and an index are from different moments, if they are. */
   public Optional<String> findRestoreSign(IndexMetadata index) {
@@ -39,7 +44,7 @@ public record RootEvidence(
     return findRestoreSign(binding.markerNames(), binding.identity(), binding.changeCount())
         .or(() ->
             // A tool that restores in place skips the unchanged identity file, but not the marker.
-            binding.markerBirthNanos() != 0 && markerBirthNanos > binding.markerBirthNanos()
+            hasCopiedMarker(binding)
                 ? Optional.of("the root marker is a copy")
                 : Optional.empty());
   }
@@ -118,5 +123,19 @@ public record RootEvidence(
 
   private boolean hasLaterChange(List<String> expectedNames) {
     return expectedNames.stream().allMatch(name -> ChangeCounter.isAfterMarker(changeCount, name));
+  }
+
+  /** A copy can keep the birth time. A remount that renumbers inodes changes the identity's too. */
+  private boolean hasCopiedMarker(RootBinding binding) {
+    RootIdentity expectedIdentity = binding.identity();
+    boolean hasStableInodes =
+        markerBirthNanos % FAT_BIRTH_TICK_NANOS != 0
+            && markerInode != 0
+            && binding.markerInode() != 0
+            && identity != null
+            && expectedIdentity != null
+            && identity.inode() == expectedIdentity.inode();
+    return (binding.markerBirthNanos() != 0 && markerBirthNanos > binding.markerBirthNanos())
+        || (hasStableInodes && markerInode != binding.markerInode());
   }
 }

@@ -32,6 +32,7 @@ public final class RootMarker {
   private final FolderId folderId;
   private final Consumer<RestoredBackupException> onRestore;
   private final long birthNanos;
+  private final long inode;
   private volatile RootIdentity identity;
   private volatile String name;
   private final AtomicLong durableChangeCount;
@@ -83,6 +84,7 @@ public final class RootMarker {
     }
     identity = current;
     birthNanos = fileSystem.readBirthNanos(getPath(name));
+    inode = readInode(fileSystem, name);
   }
 
   /** Fails if the root is unreadable or is the working copy of another folder only. */
@@ -111,6 +113,10 @@ public final class RootMarker {
 
   public long getBirthNanos() {
     return birthNanos;
+  }
+
+  public long getInode() {
+    return inode;
   }
 
   public String getIdentityPath() {
@@ -215,6 +221,7 @@ public final class RootMarker {
         identity,
         changeCount,
         birthNanos,
+        birthNanos == 0 ? 0 : readInode(fileSystem, markerNames.getFirst()),
         shownLog == null ? Long.MAX_VALUE : shownLog.size());
   }
 
@@ -240,5 +247,10 @@ public final class RootMarker {
 
   private static String getPath(String name) {
     return PathKeys.joinPath(PathKeys.METADATA_DIRECTORY, name);
+  }
+
+  private static long readInode(FileSystem fileSystem, String name) throws IOException {
+    FileStat stat = fileSystem.statPath(getPath(name));
+    return stat == null ? 0 : stat.inode();
   }
 }

@@ -58,6 +58,7 @@ public final class FolderIndex implements FolderState, Closeable {
   private final UnmatchedCopies unmatchedCopies;
   private final DirectoryDigests digests;
   private final long storeBirthNanos;
+  private final long storeInode;
   private BiConsumer<Entry, Entry> localObserver = (_, _) -> {};
 
   private CompletableFuture<Void> checkpointMerged = new CompletableFuture<>();
@@ -68,6 +69,7 @@ public final class FolderIndex implements FolderState, Closeable {
       throws IOException {
     this.store = new ChecksummedStore(backingStore, scheduler);
     this.storeBirthNanos = backingStore.readBirthNanos();
+    this.storeInode = backingStore.readInode();
     PendingSets pendingSets = new PendingSets(store);
     this.directories = new DirectoryTable(store);
     this.entries = new EntryTable(store, new EntryRows(pendingSets, directories), cacheBudget);
@@ -133,7 +135,13 @@ public final class FolderIndex implements FolderState, Closeable {
    */
   public boolean hasOriginalStore() {
     return storeBirthNanos != 0
-        && TimeUnit.NANOSECONDS.toMillis(storeBirthNanos) <= metadata.getCreationMillis();
+        && TimeUnit.NANOSECONDS.toMillis(storeBirthNanos) <= metadata.getCreationMillis()
+        && (metadata.getStoreInode() == 0 || metadata.getStoreInode() == storeInode);
+  }
+
+  /** Lets {@link #hasOriginalStore} recognize a later copy that keeps the birth time. */
+  public void recordStoreInode() {
+    metadata.setStoreInode(storeInode);
   }
 
   /** Reports each later {@link #setLocal}, as the entries before and after it. */

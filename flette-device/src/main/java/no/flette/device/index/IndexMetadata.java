@@ -29,6 +29,8 @@ public final class IndexMetadata {
   private boolean isAwaitingLog;
   private boolean isRootCurrentCopy;
   private long markerBirthNanos;
+  private long markerInode;
+  private long storeInode;
   private long rebuildStartMillis;
   private long replayMillis;
   private long commitCount;
@@ -60,6 +62,8 @@ public final class IndexMetadata {
       isAwaitingLog = metadata.getIsAwaitingLog();
       isRootCurrentCopy = metadata.getIsRootCurrentCopy();
       markerBirthNanos = metadata.getMarkerBirthNanos();
+      markerInode = metadata.getMarkerInode();
+      storeInode = metadata.getStoreInode();
       rebuildStartMillis = metadata.getRebuildStartMillis();
       bootMillis = metadata.getBootMillis();
       uptimeMillis = metadata.getUptimeMillis();
@@ -113,7 +117,7 @@ public final class IndexMetadata {
   }
 
   public RootBinding getRootBinding() {
-    return new RootBinding(rootMarkers, rootIdentity, changeCount, markerBirthNanos);
+    return new RootBinding(rootMarkers, rootIdentity, changeCount, markerBirthNanos, markerInode);
   }
 
   /** Returns whether the merged state is wrong, so that the index must be rebuilt from the grid. */
@@ -174,11 +178,16 @@ public final class IndexMetadata {
   }
 
   /** Returns the birth time of the root marker, which its renames keep; 0 if unknown. */
-  public long getMarkerBirthNanos() {
-    return markerBirthNanos;
+  long getStoreInode() {
+    return storeInode;
   }
 
-  public void setMarkerBirthNanos(long birthNanos) {
+  void setStoreInode(long inode) {
+    storeInode = inode;
+  }
+
+  public void setMarkerIdentity(long birthNanos, long inode) {
+    markerInode = inode;
     markerBirthNanos = birthNanos;
     transactions.markDirty();
   }
@@ -260,6 +269,7 @@ public final class IndexMetadata {
     hasLaterRecords = false;
     rootIdentity = null;
     markerBirthNanos = 0;
+    markerInode = 0;
     changeCount = 0;
     shownLogSize = UNKNOWN_SIZE;
     isRebuilding = true;
@@ -281,6 +291,8 @@ public final class IndexMetadata {
             .setIsAwaitingLog(isAwaitingLog)
             .setIsRootCurrentCopy(isRootCurrentCopy)
             .setMarkerBirthNanos(markerBirthNanos)
+            .setMarkerInode(markerInode)
+            .setStoreInode(storeInode)
             .setRebuildStartMillis(rebuildStartMillis)
             .setReplayMillis(replayMillis)
             .setCommitCount(commitCount)

@@ -12,12 +12,14 @@ import org.jspecify.annotations.Nullable;
  * @param identity null if none is recorded yet
  * @param changeCount the lowest change count
  * @param markerBirthNanos the birth time of the root marker; 0 if unknown
+ * @param markerInode its inode; 0 if unknown
  */
 public record RootBinding(
     List<String> markerNames,
     @Nullable RootIdentity identity,
     long changeCount,
-    long markerBirthNanos) {
+    long markerBirthNanos,
+    long markerInode) {
   static RootBinding fromProto(MetadataProto metadata) {
     RootIdentityProto identity = metadata.getRootIdentity();
     return new RootBinding(
@@ -27,6 +29,7 @@ public record RootBinding(
                 identity.getInode(), identity.getChangeNanos(), identity.getBirthNanos())
             : null,
         metadata.getChangeCount(),
-        metadata.getMarkerBirthNanos());
+        metadata.getMarkerBirthNanos(),
+        metadata.getMarkerInode());
   }
 }

@@ -67,4 +67,9 @@ public interface KeyValueStore extends Closeable {
   default long readBirthNanos() {
     return 0;
   }
+
+  /** Returns the inode of that file; 0 if unknown. */
+  default long readInode() {
+    return 0;
+  }
 }

@@ -1,5 +1,7 @@
 package no.flette.platform.store;
 
+import no.flette.platform.fs.FileSystem;
+import no.flette.platform.fs.FileStat;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -318,10 +320,23 @@ public final class SqliteStore implements KeyValueStore {
   @Override
   public long readBirthNanos() {
     try {
-      return FileSystems.openRoot(Objects.requireNonNull(path.toAbsolutePath().getParent()))
-          .readBirthNanos(path.getFileName().toString());
+      return openDirectory().readBirthNanos(path.getFileName().toString());
     } catch (IOException _) {
       return 0;
     }
+  }
+
+  @Override
+  public long readInode() {
+    try {
+      FileStat stat = openDirectory().statPath(path.getFileName().toString());
+      return stat == null ? 0 : stat.inode();
+    } catch (IOException _) {
+      return 0;
+    }
+  }
+
+  private FileSystem openDirectory() throws IOException {
+    return FileSystems.openRoot(Objects.requireNonNull(path.toAbsolutePath().getParent()));
   }
 }

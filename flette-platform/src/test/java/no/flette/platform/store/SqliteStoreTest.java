@@ -202,6 +202,7 @@ class SqliteStoreTest extends KeyValueStoreContract {
     assertThat(Files.readAllLines(Path.of("/proc/locks")))
         .anyMatch(line -> line.matches(lockPattern));
     var _ = store.readBirthNanos();
+    assertThat(store.readInode()).isEqualTo(inode);
     assertThat(Files.readAllLines(Path.of("/proc/locks")))
         .anyMatch(line -> line.matches(lockPattern));
   }
