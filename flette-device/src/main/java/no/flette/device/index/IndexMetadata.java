@@ -184,6 +184,7 @@ public final class IndexMetadata {
 
   void setStoreInode(long inode) {
     storeInode = inode;
+    transactions.markDirty();
   }
 
   public void setMarkerIdentity(long birthNanos, long inode) {
