@@ -56,6 +56,10 @@ public record NodeOperation(
         sourcePath);
   }
 
+  public NodeOperation withTime(long newTimeMillis) {
+    return new NodeOperation(sequence, newTimeMillis, chain, change, base, predecessors, sourcePath);
+  }
+
   public NodeOperation withChange(Change newChange) {
     return new NodeOperation(
         sequence, timeMillis, chain, newChange, base, predecessors, sourcePath);

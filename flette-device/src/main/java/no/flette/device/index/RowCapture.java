@@ -1,5 +1,6 @@
 package no.flette.device.index;
 
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -26,6 +27,7 @@ public final class RowCapture {
   private final FolderIndex index;
   private final RowTree tree;
   private final Capture capture;
+  private final Map<FileId, Long> removalMillisByDirectory = new HashMap<>();
 
   /** The rows of the paths that the user changed. They override those that the views imply. */
   private final Map<String, @Nullable LocalFile> ownRowsByPath = new LinkedHashMap<>();
@@ -49,6 +51,13 @@ public final class RowCapture {
   public PathView getView(String path) {
     return Objects.requireNonNullElseGet(
         capture.getChangedViews().get(path), () -> tree.getView(path));
+  }
+
+  /** Returns the operations. A directory that vanished after the action keeps its own time. */
+  public List<NodeOperation> listOperations() {
+    return capture.listOperations().stream()
+        .map(operation -> !(operation.change() instanceof Change.Remove) ? operation : operation.withTime(Math.max(operation.timeMillis(), removalMillisByDirectory.getOrDefault(operation.getNode(), Long.MIN_VALUE))))
+        .toList();
   }
 
   /** Returns the dot of the action's new version of a file, or an empty set if it has none. */
@@ -257,6 +266,7 @@ public final class RowCapture {
     String parent = PathKeys.getParent(path);
     LocalFile row = parent.isEmpty() ? null : index.getEntry(parent).getMain();
     if (row != null && row.isRemoved()) {
+      getView(parent).listDirectories().forEach(node -> removalMillisByDirectory.put(node.getId(), row.removedMillis()));
       removeDirectory(parent);
       removeVanishedAncestors(parent);
     }

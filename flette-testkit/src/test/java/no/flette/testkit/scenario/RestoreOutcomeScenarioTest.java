@@ -1,5 +1,6 @@
 package no.flette.testkit.scenario;
 
+import java.time.Duration;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.api.Test;
@@ -60,5 +61,24 @@ class RestoreOutcomeScenarioTest extends BaseHistoryScenarioTest {
     for (SimulatedDevice device : cluster.getDevices()) {
       assertThat(device.getProgram().listMassDeletes()).singleElement().matches(notice -> notice.isRestore() && notice.deleteCount() == 120);
     }
+  }
+
+  /** The daemon is stalled, so the first delete has not settled when the directory goes. */
+  @Test
+  void directoryDeleteDoesNotTakeTheTimeOfAnEarlierDeleteInIt() throws IOException {
+    for (int index = 0; index < 150; index++) {
+      alpha.writeText("Photos/" + index, "photo " + index);
+    }
+    syncAfterDelay();
+    alpha.getDisk().deleteFile("Photos/0");
+    cluster.getWorld().runFor(Duration.ofMillis(100));
+    alpha.getNode().setPaused(true);
+    runFor(10);
+    alpha.getDisk().deleteRecursively("Photos");
+    alpha.getNode().setPaused(false);
+    syncAfterDelay();
+    HistoryApi.MassDelete notice = beta.getProgram().listMassDeletes().getFirst();
+    assertThat(notice.deleteCount()).isEqualTo(149);
+    assertThat(restorePath(beta, "Photos", new HistoryApi.Time(notice.restoreTimeMillis(), true, false)).restoredCount()).isEqualTo(150);
   }
 }
