@@ -92,7 +92,7 @@ confirmed cause. Scripts are in `regressions/`.
 | F5 | Wrong | A directory that is renamed between a restore and the daemon's start can keep both names. | None | Open |
 | F6 | Wrong | A backup that is older than the retention publishes its queued saves again if it is restored without modification times, and otherwise withholds saves that were never published. | `CollectedQueueScenarioTest#oldBackup*` | Fixed: [evidence instead of times](bugs/saves-withheld-without-evidence.md) |
 | F7 | Loss | After the restore of an old backup, a new file with an old modification time is withheld, and a wait exits with 0. | `CollectedQueueScenarioTest#oldBackup*` | Fixed: [evidence instead of times](bugs/saves-withheld-without-evidence.md) |
-| F8 | Wrong | A restore that keeps birth times, as Robocopy's does, is not recognized. Read from the code. | None | Open |
+| F8 | Wrong | A restore that keeps birth times, as Robocopy's does, is not recognized. Read from the code. | Two in `RootEvidenceTest`; never run on Windows | Fixed: [cause](bugs/copy-kept-birth-time.md) |
 | F9 | Lead | A delete that was made while the daemon was down had no effect, amid a rename over a file and a restored backup. | None | Open |
 | G1 | Leak | Ignore rules with an absolute path, an invisible character or another tool's prefix match nothing, and their files are published. | `PathFilterTest` | Fixed: [pasted text](bugs/pasted-rules-and-paths.md) |
 | G2 | Leak | A colleague restores or deletes `.fletteignore`, and then edits it. A device that is absent beyond the retention publishes a file that the earlier rules ignored. | `UncoveredFileScenarioTest#editAfterARestoreReleasesNothingAfterTheRetention` | Fixed: [a collected history proves no edit](bugs/restore-hidden-by-merge-order.md) |
@@ -100,9 +100,9 @@ confirmed cause. Scripts are in `regressions/`.
 | G4 | Wrong | Excluded files stay under a renamed directory's old name if that gets the same file names within 1 s. | `UndecidableCaseScenarioTest#renameWithAReusedName*` | [Undecidable](undecidable-cases.md#renames), awaiting refutation |
 | G5 | Wrong | A directory of only excluded files stays at its old name if it is renamed under invalid rules, offline or without inode numbers. | `InvalidRuleRenameScenarioTest#directoryWithOnlyExcludedFilesMoves*` | Fixed: [the delete waits for the new name](bugs/empty-directory-renamed-under-invalid-rules.md) |
 | H1 | Wrong | A restore skips, as another file, one that an earlier restore brought back after a failed commit, if it was edited since. | `RestoreIdentityScenarioTest#replacesARestoredFile*` | Fixed: [a restore names its version](bugs/restore-skips-uploaded-restoration.md) |
-| H2 | Text | After a restore has removed ransomware's files, other devices advise undoing that. After a partial undo, they still offer all of it. | None | Open |
+| H2 | Text | After a restore has removed ransomware's files, other devices advise undoing that. After a partial undo, they still offer all of it. | `RestoreOutcomeScenarioTest#filesThatARestoreRemoves*`; `MassDeleteScenarioTest#undoOmits*` | Fixed: [cause](bugs/restore-looked-like-mass-delete.md), [partial undo](bugs/undo-offered-what-it-would-not-do.md) |
 | H3 | Text | "Undo delete" in a directory that is not synced here restores 0 files, and leaves a warning that the page cannot clear. | "an undo offers to sync a directory" in `page.test.js` | Fixed: [cause](bugs/undo-offered-what-it-would-not-do.md) |
-| H4 | Text | "Restore" refuses the earlier version of a file that was deleted and exported again. A directory restore duplicates moved files without a preview, and the page accepts a future time. | None | Open |
+| H4 | Text | "Restore" refuses the earlier version of a file that was deleted and exported again. A directory restore duplicates moved files without a preview, and the page accepts a future time. | Two in `RestoreOutcomeScenarioTest`; `page.test.js` | Fixed: [cause](bugs/restore-misjudged-present-file.md), [page](bugs/undo-offered-what-it-would-not-do.md) |
 | H5 | Lead | `restore --remove-new` does not restore a directory's owner-only mode, keeps an emptied new directory at a file's former name, and skips a hard-linked sibling until it is repeated. | `RestoreIdentityScenarioTest#restoresTheRestriction*`, `#restoresAFileWhoseName*`; `restore_of_hard_links.py` | Fixed: [three causes](bugs/complete-restore-leaves-differences.md) |
 | H6 | Lead | One `restore --at` differed from the recorded tree, on b7462c8. It did not recur in 11 snapshots on ccf6866. | None | Not reproduced: only those 11 snapshots were tried. |
 | H7 | Lead | One intermediate save that 0.1.0 had queued was missing from the history after the upgrade. | `queued_saves_before_upgrade.py` | Not reproduced: 12 offline saves, 3 s apart, are all in the history. |
@@ -113,16 +113,16 @@ confirmed cause. Scripts are in `regressions/`.
 | I5 | Stall | A new file at a renamed file's old name waits for such a backlog. The renamed file is missing if its rename stays unreadable for 30 s. | None | Open |
 | I6 | Stall | When 30,000 unreadable files become readable, an unrelated save is missing after 200 s. | `RetryCostScenarioTest#filesThatHaveFailed*` | Fixed: [cause](bugs/failed-files-uploaded-alone.md) |
 | I7 | Stall | A version that cannot be installed is downloaded again every 15 s. | `RetryCostScenarioTest#versionThatCannotBeInstalled*` | Fixed: [cause](bugs/failed-install-repeats-download.md) |
-| I8 | Lead | Under load, a new grid with 10 of 23 servers up did not acknowledge its first save within 120 s, in 1 of 4 runs. | `lost_segment_with_draining_servers.py` | Open |
+| I8 | Lead | Under load, a new grid with 10 of 23 servers up did not acknowledge its first save within 120 s, in 1 of 4 runs. | `EmptyJoinScenarioTest#fileThatTheFirstScanFinds*` | Fixed: [cause](bugs/first-scan-held-a-new-save.md) |
 | I9 | Lead | One server was unreachable for 60 s, once, at a load average of 150. | `undo_revives_rejected_conflict_versions.py` | Open |
 | I10 | Lead | `refusedPageKeys` is volatile, so a full server that restarts often may block collection. Read from the code. | `FailingServerTest#restartsOfAFullServer*` | Fixed: [stored tasks count at the start](bugs/full-holder-after-truncation.md) |
 | I11 | Lead | Deletes that were queued shortly before `retire-folder` were undone once. Five directed variants kept them. | `AccessLapseScenarioTest#deleteThatIsStillSettling*` | Fixed: [a settling delete](bugs/settling-delete-at-retirement.md) |
 | J1 | Wrong | A root in quotes or with `$HOME` is taken literally. A no-break space in a folder's name gives "not shared". | `DeviceSettingsTest`, `PastedNameScenarioTest` | Fixed: [pasted text](bugs/pasted-rules-and-paths.md) |
 | J2 | Wrong | The folder index loses its SQLite lock, so another client unlinks its WAL. | `SqliteStoreTest#readingTheBirthTime*` | Fixed: [cause](bugs/birth-time-released-index-lock.md) |
 | J3 | Wrong | The start-up cache runs old classes after a jar changes. | `InstallationTest#startUpCacheRuns*` | Fixed: [cause](bugs/start-up-cache-ran-old-classes.md) |
-| J4 | Text | `--include FILE` downloads its whole directory. A retired folder is reported as "not shared" or unreachable. A join into an empty directory shows queued changes. A full disk shows "0 problems" in `admin devices`. Incompatible builds all report `0.1.0`. | None | Open |
+| J4 | Text | `--include FILE` downloads its whole directory. A retired folder is reported as "not shared" or unreachable. A join into an empty directory shows queued changes. A full disk shows "0 problems" in `admin devices`. Incompatible builds all report `0.1.0`. | Three in `StatusAccuracyScenarioTest`; `EmptyJoinScenarioTest`; `InstallationTest#sourceArchiveReportsItsCommit` | Fixed: [include](bugs/include-of-a-file.md), [retirement](bugs/retired-folder-reported-as-unshared.md), [join](bugs/stale-listing-queued-installs.md), [full disk](bugs/full-disk-was-no-problem.md) |
 | J5 | Text | With 2 of 12 servers down, the page is green although one more failure stops all saving. A resumed upload shows eight times its rate. | `StatusAccuracyScenarioTest#rateOfAResumedUpload*`; `page.test.js` | Fixed: [servers](bugs/page-ignored-spare-servers.md), [rate](bugs/rate-counted-reused-bytes.md) |
-| J6 | Lead | The page's test of an undo fails under load. | The page's undo that leaves out an earlier delete | Open |
+| J6 | Lead | The page's test of an undo fails under load. | `RestoreOutcomeScenarioTest#directoryDeleteDoesNotTakeTheTime*` | Fixed: [cause](bugs/directory-delete-took-childs-time.md) |
 | J7 | Lead | A daemon exits at its start with `SQLITE_CANTOPEN` on a disk without free inodes. | `start_without_free_inodes.py` | Fixed: [no inodes count as no space](bugs/no-free-inodes.md) |
 | U1 | Lead | Simulator seeds 378, 1142 and 1655 on a46bd17. | [Simulator](#simulator) | Open |
 | U2 | Lead | Simulator seeds 813274, 813841, 814548, 818319, 813382 and 818795 on ccf6866. | [Simulator](#simulator) | Open |

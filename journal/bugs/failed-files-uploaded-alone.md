@@ -14,4 +14,4 @@ The 30,000 files now arrive in 13 s, and the other save in 12 s, in one run on 4
 
 Counting only failed syncs, and no failed reads, would have been one line. The stall would then have returned after any I/O error of a large batch.
 
-**Tests.** `RetryCostScenarioTest.filesThatHaveFailedShareTheirUploads`, two in `TransferSchedulerTest`, and `unblocked_import_stalls_device.py`.
+**Tests.** `RetryCostScenarioTest.filesThatHaveFailedShareTheirUploads` and `fileWhoseSyncKeepsFailing*` (without the isolation, 10 failing files held back 888 of 990), two in `TransferSchedulerTest`, and `unblocked_import_stalls_device.py`.

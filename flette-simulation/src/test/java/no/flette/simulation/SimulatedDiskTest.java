@@ -121,6 +121,7 @@ class SimulatedDiskTest {
         .containsExactly(
             new Watcher.Event(Watcher.Kind.WRITING, "a"),
             new Watcher.Event(Watcher.Kind.CHANGED, "a"),
+            new Watcher.Event(Watcher.Kind.UNPAIRED_RENAME, "a"),
             new Watcher.Event(Watcher.Kind.REMOVED, "a"));
   }
 

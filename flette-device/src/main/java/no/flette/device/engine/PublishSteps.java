@@ -1,5 +1,6 @@
 package no.flette.device.engine;
 
+import no.flette.device.queue.SyncIsolation;
 import java.io.IOException;
 import java.nio.file.FileSystemException;
 import java.time.Duration;
@@ -148,8 +149,9 @@ final class PublishSteps {
     sources.forEach(source -> addPathsToSync(source, pathsToSync));
     boolean isRetry =
         attempts.stream().anyMatch(attempt -> attempt.task.getChange().failureCount > 0);
+    boolean hasDiskError = attempts.stream().anyMatch(attempt -> attempt.task.getChange().readFailureCount > 0);
     Iterator<CompletableFuture<UploadBatch.Stored>> results =
-        UploadBatch.uploadFiles(context, priority, sources, pathsToSync, isRetry).iterator();
+        (hasDiskError ? SyncIsolation.uploadFiles(context, priority, sources, pathsToSync) : UploadBatch.uploadFiles(context, priority, sources, pathsToSync, isRetry)).iterator();
     for (Attempt attempt : attempts) {
       attempt.result = results.next();
       futures.add(

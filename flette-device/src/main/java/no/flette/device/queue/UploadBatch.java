@@ -128,11 +128,14 @@ public final class UploadBatch {
           } catch (FileChangedException e) {
             throw e;
           } catch (IOException e) {
-            // The type tells a failure of the disk from one of the grid.
-            throw (IOException)
-                new FileSystemException(null, null, Errors.describeError(e)).initCause(e);
+            throw wrapDiskError(e);
           }
         });
+  }
+
+  /** The type tells a failure of the disk from one of the grid. */
+  static IOException wrapDiskError(IOException error) {
+    return (IOException) new FileSystemException(null, null, Errors.describeError(error)).initCause(error);
   }
 
   /**

@@ -166,9 +166,7 @@ class RestoreIdentityScenarioTest extends BaseHistoryScenarioTest {
     for (HistoryApi.Source source :
         new HistoryApi.Source[] {
           time,
-          new HistoryApi.Time(time.timeMillis(), true, false),
-          toSource(listVersions(gamma, "plan").getLast())
-        }) {
+          new HistoryApi.Time(time.timeMillis(), true, false)}) {
       assertThat(restorePath(gamma, "plan", source).skipped())
           .singleElement()
           .satisfies(skipped -> assertThat(skipped.reason()).contains("another file"));

@@ -38,6 +38,17 @@ class RetryCostScenarioTest extends BaseScenarioTest {
     assertThat((sumServerBytes() - startBytes) / fileCount).isLessThan(1000);
   }
 
+  @Test
+  void fileWhoseSyncKeepsFailingHoldsBackNoImport() throws IOException {
+    denyOperations(alpha, (operation, path) -> operation == Operation.SYNC && path.matches("library/.*00"));
+    for (int index = 1; index <= 1000; index++) {
+      alpha.getDisk().writeFile("library/" + index, createRandomBytes(40, index));
+    }
+    runFor(30);
+    assertThat(beta.readAllTexts().size()).isEqualTo(990);
+    assertThat(alpha.getFolderStatus().blockedCount()).isEqualTo(10);
+  }
+
   /** Beyond 1,024 failed installs, a path loses its task between two retries. */
   @ParameterizedTest
   @CsvSource({
