@@ -34,10 +34,15 @@ function createMassDeleteNotice(massDelete) {
     time_millis: String(restore_time_millis),
     delete_count: String(delete_count),
   };
-  const dismissButton = createButton("Dismiss", () => sendRequest("POST", "mass-deletes/dismiss", parameters));
+  const dismissButton = createButton("Dismiss", () =>
+    sendRequest("POST", "mass-deletes/dismiss", parameters),
+  );
   if (massDelete.is_restore) {
-    return createNotice("warning",
-      `${device} restored an earlier state, which removed ${formatCount(delete_count, "newer file")} in ${formatPath(folder, directory)}. They stay in the history.`, dismissButton);
+    return createNotice(
+      "warning",
+      `${device} restored an earlier state, which removed ${formatCount(delete_count, "newer file")} in ${formatPath(folder, directory)}. They stay in the history.`,
+      dismissButton,
+    );
   }
   return createNotice(
     "warning",

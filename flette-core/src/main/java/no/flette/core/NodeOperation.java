@@ -57,7 +57,8 @@ public record NodeOperation(
   }
 
   public NodeOperation withTime(long newTimeMillis) {
-    return new NodeOperation(sequence, newTimeMillis, chain, change, base, predecessors, sourcePath);
+    return new NodeOperation(
+        sequence, newTimeMillis, chain, change, base, predecessors, sourcePath);
   }
 
   public NodeOperation withChange(Change newChange) {

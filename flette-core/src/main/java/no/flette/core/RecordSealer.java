@@ -36,7 +36,9 @@ public final class RecordSealer {
     if (change instanceof Change.Save save) {
       change = save.withRank(raiseRank(Math.max(save.rank(), wallMillis), home, colocated));
     } else if (change instanceof Change.Remove remove) {
-      change = new Change.Remove(remove.isResolution(), raiseRank(wallMillis, home, colocated), remove.isRestore());
+      change =
+          new Change.Remove(
+              remove.isResolution(), raiseRank(wallMillis, home, colocated), remove.isRestore());
     } else if (change instanceof Change.Keep keep) {
       // The log does not store them, and the writer's state must equal that of each reader.
       change = keep.withVersion(keep.version().withHolders(ServerSet.EMPTY));

@@ -166,16 +166,21 @@ final class IndexRebuild {
       return proposer.matchFiles();
     }
     CompletableFuture<Boolean> needsMatch = context.log().awaitBarrier().thenApply(_ -> true);
-    scheduler.scheduleTask(PARTIAL_VIEW_DELAY, () -> {
-      if (!needsMatch.isDone()) {
-        scheduler.observeFuture(proposer.hasOnlyNewFiles(), areNew -> {
-          if (areNew) {
-            needsMatch.complete(false);
+    scheduler.scheduleTask(
+        PARTIAL_VIEW_DELAY,
+        () -> {
+          if (!needsMatch.isDone()) {
+            scheduler.observeFuture(
+                proposer.hasOnlyNewFiles(),
+                areNew -> {
+                  if (areNew) {
+                    needsMatch.complete(false);
+                  }
+                });
           }
         });
-      }
-    });
-    return needsMatch.thenCompose(isNeeded -> isNeeded ? proposer.matchFiles() : CompletableFuture.completedFuture(null));
+    return needsMatch.thenCompose(
+        isNeeded -> isNeeded ? proposer.matchFiles() : CompletableFuture.completedFuture(null));
   }
 
   private CompletableFuture<Void> finishRoots(List<String> roots) {

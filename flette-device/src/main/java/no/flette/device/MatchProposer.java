@@ -1,12 +1,11 @@
 package no.flette.device;
 
-import java.util.concurrent.TimeUnit;
-import no.flette.platform.fs.FileStat;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import no.flette.core.PathKeys;
 import no.flette.device.engine.FolderEngine;
@@ -25,6 +24,7 @@ import no.flette.device.work.FolderContext;
 import no.flette.grid.history.LogSearch;
 import no.flette.platform.Futures;
 import no.flette.platform.Scheduler;
+import no.flette.platform.fs.FileStat;
 import org.jspecify.annotations.Nullable;
 
 /** Proposes to the engine the matches that only the whole log can supply. */
@@ -123,19 +123,23 @@ final class MatchProposer {
             visitor);
   }
 
-  /** Returns whether every unmatched entry was written after the rebuild began, or contains others. */
+  /**
+   * Returns whether every unmatched entry was written after the rebuild began, or contains others.
+   */
   CompletableFuture<Boolean> hasOnlyNewFiles() {
     long startNanos = TimeUnit.MILLISECONDS.toNanos(index.getMetadata().getRebuildStartMillis());
     boolean[] isNew = {true};
-    return visitIndex(entry -> {
-          LocalFile file = entry.local();
-          if (file != null && file.hasUnknownBase()) {
-            FileStat stat = file.snapshot().stat();
-            isNew[0] &= file.isDirectory()
-                ? !index.listChildren(entry.path(), "", 1).isEmpty()
-                : Math.min(stat.modifiedNanos(), stat.changeNanos()) >= startNanos;
-          }
-        })
+    return visitIndex(
+            entry -> {
+              LocalFile file = entry.local();
+              if (file != null && file.hasUnknownBase()) {
+                FileStat stat = file.snapshot().stat();
+                isNew[0] &=
+                    file.isDirectory()
+                        ? !index.listChildren(entry.path(), "", 1).isEmpty()
+                        : Math.min(stat.modifiedNanos(), stat.changeNanos()) >= startNanos;
+              }
+            })
         .thenApply(_ -> isNew[0]);
   }
 

@@ -62,7 +62,10 @@ public final class FolderAlerts {
             .map(delete ->
                 "%s%s deleted at least %d files in %s"
                     .formatted(
-                        delete.isRestore() ? "A restore on " : "", delete.device(), delete.deleteCount(), formatPath(delete.directory()))));
+                        delete.isRestore() ? "A restore on " : "",
+                        delete.device(),
+                        delete.deleteCount(),
+                        formatPath(delete.directory()))));
     addAlert(
         alerts,
         "A colleague also has this document open",

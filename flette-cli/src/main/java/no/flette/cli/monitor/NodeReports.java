@@ -46,8 +46,8 @@ public final class NodeReports {
         folder -> folder.problems().size());
     Map<String, Long> deletedCounts = new TreeMap<>();
     folders.keySet().forEach(name -> deletedCounts.put(name, 0L));
-    status
-        .massDeletes().stream().filter(notice -> !notice.isRestore())
+    status.massDeletes().stream()
+        .filter(notice -> !notice.isRestore())
         .forEach(notice ->
             deletedCounts.merge(
                 notice.folder(), notice.deleteCount() - notice.returnedCount(), Long::sum));

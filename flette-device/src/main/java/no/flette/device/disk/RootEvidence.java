@@ -30,7 +30,6 @@ public record RootEvidence(
   /** FAT and exFAT, which have this resolution, can renumber a renamed file. */
   private static final long FAT_BIRTH_TICK_NANOS = 10_000_000;
 
-
   /** Returns why this working copy and an index are from different moments, if they are. */
   public Optional<String> findRestoreSign(IndexMetadata index) {
     return findRestoreSign(index.getRootBinding())
@@ -44,9 +43,7 @@ public record RootEvidence(
     return findRestoreSign(binding.markerNames(), binding.identity(), binding.changeCount())
         .or(() ->
             // A tool that restores in place skips the unchanged identity file, but not the marker.
-            hasCopiedMarker(binding)
-                ? Optional.of("the root marker is a copy")
-                : Optional.empty());
+            hasCopiedMarker(binding) ? Optional.of("the root marker is a copy") : Optional.empty());
   }
 
   /** An index of 0.1.0 has neither an identity nor a change count. */

@@ -233,7 +233,8 @@ record CaptureSteps(EngineState state) {
       long generation,
       @Nullable SavedContent content,
       List<Long> dependencies) {
-    List<NodeOperation> operations = action.listOperations().stream().map(state.restoreRemovals()::markOperation).toList();
+    List<NodeOperation> operations =
+        action.listOperations().stream().map(state.restoreRemovals()::markOperation).toList();
     Map<String, @Nullable LocalFile> rowsByPath = action.computeRows();
     operations.forEach(operation -> SaveTrace.recordOperation(state.context(), operation));
     rowsByPath.forEach((path, row) -> storeRow(path, row, lane, generation));

@@ -1,6 +1,5 @@
 package no.flette.device.engine;
 
-import no.flette.device.queue.SyncIsolation;
 import java.io.IOException;
 import java.nio.file.FileSystemException;
 import java.time.Duration;
@@ -28,6 +27,7 @@ import no.flette.device.publish.CaptureReader;
 import no.flette.device.queue.Draft;
 import no.flette.device.queue.SavedContent;
 import no.flette.device.queue.Spool;
+import no.flette.device.queue.SyncIsolation;
 import no.flette.device.queue.UploadBatch;
 import no.flette.device.reconcile.DiskState;
 import no.flette.device.reconcile.Step;
@@ -149,9 +149,13 @@ final class PublishSteps {
     sources.forEach(source -> addPathsToSync(source, pathsToSync));
     boolean isRetry =
         attempts.stream().anyMatch(attempt -> attempt.task.getChange().failureCount > 0);
-    boolean hasDiskError = attempts.stream().anyMatch(attempt -> attempt.task.getChange().readFailureCount > 0);
+    boolean hasDiskError =
+        attempts.stream().anyMatch(attempt -> attempt.task.getChange().readFailureCount > 0);
     Iterator<CompletableFuture<UploadBatch.Stored>> results =
-        (hasDiskError ? SyncIsolation.uploadFiles(context, priority, sources, pathsToSync) : UploadBatch.uploadFiles(context, priority, sources, pathsToSync, isRetry)).iterator();
+        (hasDiskError
+                ? SyncIsolation.uploadFiles(context, priority, sources, pathsToSync)
+                : UploadBatch.uploadFiles(context, priority, sources, pathsToSync, isRetry))
+            .iterator();
     for (Attempt attempt : attempts) {
       attempt.result = results.next();
       futures.add(

@@ -133,7 +133,9 @@ public final class Restorations {
     }
     return local.isDirectory()
         ? commands.removeDirectory(path, lane).thenApply(_ -> true)
-        : state.restoreRemovals().trackRemoval(local.listNodes(), runOperation(new Operation(path, local, null), lane));
+        : state
+            .restoreRemovals()
+            .trackRemoval(local.listNodes(), runOperation(new Operation(path, local, null), lane));
   }
 
   private CompletableFuture<Boolean> planRemoval(String diskPath, boolean isDirectory, Lane lane) {

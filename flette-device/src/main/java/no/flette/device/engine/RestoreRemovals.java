@@ -1,12 +1,13 @@
 package no.flette.device.engine;
 
-import no.flette.core.NodeOperation;
-import no.flette.core.Change;
-import no.flette.core.FileId;
-import java.util.concurrent.CompletableFuture;
 import java.util.Collection;
 import java.util.HashSet;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import no.flette.core.Change;
+import no.flette.core.FileId;
+import no.flette.core.NodeOperation;
+
 /**
  * The files that a restore has removed, until their deletes are captured. After a restart those are
  * ordinary deletes, which differ only in their notice.
@@ -15,7 +16,8 @@ final class RestoreRemovals {
   private final Set<FileId> nodes = new HashSet<>();
 
   /** Returns {@code removal}, which removes the file that has {@code fileNodes}. */
-  <T> CompletableFuture<T> trackRemoval(Collection<FileId> fileNodes, CompletableFuture<T> removal) {
+  <T> CompletableFuture<T> trackRemoval(
+      Collection<FileId> fileNodes, CompletableFuture<T> removal) {
     nodes.addAll(fileNodes);
     return removal.whenComplete((_, error) -> {
       if (error != null) {
@@ -25,8 +27,10 @@ final class RestoreRemovals {
   }
 
   NodeOperation markOperation(NodeOperation operation) {
-    return operation.change() instanceof Change.Remove remove && nodes.remove(operation.chain().getNode())
-        ? operation.withChange(new Change.Remove(remove.isResolution(), remove.rank(), /* isRestore= */ true))
+    return operation.change() instanceof Change.Remove remove
+            && nodes.remove(operation.chain().getNode())
+        ? operation.withChange(
+            new Change.Remove(remove.isResolution(), remove.rank(), /* isRestore= */ true))
         : operation;
   }
 }

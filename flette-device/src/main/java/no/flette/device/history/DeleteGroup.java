@@ -29,7 +29,8 @@ record DeleteGroup(
     long lastMillis,
     DotSet dots,
     boolean isClosed,
-    long arrivalMillis, boolean isRestore) {
+    long arrivalMillis,
+    boolean isRestore) {
   static final long MAX_GAP_MILLIS = 5_000;
 
   /** A large delete can stall for this long, as on a slow disk or at a confirmation dialog. */
@@ -46,7 +47,9 @@ record DeleteGroup(
         deletes.getFirst().timeMillis(),
         deletes.getLast().timeMillis(),
         DotSet.ofDots(deletes.stream().map(DeletedPath::dot).toList()),
-false, arrivalMillis, deletes.stream().filter(DeletedPath::isFile).allMatch(DeletedPath::isRestore));
+        false,
+        arrivalMillis,
+        deletes.stream().filter(DeletedPath::isFile).allMatch(DeletedPath::isRestore));
   }
 
   static DeleteGroup fromProto(DeleteBurstProto proto) throws FormatException {
@@ -58,7 +61,8 @@ false, arrivalMillis, deletes.stream().filter(DeletedPath::isFile).allMatch(Dele
         proto.getLastMillis(),
         WireTypes.fromProto(proto.getDots()),
         proto.getIsClosed(),
-        proto.getArrivalMillis(), proto.getIsRestore());
+        proto.getArrivalMillis(),
+        proto.getIsRestore());
   }
 
   DeleteBurstProto toProto() {
@@ -69,7 +73,8 @@ false, arrivalMillis, deletes.stream().filter(DeletedPath::isFile).allMatch(Dele
         .setFirstMillis(firstMillis)
         .setLastMillis(lastMillis)
         .setDots(WireTypes.toProto(dots))
-        .setIsClosed(isClosed).setIsRestore(isRestore)
+        .setIsClosed(isClosed)
+        .setIsRestore(isRestore)
         .setArrivalMillis(arrivalMillis)
         .build();
   }
@@ -146,12 +151,21 @@ false, arrivalMillis, deletes.stream().filter(DeletedPath::isFile).allMatch(Dele
         Math.max(lastMillis, other.lastMillis),
         dots.computeUnion(other.dots),
         false,
-        Math.min(arrivalMillis, other.arrivalMillis), isRestore && other.isRestore);
+        Math.min(arrivalMillis, other.arrivalMillis),
+        isRestore && other.isRestore);
   }
 
   DeleteGroup markClosed() {
     return new DeleteGroup(
-        device, directory, fileCount, firstMillis, lastMillis, dots, true, arrivalMillis, isRestore);
+        device,
+        directory,
+        fileCount,
+        firstMillis,
+        lastMillis,
+        dots,
+        true,
+        arrivalMillis,
+        isRestore);
   }
 
   private static String findCommonPath(String left, String right) {

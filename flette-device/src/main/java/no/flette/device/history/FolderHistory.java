@@ -413,8 +413,7 @@ public final class FolderHistory implements HistoryApi {
           return run.restorePaths(
                   lifetimes == null
                       ? page.versionsByPath()
-                      : movedFiles.mapRestorePaths(
-                          page.versionsByPath(), path, lifetimes, run))
+                      : movedFiles.mapRestorePaths(page.versionsByPath(), path, lifetimes, run))
               .thenCompose(_ -> {
                 if (nextPath != null) {
                   return restoreTime(run, guard, scope, time, undoneBurst, followsMoves, nextPath);

@@ -123,7 +123,8 @@ public interface HistoryApi {
    * @param deleteCount the number of deleted files
    * @param returnedCount how many of them exist again
    * @param restoreTimeMillis the last time before the first delete
-   * @param isRestore whether a restore to an earlier time removed the files, because they were newer
+   * @param isRestore whether a restore to an earlier time removed the files, because they were
+   *     newer
    */
   record MassDelete(
       String folder,
@@ -131,7 +132,8 @@ public interface HistoryApi {
       String device,
       long deleteCount,
       long returnedCount,
-      long restoreTimeMillis, boolean isRestore) {}
+      long restoreTimeMillis,
+      boolean isRestore) {}
 
   /** A child of a mass delete's directory, with the number of its files that are still deleted. */
   record DeletedTree(String name, boolean isDirectory, long fileCount) {}

@@ -102,7 +102,8 @@ public final class MassDeletes {
                 group.device(),
                 group.fileCount(),
                 returnedFiles.getCount(group),
-                group.getRestoreMillis(), group.isRestore()))
+                group.getRestoreMillis(),
+                group.isRestore()))
         .toList();
   }
 

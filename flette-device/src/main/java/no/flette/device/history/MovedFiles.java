@@ -8,7 +8,6 @@ import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.Stream;
 import no.flette.core.FileId;
@@ -98,18 +97,17 @@ record MovedFiles(Scheduler scheduler, FolderIndex index) {
    * Returns the versions {@code former} under the paths to which a restore of {@code root} writes
    * them. It follows each file, or the directory of a deleted file, but not out of the root.
    *
-   * @param run receives each file that is omitted, because it has left the root or another one has moved to its path
+   * @param run receives each file that is omitted, because it has left the root or another one has
+   *     moved to its path
    */
   NavigableMap<String, List<Version>> mapRestorePaths(
-      Map<String, List<Version>> former,
-      String root,
-      FileLifetimes lifetimes,
-      RestoreRun run) {
+      Map<String, List<Version>> former, String root, FileLifetimes lifetimes, RestoreRun run) {
     Map<String, List<FormerVersion>> versionsByTarget = new TreeMap<>();
     former.forEach((path, versions) -> {
       for (Version version : versions) {
         String current = lifetimes.findCurrentPath(version, path);
-        if (!PathKeys.isWithin(current, root) && new IndexTree(index).findPath(version.node()) != null) {
+        if (!PathKeys.isWithin(current, root)
+            && new IndexTree(index).findPath(version.node()) != null) {
           run.omitMovedEntry(path, version, index.getEntry(current));
           continue;
         }

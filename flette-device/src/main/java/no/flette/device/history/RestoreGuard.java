@@ -160,7 +160,10 @@ final class RestoreGuard {
     }
   }
 
-  /** Returns whether the file of {@code version} was deleted, and that of {@code entry} was never renamed. */
+  /**
+   * Returns whether the file of {@code version} was deleted, and that of {@code entry} was never
+   * renamed.
+   */
   private boolean wasCreatedAgain(Entry entry, Version version) {
     return new IndexTree(context.index()).findPath(version.node()) == null
         && entry.view().listFiles().stream().allMatch(node -> node.link().moveCount() == 0);

@@ -1,6 +1,5 @@
 package no.flette.device.history;
 
-import no.flette.core.Item;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import java.io.IOException;
@@ -117,17 +116,26 @@ final class RestoreRun implements HistoryApi.Restore {
     skipPath(path, RestoreGuard.createTakenNameError());
   }
 
-  /** Reports that the entry with {@code version} has moved from {@code path} out of the restored tree. */
+  /**
+   * Reports that the entry with {@code version} has moved from {@code path} out of the restored
+   * tree.
+   */
   void omitMovedEntry(String path, Version version, Entry current) {
     totalCount++;
-    if (!isMissingOnly && !(version.item() instanceof Item.Directory) && current.getLive().stream().noneMatch(version::hasContentOf)) {
-      skipPath(path, new IOException("it was moved to '%s' and changed; restore that path".formatted(current.path())));
+    if (!isMissingOnly
+        && !(version.item() instanceof Item.Directory)
+        && current.getLive().stream().noneMatch(version::hasContentOf)) {
+      skipPath(
+          path,
+          new IOException(
+              "it was moved to '%s' and changed; restore that path".formatted(current.path())));
       return;
     }
     unchangedCount++;
     if (!hasMovedEntry) {
       hasMovedEntry = true;
-      addWarning("what was moved elsewhere stays there: '%s' is now '%s'".formatted(path, current.path()));
+      addWarning(
+          "what was moved elsewhere stays there: '%s' is now '%s'".formatted(path, current.path()));
     }
   }
 

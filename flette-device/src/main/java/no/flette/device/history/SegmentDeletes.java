@@ -85,7 +85,8 @@ public final class SegmentDeletes {
                 segment.getDot(index),
                 committed.author(),
                 record.timeMillis(),
-                isFile && !remove.isResolution(), remove.isRestore()));
+                isFile && !remove.isResolution(),
+                remove.isRestore()));
       }
     }
     return deletes;

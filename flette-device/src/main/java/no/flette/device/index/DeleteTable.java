@@ -119,7 +119,9 @@ public final class DeleteTable {
       Dot dot = new Dot(first.replicaId(), first.counter() + row.readNumber());
       long timeMillis = lastMillis - row.readNumber();
       long flags = row.readNumber();
-      deletes.add(new DeletedPath(path, dot, device, timeMillis, (flags & IS_FILE) != 0, (flags & IS_RESTORE) != 0));
+      deletes.add(
+          new DeletedPath(
+              path, dot, device, timeMillis, (flags & IS_FILE) != 0, (flags & IS_RESTORE) != 0));
     }
     return deletes;
   }

@@ -8,4 +8,5 @@ import no.flette.core.Dot;
  * @param isFile whether it removed a file, and not a directory, one side of a conflict or nothing
  * @param isRestore whether a restore to an earlier time made it
  */
-public record DeletedPath(String path, Dot dot, String device, long timeMillis, boolean isFile, boolean isRestore) {}
+public record DeletedPath(
+    String path, Dot dot, String device, long timeMillis, boolean isFile, boolean isRestore) {}

@@ -89,7 +89,8 @@ public final class RecordRows {
       }
       case Change.Remove remove -> {
         row.writeNumber(REMOVE);
-        row.writeNumber((remove.isResolution() ? IS_RESOLUTION : 0) | (remove.isRestore() ? IS_RESTORE : 0));
+        row.writeNumber(
+            (remove.isResolution() ? IS_RESOLUTION : 0) | (remove.isRestore() ? IS_RESTORE : 0));
       }
       case Change.Collect _ -> row.writeNumber(COLLECT);
       case Change.Location location -> {
@@ -116,9 +117,9 @@ public final class RecordRows {
       case ATTRIBUTE ->
           new Change.Attribute(row.readOptional(VersionRows::readDot), row.readSignedNumber());
       case REMOVE -> {
- long flags = row.readNumber();
- yield new Change.Remove((flags & IS_RESOLUTION) != 0, 0, (flags & IS_RESTORE) != 0);
-}
+        long flags = row.readNumber();
+        yield new Change.Remove((flags & IS_RESOLUTION) != 0, 0, (flags & IS_RESTORE) != 0);
+      }
       case COLLECT -> new Change.Collect();
       case LOCATION ->
           new Change.Location(

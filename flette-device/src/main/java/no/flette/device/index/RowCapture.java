@@ -56,7 +56,14 @@ public final class RowCapture {
   /** Returns the operations. A directory that vanished after the action keeps its own time. */
   public List<NodeOperation> listOperations() {
     return capture.listOperations().stream()
-        .map(operation -> !(operation.change() instanceof Change.Remove) ? operation : operation.withTime(Math.max(operation.timeMillis(), removalMillisByDirectory.getOrDefault(operation.getNode(), Long.MIN_VALUE))))
+        .map(operation ->
+            !(operation.change() instanceof Change.Remove)
+                ? operation
+                : operation.withTime(
+                    Math.max(
+                        operation.timeMillis(),
+                        removalMillisByDirectory.getOrDefault(
+                            operation.getNode(), Long.MIN_VALUE))))
         .toList();
   }
 
@@ -266,7 +273,9 @@ public final class RowCapture {
     String parent = PathKeys.getParent(path);
     LocalFile row = parent.isEmpty() ? null : index.getEntry(parent).getMain();
     if (row != null && row.isRemoved()) {
-      getView(parent).listDirectories().forEach(node -> removalMillisByDirectory.put(node.getId(), row.removedMillis()));
+      getView(parent)
+          .listDirectories()
+          .forEach(node -> removalMillisByDirectory.put(node.getId(), row.removedMillis()));
       removeDirectory(parent);
       removeVanishedAncestors(parent);
     }

@@ -135,7 +135,8 @@ public final class UploadBatch {
 
   /** The type tells a failure of the disk from one of the grid. */
   static IOException wrapDiskError(IOException error) {
-    return (IOException) new FileSystemException(null, null, Errors.describeError(error)).initCause(error);
+    return (IOException)
+        new FileSystemException(null, null, Errors.describeError(error)).initCause(error);
   }
 
   /**

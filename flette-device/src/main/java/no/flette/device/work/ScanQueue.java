@@ -1,15 +1,15 @@
 package no.flette.device.work;
 
-import java.util.HashSet;
-import java.util.Set;
-import java.util.IdentityHashMap;
 import java.util.ArrayList;
 import java.util.EnumMap;
+import java.util.HashSet;
+import java.util.IdentityHashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.SequencedMap;
+import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
 import no.flette.core.PathKeys;
@@ -73,7 +73,8 @@ public final class ScanQueue {
               ChangeType.ABSENT, new LinkedHashMap<>(), ChangeType.PRESENT, new LinkedHashMap<>()));
 
   /** By running batch, the paths that were installed since it began. */
-  private final IdentityHashMap<List<Request>, Set<String>> installedPathsByBatch = new IdentityHashMap<>();
+  private final IdentityHashMap<List<Request>, Set<String>> installedPathsByBatch =
+      new IdentityHashMap<>();
 
   private Runnable consumer = () -> {};
   private boolean isConsumerScheduled;
@@ -277,7 +278,10 @@ public final class ScanQueue {
     installedPathsByBatch.values().forEach(paths -> paths.add(path));
   }
 
-  /** Returns whether the running scan of {@code request} may have read {@code path} before its install. */
+  /**
+   * Returns whether the running scan of {@code request} may have read {@code path} before its
+   * install.
+   */
   public boolean predatesInstall(Request request, String path) {
     return installedPathsByBatch.entrySet().stream()
         .anyMatch(batch -> batch.getValue().contains(path) && batch.getKey().contains(request));

@@ -1,19 +1,19 @@
 package no.flette.device.disk;
 
-import org.junit.jupiter.api.Test;
-import java.util.SplittableRandom;
-import no.flette.device.index.RootIdentity;
-import no.flette.device.index.RootBinding;
-import no.flette.grid.FolderId;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
 import java.util.List;
+import java.util.SplittableRandom;
 import no.flette.device.index.FolderIndex;
 import no.flette.device.index.IndexMetadata;
+import no.flette.device.index.RootBinding;
+import no.flette.device.index.RootIdentity;
 import no.flette.device.work.QueueBudgets;
+import no.flette.grid.FolderId;
 import no.flette.simulation.SimulatedNode;
 import no.flette.simulation.SimulatedWorld;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -25,9 +25,7 @@ class RootEvidenceTest {
   void shorterShownLogIsARestoreForAnIndexWithoutAnIdentity(
       long actualSize, long indexedSize, boolean isRestore) throws IOException {
     SimulatedNode node = new SimulatedWorld(1).addNode("device");
-    IndexMetadata metadata =
-        openIndex(node)
-            .getMetadata();
+    IndexMetadata metadata = openIndex(node).getMetadata();
     metadata.finishRebuild();
     metadata.setRootMarkers(MARKER_NAMES);
     metadata.setShownLogSize(indexedSize);
@@ -45,10 +43,21 @@ class RootEvidenceTest {
     "remounted, 1000000100, 17, 18, false",
     "renamed on FAT, 1010000000, 7, 9, false"
   })
-  void markerWithAnotherInodeIsACopy(String history, long birthNanos, long identityInode, long markerInode, boolean isRestore) {
-    List<String> names = List.of(MarkerNames.createName(new FolderId(1), List.of(), new SplittableRandom(1)));
-    RootBinding binding = new RootBinding(names, new RootIdentity(7, 1, birthNanos), 0, birthNanos, 8);
-    RootEvidence evidence = new RootEvidence(names, List.of(), new RootIdentity(identityInode, 1, birthNanos), 0, birthNanos, markerInode, 0);
+  void markerWithAnotherInodeIsACopy(
+      String history, long birthNanos, long identityInode, long markerInode, boolean isRestore) {
+    List<String> names =
+        List.of(MarkerNames.createName(new FolderId(1), List.of(), new SplittableRandom(1)));
+    RootBinding binding =
+        new RootBinding(names, new RootIdentity(7, 1, birthNanos), 0, birthNanos, 8);
+    RootEvidence evidence =
+        new RootEvidence(
+            names,
+            List.of(),
+            new RootIdentity(identityInode, 1, birthNanos),
+            0,
+            birthNanos,
+            markerInode,
+            0);
     assertThat(evidence.findRestoreSign(binding).isPresent()).as(history).isEqualTo(isRestore);
   }
 
@@ -64,6 +73,9 @@ class RootEvidenceTest {
   }
 
   private static FolderIndex openIndex(SimulatedNode node) throws IOException {
-    return new FolderIndex(node.getEnvironment().scheduler(), node.getStores().openStore("index"), QueueBudgets.createDefault().cachedEntries());
+    return new FolderIndex(
+        node.getEnvironment().scheduler(),
+        node.getStores().openStore("index"),
+        QueueBudgets.createDefault().cachedEntries());
   }
 }

@@ -103,7 +103,9 @@ final class RecordDecoder {
       case ATTRIBUTE -> decodeAttribute(proto.getAttribute());
       case REMOVE ->
           new Change.Remove(
-              proto.getRemove().getIsResolution(), timeMillis + proto.getRemove().getRankDelta(), proto.getRemove().getIsRestore());
+              proto.getRemove().getIsResolution(),
+              timeMillis + proto.getRemove().getRankDelta(),
+              proto.getRemove().getIsRestore());
       case COLLECT -> new Change.Collect();
       case LOCATION ->
           LegacyCodec.decodeLocation(

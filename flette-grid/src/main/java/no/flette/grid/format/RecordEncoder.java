@@ -110,7 +110,8 @@ final class RecordEncoder {
       case Change.Remove remove ->
           proto.setRemove(
               ChangeProto.Remove.newBuilder()
-                  .setIsResolution(remove.isResolution()).setIsRestore(remove.isRestore())
+                  .setIsResolution(remove.isResolution())
+                  .setIsRestore(remove.isRestore())
                   .setRankDelta(remove.rank() - timeMillis));
       case Change.Collect _ -> proto.setCollect(true);
       case Change.Location location ->

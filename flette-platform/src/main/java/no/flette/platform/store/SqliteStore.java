@@ -1,7 +1,5 @@
 package no.flette.platform.store;
 
-import no.flette.platform.fs.FileSystem;
-import no.flette.platform.fs.FileStat;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -14,6 +12,8 @@ import java.util.Objects;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import no.flette.platform.Errors;
+import no.flette.platform.fs.FileStat;
+import no.flette.platform.fs.FileSystem;
 import no.flette.platform.fs.FileSystems;
 import no.flette.platform.fs.NoSpaceException;
 import org.jspecify.annotations.Nullable;

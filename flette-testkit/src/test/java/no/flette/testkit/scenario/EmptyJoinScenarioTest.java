@@ -1,22 +1,24 @@
 package no.flette.testkit.scenario;
 
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
-import no.flette.testkit.simulator.SimulatedDevice;
-import no.flette.testkit.simulator.SimulatedCluster;
-import no.flette.simulation.OperationHook;
-import no.flette.simulation.FileSystemProfile;
-import no.flette.simulation.DelayRange;
-import no.flette.device.DeviceApi;
-import java.time.Duration;
-import java.io.IOException;
 import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.time.Duration;
+import no.flette.device.DeviceApi;
+import no.flette.simulation.DelayRange;
+import no.flette.simulation.FileSystemProfile;
+import no.flette.simulation.OperationHook;
+import no.flette.testkit.simulator.SimulatedCluster;
+import no.flette.testkit.simulator.SimulatedDevice;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
 /** A join into an empty directory has no local changes, and delays no later save. */
 class EmptyJoinScenarioTest extends BaseScenarioTest {
   @ParameterizedTest
-@ValueSource(ints = {1, 2, 3, 4})
+  @ValueSource(ints = {1, 2, 3, 4})
   void joinIntoAnEmptyDirectoryQueuesNothing(int seed) throws IOException {
-startCluster(seed, SERVER_COUNT, FileSystemProfile.LINUX);
+    startCluster(seed, SERVER_COUNT, FileSystemProfile.LINUX);
     for (int index = 0; index < 3000; index++) {
       alpha.writeText("set-%d/%d/%d".formatted(index % 10, index % 300, index), "text");
     }
@@ -34,7 +36,6 @@ startCluster(seed, SERVER_COUNT, FileSystemProfile.LINUX);
     assertThat(beta.readAllTexts()).hasSize(3000);
   }
 
-
   /** A barrier needs 14 of these 23 servers. */
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
@@ -46,12 +47,14 @@ startCluster(seed, SERVER_COUNT, FileSystemProfile.LINUX);
     SimulatedDevice writer = cluster.getDevice(0);
     SimulatedDevice reader = cluster.getDevice(1);
     if (isNew) {
-      writer.getNode().setOperationHook((operation, _, path) -> {
-        if (operation == OperationHook.Operation.LIST && path.isEmpty()) {
-          writer.getNode().setOperationHook(OperationHook.NONE);
-          writer.writeText("Site/plan", "first");
-        }
-      });
+      writer
+          .getNode()
+          .setOperationHook((operation, _, path) -> {
+            if (operation == OperationHook.Operation.LIST && path.isEmpty()) {
+              writer.getNode().setOperationHook(OperationHook.NONE);
+              writer.writeText("Site/plan", "first");
+            }
+          });
     } else {
       writer.writeText("Site/plan", "first");
     }

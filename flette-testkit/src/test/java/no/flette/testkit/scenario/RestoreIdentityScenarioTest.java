@@ -164,9 +164,7 @@ class RestoreIdentityScenarioTest extends BaseHistoryScenarioTest {
     writeAndSync(beta, "plan", "new");
 
     for (HistoryApi.Source source :
-        new HistoryApi.Source[] {
-          time,
-          new HistoryApi.Time(time.timeMillis(), true, false)}) {
+        new HistoryApi.Source[] {time, new HistoryApi.Time(time.timeMillis(), true, false)}) {
       assertThat(restorePath(gamma, "plan", source).skipped())
           .singleElement()
           .satisfies(skipped -> assertThat(skipped.reason()).contains("another file"));

@@ -1,14 +1,16 @@
 package no.flette.testkit.scenario;
 
-import java.time.Duration;
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.api.Test;
-import no.flette.testkit.simulator.SimulatedDevice;
-import no.flette.device.history.HistoryApi;
-import java.util.Map;
-import java.io.IOException;
 import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.time.Duration;
+import java.util.Map;
+import no.flette.device.history.HistoryApi;
+import no.flette.testkit.simulator.SimulatedDevice;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
 /** A restore does what its user has chosen, and other devices report it as a restore. */
 class RestoreOutcomeScenarioTest extends BaseHistoryScenarioTest {
   @ParameterizedTest
@@ -26,24 +28,47 @@ class RestoreOutcomeScenarioTest extends BaseHistoryScenarioTest {
     syncAfterDelay();
     assertThat(restorePath(beta, "plan.pdf", first).skipped()).hasSize(isRenamed ? 1 : 0);
     assertEverywhere(Map.of("plan.pdf", isRenamed ? "second" : "first"));
-    assertThat(listVersions(gamma, "plan.pdf")).anyMatch(entry -> entry.size() == "second".length());
+    assertThat(listVersions(gamma, "plan.pdf"))
+        .anyMatch(entry -> entry.size() == "second".length());
   }
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void directoryRestoreDuplicatesNoMovedFile(boolean isMissingOnly) throws IOException {
-    writeFiles(alpha, Map.of("A/deleted", "deleted", "A/edited", "first", "A/Sub/moved", "moved", "B/other", "other"));
+    writeFiles(
+        alpha,
+        Map.of(
+            "A/deleted",
+            "deleted",
+            "A/edited",
+            "first",
+            "A/Sub/moved",
+            "moved",
+            "B/other",
+            "other"));
     long timeMillis = markTime().timeMillis();
     alpha.getDisk().deleteFile("A/deleted");
     alpha.getDisk().renamePath("A/edited", "B/edited");
     alpha.getDisk().renamePath("A/Sub", "B/Sub");
     syncAfterDelay();
     writeAndSync(alpha, "B/edited", "second");
-    HistoryApi.RestoreStatus status = restorePath(beta, "A", new HistoryApi.Time(timeMillis, isMissingOnly, false));
+    HistoryApi.RestoreStatus status =
+        restorePath(beta, "A", new HistoryApi.Time(timeMillis, isMissingOnly, false));
     assertThat(status.restoredCount()).isOne();
-    assertThat(status.skipped()).hasSize(isMissingOnly ? 0 : 1).allMatch(skip -> skip.reason().contains("B/edited"));
+    assertThat(status.skipped())
+        .hasSize(isMissingOnly ? 0 : 1)
+        .allMatch(skip -> skip.reason().contains("B/edited"));
     assertThat(status.warnings()).singleElement().asString().contains("B/Sub");
-    assertEverywhere(Map.of("A/deleted", "deleted", "B/edited", "second", "B/Sub/moved", "moved", "B/other", "other"));
+    assertEverywhere(
+        Map.of(
+            "A/deleted",
+            "deleted",
+            "B/edited",
+            "second",
+            "B/Sub/moved",
+            "moved",
+            "B/other",
+            "other"));
   }
 
   @Test
@@ -54,12 +79,17 @@ class RestoreOutcomeScenarioTest extends BaseHistoryScenarioTest {
       alpha.writeText("Site/New/" + index + ".locked", "scrambled " + index);
     }
     syncAfterDelay();
-    assertThat(restorePath(beta, "", new HistoryApi.Time(timeMillis, false, false, true, false)).removedCount()).isEqualTo(121);
+    assertThat(
+            restorePath(beta, "", new HistoryApi.Time(timeMillis, false, false, true, false))
+                .removedCount())
+        .isEqualTo(121);
     assertEverywhere(Map.of("Site/plan", "plan"));
     gamma.restartProcess();
     cluster.awaitSynced();
     for (SimulatedDevice device : cluster.getDevices()) {
-      assertThat(device.getProgram().listMassDeletes()).singleElement().matches(notice -> notice.isRestore() && notice.deleteCount() == 120);
+      assertThat(device.getProgram().listMassDeletes())
+          .singleElement()
+          .matches(notice -> notice.isRestore() && notice.deleteCount() == 120);
     }
   }
 
@@ -79,6 +109,10 @@ class RestoreOutcomeScenarioTest extends BaseHistoryScenarioTest {
     syncAfterDelay();
     HistoryApi.MassDelete notice = beta.getProgram().listMassDeletes().getFirst();
     assertThat(notice.deleteCount()).isEqualTo(149);
-    assertThat(restorePath(beta, "Photos", new HistoryApi.Time(notice.restoreTimeMillis(), true, false)).restoredCount()).isEqualTo(150);
+    assertThat(
+            restorePath(
+                    beta, "Photos", new HistoryApi.Time(notice.restoreTimeMillis(), true, false))
+                .restoredCount())
+        .isEqualTo(150);
   }
 }

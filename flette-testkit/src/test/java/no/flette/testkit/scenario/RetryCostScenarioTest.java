@@ -40,7 +40,8 @@ class RetryCostScenarioTest extends BaseScenarioTest {
 
   @Test
   void fileWhoseSyncKeepsFailingHoldsBackNoImport() throws IOException {
-    denyOperations(alpha, (operation, path) -> operation == Operation.SYNC && path.matches("library/.*00"));
+    denyOperations(
+        alpha, (operation, path) -> operation == Operation.SYNC && path.matches("library/.*00"));
     for (int index = 1; index <= 1000; index++) {
       alpha.getDisk().writeFile("library/" + index, createRandomBytes(40, index));
     }
