@@ -17,6 +17,10 @@ import org.jspecify.annotations.Nullable;
 final class IndexSweep {
   private static final int PAGE_SIZE = 256;
   private static final int MAX_HIDDEN_SAVE_COUNT = 16_384;
+
+  /** More hidden saves than one batch would delay the new ones. */
+  private static final int MAX_INTERACTIVE_SAVE_COUNT = 64;
+
   private static final Duration RETRY_DELAY = Duration.ofSeconds(15);
 
   private final EngineState state;
@@ -66,7 +70,8 @@ final class IndexSweep {
     if (!hiddenSavePaths.isEmpty() && !state.rebuild().replay().isHidingVersions()) {
       List<String> paths = List.copyOf(hiddenSavePaths);
       hiddenSavePaths.clear();
-      paths.forEach(path -> requestInstall(path, Lane.BULK, generation));
+      Lane lane = paths.size() <= MAX_INTERACTIVE_SAVE_COUNT ? Lane.INTERACTIVE : Lane.BULK;
+      paths.forEach(path -> requestInstall(path, lane, generation));
     }
     nextGeneration = moveWork(nextGeneration, Math.min(nextGeneration, generation));
     scheduleSlice();
