@@ -40,7 +40,7 @@ class LocalApiTest {
                 new Class<?>[] {DeviceApi.class},
                 (_, method, arguments) ->
                     switch (method.getName()) {
-                      case "awaitSynced" -> synced;
+                      case "awaitSyncedWithWholeGrid" -> synced;
                       case "getStatus" -> STATUS;
                       default ->
                           CompletableFuture.failedFuture(
