@@ -49,8 +49,22 @@ record MoveView(EngineState state, FolderIndex index, PathTask task, Entry entry
   }
 
   Move getCopyMove(Operation operation) {
-    Move move = getOwnerMove();
+    String removedPath = findRemovedSource(operation);
+    Move move = removedPath != null ? new Move.RemovedAtSource(removedPath) : getOwnerMove();
     return move instanceof Move.None ? state.contentLinks().findRetention(task, operation) : move;
+  }
+
+  /**
+   * Returns the old path of a new copy's file, if the copy would make its removal there no delete.
+   */
+  private @Nullable String findRemovedSource(Operation operation) {
+    LocalFile.Copy copy = operation.target() == null ? null : operation.target().copy();
+    String sourcePath = copy == null ? null : index.findSource(index.getEntry(copy.ownerPath()));
+    return sourcePath != null
+            && !index.isLocalDirectory(sourcePath)
+            && state.getLocalState(index.getEntry(sourcePath)) instanceof LocalState.Removed
+        ? sourcePath
+        : null;
   }
 
   private Move getOwnerMove() {

@@ -55,6 +55,25 @@ class UndoneDeleteScenarioTest extends BaseScenarioTest {
   }
 
   @Test
+  void deleteIsNotUndoneByAConflictCopyAtTheNewPath() throws IOException {
+    writeFiles(alpha, Map.of("Draft/plan", "deleted", "Draft/other", "other"));
+    runFor(5);
+    beta.getNode().crashNode();
+    gamma.setIsolated(true);
+    gamma.writeText("Final/plan", "new");
+    runFor(5);
+    alpha.getDisk().renamePath("Draft", "Final");
+    alpha.awaitAcknowledged();
+    gamma.setIsolated(false);
+    gamma.awaitAcknowledged();
+    beta.getDisk().deleteFile("Draft/plan");
+
+    beta.startProcess();
+
+    assertEverywhere(Map.of("Final/plan", "new", "Final/other", "other"));
+  }
+
+  @Test
   void deleteFollowsTheRenameOfADirectoryThatSurvivedADelete() throws IOException {
     writeAndSync(alpha, "D/old", "old");
     runFor(3);
