@@ -24,11 +24,18 @@ final class TreeDevice implements WorkingTree {
   private final Map<Dot, LiveRecord> applied = new TreeMap<>();
   private final Set<Dot> removed = new HashSet<>();
   private final NavigableMap<String, PathView> rows = new TreeMap<>();
-  private ModelFolder index = new ModelFolder();
+  private final ModelFolder.Mutation mutation;
+  private ModelFolder index;
   private DotSet requiredKnowledge = DotSet.EMPTY;
   private long nextSequence = 1;
 
   TreeDevice(long replicaId, Random random) {
+    this(replicaId, random, ModelFolder.Mutation.NONE);
+  }
+
+  TreeDevice(long replicaId, Random random, ModelFolder.Mutation mutation) {
+    this.mutation = mutation;
+    this.index = new ModelFolder(mutation);
     this.replicaId = replicaId;
     this.random = random;
   }
@@ -53,7 +60,7 @@ final class TreeDevice implements WorkingTree {
 
   void dropIndex() {
     requiredKnowledge = requiredKnowledge.computeUnion(index.getKnowledge());
-    index = new ModelFolder();
+    index = new ModelFolder(mutation);
   }
 
   /** Installs the merged state of each node with the given {@code probability}. */

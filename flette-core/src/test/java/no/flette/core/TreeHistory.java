@@ -17,6 +17,7 @@ final class TreeHistory {
   private static final int ALL = Integer.MAX_VALUE;
 
   private final Random random;
+  private final ModelFolder.Mutation mutation;
   private final TreeOracle oracle = new TreeOracle();
   private final List<TreeDevice> devices = new ArrayList<>();
   private final List<ModelFolder> checkpoints = new ArrayList<>(List.of(new ModelFolder()));
@@ -25,8 +26,13 @@ final class TreeHistory {
   /** The segments that no checkpoint has truncated. */
   private final List<CommittedSegment> log = new ArrayList<>();
 
-  /** Starts with {@code D/ D/a=a0 D/b=b0}, in translated old records if {@code seed} is odd. */
   TreeHistory(long seed) {
+    this(seed, ModelFolder.Mutation.NONE);
+  }
+
+  /** Starts with {@code D/ D/a=a0 D/b=b0}, in translated old records if {@code seed} is odd. */
+  TreeHistory(long seed, ModelFolder.Mutation mutation) {
+    this.mutation = mutation;
     random = new Random(seed * 0x9e3779b97f4a7c15L);
     if (seed % 2 == 0) {
       TreeDevice device = new TreeDevice(-1, random);
@@ -175,7 +181,7 @@ final class TreeHistory {
 
   private void addDevices(int deviceCount) {
     for (int index = 0; index < deviceCount; index++) {
-      devices.add(new TreeDevice(devices.size() + 1, random));
+      devices.add(new TreeDevice(devices.size() + 1, random, mutation));
     }
   }
 

@@ -1,12 +1,15 @@
 package no.flette.core;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvFileSource;
+import org.junit.jupiter.params.provider.EnumSource;
 
 /** Tests capture, sealing, merge and projection together. */
 class TreeModelTest {
@@ -33,5 +36,17 @@ class TreeModelTest {
       }
     }
     assertThat(failures).as("failures by seed").isEmpty();
+  }
+
+  @ParameterizedTest
+  @EnumSource(mode = EnumSource.Mode.EXCLUDE, names = "NONE")
+  void rejectsMutant(ModelFolder.Mutation mutation) {
+    assertThat(
+            LongStream.range(0, 100)
+                .mapToObj(
+                    seed -> catchThrowable(() -> new TreeHistory(seed, mutation).runRandomSteps()))
+                .anyMatch(AssertionError.class::isInstance))
+        .as("some history of %s violates the oracle", mutation)
+        .isTrue();
   }
 }
