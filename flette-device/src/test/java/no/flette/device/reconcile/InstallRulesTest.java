@@ -17,6 +17,7 @@ import no.flette.device.index.LocalFile;
 import no.flette.device.index.Snapshot;
 import no.flette.platform.Lane;
 import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -77,6 +78,20 @@ class InstallRulesTest {
           """)
   void decidesStep(String factNames, String expected) {
     assertThat(ReconcilerTest.describeStep(decideStep(factNames))).isEqualTo(expected);
+  }
+
+  /** I8, over every combination of one fact from each group. */
+  @Test
+  void swapsNoUnmatchedOrUnacknowledgedFile() {
+    for (String file :
+        List.of("unknown-base hashing", "unknown-base searching", "unselected unacknowledged")) {
+      for (String age : List.of("clean", "stale", "young")) {
+        for (String operation : List.of("update", "removal")) {
+          String factNames = String.join(" ", file, age, operation, "staged");
+          assertThat(decideStep(factNames)).as(factNames).isNotInstanceOf(Step.Swap.class);
+        }
+      }
+    }
   }
 
   private static Step decideStep(String factNames) {

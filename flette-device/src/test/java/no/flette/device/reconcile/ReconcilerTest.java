@@ -142,6 +142,7 @@ class ReconcilerTest {
         List.of(
             "clean no-row unpublished unknown-base removed copy directory",
             "clean suspected same edited absent open-for-writing unreadable unstored",
+            "clean hashing searching",
             "clean stale young",
             "clean ignored unselected",
             "clean offline no-access burst blocked-target before-barrier")) {
@@ -152,9 +153,9 @@ class ReconcilerTest {
     Map<String, List<String>> namesByStep =
         combinations.collect(Collectors.groupingBy(names -> describeStep(decideStep(names))));
 
-    // The planner gives an ignored path no operation.
+    // The planner gives an ignored path no operation. InstallRulesTest covers unmatched files.
     assertThat(namesByStep.get("Install"))
-        .filteredOn(names -> !names.contains("ignored"))
+        .filteredOn(names -> !names.matches(".*(ignored|unknown-base.*(hashing|searching)).*"))
         .isNotEmpty()
         .allSatisfy(names ->
             assertThat(names)

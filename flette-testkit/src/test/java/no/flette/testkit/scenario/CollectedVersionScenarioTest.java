@@ -168,6 +168,26 @@ class CollectedVersionScenarioTest extends BaseScenarioTest {
     assertEverywhere(Map.of("file", "text"));
   }
 
+  /** A damaged last record counts as a torn append, so the file's earlier record applies. */
+  @Test
+  void damagedLastRecordDestroysNoFile() throws IOException {
+    alpha.writeText("file", "text");
+    loseIndex();
+    byte[] log = gamma.getDisk().readFile(RecoveryJournal.PATH);
+    log[log.length - 1] ^= 1;
+    gamma.getDisk().writeFile(RecoveryJournal.PATH, log);
+    alpha.getDisk().deleteFile("file");
+    runFor(COLLECTION_SECONDS);
+
+    gamma.startProcess();
+
+    assertEverywhere(Map.of());
+    assertThat(gamma.getDisk().listRecursively().keySet())
+        .filteredOn(path -> path.startsWith(".flette/discarded/") && path.endsWith("/file"))
+        .map(gamma::readText)
+        .containsExactly("text");
+  }
+
   @ParameterizedTest
   @CsvSource({"1, false", "20, false", "34, false", "20, true", "36, true"})
   void tornAppendKeepsTheEarlierRecords(int lostByteCount, boolean isZeroed) throws IOException {

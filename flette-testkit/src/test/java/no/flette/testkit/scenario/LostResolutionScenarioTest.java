@@ -27,6 +27,7 @@ class LostResolutionScenarioTest extends BaseSpoolScenarioTest {
     "save copy; save copy; rm copy, save main",
     "rm copy; save main, save other",
     "rm copy; save main, save main",
+    "rm main; rm main, save main",
     "save main; rm copy, save other",
     "save main; rm copy, save main",
     "keep main; save main, save other",

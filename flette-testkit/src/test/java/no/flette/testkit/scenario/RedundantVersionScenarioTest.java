@@ -144,6 +144,7 @@ class RedundantVersionScenarioTest extends BaseHistoryScenarioTest {
     syncAfterDelay();
 
     assertThat(gamma.listConflicts()).isEmpty();
+    assertThat(listSaves(PATH)).as("four saves and at most one choice").hasSizeLessThanOrEqualTo(5);
     assertThat(listSaves(PATH)).filteredOn(entry -> entry.originalDevice() == null).hasSize(4);
     assertThat(listSaves(PATH)).filteredOn(entry -> entry.size() == "second".length()).hasSize(1);
   }

@@ -1,0 +1,75 @@
+package no.flette.testkit.scenario;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.util.Map;
+import no.flette.simulation.SimulatedDisk;
+import no.flette.testkit.ExpectedFailure;
+import org.junit.jupiter.api.Test;
+
+/**
+ * Changes while {@code gamma} rebuilds its index after the restore of a backup. The loss of an
+ * index alone causes no rebuild.
+ */
+class ChangeDuringRebuildScenarioTest extends BaseSpoolScenarioTest {
+  @Test
+  @ExpectedFailure(messagePart = "files on d000")
+  void offlineSavesReplaceTheirPredecessor() throws IOException {
+    writeAndSync(alpha, "plan", "shared");
+    startOfflineRebuild();
+
+    saveTexts(gamma, "plan", SAVES);
+
+    reconnectGamma();
+    assertEverywhere(Map.of("plan", SAVES.getLast()));
+    assertThat(readHistoryTexts("plan")).containsSubsequence(SAVES);
+  }
+
+  @Test
+  @ExpectedFailure(messagePart = "files on d000")
+  void offlineDeleteIsPublished() throws IOException {
+    writeFiles(alpha, Map.of("D/a.txt", "a", "D/b.txt", "b"));
+    startOfflineRebuild();
+
+    gamma.getDisk().deleteFile("D/a.txt");
+
+    reconnectGamma();
+    assertEverywhere(Map.of("D/b.txt", "b"));
+  }
+
+  @Test
+  @ExpectedFailure(messagePart = "files on d000")
+  void offlineRenameIsPublished() throws IOException {
+    writeAndSync(alpha, "D/a.txt", "a");
+    startOfflineRebuild();
+
+    gamma.getDisk().renamePath("D/a.txt", "D/c.txt");
+
+    reconnectGamma();
+    assertEverywhere(Map.of("D/c.txt", "a"));
+  }
+
+  private void startOfflineRebuild() throws IOException {
+    restoreBackup();
+    gamma.setIsolated(true);
+    gamma.startProcess();
+    runFor(4000);
+    assertThat(gamma.isAdopting()).as("a rebuild is running").isTrue();
+  }
+
+  private void restoreBackup() throws IOException {
+    runFor(SETTLE_SECONDS);
+    SimulatedDisk.Snapshot backup = gamma.getDisk().takeSnapshot();
+    gamma.restartProcess();
+    runFor(SETTLE_SECONDS);
+    gamma.getNode().crashNode();
+    gamma.getDisk().restoreSnapshot(backup);
+  }
+
+  private void reconnectGamma() throws IOException {
+    runFor(SETTLE_SECONDS);
+    gamma.setIsolated(false);
+    syncAfterDelay();
+  }
+}

@@ -1,0 +1,103 @@
+package no.flette.testkit.scenario;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import no.flette.core.Permissions;
+import no.flette.simulation.FileSystemProfile;
+import no.flette.testkit.ExpectedFailure;
+import no.flette.testkit.simulator.SimulatedCluster;
+import org.junit.jupiter.api.Test;
+
+/** Counterexamples to arguments that a bug was undecidable or fixed. */
+class RefutedCaseScenarioTest extends BaseHistoryScenarioTest {
+  @Test
+  @ExpectedFailure(messagePart = "files without the renamer")
+  void partlyCommittedRenameKeepsAllFilesOrNoneAgainstADelete() throws IOException {
+    int fileCount = 2500;
+    for (int index = 0; index < fileCount; index++) {
+      alpha.writeText("Draft/" + index % 20 + "/" + index, "");
+    }
+    syncAfterDelay();
+    setPaused(beta, true);
+    beta.getDisk().deleteRecursively("Draft");
+    runFor(60);
+    alpha.getDisk().renamePath("Draft", "Final");
+    waitUntil(() -> gamma.getFolderStatus().downloadCount() > 0);
+    alpha.getNode().crashNode();
+    runFor(42);
+    assertThat(listVersions(gamma, "Final"))
+        .as("committed renames")
+        .hasSizeBetween(1, fileCount - 1);
+
+    setPaused(beta, false);
+
+    runFor(60);
+    int interimCount = gamma.readAllTexts().size();
+    alpha.startProcess();
+    syncAfterDelay();
+    assertThat(gamma.readAllTexts().keySet())
+        .hasSize(fileCount)
+        .allMatch(path -> path.startsWith("Final/"));
+    assertThat(interimCount).as("files without the renamer").isIn(0, fileCount);
+  }
+
+  @Test
+  @ExpectedFailure(messagePart = "files on d000")
+  void renameOfAColleaguesFileOverAnotherExtensionIsNoSave() throws IOException {
+    writeFiles(alpha, Map.of("survey.jpeg", "survey", "site.jpg", "site"));
+    runFor(3600);
+    setPaused(alpha, true);
+    alpha.getDisk().renamePath("site.jpg", "archive.jpg");
+
+    beta.getDisk().renameReplacing("survey.jpeg", "site.jpg");
+
+    runFor(10);
+    setPaused(alpha, false);
+    assertEverywhere(Map.of("site.jpg", "survey", "archive.jpg", "site"));
+  }
+
+  @Test
+  @ExpectedFailure(messagePart = "an owner-only ancestor")
+  void excludedFileStaysRestrictedIfItsDirectorysNameIsReused() throws IOException {
+    writeFiles(alpha, Map.of("D/plan", "plan", "D/Scans/a", "scan"));
+    alpha.getDisk().setPermissions("D", Permissions.of(Permissions.OWNER_ONLY));
+    restartWithSelection(beta, List.of(), List.of("D/Scans"));
+    syncAfterDelay();
+    assertThat(gamma.listEntries().get("D").permissions().isOwnerOnly()).isTrue();
+
+    beta.getDisk().renamePath("D", "Old");
+    beta.writeText("D/plan", "template");
+
+    syncAfterDelay();
+    String scanPath = findPath(gamma, "scan") + "/";
+    assertThat(gamma.listEntries().entrySet())
+        .as("an owner-only ancestor of %s", scanPath)
+        .anyMatch(entry ->
+            scanPath.startsWith(entry.getKey() + "/")
+                && entry.getValue().permissions().isOwnerOnly());
+  }
+
+  @Test
+  @ExpectedFailure(messagePart = "files on d002")
+  void publishedFileIsUpdatedAfterItsIgnoreRuleEndsDuringALongAbsence() throws IOException {
+    startCluster(
+        new SimulatedCluster(1, SERVER_COUNT, 3, Duration.ofSeconds(8)), FileSystemProfile.LINUX);
+    writeAndSync(alpha, "plan", "first");
+    writeAndSync(alpha, ".fletteignore", "plan\n");
+    runFor(5);
+    setPaused(gamma, true);
+    alpha.writeText(".fletteignore", "");
+    alpha.awaitAcknowledged();
+    alpha.writeText("plan", "second");
+    runFor(60);
+
+    setPaused(gamma, false);
+
+    syncAfterDelay();
+    assertEverywhere(Map.of(".fletteignore", "", "plan", "second"));
+  }
+}
