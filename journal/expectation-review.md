@@ -33,3 +33,68 @@ independently of its author, and so were the four changes before it. "Verified" 
 
 A second reviewer found seven exemptions that were looser than what they replaced. [narrowed-exemptions.md](narrowed-exemptions.md) has what
 became of them.
+
+## The tree model
+
+A model that wrote none of the code read the changed and deleted lines of the tests, the regression scripts and the simulator's oracle, from ccf6866 to 65d648f.
+A change passes if the design lists its outcome, or it follows from the projection's rules and is in the changelog, or the test asserted a deleted mechanism.
+The new check must be as strict. Item numbers are those of [open-violations.md](open-violations.md). Benchmarks, fixture generators and most new tests were not read.
+
+### Accepted
+
+| Change | Reason |
+|---|---|
+| A new file follows its renamed directory; one move of a cycle wins; a choice survives a delete; opposite deletes keep the conflict; an edit supersedes the opposite choice; `chmod` applies to all versions | Listed outcomes, with exact trees. |
+| A deleted version of a renamed conflict stays deleted; an interrupted rename keeps the old name | Rules 6 and 1. The changelog lacked both, and has them now. |
+| `flette resolve` supersedes the opposite delete of a copy | Rule 6, and in the changelog. It is inconsistent, though: two opposite deletes keep the conflict. A resolution with unchanged bytes could be a KEEP. |
+| Deletes and edits without an index are published; an offline save keeps its path in the history; no follow-ups or republications | Deleted mechanisms, in the changelog. |
+| Waits fail beside withheld files and written-off servers; "is retired"; the setgid case | Bug fixes, with exact errors. |
+| Oracle: no republication and no `HistoryAudit`; checks of directories and attributes | Stricter. Its new excuses, for a restore without timestamps and a repeatable write's directory, concern records that were not checked at all. |
+| Oracle: `survivesByChoice`, `survivesAsEdit`, `earlyPaths` | Rules 2 and 6. `earlyPaths` is forbidden only at convergence; a completed sync wait could forbid it too. |
+| The new expected failure for B1 | A narrower form of a known bug. |
+
+`rename_against_edit_before_upgrade.py` went from passing to `open`. That was a regression and no accepted outcome; A12 has its state.
+
+### Restored or tightened
+
+| Test | What was missing | Result |
+|---|---|---|
+| `TreeModelTest#rejectsMutant` | The deleted move oracle was tested against mutants, and its successor was not. | All 5 are detected. |
+| `ReconcilerTest`, `InstallRulesTest` | The combinations lost the rebuild phases and unacknowledged files. | Pass. |
+| `RedundantVersionScenarioTest#copyEditBeforeASave*` | Any number of choices was accepted. | Passes with at most one. |
+| `LostResolutionScenarioTest` | Two settled deletes had become one. | Passes with both workloads. |
+| `CollectedVersionScenarioTest#damagedLogDestroysNoFile` | The flipped bit moved from the last byte to the first. | With the last, the file is discarded instead of withheld. A second test requires its bytes there. |
+| Expected failures that became pairs of histories | Seven arguments are [refuted](undecidable-cases.md#review). | Open again. Three have an expected failure; the pairs for E2, E4, E6 and E15 still assert the present outcome. |
+
+### Tests that lost their rebuild
+
+The largest change is in no diff. `wipeStores` used to force a rebuild, and now causes a replay of the journal. A restored backup still needs the rebuild, but
+tests such as `savesDuringAnOfflineRebuildAreKept` no longer run one.
+
+With `wipeIndexOfCopiedRoot` in its place in 18 classes, about 230 of 520 cases failed. That is no count of regressions: most expect queued work from a journal
+that the fault makes untrustworthy, and the 41 cases that were tried on ccf6866 passed, probably because it ignores a missing identity file. Four scenarios were therefore repeated with a restored backup,
+on both commits. They are in `ChangeDuringRebuildScenarioTest`. The other failures were not examined.
+
+| Scenario | ccf6866 | Now | Item |
+|---|---|---|---|
+| Saves during the offline rebuild | Passes | Conflict with their predecessor | F10 |
+| A delete; a rename | The file returns; it has both names | The same | F11 |
+| An ignored file's rule ends during a long absence | Passes | The file stays outdated | G6 |
+
+`LostChangesScenarioTest#versionThatArrivedInTheRenamedDirectoryWithoutARecordIsMatched` stays deleted. It needs an install that the journal lacks, and a rename that it has.
+
+### Three fixes
+
+**Replaced files stay until a reboot (E1): worse than the bug.** The bug needed a hidden handle, a late save and an exceeded budget together. The cost reaches every Mac:
+a colleague's 20 daily saves of 500 MB take 10 GB a day. In a scenario with 20 saves and a delete, all 21 files stayed on a full disk, and a new 50 KB file was still missing after
+10 minutes (E17). A full disk also fails other applications' saves.
+
+A better design proves more files closed. macOS lists the user's own descriptors, so a file that only this user may write needs no retention unless root holds it.
+That one should get the old budget. Only files that other users may write would then wait for a reboot. On a network drive a local reboot proves nothing, so the cost buys no guarantee there.
+
+**The sync wait fails beside 10 written-off servers (I1): keep it.** The wait installs everything else first, and its error names the servers and both remedies. A script must not
+take such a folder for complete. A separate exit code would let one accept it; the regression harness now matches the message's text.
+
+**A plain edit of the rules withholds files after a long absence (G2): keep it.** It needs an absence beyond the retention, `status` names the files, and one command publishes
+them, whereas a leak cannot be undone. But waits succeed meanwhile, unlike for other withheld files, and a file that was published before can stay outdated (G6).
+A counter in the ignore file's SAVE, which its writer raises for a restore, would survive a checkpoint. With the node ID, which shows a delete, it would remove the guess and the history search.

@@ -35,7 +35,7 @@ confirmed cause. Scripts are in `regressions/`.
 |---|---|---|---|---|
 | A1 | Loss | Two users choose different versions of a conflict, and one changes the extension. The other's version vanishes. | `CopyChangeScenarioTest#choiceWhileStoppedSurvives*`, `tree-outcomes.txt` | Fixed: [tree model](tree-model.md) |
 | A2 | Loss | The kept version of a renamed conflict vanishes against a delete of the whole conflict. | `CopyChangeScenarioTest#copyKeptAfterARenameSurvivesADeleteThatArrives*`, `tree-outcomes.txt` | Fixed: [tree model](tree-model.md) |
-| A3 | Loss | A rename of over 1,024 entries is interrupted, and loses files to a concurrent delete until the renamer returns. | `CompoundRenameScenarioTest#interruptedLargeRename*` | [Undecidable](undecidable-cases.md#servers), awaiting refutation |
+| A3 | Loss | A rename of over 1,024 entries is interrupted, and loses files to a concurrent delete until the renamer returns. | `CompoundRenameScenarioTest#interruptedLargeRename*`; `RefutedCaseScenarioTest#partlyCommittedRename*` | Open: [refuted](undecidable-cases.md#review). Enable the KEEPs only once the last segment of their rename is known. |
 | A4 | Wrong | An offline delete of a conflict copy brings back the kept version beside its edit. | `ConcurrentRepublicationScenarioTest#offlineCopyDeleteYieldsToAThirdUsersEdit*`, `tree-outcomes.txt` | Fixed: [tree model](tree-model.md) |
 | A5 | Wrong | A version that is renamed out of a conflict, and then over another file, also stays at the intermediate name. | `CompoundRenameScenarioTest#copyThatIsRenamedTwice*` | Open. Four timings pass, but they pass on ccf6866 too, so they miss the trigger. |
 | A6 | Wrong | A deleted conflict copy returns after two concurrent renames or `chmod`s. | `tree-outcomes.txt` | Fixed: [tree model](tree-model.md) |
@@ -44,7 +44,7 @@ confirmed cause. Scripts are in `regressions/`.
 | A9 | Access | A `chmod 600` is lost against an edit with a new extension and a restart or, for a conflict copy, against a new extension. | `MissedRestrictionScenarioTest#editedFileWithANewExtension*AfterARestart`; `CompoundRenameScenarioTest#concurrentRestrictionFollowsACopy*` | Fixed: [the tree model](tree-model.md) |
 | A10 | Wrong | A `chmod 600` that a colleague lifted with an edit stays after a restart or a checkpoint. | `MissedRestrictionScenarioTest#liftThat*` | Fixed: [tree model](tree-model.md) |
 | A11 | Wrong | An edit conflicts with its predecessor after two users removed the same version of a conflict. | `tree-outcomes.txt` | Fixed: [tree model](tree-model.md) |
-| A12 | Wrong | An edit that release 0.1.0 saved stays at the old name of a concurrently renamed file, and its predecessor at the new one. | `rename_against_edit_before_upgrade.py` | [Fixed](bugs/rename-against-edit-before-upgrade.md) if the run that publishes the rename merges the segment. With a checkpoint it is [undecidable](undecidable-cases.md#renames), awaiting refutation. |
+| A12 | Wrong | An edit that release 0.1.0 saved stays at the old name of a concurrently renamed file, and its predecessor at the new one. | `rename_against_edit_before_upgrade.py` | [Fixed](bugs/rename-against-edit-before-upgrade.md) if the run that publishes the rename merges the segment. With a checkpoint it is [undecidable](undecidable-cases.md#renames), [upheld](undecidable-cases.md#review). Open after a restart, since the log still has the evidence. |
 | A13 | Wrong | A deleted conflict copy returns after a colleague's directory rename. Deleting it again gives a lasting false conflict. | `RejectedVersionScenarioTest#copyThatIsDeletedDuring*` | Fixed: [capture](capture.md) |
 | A14 | Wrong | While a copy's delete settles, a colleague's edit appears as a conflict with its predecessor. | `RejectedVersionScenarioTest#editIsNotShownBeside*` | Fixed: [capture](capture.md) |
 | A15 | Wrong | After an absence beyond the retention, an offline rename revives a conflict copy that a colleague deleted. | `RejectedVersionScenarioTest#offlineRenameRevives*` | Fixed: [capture](capture.md) |
@@ -70,35 +70,39 @@ confirmed cause. Scripts are in `regressions/`.
 | C11 | Loss | Copying a home to a new disk after an absence beyond the retention withholds its offline saves. No conflict is flagged, and both waits exit with 0. | `CollectedQueueScenarioTest#copied*` | Fixed: [evidence instead of times](bugs/saves-withheld-without-evidence.md) |
 | C12 | Lead | A conflict copy was edited and deleted, and the index was lost before the acknowledgement. The file returned. | `LostResolutionScenarioTest#indexLoss*` | Fixed: [one journal](recovery-journal.md) |
 | E1 | Loss | A save through a hidden handle to a replaced file is lost once such files exceed a tenth of the free space, or 250,000. | `RetainedFileLimitScenarioTest#*LowDiskSpace`, `#rebootFrees*` | Fixed: [kept until a reboot](bugs/hidden-handle-after-many-installs.md) |
-| E2 | Loss | An application that shows no sign of an open document saves over a colleague's version with no conflict. | `UndecidableCaseScenarioTest#staleSave*`, `#preview*` | [Undecidable](undecidable-cases.md#documents), awaiting refutation |
-| E3 | Loss | So does one whose save leaves the name vacant for over 30 s. | `UndecidableCaseScenarioTest#longVacancy*` | [Undecidable](undecidable-cases.md#documents), awaiting refutation |
-| E4 | Loss | So does, except on Linux, one whose save drops its lock file for over 2 s. | `UndecidableCaseScenarioTest#longGap*` | [Undecidable](undecidable-cases.md#documents), awaiting refutation |
-| E5 | Loss | A rename over a file that a colleague renames replaces it if the source is unpublished or has another extension. | `UndecidableCaseScenarioTest#renameOverAFile*` | [Undecidable](undecidable-cases.md#renames), awaiting refutation |
-| E6 | Loss | Without inode numbers and events, a renamed directory that is replaced at once loses files to a concurrent delete. | `UndecidableCaseScenarioTest#recreatedDirectoryEqualsAnEmptied*` | [Undecidable](undecidable-cases.md#renames), awaiting refutation |
+| E2 | Loss | An application that shows no sign of an open document saves over a colleague's version with no conflict. | `UndecidableCaseScenarioTest#staleSave*`, `#preview*` | Open: [refuted](undecidable-cases.md#review). Track reads for every file type, and use access times where no event reports them. Undecidable after a preview. |
+| E3 | Loss | So does one whose save leaves the name vacant for over 30 s. | `UndecidableCaseScenarioTest#longVacancy*` | [Undecidable](undecidable-cases.md#documents), [upheld](undecidable-cases.md#review) |
+| E4 | Loss | So does, except on Linux, one whose save drops its lock file for over 2 s. | `UndecidableCaseScenarioTest#longGap*` | Open: [refuted](undecidable-cases.md#review). Compare the access time. Undecidable where the volume records none. |
+| E5 | Loss | A rename over a file that a colleague renames replaces it if the source is unpublished or has another extension. | `UndecidableCaseScenarioTest#renameOverAFile*`; `RefutedCaseScenarioTest#renameOfAColleaguesFile*` | Open: [refuted](undecidable-cases.md#review). Take no file that another device wrote for a temporary file. Undecidable for a new source. |
+| E6 | Loss | Without inode numbers and events, a renamed directory that is replaced at once loses files to a concurrent delete. | `UndecidableCaseScenarioTest#recreatedDirectoryEqualsAnEmptied*` | Open: [refuted](undecidable-cases.md#review). Compare the directory's birth time, or its file ID on NTFS. |
 | E7 | Access | Local modes such as 0750 stay with the names if a colleague swaps two directories, or replaces an entry by a rename, within 1 s. | `RenamedAccessScenarioTest#directoryThatReplacesADeletedOne*` | Open |
 | E8 | Access | A file that is deleted, and created again over 30 s later, gets the rights of a new file. | `RenamedAccessScenarioTest#fileThatIsCreatedAgain*`; `recreated_tree_keeps_access.py` | Fixed: [templates without a timeout](bugs/recreated-file-loses-access.md) |
-| E9 | Wrong | A lockless document that was loaded through a hard link outside the folder conflicts with its predecessor. | `read_through_outside_hard_link.py` | [Undecidable](undecidable-cases.md#documents), awaiting refutation |
-| E10 | Wrong | On Linux, opening a synced file for writing with `O_NONBLOCK` can give `EAGAIN`. | `writer_probe_needs_lease.py` | [Undecidable](undecidable-cases.md#the-writer-probe), awaiting refutation |
+| E9 | Wrong | A lockless document that was loaded through a hard link outside the folder conflicts with its predecessor. | `read_through_outside_hard_link.py` | [Undecidable](undecidable-cases.md#documents), [upheld](undecidable-cases.md#review) |
+| E10 | Wrong | On Linux, opening a synced file for writing with `O_NONBLOCK` can give `EAGAIN`. | `writer_probe_needs_lease.py` | [Undecidable](undecidable-cases.md#the-writer-probe), [upheld](undecidable-cases.md#review) |
 | E11 | Wrong | An install clears the setgid bit of a read-only directory. | `read_only_directory_loses_setgid.py` | Fixed: [cause](bugs/temporary-write-access-cleared-setgid.md) |
 | E12 | Access | On macOS, a replaced file loses its inherited ACL entries. Read from the code. | Two in `MacFileSystemOnLinuxTest`; never run on macOS | Fixed: [cause](bugs/macos-inherited-acl.md) |
 | E13 | Stall | At the inotify watch limit, each save rescans every unwatched directory. | `RetryCostScenarioTest#saveAtTheWatchLimit*` | Fixed: [cause](bugs/watch-limit-rescans.md) |
 | E14 | Lead | After `mv E D/T; mv D Q; cp -a Q D` within 1 s, a file got a time from before the move. | `CompoundRenameScenarioTest#copyOfAMovedTree*` | Not reproduced: pauses of 0, 20 and 300 ms, online and offline, on the tree model. |
-| E15 | Lead | One reused file name makes a replaced directory count as a saved bundle. Read from the code. | `UndecidableCaseScenarioTest#recreatedDirectoryWithAReusedName*` | [Undecidable](undecidable-cases.md#renames), awaiting refutation |
+| E15 | Loss | One reused file name makes a replaced directory count as a saved bundle. A concurrently renamed directory then loses its files. | `UndecidableCaseScenarioTest#recreatedDirectoryWithAReusedName*` | Open: [refuted](undecidable-cases.md#review). Take a directory that lacks one of its former files for a new one. |
 | E16 | Loss | A conflict copy that is renamed over another file replaces that file although a colleague has renamed it. | `CompoundRenameScenarioTest#copyThatIsRenamedOverARenamed*` | Fixed: [the tree model](tree-model.md) |
-| F1 | Loss | Files that are restored without `.flette` are published as edits. | `UndecidableCaseScenarioTest#restoreWithout*` | [Undecidable](undecidable-cases.md#restores), awaiting refutation |
-| F2 | Loss | A restore with `--delete-before` publishes its deletes. | `UndecidableCaseScenarioTest#restoreThatDeletes*` | [Undecidable](undecidable-cases.md#restores), awaiting refutation |
-| F3 | Loss | A slow restore into a running folder publishes its files, possibly half-written. | `UndecidableCaseScenarioTest#stalledRestore*` | [Undecidable](undecidable-cases.md#restores), awaiting refutation |
-| F4 | Loss | Removing the root at up to 100 files in 30 s deletes those files elsewhere. | `UndecidableCaseScenarioTest#slowRemoval*` | [Undecidable](undecidable-cases.md#restores), awaiting refutation |
+| E17 | Stall | Where handles are hidden, replaced and deleted files fill the disk until a reboot, and downloads stop. Caused by the fix of E1. | None | Open: [review](expectation-review.md#three-fixes) |
+| F1 | Loss | Files that are restored without `.flette` are published as edits. | `UndecidableCaseScenarioTest#restoreWithout*` | [Undecidable](undecidable-cases.md#restores), [upheld](undecidable-cases.md#review) |
+| F2 | Loss | A restore with `--delete-before` publishes its deletes. | `UndecidableCaseScenarioTest#restoreThatDeletes*` | [Undecidable](undecidable-cases.md#restores), [upheld](undecidable-cases.md#review) |
+| F3 | Loss | A slow restore into a running folder publishes its files, possibly half-written. | `UndecidableCaseScenarioTest#stalledRestore*` | [Undecidable](undecidable-cases.md#restores), [upheld](undecidable-cases.md#review) |
+| F4 | Loss | Removing the root at up to 100 files in 30 s deletes those files elsewhere. | `UndecidableCaseScenarioTest#slowRemoval*` | [Undecidable](undecidable-cases.md#restores), [upheld](undecidable-cases.md#review) |
 | F5 | Wrong | A directory that is renamed between a restore and the daemon's start can keep both names. | None | Open |
 | F6 | Wrong | A backup that is older than the retention publishes its queued saves again if it is restored without modification times, and otherwise withholds saves that were never published. | `CollectedQueueScenarioTest#oldBackup*` | Fixed: [evidence instead of times](bugs/saves-withheld-without-evidence.md) |
 | F7 | Loss | After the restore of an old backup, a new file with an old modification time is withheld, and a wait exits with 0. | `CollectedQueueScenarioTest#oldBackup*` | Fixed: [evidence instead of times](bugs/saves-withheld-without-evidence.md) |
 | F8 | Wrong | A restore that keeps birth times, as Robocopy's does, is not recognized. Read from the code. | Two in `RootEvidenceTest`; never run on Windows | Fixed: [cause](bugs/copy-kept-birth-time.md) |
 | F9 | Lead | A delete that was made while the daemon was down had no effect, amid a rename over a file and a restored backup. | None | Open |
+| F10 | Wrong | A save during the offline rebuild after a restored backup conflicts with its predecessor. It did not on ccf6866. | `ChangeDuringRebuildScenarioTest#offlineSaves*` | Open: [review](expectation-review.md#tests-that-lost-their-rebuild) |
+| F11 | Wrong | A file that is deleted during such a rebuild returns, and a renamed one gets both names. | `ChangeDuringRebuildScenarioTest#offlineDelete*`, `#offlineRename*` | Open: [review](expectation-review.md#tests-that-lost-their-rebuild) |
 | G1 | Leak | Ignore rules with an absolute path, an invisible character or another tool's prefix match nothing, and their files are published. | `PathFilterTest` | Fixed: [pasted text](bugs/pasted-rules-and-paths.md) |
 | G2 | Leak | A colleague restores or deletes `.fletteignore`, and then edits it. A device that is absent beyond the retention publishes a file that the earlier rules ignored. | `UncoveredFileScenarioTest#editAfterARestoreReleasesNothingAfterTheRetention` | Fixed: [a collected history proves no edit](bugs/restore-hidden-by-merge-order.md) |
-| G3 | Wrong | Outside the selection, a save conflicts with its predecessor if the file was closed between them. | `UndecidableCaseScenarioTest#secondSave*` | [Undecidable](undecidable-cases.md#documents), awaiting refutation |
-| G4 | Wrong | Excluded files stay under a renamed directory's old name if that gets the same file names within 1 s. | `UndecidableCaseScenarioTest#renameWithAReusedName*` | [Undecidable](undecidable-cases.md#renames), awaiting refutation |
+| G3 | Wrong | Outside the selection, a save conflicts with its predecessor if the file was closed between them. | `UndecidableCaseScenarioTest#secondSave*` | [Undecidable](undecidable-cases.md#documents), [upheld](undecidable-cases.md#review) |
+| G4 | Access | Excluded files stay under a renamed directory's old name if that gets the same file names within 1 s. They lose its owner-only mode. | `UndecidableCaseScenarioTest#renameWithAReusedName*`; `RefutedCaseScenarioTest#excludedFileStaysRestricted*` | Open: [refuted](undecidable-cases.md#review). The path is undecidable, but the files that stay must keep the restriction. |
 | G5 | Wrong | A directory of only excluded files stays at its old name if it is renamed under invalid rules, offline or without inode numbers. | `InvalidRuleRenameScenarioTest#directoryWithOnlyExcludedFilesMoves*` | Fixed: [the delete waits for the new name](bugs/empty-directory-renamed-under-invalid-rules.md) |
+| G6 | Wrong | A published file that was ignored during a rebuild stays outdated if its rule ends during an absence beyond the retention. The sync wait succeeds. It did not on ccf6866. | `ChangeDuringRebuildScenarioTest#publishedFile*` | Open: [review](expectation-review.md#three-fixes) |
 | H1 | Wrong | A restore skips, as another file, one that an earlier restore brought back after a failed commit, if it was edited since. | `RestoreIdentityScenarioTest#replacesARestoredFile*` | Fixed: [a restore names its version](bugs/restore-skips-uploaded-restoration.md) |
 | H2 | Text | After a restore has removed ransomware's files, other devices advise undoing that. After a partial undo, they still offer all of it. | `RestoreOutcomeScenarioTest#filesThatARestoreRemoves*`; `MassDeleteScenarioTest#undoOmits*` | Fixed: [cause](bugs/restore-looked-like-mass-delete.md), [partial undo](bugs/undo-offered-what-it-would-not-do.md) |
 | H3 | Text | "Undo delete" in a directory that is not synced here restores 0 files, and leaves a warning that the page cannot clear. | "an undo offers to sync a directory" in `page.test.js` | Fixed: [cause](bugs/undo-offered-what-it-would-not-do.md) |
@@ -107,8 +111,8 @@ confirmed cause. Scripts are in `regressions/`.
 | H6 | Lead | One `restore --at` differed from the recorded tree, on b7462c8. It did not recur in 11 snapshots on ccf6866. | None | Not reproduced: only those 11 snapshots were tried. |
 | H7 | Lead | One intermediate save that 0.1.0 had queued was missing from the history after the upgrade. | `queued_saves_before_upgrade.py` | Not reproduced: 12 offline saves, 3 s apart, are all in the history. |
 | I1 | Wrong | `wait --until synced` omits, with a warning, the saves that only written-off servers hold. | `RemovedServerScenarioTest#syncWaitIncludes*` | Fixed: [the wait fails](bugs/sync-wait-omits-written-off-servers.md) |
-| I2 | Wrong | It misses the newest saves in a cut-off site if a server was added elsewhere with `--force`, `--offline` or `--replace`. | `CutOffServersScenarioTest` | [Undecidable](undecidable-cases.md#servers), awaiting refutation |
-| I3 | Wrong | With only 3 servers reachable, a file has its old name if it was renamed while they were down. | `ThreeServersScenarioTest#holdersOfTheContent*` | [Undecidable](undecidable-cases.md#servers), awaiting refutation |
+| I2 | Wrong | It misses the newest saves in a cut-off site if a server was added elsewhere with `--force`, `--offline` or `--replace`. | `CutOffServersScenarioTest` | [Undecidable](undecidable-cases.md#servers), [upheld](undecidable-cases.md#review) |
+| I3 | Wrong | With only 3 servers reachable, a file has its old name if it was renamed while they were down. | `ThreeServersScenarioTest#holdersOfTheContent*` | [Undecidable](undecidable-cases.md#servers), [upheld](undecidable-cases.md#review) |
 | I4 | Stall | A new, far-behind or rebuilding device, or one whose disk an import saturates, takes over 60 s to show an older import or to remove deleted files. | None | Open |
 | I5 | Stall | A new file at a renamed file's old name waits for such a backlog. The renamed file is missing if its rename stays unreadable for 30 s. | None | Open |
 | I6 | Stall | When 30,000 unreadable files become readable, an unrelated save is missing after 200 s. | `RetryCostScenarioTest#filesThatHaveFailed*` | Fixed: [cause](bugs/failed-files-uploaded-alone.md) |

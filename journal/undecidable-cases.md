@@ -13,6 +13,8 @@ history, for the retention. The column "Kept" says which.
 Four items had been called unavoidable and were not. E1 can wait for a reboot, E8 can keep the restriction, G2 can withhold the file, and I1 can fail the wait.
 In each, the evidence was ambiguous, but one answer was safe for both histories.
 
+The sections below are the original arguments. The [review](#review) refuted seven of them.
+
 ## Documents
 
 | Item | Gets its outcome | Same evidence | Kept | Where to attack |
@@ -65,3 +67,31 @@ I3. Three servers that were down during a rename have the same state as without 
 
 A3. A device stops while it publishes a large rename, which is not yet acknowledged. The rest exists only on that device, as if it had been offline, so a colleague's delete of the
 directory takes effect until it returns. All files then have the new name. One record that protects the whole tree would shorten the window, but not remove it.
+
+## Review
+
+A model that wrote none of the code tried to refute each argument. An argument is upheld if the evidence is equal, and the product either keeps every version and
+restriction in the working copies, or could do so only by breaking a promise for an ordinary save or delete.
+
+The equal digests prove little. Six of the 14 pairs pass one action twice, and the digest omits whatever the daemon does not ask for.
+
+| Refuted | Why | Fix |
+|---|---|---|
+| A3 | Both tests crash the renamer before its first commit is stored: the history had 0 moves. A slightly later crash left 256, and after the delete others showed **108 of 2,500 files**. That differs from an offline renamer, and the servers know it. | Enable the KEEPs only once the rename's last segment is known. A crash before it then does equal an offline rename. |
+| E2 | For a type outside `lockless_types`, Linux shows that the old version was read and the new one was not. The product already flags exactly this history for `.psd`, so P2 is no obstacle. The safe outcome is only an option. | Track reads for all types. It costs a second watch per directory, and a conflict when a program overwrites a version that nobody opened. The preview pair is upheld. |
+| E2, E4 without read events | The histories differ by a read, and neither the test nor the daemon examines the access time. A scanner only reduces this to the preview pair. Not run on macOS or Windows, so this is the weakest refutation. | Where a volume records access times, an unchanged one proves that the installed version is unread. |
+| E5 | The test's source is always new and local. An hour-old `survey.jpeg` **by another device** also counts as a temporary file, and the colleague's renamed file is lost. | Keep both files if this device did not write the source. The pair with a new source is upheld. |
+| E6 | The directory's birth time differs, also in the simulator, and `FileSystem.readBirthNanos` exists. The test uses the Windows profile, where NTFS also has file IDs. | A later birth time or another ID means a new directory. An equal one proves nothing, since Windows can pass it to a reused name. |
+| E15 | The evidence is equal, but the product takes the outcome that removes `E/b`. The other one splits no bundle: the application has rewritten all of `D`, and `E` has all of its predecessor. | Take the directory for a new one, at least if a former file is missing. |
+| G4 | The path is undecidable, but the outcome widens access. With an owner-only `D`, `D/Scans/a` had no owner-only ancestor afterwards on a third device. | Keep the restriction on a directory in which excluded files stay. |
+
+| Upheld | Attempt |
+|---|---|
+| E3 | Keeping the mark of the unread version would allow a conflict after any gap. But the delete is acknowledged by then, and the version would return by itself. |
+| E9, G3 | The outcome is a conflict, which keeps both versions. |
+| E10 | Counting inotify opens fails because equal events merge. `execve` reports a writer, but blocks writers too. Without any probe, half-written files are published. |
+| F1, F2, F3 | Old times and old bytes also result from a deliberate undo. Any finite delay only moves the boundary. |
+| F4 | The same. With gaps of 3 s, a removal that took 18 s deleted 2 of 6 files; the manual had promised none within 30 s, and is corrected. |
+| I2 | Requiring a majority would fail the wait on every grid that has lost most servers. |
+| I3 | No reachable server has the rename. |
+| A12 with a checkpoint | Consecutive dots would prove an edit, but one unrelated record in between makes the histories equal. The script does not show that. |

@@ -3,14 +3,17 @@ package no.flette.testkit.scenario;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
+import java.time.Duration;
 import java.util.Map;
+import no.flette.simulation.FileSystemProfile;
 import no.flette.simulation.SimulatedDisk;
 import no.flette.testkit.ExpectedFailure;
+import no.flette.testkit.simulator.SimulatedCluster;
 import org.junit.jupiter.api.Test;
 
 /**
- * Changes while {@code gamma} rebuilds its index after the restore of a backup. The loss of an
- * index alone causes no rebuild.
+ * {@code gamma} rebuilds its index after the restore of a backup. The loss of an index alone causes
+ * no rebuild.
  */
 class ChangeDuringRebuildScenarioTest extends BaseSpoolScenarioTest {
   @Test
@@ -48,6 +51,29 @@ class ChangeDuringRebuildScenarioTest extends BaseSpoolScenarioTest {
 
     reconnectGamma();
     assertEverywhere(Map.of("D/c.txt", "a"));
+  }
+
+  @Test
+  @ExpectedFailure(messagePart = "files on d002")
+  void publishedFileIsUpdatedAfterItsIgnoreRuleEndsDuringALongAbsence() throws IOException {
+    startCluster(
+        new SimulatedCluster(1, SERVER_COUNT, 3, Duration.ofSeconds(8)), FileSystemProfile.LINUX);
+    writeAndSync(alpha, "plan", "first");
+    writeAndSync(alpha, ".fletteignore", "plan\n");
+    restoreBackup();
+    gamma.startProcess();
+    syncAfterDelay();
+    setPaused(gamma, true);
+    alpha.writeText(".fletteignore", "");
+    alpha.awaitAcknowledged();
+    alpha.writeText("plan", "second");
+    alpha.awaitAcknowledged();
+    runFor(60);
+
+    setPaused(gamma, false);
+
+    syncAfterDelay();
+    assertEverywhere(Map.of(".fletteignore", "", "plan", "second"));
   }
 
   private void startOfflineRebuild() throws IOException {

@@ -3,16 +3,13 @@ package no.flette.testkit.scenario;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
-import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import no.flette.core.Permissions;
-import no.flette.simulation.FileSystemProfile;
 import no.flette.testkit.ExpectedFailure;
-import no.flette.testkit.simulator.SimulatedCluster;
 import org.junit.jupiter.api.Test;
 
-/** Counterexamples to arguments that a bug was undecidable or fixed. */
+/** Counterexamples to arguments that a bug was undecidable. */
 class RefutedCaseScenarioTest extends BaseHistoryScenarioTest {
   @Test
   @ExpectedFailure(messagePart = "files without the renamer")
@@ -79,25 +76,5 @@ class RefutedCaseScenarioTest extends BaseHistoryScenarioTest {
         .anyMatch(entry ->
             scanPath.startsWith(entry.getKey() + "/")
                 && entry.getValue().permissions().isOwnerOnly());
-  }
-
-  @Test
-  @ExpectedFailure(messagePart = "files on d002")
-  void publishedFileIsUpdatedAfterItsIgnoreRuleEndsDuringALongAbsence() throws IOException {
-    startCluster(
-        new SimulatedCluster(1, SERVER_COUNT, 3, Duration.ofSeconds(8)), FileSystemProfile.LINUX);
-    writeAndSync(alpha, "plan", "first");
-    writeAndSync(alpha, ".fletteignore", "plan\n");
-    runFor(5);
-    setPaused(gamma, true);
-    alpha.writeText(".fletteignore", "");
-    alpha.awaitAcknowledged();
-    alpha.writeText("plan", "second");
-    runFor(60);
-
-    setPaused(gamma, false);
-
-    syncAfterDelay();
-    assertEverywhere(Map.of(".fletteignore", "", "plan", "second"));
   }
 }
