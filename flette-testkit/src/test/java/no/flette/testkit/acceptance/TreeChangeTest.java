@@ -106,7 +106,7 @@ class TreeChangeTest extends SharedClusterTest {
     Files.move(getPath(first, "site"), getPath(first, "renamed"));
     resumeAfterAcknowledgement(first, second);
 
-    assertConverged("renamed/old.txt=base", "site/new.txt=new");
+    assertConverged("renamed/old.txt=base", "renamed/new.txt=new");
   }
 
   @Test
