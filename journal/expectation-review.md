@@ -63,6 +63,7 @@ The new check must be as strict. Item numbers are those of [open-violations.md](
 | `ReconcilerTest`, `InstallRulesTest` | The combinations lost the rebuild phases and unacknowledged files. | Pass. |
 | `RedundantVersionScenarioTest#copyEditBeforeASave*` | Any number of choices was accepted. | Passes with at most one. |
 | `LostResolutionScenarioTest` | Two settled deletes had become one. | Passes with both workloads. |
+| `resolve_destroys_withheld_file.py` | It printed the exit codes of its last waits without a check. | Passes with exact codes. In 1 of 3 runs an earlier `join --dry-run` could not read the folder; not traced. |
 | `CollectedVersionScenarioTest#damagedLogDestroysNoFile` | The flipped bit moved from the last byte to the first. | With the last, the file is discarded instead of withheld. A second test requires its bytes there. |
 | Expected failures that became pairs of histories | Seven arguments are [refuted](undecidable-cases.md#review). | Open again. Three have an expected failure; the pairs for E2, E4, E6 and E15 still assert the present outcome. |
 
