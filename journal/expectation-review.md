@@ -92,6 +92,7 @@ a colleague's 20 daily saves of 500 MB take 10 GB a day. In a scenario with 20 s
 
 A better design proves more files closed. macOS lists the user's own descriptors, so a file that only this user may write needs no retention unless root holds it.
 That one should get the old budget. Only files that other users may write would then wait for a reboot. On a network drive a local reboot proves nothing, so the cost buys no guarantee there.
+It is not built. The listing can be 1 s old, omits memory mappings, and has never run on macOS, so it needs a fresh probe before each delete and a test there.
 
 **The sync wait fails beside 10 written-off servers (I1): keep it.** The wait installs everything else first, and its error names the servers and both remedies. A script must not
 take such a folder for complete. A separate exit code would let one accept it; the regression harness now matches the message's text.
