@@ -28,7 +28,7 @@ import org.jspecify.annotations.Nullable;
 final class DirectoryTable {
   private static final int MAX_CACHED_COUNT = 2048;
   private static final int NODE_KEY_BYTES = 1 + 16;
-  private static final long ROOT_NUMBER = 0;
+  static final long ROOT_NUMBER = 0;
 
   /** The key of the count of references. That of votes is the distance that they imply, from 1. */
   private static final int REFERENCES = 0;
@@ -56,11 +56,6 @@ final class DirectoryTable {
     return chain == null ? ROOT_NUMBER : getUse(chain).number();
   }
 
-  /** Returns null for the number of the root. */
-  @Nullable Chain findChain(long number) throws IOException {
-    return number == ROOT_NUMBER ? null : getChain(number);
-  }
-
   Chain getChain(long number) throws IOException {
     Chain chain = cachedChains.get(number);
     if (chain == null) {
@@ -69,7 +64,8 @@ final class DirectoryTable {
         throw new FormatException("chain " + number + " is missing");
       }
       RowReader row = new RowReader(value);
-      Chain parent = findChain(row.readNumber());
+      long parentNumber = row.readNumber();
+      Chain parent = parentNumber == ROOT_NUMBER ? null : getChain(parentNumber);
       chain = new Chain(parent, RecordRows.readLink(row, RecordRows.getHomePath(parent)));
       addToCache(cachedChains, number, chain);
     }

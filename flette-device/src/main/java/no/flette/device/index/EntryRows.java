@@ -2,10 +2,13 @@ package no.flette.device.index;
 
 import java.io.IOException;
 import java.util.List;
+import java.util.function.Function;
 import no.flette.core.Chain;
 import no.flette.core.Dot;
 import no.flette.core.DotSet;
 import no.flette.core.FileId;
+import no.flette.core.Hash;
+import no.flette.core.Link;
 import no.flette.core.LiveRecord;
 import no.flette.core.NodePosition;
 import no.flette.core.NodeState;
@@ -36,6 +39,11 @@ record EntryRows(PendingSets pendingSets, DirectoryTable directories) {
   private static final int HAS_OWNER_ONLY_SOURCE = 1 << 6;
   private static final int IS_HIDDEN = 1 << 7;
 
+  /** Returns the chain with a number other than that of the root. */
+  private interface ChainSource {
+    Chain getChain(long number) throws IOException;
+  }
+
   byte[] encodeEntry(Entry entry) {
     RowWriter row = new RowWriter(entry.path());
     HomeLinks home = entry.home();
@@ -65,7 +73,7 @@ record EntryRows(PendingSets pendingSets, DirectoryTable directories) {
     if ((flags & HAS_CHILDREN) != 0) {
       row.writeNumber(entry.childCount());
     }
-    LocalFileRows.writeLocal(row, entry.local(), entry.view());
+    LocalFileRows.writeLocal(row, entry.local(), getReferenceView(entry.view(), flags));
     if ((flags & HAS_COPIES) != 0) {
       row.writeList(entry.copyPaths(), RowWriter::writePath);
     }
@@ -73,14 +81,31 @@ record EntryRows(PendingSets pendingSets, DirectoryTable directories) {
   }
 
   Entry decodeEntry(String path, byte[] bytes) throws IOException {
+    return readEntry(path, bytes, pendingSets::getDots, directories::getChain);
+  }
+
+  /**
+   * Decodes a row without the other tables, as from a recovery journal. The result has no pending
+   * or departed dots, and its nodes have placeholders for their ancestors.
+   */
+  static Entry decodeDetachedEntry(String path, byte[] bytes) throws IOException {
+    return readEntry(
+        path,
+        bytes,
+        _ -> DotSet.EMPTY,
+        number -> new Chain(null, Link.ofNewNode(FileId.ofRandom("", number), "")));
+  }
+
+  private static Entry readEntry(
+      String path, byte[] bytes, Function<Hash, DotSet> getDots, ChainSource chains)
+      throws IOException {
     RowReader row = new RowReader(bytes, path);
     int flags = row.readInt();
-    List<StoredNode> nodes = row.readList(this::readNode);
-    DotSet pending =
-        (flags & HAS_PENDING) != 0 ? pendingSets.getDots(row.readHash()) : DotSet.EMPTY;
+    List<StoredNode> nodes = row.readList(_ -> readNode(row, chains));
+    DotSet pending = (flags & HAS_PENDING) != 0 ? getDots.apply(row.readHash()) : DotSet.EMPTY;
     DotSet departed =
         (flags & HAS_DEPARTED) != 0
-            ? pendingSets.getDots(row.readHash())
+            ? getDots.apply(row.readHash())
             : (flags & PENDING_IS_DEPARTED) != 0 ? pending : DotSet.EMPTY;
     List<String> shownPaths =
         (flags & HAS_SHOWN_PATHS) != 0 ? row.readList(RowReader::readPath) : List.of();
@@ -95,7 +120,7 @@ record EntryRows(PendingSets pendingSets, DirectoryTable directories) {
         departed,
         childCount,
         new HomeLinks(pending, shownPaths, localPaths),
-        LocalFileRows.readLocal(row, view),
+        LocalFileRows.readLocal(row, getReferenceView(view, flags)),
         (flags & HAS_COPIES) != 0 ? row.readList(RowReader::readPath) : List.of());
   }
 
@@ -137,12 +162,12 @@ record EntryRows(PendingSets pendingSets, DirectoryTable directories) {
     }
   }
 
-  private StoredNode readNode(RowReader row) throws IOException {
+  private static StoredNode readNode(RowReader row, ChainSource chains) throws IOException {
     int flags = row.readInt();
-    List<LiveRecord> published = row.readList(this::readRecord);
+    List<LiveRecord> published = row.readList(_ -> readRecord(row, chains));
     QueuedState queued =
         (flags & HAS_QUEUED_STATE) != 0
-            ? new QueuedState(row.readList(this::readRecord), VersionRows.readDots(row))
+            ? new QueuedState(row.readList(_ -> readRecord(row, chains)), VersionRows.readDots(row))
             : QueuedState.NONE;
     List<LiveRecord> records = StoredNode.listProjectedRecords(published, queued);
     NodeState state =
@@ -158,10 +183,10 @@ record EntryRows(PendingSets pendingSets, DirectoryTable directories) {
     NodePosition position =
         (flags & IS_IMPLIED) != 0
             ? new NodePosition(
-                readChainNumber(row),
+                chains.getChain(row.readNumber()),
                 RecordRows.readModes(row),
                 row.readInt(),
-                row.readList(this::readChainNumber))
+                row.readList(_ -> chains.getChain(row.readNumber())))
             : NodePosition.ofRecords(state);
     FileId parent =
         (flags & IS_DISPLACED) != 0
@@ -188,7 +213,7 @@ record EntryRows(PendingSets pendingSets, DirectoryTable directories) {
     RecordRows.writeChange(row, record.change(), record.timeMillis());
   }
 
-  private LiveRecord readRecord(RowReader row) throws IOException {
+  private static LiveRecord readRecord(RowReader row, ChainSource chains) throws IOException {
     Dot dot = VersionRows.readDot(row);
     String author = row.readText();
     long timeMillis = row.readNumber();
@@ -197,8 +222,7 @@ record EntryRows(PendingSets pendingSets, DirectoryTable directories) {
         author,
         timeMillis,
         VersionRows.readHolders(row),
-        new Chain(
-            directories.findChain(row.readNumber()), RecordRows.readLink(row, row.getRowPath())),
+        readChain(row, chains),
         RecordRows.readChange(row, timeMillis));
   }
 
@@ -206,7 +230,15 @@ record EntryRows(PendingSets pendingSets, DirectoryTable directories) {
     row.writeNumber(directories.getNumber(chain));
   }
 
-  private Chain readChainNumber(RowReader row) throws IOException {
-    return directories.getChain(row.readNumber());
+  private static Chain readChain(RowReader row, ChainSource chains) throws IOException {
+    long number = row.readNumber();
+    return new Chain(
+        number == DirectoryTable.ROOT_NUMBER ? null : chains.getChain(number),
+        RecordRows.readLink(row, row.getRowPath()));
+  }
+
+  /** Returns the view that the local file may refer to. It must not depend on another table. */
+  private static PathView getReferenceView(PathView view, int flags) {
+    return (flags & (HAS_DEPARTED | PENDING_IS_DEPARTED)) == 0 ? view : PathView.EMPTY;
   }
 }

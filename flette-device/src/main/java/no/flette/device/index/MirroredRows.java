@@ -22,15 +22,11 @@ public final class MirroredRows {
           Table.UNMATCHED_RECORDS,
           Table.PREVIOUS_INDEX);
 
-  /** Their keys are never reused, and their deleted rows stay for the earlier entries. */
-  private static final List<Table> DICTIONARIES = List.of(Table.CHAINS, Table.PENDING_SETS);
-
   private final MemoryStore store = new MemoryStore();
-  private final EntryRows codec = new EntryRows(new PendingSets(store), new DirectoryTable(store));
 
   /**
-   * Passes each entry that {@code changes} write or delete to {@code visitor}. Call after the last
-   * {@link #applyChanges}.
+   * Passes each entry that {@code changes} write or delete to {@code visitor}. Its chains are not
+   * read: one can have been deleted before the snapshot reached it.
    */
   public void visitEntries(byte[] changes, Consumer<Entry> visitor) throws IOException {
     RowChanges.visitChanges(
@@ -38,7 +34,8 @@ public final class MirroredRows {
         (key, value) -> {
           if (Table.ENTRIES.containsKey(key)) {
             String path = EntryTable.readPath(key);
-            visitor.accept(value == null ? Entry.ofEmpty(path) : codec.decodeEntry(path, value));
+            visitor.accept(
+                value == null ? Entry.ofEmpty(path) : EntryRows.decodeDetachedEntry(path, value));
           }
         });
   }
@@ -86,7 +83,7 @@ public final class MirroredRows {
 
   private void applyChange(byte[] key, byte @Nullable [] value) {
     boolean isKept = Table.containsKey(TABLES, key);
-    if (value != null && (isKept || Table.containsKey(DICTIONARIES, key))) {
+    if (value != null && isKept) {
       store.putValue(key, value);
     } else if (isKept) {
       store.deleteKey(key);

@@ -10,6 +10,7 @@ import java.util.Objects;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import no.flette.core.Chain;
 import no.flette.core.Change;
@@ -26,6 +27,7 @@ import no.flette.core.PathKeys;
 import no.flette.core.RecordId;
 import no.flette.core.SegmentMerge;
 import no.flette.core.TreeProjection;
+import no.flette.core.Version;
 import no.flette.device.Versions;
 import no.flette.simulation.SimulatedWorld;
 import org.junit.jupiter.api.Test;
@@ -177,6 +179,34 @@ class IncrementalProjectionTest {
     assertThat(index.listSourcePaths(index.getEntry("d"))).isEmpty();
     assertThat(index.listLocalPaths(save.getNode())).containsExactly("d");
     assertThat(index.getEntry("d").isSettled()).isFalse();
+  }
+
+  @Test
+  void journalHasTheLocalFilesOfASliceWhoseChainsWereDeletedDuringTheSnapshot() throws IOException {
+    CheckedIndex device = openDevice(1);
+    FolderIndex index = device.getIndex();
+    List<LiveRecord> saves = createDirectory(device, "D");
+    Version version = index.getEntry("D/0").getLive().getFirst();
+    index.setLocal(
+        "D/0",
+        LocalFile.ofView(
+            null, index.getEntry("D/0").view(), version, Snapshot.ofItem(version.item()), null));
+    Supplier<byte[]> slices = index.getMirror().openSnapshot();
+    byte[] firstSlice = slices.get();
+    index.setLocal("D/0", null);
+    verifyDeleteLeavesNoRows(device, saves.stream().map(LiveRecord::getNode).toList());
+    MirroredRows rows = new MirroredRows();
+    for (byte[] slice = firstSlice; slice.length > 0; slice = slices.get()) {
+      rows.applyChanges(slice);
+    }
+
+    List<Entry> entries = new ArrayList<>();
+    rows.visitEntries(firstSlice, entries::add);
+
+    assertThat(entries)
+        .filteredOn(entry -> entry.local() != null)
+        .extracting(entry -> entry.local().version())
+        .containsExactly(version);
   }
 
   @Test
