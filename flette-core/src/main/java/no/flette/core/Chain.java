@@ -58,10 +58,11 @@ public record Chain(@Nullable Chain parent, Link link) {
         new Link(
             link.node(), PathKeys.getName(path), link.moveCount(), link.moveId(), link.modes());
     String parentPath = PathKeys.getParent(path);
+    // At another depth the ancestors do not correspond, and a mix of both could repeat a node.
     return new Chain(
-        parent == null || parentPath.isEmpty()
-            ? Chain.ofLegacyDirectory(parentPath)
-            : parent.withNamesOf(parentPath),
+        parent != null && PathKeys.countLevels(path) == PathKeys.countLevels(getPath())
+            ? parent.withNamesOf(parentPath)
+            : ofLegacyDirectory(parentPath),
         named);
   }
 
