@@ -92,6 +92,7 @@ showed an overwritten version beside its successor (seed 35). The second pass no
 | A file with a queued rename and a merged delete went to `.flette/discarded` (`QueueFixtureTest`) | The migrated row of a deleted node gets a link at its own path, so the rename looked applied. |
 | An offline delete removed an entry that the old release had renamed (`LegacyMoveTest`, 3 of 4 cases) | An old rename has no KEEP, and nobody republishes any more. The deleting device now seals a record without effect. KEEPs for all old renames would also work, but would publish a record for every file that was ever moved. |
 | After `mv draft final; rm -r final`, most deletes were listed under `draft` | The directory's early REMOVE collected the guarded KEEPs, so the remaining children implied it under the name in their SAVEs. |
+| An upgraded device stopped with "a chain has the same node twice" (`ChainTest`) | The fix of the previous row gave a REMOVE's chain the names of its row, and padded a shorter chain with ancestors that it already had. |
 
 With the code of `ccf68664` itself, 1 of 5 runs of its new fixture brought back 6 of 100 deleted empty files. They have equal sizes and
 times, and extraction may have given them each other's recorded inodes, which would look like renames. That was not confirmed.

@@ -54,6 +54,8 @@ confirmed cause. Scripts are in `regressions/`.
 | A19 | Lead | After a colleague's rename and a sync wait, a device briefly showed a version that it had replaced. | None | Open |
 | A20 | Lead | A backup file stayed readable after a concurrent `chmod 600`. | `CompoundRenameScenarioTest#concurrentRestrictionOfEitherName*` | Fixed: [a save names its source](bugs/backup-over-backup-misses-restriction.md) |
 | A21 | Stall | After a resolved conflict, each directory rename delays an edit by another 30 s. | `RejectedVersionScenarioTest#renamesOfAResolved*` | Fixed: [capture](capture.md) |
+| A22 | Wrong | A rename that release 0.1.0 had queued is published as a new file and a delete, so the history has one save under both names. `ccf68664` published a move. | `upgrade_publishes_queued_saves_twice.py` | Open. The migration queues the old saves before a scan can find the rename. The history equals that of 0.1.0 itself. |
+| A23 | Loss | An earlier release published both a rename and a concurrent delete, and the renaming device merges the delete only after its upgrade. The file is then only in the history. | None; derived from the code | Open. An old rename has no KEEP, and no device publishes the file again. |
 | B1 | Wrong | A deleted file returns if a colleague renames its directory, and that directory once survived a delete. | `UndoneDeleteScenarioTest#deleteFollowsTheRename*` | Open only while nothing has changed in the directory since. It then has no record that could guard its files. |
 | B2 | Wrong | A file that is renamed over another stays at the old path if a colleague renames its directory and reuses the name. | `tree-outcomes.txt` | Fixed: [tree model](tree-model.md) |
 | B3 | Wrong | A directory that survived a delete vanishes with its last file. | `tree-outcomes.txt` | Fixed: [tree model](tree-model.md) |
