@@ -136,6 +136,7 @@ confirmed cause. Scripts are in `regressions/`.
 | U4 | Lead | Versions that were briefly absent or shown too long, and deleted files that returned, in the promise checker's runs. | [One machine](#promise-checker), [several](#promise-checker-on-several-machines) | Open |
 | U5 | Lead | Late deliveries and acknowledgements in those runs, under load. | The same | Open |
 | U6 | Lead | The independent recorders' untraced reports. | [Other runs](#other-runs) | Open |
+| U7 | Lead | Simulator seed 5389 on 867e405f: a cloned device publishes an ATTRIBUTE without a user's action. | [Simulator](#simulator) | Open |
 
 ## Simulator
 

@@ -33,6 +33,7 @@ a backlog. If the servers lack some content, a bisection of the batch finds it.
 
 `LargeRenameScenarioTest` with `-Dflette.fileCount=50000` writes the files in 25 process runs to 30 servers. The reader has the rename after 3 s of virtual time, with
 all servers and with one down. Virtual time omits the CPU cost, so this bounds only the round trips.
+On real processes, `s5r` took 42 s in one profiled run on 4 loaded cores. The projection had a quarter of the event loop's samples.
 
 ## Cost
 
