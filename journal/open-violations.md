@@ -59,6 +59,7 @@ confirmed cause. Scripts are in `regressions/`.
 | B1 | Wrong | A deleted file returns if a colleague renames its directory, and that directory once survived a delete. | `UndoneDeleteScenarioTest#deleteFollowsTheRename*` | Open only while nothing has changed in the directory since. It then has no record that could guard its files. |
 | B2 | Wrong | A file that is renamed over another stays at the old path if a colleague renames its directory and reuses the name. | `tree-outcomes.txt` | Fixed: [tree model](tree-model.md) |
 | B3 | Wrong | A directory that survived a delete vanishes with its last file. | `tree-outcomes.txt` | Fixed: [tree model](tree-model.md) |
+| B4 | Wrong | After a directory's rename against its delete, the files return under the old name for under 0.4 s. | None. The 2-minute promise checker, seed 1, on 6d0552c2 | Open. Probably the guarded KEEPs precede the directory's own, and a later SAVE of the directory still has the old name. Sealing the directory's KEEP first, if its guard is dead, would avoid that. |
 | C1 | Wrong | A file that is deleted or renamed while the index is missing returns. | `UnrecordedChangeScenarioTest#deleteWhileTheIndexIsMissing*` | Fixed: [one journal](recovery-journal.md) |
 | C2 | Wrong | A file that arrived within 50 ms of the index's loss (150 ms with a power loss) returns or appears twice. | `UnrecordedChangeScenarioTest#collectedVersionThatArrived*` | Fixed: [one journal](recovery-journal.md) |
 | C3 | Wrong | A directory that is renamed while the index is missing keeps both names. | `RecoveryJournalScenarioTest#directoryThatIsRenamed*` | Fixed: [one journal](recovery-journal.md) |

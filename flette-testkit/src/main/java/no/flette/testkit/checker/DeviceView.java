@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 import no.flette.testkit.checker.Ancestry.Version;
 import no.flette.testkit.checker.Event.Scanned;
 import no.flette.testkit.checker.Event.Synced;
@@ -125,20 +126,30 @@ final class DeviceView {
     return scans.get(Math.min(index, scans.size() - 1)).timeMillis();
   }
 
-  /** Removing a conflict copy acts as a resolution, which writes the main file's content again. */
+  /** Removing one version of a conflict is a choice, which keeps each of the others. */
   private void addPossibleWrites(Operation operation) {
     int firstIndex =
         NodeHistory.findFirst(scans, scan -> scan.timeMillis() >= operation.getStartMillis());
     int lastIndex =
         NodeHistory.findFirst(scans, scan -> scan.startMillis() >= operation.acknowledgedMillis());
     for (FileContent displaced : operation.displaced()) {
-      if (!FileNames.isCopy(displaced.file())
+      boolean isCopy = FileNames.isCopy(displaced.file());
+      if (!(isCopy || operation.getKind() == OperationKind.DELETE)
           || operation.getKind() == OperationKind.RENAME_DIRECTORY
           || operation.getKind() == OperationKind.RESOLVE) {
         continue;
       }
+      ancestry.listVersions(FileNames.getOriginalPath(displaced.file())).stream()
+          .flatMap(version -> ancestry.listAliases(version).stream())
+          .distinct()
+          .filter(version -> isShownAsCopy(version, firstIndex - 1, lastIndex))
+          .filter(version ->
+              operation.displaced().stream()
+                  .noneMatch(file -> file.contentId().equals(version.key.contentId())))
+          .forEach(version -> version.possibleWriters.add(operation));
       for (Version main : listMainCandidates(displaced, lastIndex)) {
-        if (isShownAsMainFile(main, firstIndex, lastIndex)
+        if (isCopy
+            && isShownAsMainFile(main, firstIndex, lastIndex)
             && (!main.key.contentId().equals(displaced.contentId())
                 || isDuplicateRemoval(main, operation))) {
           main.possibleWriters.add(operation);
@@ -159,9 +170,17 @@ final class DeviceView {
   }
 
   private boolean isShownAsMainFile(Version version, int firstIndex, int lastIndex) {
+    return streamShownFiles(version, firstIndex, lastIndex).anyMatch(version.key.file()::equals);
+  }
+
+  private boolean isShownAsCopy(Version version, int firstIndex, int lastIndex) {
+    return streamShownFiles(version, firstIndex, lastIndex).anyMatch(FileNames::isCopy);
+  }
+
+  private Stream<String> streamShownFiles(Version version, int firstIndex, int lastIndex) {
     return spansByVersion.getOrDefault(version, List.of()).stream()
-        .filter(span -> span.file().equals(version.key.file()))
-        .anyMatch(span -> span.firstIndex() <= lastIndex && firstIndex < span.endIndex());
+        .filter(span -> span.firstIndex() <= lastIndex && firstIndex < span.endIndex())
+        .map(Span::file);
   }
 
   private boolean isPathInUse(String path, Synced barrier) {

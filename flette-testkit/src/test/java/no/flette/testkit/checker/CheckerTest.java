@@ -460,10 +460,24 @@ class CheckerTest {
     assertThat(finishWith(files)).isEqualTo(isDuplicate ? List.of() : List.of(Promise.USER_ACTION));
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void acceptsAChoiceOfACopyOnlyAfterTheDeleteOfAnotherVersion(boolean isDeleted) {
+    runOperation(SECOND, OperationKind.SAVE_BY_RENAMES, "v2");
+    scanFiles(SECOND, Map.of(PATH, "v2", COPY, "v1"));
+    if (isDeleted) {
+      runOperation(SECOND, OperationKind.DELETE, "delete", "v2");
+    }
+    Event.Publication publication = new Event.Publication(SECOND, PATH, false, sizesById.get("v1"));
+    addEvent(READER, new Event.PublicationsListed(advanceTime(), List.of(publication)));
+    Map<String, String> files = isDeleted ? Map.of(PATH, "v1") : Map.of(PATH, "v2", COPY, "v1");
+    assertThat(finishWith(files).contains(Promise.USER_ACTION)).isEqualTo(!isDeleted);
+  }
+
   /** {@code publicationCount} includes the save itself. */
   @ParameterizedTest
   @ValueSource(ints = {2, 3})
-  void acceptsOneSubstituteOfAMainFileThatMovedBeforeItsCopy(int publicationCount) {
+  void acceptsOneChoiceOfAMainFileThatMovedBeforeItsCopy(int publicationCount) {
     runOperation(SECOND, OperationKind.SAVE_BY_RENAMES, "v2");
     scanFiles(SECOND, Map.of(PATH, "v2", COPY, "v1"));
     renamePath(FIRST, OperationKind.RENAME_DIRECTORY, "shared", "final");
