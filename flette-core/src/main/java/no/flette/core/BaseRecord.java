@@ -60,6 +60,10 @@ public record BaseRecord(
     return kind == Kind.ATTRIBUTE;
   }
 
+  boolean isChmod() {
+    return isAttribute() && versionDot == null;
+  }
+
   BaseRecord mapDots(UnaryOperator<Dot> mapping) {
     return new BaseRecord(
         mapping.apply(dot),

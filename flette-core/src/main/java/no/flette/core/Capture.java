@@ -83,8 +83,8 @@ public final class Capture {
     }
     List<Link> links =
         source.listFiles().stream()
+            .filter(node -> !node.hasInstalledRestriction())
             .map(NodeView::link)
-            .filter(link -> !link.modes().getPermissions().isOwnerOnly())
             .toList();
     List<FileId> sources =
         Stream.concat(
@@ -357,11 +357,15 @@ public final class Capture {
 
   private void addRemove(String path, NodeView node, Chain chain, boolean isResolution) {
     DotSet versionDots = Version.collectDots(node.versions());
+    // A restriction stays live, because a concurrent SAVE or KEEP may show the content again.
+    boolean isRestrictedFile =
+        !node.isDirectory() && node.link().modes().getPermissions().isOwnerOnly();
+    DotSet restrictionDots = node.selectDots(record -> isRestrictedFile && record.isChmod());
     buffer.addOperation(
         path,
         chain.withNamesOf(path),
         new Change.Remove(isResolution),
-        node.getBase(),
+        node.getBase().computeDifference(restrictionDots),
         versionDots,
         null);
   }

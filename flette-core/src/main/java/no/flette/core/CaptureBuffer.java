@@ -143,7 +143,7 @@ final class CaptureBuffer {
   }
 
   void addChmod(String path, NodeView node, Chain chain) {
-    DotSet base = node.selectDots(record -> record.isAttribute() && record.versionDot() == null);
+    DotSet base = node.selectDots(BaseRecord::isChmod);
     addOperation(path, chain, Change.Attribute.CHMOD, base, DotSet.EMPTY, null);
   }
 

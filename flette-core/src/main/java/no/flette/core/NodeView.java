@@ -60,6 +60,12 @@ public record NodeView(
     return DotSet.ofDots(records.stream().filter(isSelected).map(BaseRecord::dot).toList());
   }
 
+  /** Returns whether the link and all versions are owner-only. A row's versions may lag. */
+  boolean hasInstalledRestriction() {
+    return link.modes().getPermissions().isOwnerOnly()
+        && versions.stream().allMatch(version -> version.item().permissions().isOwnerOnly());
+  }
+
   /** Returns false if only a KEEP shows {@code version}. */
   boolean hasSaveOf(Version version) {
     return records.stream().anyMatch(record -> record.dot().equals(version.dot()));

@@ -285,7 +285,7 @@ record CaptureSteps(EngineState state) {
     }
     action.addSave(save);
     if (source != null) {
-      action.addDelete(source.path);
+      action.addSourceDelete(source.path, save);
     }
     commitAction(action, task.lane, task.getChange().generation, draft.content(), dependencies);
     if (!action.getSavedDots().isEmpty()

@@ -16,6 +16,7 @@ import no.flette.core.Link;
 import no.flette.core.NodeView;
 import no.flette.core.PathKeys;
 import no.flette.core.PathView;
+import no.flette.core.Permissions;
 import no.flette.core.Version;
 import org.jspecify.annotations.Nullable;
 
@@ -188,6 +189,31 @@ public record LocalFile(
   public LocalFile withView(PathView newView, @Nullable Version newVersion) {
     return new LocalFile(
         copy, newView, newVersion, snapshot, diskName, isUnpublished, presence, removedMillis);
+  }
+
+  /**
+   * Clears the owner-only flag of the versions if neither {@code installed} nor the snapshot has
+   * it. The row then differs from the projection, so the installer restricts the file.
+   *
+   * @param installed the synced permissions that the file had before this row's action
+   */
+  LocalFile deferRestriction(Permissions installed) {
+    if (version == null
+        || !snapshot.isFile()
+        || !version.item().permissions().isOwnerOnly()
+        || installed.isOwnerOnly()
+        || snapshot.stat().permissions().isOwnerOnly()) {
+      return this;
+    }
+    Permissions permissions =
+        Permissions.of(version.item().permissions().bits() & ~Permissions.OWNER_ONLY);
+    UnaryOperator<Version> update = shown -> shown.withPermissions(permissions);
+    List<NodeView> nodes =
+        view.nodes().stream()
+            .map(node ->
+                node.withContents(node.versions().stream().map(update).toList(), node.records()))
+            .toList();
+    return withView(new PathView(nodes), update.apply(version));
   }
 
   public LocalFile withCopy(@Nullable Copy newCopy) {

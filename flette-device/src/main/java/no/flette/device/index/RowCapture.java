@@ -90,6 +90,9 @@ public final class RowCapture {
   public void addSave(Save save) {
     String path = save.path();
     LocalFile row = index.getEntry(path).local();
+    if (save.item().permissions().isOwnerOnly() && save.snapshot().isFile()) {
+      tree.setRestrictionTime(save.snapshot().stat().changeNanos());
+    }
     if (row != null && changesOnlyAttributes(row, save)) {
       addAttributes(row, save);
       return;
@@ -105,7 +108,8 @@ public final class RowCapture {
         path,
         main != null && !save.snapshot().isDirectory() && hasChildRows(path, main)
             ? main.markUnpublished(view.mergeView(getView(path).selectDirectories()))
-            : LocalFile.ofView(null, view, version, save.snapshot(), save.diskName()));
+            : LocalFile.ofView(null, view, version, save.snapshot(), save.diskName())
+                .deferRestriction(save.item().permissions()));
   }
 
   /** Adds the delete of the entry at {@code path}. A directory must have no child rows. */
@@ -120,6 +124,23 @@ public final class RowCapture {
       removeVanishedAncestors(path);
     }
     ownRowsByPath.put(path, null);
+  }
+
+  /**
+   * Adds the delete of {@code path}, whose file became that of {@code save}. If that is owner-only,
+   * a chmod precedes the delete, so that concurrent changes of the old node are owner-only too.
+   */
+  public void addSourceDelete(String path, Save save) {
+    LocalFile row = Objects.requireNonNull(index.getEntry(path).local());
+    if (row.copy() == null
+        && row.snapshot().isFile()
+        && save.item().permissions().isOwnerOnly()
+        && !isDuplicate(index, path, row)) {
+      int bits = new PathView(getView(path).listFiles()).getPermissions().bits();
+      capture.changePermissions(
+          path, /* isDirectory= */ false, Permissions.of(bits | Permissions.OWNER_ONLY));
+    }
+    addDelete(path);
   }
 
   /**
@@ -181,8 +202,7 @@ public final class RowCapture {
     }
     ownRowsByPath.put(
         save.path(),
-        RowTree.applyView(row, getView(ownerPath))
-            .withSnapshot(save.snapshot())
+        RowTree.applyView(row.withSnapshot(save.snapshot()), getView(ownerPath))
             .withDiskName(save.diskName())
             .markPresent());
   }

@@ -30,6 +30,7 @@ public final class RowTree implements WorkingTree {
   private final Map<String, PathView> overridesByPath = new HashMap<>();
   private final Set<String> vacatedPaths = new HashSet<>();
   private @Nullable String movingRoot;
+  private long restrictionNanos = Long.MAX_VALUE;
 
   /**
    * Creates a tree without vanished files and duplicates, because their user has not chosen to keep
@@ -58,6 +59,14 @@ public final class RowTree implements WorkingTree {
   /** Omits from {@link #listPaths} the rows below {@code root}, whose chains lack its rename. */
   public void setMovingRoot(String root) {
     movingRoot = root;
+  }
+
+  /**
+   * Omits from {@link #listDependents} the files whose change time is after {@code changeNanos}.
+   * They were installed after the user's chmod, so they inherit it as a concurrent one.
+   */
+  void setRestrictionTime(long changeNanos) {
+    restrictionNanos = changeNanos;
   }
 
   @Override
@@ -131,7 +140,13 @@ public final class RowTree implements WorkingTree {
 
   @Override
   public List<FileId> listDependents(FileId source) {
-    return index.listDependents(source);
+    return index.listDependents(source).stream().filter(this::predatesRestriction).toList();
+  }
+
+  private boolean predatesRestriction(FileId node) {
+    return index.listLocalPaths(node).stream()
+        .map(path -> Objects.requireNonNull(index.getEntry(path).local()))
+        .anyMatch(row -> row.snapshot().stat().changeNanos() <= restrictionNanos);
   }
 
   FolderIndex getIndex() {
@@ -168,7 +183,13 @@ public final class RowTree implements WorkingTree {
         own.listVersions().stream()
             .min(Comparator.comparing(shown -> !shown.dot().equals(dot)))
             .orElse(null);
-    return own.isEmpty() ? row.markUnpublished(own) : row.withView(own, version).markPublished();
+    if (own.isEmpty()) {
+      return row.markUnpublished(own);
+    }
+    LocalFile updated = row.withView(own, version).markPublished();
+    return row.version() == null
+        ? updated
+        : updated.deferRestriction(row.version().item().permissions());
   }
 
   /** Returns the main row of {@code path} and those of its conflict copies. */

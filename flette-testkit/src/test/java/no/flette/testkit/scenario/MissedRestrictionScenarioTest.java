@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import no.flette.core.CopyNames;
 import no.flette.core.Permissions;
 import no.flette.simulation.DelayRange;
 import no.flette.testkit.simulator.SimulatedDevice;
@@ -194,10 +195,89 @@ class MissedRestrictionScenarioTest extends BaseSpoolScenarioTest {
     assertOwnerOnlyEverywhere("salaries");
   }
 
+  @ParameterizedTest
+  @CsvSource({"plan.txt,true", "plan.rst,true", "plan.txt,false", "plan.rst,false"})
+  void restrictionBeforeANewExtensionAppliesToAConcurrentChange(
+      String concurrentPath, boolean isChmodCapturedFirst) throws IOException {
+    writeAndSync(alpha, "plan.txt", "first");
+    disconnectDevices(Schedule.BETA_OFFLINE);
+    alpha.getDisk().setPermissions("plan.txt", OWNER_ONLY);
+    if (isChmodCapturedFirst) {
+      runFor(SETTLE_SECONDS);
+    }
+    alpha.getDisk().renamePath("plan.txt", "plan.md");
+    if (concurrentPath.equals("plan.txt")) {
+      beta.writeText(concurrentPath, "second");
+    } else {
+      beta.getDisk().renamePath("plan.txt", concurrentPath);
+    }
+    String expectedText = beta.readText(concurrentPath);
+    runFor(SETTLE_SECONDS);
+    reconnectDevices(Schedule.BETA_OFFLINE);
+
+    assertEverywhere(Map.of("plan.md", "first", concurrentPath, expectedText));
+    assertOwnerOnlyEverywhere("plan.md");
+    assertOwnerOnlyEverywhere(concurrentPath);
+  }
+
+  @Test
+  void restrictionOnAPausedDeviceAppliesToAnEditAndANewExtension() throws IOException {
+    writeAndSync(alpha, "plan.txt", "first");
+    runFor(SETTLE_SECONDS);
+    for (SimulatedDevice device : cluster.getDevices()) {
+      setPaused(device, true);
+    }
+    alpha.writeText("plan.txt", "second");
+    beta.getDisk().renamePath("plan.txt", "plan.md");
+    gamma.getDisk().setPermissions("plan.txt", OWNER_ONLY);
+    runFor(SETTLE_SECONDS);
+    for (SimulatedDevice device : List.of(alpha, beta, gamma)) {
+      setPaused(device, false);
+      device.awaitAcknowledged();
+    }
+    syncAfterDelay();
+
+    assertEverywhere(Map.of("plan.md", "first", "plan.txt", "second"));
+    assertOwnerOnlyEverywhere("plan.txt");
+    assertOwnerOnlyEverywhere("plan.md");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"save", "rename", "delete copy", "save and delete copy"})
+  void restrictionOfACopyIsInstalledOnAMainFileWithQueuedChanges(String action) throws IOException {
+    writeAndSync(alpha, "plan.txt", "first");
+    disconnectDevices(Schedule.BETA_OFFLINE);
+    saveTexts(alpha, "plan.txt", List.of("alpha"));
+    saveTexts(beta, "plan.txt", List.of("beta"));
+    reconnectDevices(Schedule.BETA_OFFLINE);
+    syncAfterDelay();
+    String copyPath =
+        beta.readAllTexts().keySet().stream().filter(CopyNames::hasMarker).findAny().orElseThrow();
+    setPaused(beta, true);
+    saveTexts(beta, "plan.txt", List.of("second"));
+    beta.getDisk().setPermissions(copyPath, OWNER_ONLY);
+    runFor(SETTLE_SECONDS);
+    String mainPath = action.equals("rename") ? "final.txt" : "plan.txt";
+    if (action.equals("rename")) {
+      beta.getDisk().renamePath("plan.txt", mainPath);
+    }
+    if (action.startsWith("save")) {
+      saveTexts(beta, mainPath, List.of("third", "fourth"));
+    }
+    if (action.endsWith("delete copy")) {
+      beta.getDisk().deleteFile(copyPath);
+    }
+    runFor(SETTLE_SECONDS);
+    setPaused(beta, false);
+    syncAfterDelay();
+
+    assertOwnerOnlyEverywhere(mainPath);
+  }
+
   private void assertOwnerOnlyEverywhere(String path) {
     for (SimulatedDevice device : cluster.getDevices()) {
       assertThat(device.listEntries().get(path).permissions())
-          .as("permissions on %s", device)
+          .as("permissions of %s on %s", path, device)
           .isEqualTo(OWNER_ONLY);
     }
   }
