@@ -6,9 +6,9 @@
 
 **Cause:** The delete of a copy published the main file again like an edit. If it was found late, it even did so for a later save.
 
-**Fix:** That version is now a [substitute](../../docs/formats/log.md#substitutes). It is decided at the seal, after the catch-up,
+**Fix:** That version is now a substitute. It is decided at the seal, after the catch-up,
 and omitted if the file was deleted or edited. A later edit or delete of the original replaces it. The read of a main file also
-looks for its vanished copies.
+looks for its vanished copies. The [tree model](../tree-model.md) has since replaced substitutes with KEEP records.
 
 **Rejected:** A plain delete with a repair afterwards needs the first device to stay online, and loses a version if it does not.
 
