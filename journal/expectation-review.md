@@ -84,6 +84,22 @@ on both commits. They are in `ChangeDuringRebuildScenarioTest`. The other failur
 
 `LostChangesScenarioTest#versionThatArrivedInTheRenamedDirectoryWithoutARecordIsMatched` stays deleted. It needs an install that the journal lacks, and a rename that it has.
 
+### Choices in the promise checker
+
+204e9af3 counts the removal of one version of a conflict as a possible write of each remaining copy. Before, only a copy's removal counted, and only for the main file.
+The review was by reading; nothing was run.
+
+**Verdict: the outcome is right, but the checker is looser than it requires.** Capture publishes a KEEP for each remaining version, so `USER_ACTION` must allow one more
+entry, and P4 must accept that version after a concurrent delete. The new test covers `USER_ACTION` in both directions. But `possibleWriters` also reaches checks that no
+listed outcome changes. The main file had these exemptions already; copies now have them too.
+
+| Code | Now accepted | Fix, not made |
+|---|---|---|
+| `findFinalDisplacer` | A kept copy survives a concurrent **edit** of it, although rule 6 hides it while that edit is live. | Count a choice as a write only if the version or a successor is deleted, as the simulator's `survivesByChoice` does. |
+| `identifyVersions` | A kept copy is flagged against its own descendant, at any time of the run. | The same. |
+| `isShownAfter` | A later scan no longer proves that a resolution had not seen the copy, so that resolution can excuse its absence. | Ignore choices that start after the scan, or that the resolver had synced. |
+| `addPossibleWrites` | A plain offline delete counts as a choice of copies that arrive long after it, until its acknowledgement. Rule 1 forbids that. | Use the copies shown at the delete. |
+
 ### Three fixes
 
 **Replaced files stay until a reboot (E1): worse than the bug.** The bug needed a hidden handle, a late save and an exceeded budget together. The cost reaches every Mac:
