@@ -102,7 +102,7 @@ confirmed cause. Scripts are in `regressions/`.
 | F7 | Loss | After the restore of an old backup, a new file with an old modification time is withheld, and a wait exits with 0. | `CollectedQueueScenarioTest#oldBackup*` | Fixed: [evidence instead of times](bugs/saves-withheld-without-evidence.md) |
 | F8 | Wrong | A restore that keeps birth times, as Robocopy's does, is not recognized. Read from the code. | Two in `RootEvidenceTest`; never run on Windows | Fixed: [cause](bugs/copy-kept-birth-time.md) |
 | F9 | Lead | A delete that was made while the daemon was down had no effect, amid a rename over a file and a restored backup. | None | Open |
-| F10 | Wrong | A save during the offline rebuild after a restored backup conflicts with its predecessor. It did not on ccf6866. | `ChangeDuringRebuildScenarioTest#offlineSaves*` | Open: [review](expectation-review.md#tests-that-lost-their-rebuild) |
+| F10 | Wrong | A save during the offline rebuild after a restored backup conflicts with its predecessor. It did not on ccf6866. | `ChangeDuringRebuildScenarioTest#offlineSaves*` | Open for a file that was renamed before, whose record has no home path. Otherwise the save replaces the recorded dot. |
 | F11 | Wrong | A file that is deleted during such a rebuild returns, and a renamed one gets both names. | `ChangeDuringRebuildScenarioTest#offlineDelete*`, `#offlineRename*` | Open: [review](expectation-review.md#tests-that-lost-their-rebuild) |
 | G1 | Leak | Ignore rules with an absolute path, an invisible character or another tool's prefix match nothing, and their files are published. | `PathFilterTest` | Fixed: [pasted text](bugs/pasted-rules-and-paths.md) |
 | G2 | Leak | A colleague restores or deletes `.fletteignore`, and then edits it. A device that is absent beyond the retention publishes a file that the earlier rules ignored. | `UncoveredFileScenarioTest#editAfterARestoreReleasesNothingAfterTheRetention` | Fixed: [a collected history proves no edit](bugs/restore-hidden-by-merge-order.md) |

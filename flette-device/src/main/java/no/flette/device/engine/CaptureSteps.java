@@ -8,6 +8,7 @@ import java.util.function.Predicate;
 import no.flette.core.Capture;
 import no.flette.core.Content;
 import no.flette.core.DirectoryMove;
+import no.flette.core.Dot;
 import no.flette.core.FileId;
 import no.flette.core.Item;
 import no.flette.core.NodeOperation;
@@ -95,6 +96,18 @@ record CaptureSteps(EngineState state) {
       // A rebuild has matched the file since it was copied.
       releaseContent(draft.content());
     } else {
+      Dot dot =
+          row != null
+                  && state.isUnmatched(task.path)
+                  && !state.context().locklessTypes().matchesPath(task.path)
+              ? state.rebuild().matcher().findRecordedBase(task.path, row)
+              : null;
+      if (row != null && dot != null) {
+        // An offline rebuild cannot match the file that this save has replaced.
+        state
+            .table()
+            .setRow(task, LocalFile.ofReplacedDot(task.path, dot, row.snapshot(), row.diskName()));
+      }
       captureDraft(task, draft, null);
     }
   }

@@ -83,6 +83,16 @@ public final class FileMatcher {
         : matchReplacedVersion(entry, file, findShownDot(entry.path(), file));
   }
 
+  /**
+   * Returns the version that an edit of the unmatched {@code file} replaces, according to its
+   * record.
+   */
+  public @Nullable Dot findRecordedBase(String path, LocalFile file) {
+    return index.getMetadata().isJoin() || CopyNames.hasMarker(PathKeys.getName(path))
+        ? null
+        : records.getTable().findDot(path, file.snapshot());
+  }
+
   public void addMove(String sourcePath, String targetPath) {
     if (index.getMetadata().isRebuilding()) {
       sourcesByTarget.put(targetPath, getRecordedPath(sourcePath));

@@ -17,7 +17,6 @@ import org.junit.jupiter.api.Test;
  */
 class ChangeDuringRebuildScenarioTest extends BaseSpoolScenarioTest {
   @Test
-  @ExpectedFailure(messagePart = "files on d000")
   void offlineSavesReplaceTheirPredecessor() throws IOException {
     writeAndSync(alpha, "plan", "shared");
     startOfflineRebuild();
