@@ -294,9 +294,11 @@ public final class FileMatcher {
     Snapshot snapshot = applyRecordedPermissions(entry.path(), file.snapshot(), version);
     return new Step.Match(
         LocalFile.ofView(copy, view, version, snapshot, file.diskName()),
-        // A directory is indexed from a listing, which can be stale.
+        // A directory's listing can be stale. Only the probe of a match adds a missing restriction.
         !file.isDirectory()
             && version != null
+            && (!version.item().permissions().isOwnerOnly()
+                || file.snapshot().stat().permissions().isOwnerOnly())
             && version.dot().equals(records.getTable().findDot(entry.path(), snapshot)));
   }
 

@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import no.flette.core.Permissions;
 import no.flette.platform.fs.FileHandle;
 import no.flette.platform.fs.FileSystem;
 import no.flette.simulation.FileSystemProfile;
@@ -70,6 +71,22 @@ class CollectedQueueScenarioTest extends BaseSpoolScenarioTest {
     startGamma();
 
     assertConflictEverywhere("plan", "queued edit", "concurrent edit", "queued file");
+  }
+
+  @Test
+  void copiedHomeRestrictsItsConflictCopy() throws IOException {
+    createConflict("plan");
+    runFor(SETTLE_SECONDS);
+    gamma.getNode().crashNode();
+    alpha.getDisk().setPermissions("plan", Permissions.of(Permissions.OWNER_ONLY));
+    runFor(SETTLE_SECONDS);
+
+    restoreHome(new FileBackup(gamma.getDisk()), gamma.getNode().takeSnapshot(), true);
+    startGamma();
+
+    assertThat(gamma.listEntries().values())
+        .hasSize(2)
+        .allMatch(stat -> stat.permissions().isOwnerOnly());
   }
 
   @ParameterizedTest
