@@ -114,6 +114,9 @@ record RenamePairs(PathTable table, FolderIndex index, RenameCandidates candidat
         source.change.partner = target;
         change.renamedFrom = match;
         change.partner = source;
+        if (source.isWaitingFor(WaitCondition.RENAME_PARTNER)) {
+          table.wakeTask(source); // The target now waits for a read that settles the source.
+        }
         return;
       }
     }
