@@ -142,6 +142,10 @@ confirmed cause. Scripts are in `regressions/`.
 | U5 | Lead | Late deliveries and acknowledgements in those runs, under load. | The same | Open |
 | U6 | Lead | The independent recorders' untraced reports. | [Other runs](#other-runs) | Open |
 | U7 | Lead | Simulator seed 5389 on 867e405f: a cloned device publishes an ATTRIBUTE without a user's action. | [Simulator](#simulator) | Open |
+| U8 | Lead | Seed 2548 on 867e405f: a wait completed while both halves of a rename waited for each other. That deadlock is fixed; why the wait omitted them is not traced. | [Simulator](#simulator) | Open |
+| U9 | Lead | Seed 1903 on 867e405f: the delete of a conflict copy published no KEEP, so opposite choices left one version. Probably `RowCapture.isSavedAfter`, which compares a version's time with the wall clock. | [Simulator](#simulator) | Open |
+| U10 | Lead | Seed 1548 on 867e405f: a directory that replaces a moved file publishes that file's delete before its new name. | [Simulator](#simulator) | Open |
+| U11 | Lead | Seeds 617 and 2946 on 867e405f: a file ends under the old name of a renamed directory. In 617 the renamer deleted the directory without having that file; in 2946 the rename was captured as one move per file. | [Simulator](#simulator) | Open |
 
 ## Simulator
 
