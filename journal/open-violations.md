@@ -60,6 +60,9 @@ confirmed cause. Scripts are in `regressions/`.
 | A25 | Access | A `chmod 600` misses a file with a new extension that is installed before the `chmod` is captured. | `MissedRestrictionScenarioTest#restrictionOnAPausedDevice*` | Fixed: [change times](bugs/delayed-chmod-detaches-new-file.md) |
 | A26 | Access | After a `chmod 600` of a conflict copy, a main file with queued changes stays readable on its author. | `MissedRestrictionScenarioTest#restrictionOfACopyIsInstalled*` | Fixed: [the row keeps its mode](bugs/row-records-uninstalled-restriction.md) |
 | A27 | Access | After `chmod 600`, a save or rename, and a delete, a colleague's edit that is concurrent with all three is readable. | `tree-outcomes.txt` | Open: [no record has the restriction](bugs/delete-removes-restriction.md) |
+| A28 | Wrong | One user deletes a directory, a second renames it and a third deletes a file in it, published in that order. The file survives. | `three_device_races.py two_deletes_against_directory_rename` | Open |
+| A29 | Lead | ccf6866 had published a `chmod 600`, and another device had queued a new extension. After the upgrade the file had both names, and the new one was readable. | None; 2 of 36 random histories on ad22ff14 | Open |
+| A30 | Lead | A file stayed readable after three concurrent changes: `chmod 600`, a rename of its directory, and its rename over another file. | None; one random history on 65d648f0 | Open. Not repeated since the fix of A25, which may cover it. |
 | B1 | Wrong | A deleted file returns if a colleague renames its directory, and that directory once survived a delete. | `UndoneDeleteScenarioTest#deleteFollowsTheRename*` | Open only while nothing has changed in the directory since. It then has no record that could guard its files. |
 | B2 | Wrong | A file that is renamed over another stays at the old path if a colleague renames its directory and reuses the name. | `tree-outcomes.txt` | Fixed: [tree model](tree-model.md) |
 | B3 | Wrong | A directory that survived a delete vanishes with its last file. | `tree-outcomes.txt` | Fixed: [tree model](tree-model.md) |
@@ -104,6 +107,7 @@ confirmed cause. Scripts are in `regressions/`.
 | F9 | Lead | A delete that was made while the daemon was down had no effect, amid a rename over a file and a restored backup. | None | Open |
 | F10 | Wrong | A save during the offline rebuild after a restored backup conflicts with its predecessor. It did not on ccf6866. | `ChangeDuringRebuildScenarioTest#offlineSaves*` | Open for a file that was renamed before, whose record has no home path. Otherwise the save replaces the recorded dot. |
 | F11 | Wrong | A file that is deleted during such a rebuild returns, and a renamed one gets both names. | `ChangeDuringRebuildScenarioTest#offlineDelete*`, `#offlineRename*` | Open: [review](expectation-review.md#tests-that-lost-their-rebuild) |
+| F12 | Wrong | A restored home that merges a checkpoint publishes its queued changes again. Old saves conflict with their successors, and a deleted file returns. | `restored_home_repeats_queue.py`, which passes with `control` | Open |
 | G1 | Leak | Ignore rules with an absolute path, an invisible character or another tool's prefix match nothing, and their files are published. | `PathFilterTest` | Fixed: [pasted text](bugs/pasted-rules-and-paths.md) |
 | G2 | Leak | A colleague restores or deletes `.fletteignore`, and then edits it. A device that is absent beyond the retention publishes a file that the earlier rules ignored. | `UncoveredFileScenarioTest#editAfterARestoreReleasesNothingAfterTheRetention` | Fixed: [a collected history proves no edit](bugs/restore-hidden-by-merge-order.md) |
 | G3 | Wrong | Outside the selection, a save conflicts with its predecessor if the file was closed between them. | `UndecidableCaseScenarioTest#secondSave*` | [Undecidable](undecidable-cases.md#documents), [upheld](undecidable-cases.md#review) |
@@ -117,6 +121,8 @@ confirmed cause. Scripts are in `regressions/`.
 | H5 | Lead | `restore --remove-new` does not restore a directory's owner-only mode, keeps an emptied new directory at a file's former name, and skips a hard-linked sibling until it is repeated. | `RestoreIdentityScenarioTest#restoresTheRestriction*`, `#restoresAFileWhoseName*`; `restore_of_hard_links.py` | Fixed: [three causes](bugs/complete-restore-leaves-differences.md) |
 | H6 | Lead | One `restore --at` differed from the recorded tree, on b7462c8. It did not recur in 11 snapshots on ccf6866. | None | Not reproduced: only those 11 snapshots were tried. |
 | H7 | Lead | One intermediate save that 0.1.0 had queued was missing from the history after the upgrade. | `queued_saves_before_upgrade.py` | Not reproduced: 12 offline saves, 3 s apart, are all in the history. |
+| H8 | Wrong | `restore --output` skips a version of a conflict, and exits with 1, if an edited copy has the name that it gives that version. | `output_collides_with_edited_copy.py` | Open |
+| H9 | Lead | `restore --remove-new` left an empty directory: the second target of two concurrent renames, which were unfinished at an upgrade. | None; one random history on ad22ff14 | Open |
 | I1 | Wrong | `wait --until synced` omits, with a warning, the saves that only written-off servers hold. | `RemovedServerScenarioTest#syncWaitIncludes*` | Fixed: [the wait fails](bugs/sync-wait-omits-written-off-servers.md) |
 | I2 | Wrong | It misses the newest saves in a cut-off site if a server was added elsewhere with `--force`, `--offline` or `--replace`. | `CutOffServersScenarioTest` | [Undecidable](undecidable-cases.md#servers), [upheld](undecidable-cases.md#review) |
 | I3 | Wrong | With only 3 servers reachable, a file has its old name if it was renamed while they were down. | `ThreeServersScenarioTest#holdersOfTheContent*` | [Undecidable](undecidable-cases.md#servers), [upheld](undecidable-cases.md#review) |
