@@ -100,6 +100,9 @@ listed outcome changes. The main file had these exemptions already; copies now h
 | `isShownAfter` | A later scan no longer proves that a resolution had not seen the copy, so that resolution can excuse its absence. | Ignore choices that start after the scan, or that the resolver had synced. |
 | `addPossibleWrites` | A plain offline delete counts as a choice of copies that arrive long after it, until its acknowledgement. Rule 1 forbids that. | Use the copies shown at the delete. |
 
+The first three are fixed: a choice of a copy is no longer a write, and counts only against a delete. The last stays, because scans are 0.4 s apart
+and a stopped daemon captures a delete later.
+
 ### Three fixes
 
 **Replaced files stay until a reboot (E1): worse than the bug.** The bug needed a hidden handle, a late save and an exceeded budget together. The cost reaches every Mac:

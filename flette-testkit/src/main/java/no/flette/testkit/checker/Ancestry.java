@@ -41,6 +41,9 @@ final class Ancestry {
     /** The operations that may have written the content again, concurrently with a displacer. */
     final Set<Operation> possibleWriters = new HashSet<>();
 
+    /** The removals of other versions that may have kept this one as a conflict copy. */
+    final Set<Operation> choices = new HashSet<>();
+
     final List<Operation> displacers = new ArrayList<>();
 
     /** The resolutions of its path whose devices provably did not show it during the call. */
@@ -141,6 +144,25 @@ final class Ancestry {
   List<Operation> listRenames(Version version) {
     String origin = paths.findOrigin(version.key.file());
     return renames.stream().filter(rename -> canAffect(rename, origin)).toList();
+  }
+
+  /** Returns the choices that can keep {@code version}: it or a successor must be deleted. */
+  List<Operation> listChoicesAgainstDelete(Version version) {
+    List<Operation> choices =
+        listAliases(version).stream().flatMap(alias -> alias.choices.stream()).toList();
+    return choices.isEmpty() || isDeletedLater(version.key.contentId(), new HashSet<>())
+        ? choices
+        : List.of();
+  }
+
+  private boolean isDeletedLater(String contentId, Set<String> visitedIds) {
+    return visitedIds.add(contentId)
+        && versionsByContentId.getOrDefault(contentId, List.of()).stream()
+            .flatMap(alias -> alias.displacers.stream())
+            .filter(displacer -> !displacer.isMove())
+            .anyMatch(displacer ->
+                !displacer.getKind().isSave()
+                    || isDeletedLater(displacer.start().id(), visitedIds));
   }
 
   /** Returns the operations that may have written {@code version} again, under any name. */

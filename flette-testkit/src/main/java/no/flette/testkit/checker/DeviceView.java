@@ -146,7 +146,7 @@ final class DeviceView {
           .filter(version ->
               operation.displaced().stream()
                   .noneMatch(file -> file.contentId().equals(version.key.contentId())))
-          .forEach(version -> version.possibleWriters.add(operation));
+          .forEach(version -> version.choices.add(operation));
       for (Version main : listMainCandidates(displaced, lastIndex)) {
         if (isCopy
             && isShownAsMainFile(main, firstIndex, lastIndex)

@@ -81,6 +81,7 @@ final class PublicationChecks {
         version.writers.subList(version.hasFollowedRename ? 1 : 0, version.writers.size())) {
       allowChange(new Change(writer.device(), size), writer);
     }
+    version.choices.forEach(choice -> allowChange(new Change(choice.device(), size), choice));
     version.possibleWriters.forEach(
         writer -> allowChange(new Change(writer.device(), size), writer));
     for (Operation displacer : version.displacers) {

@@ -189,6 +189,7 @@ final class VersionChecks {
     List<Operation> firstDisplacers = new ArrayList<>();
     Set<Operation> writers = new HashSet<>(version.writers);
     writers.addAll(ancestry.listRepeatedWriters(version));
+    writers.addAll(ancestry.listChoicesAgainstDelete(version));
     for (Operation writer : writers) {
       Optional<Operation> first =
           ancestry.listCertainDisplacers(version).stream()
