@@ -111,7 +111,7 @@ confirmed cause. Scripts are in `regressions/`.
 | G1 | Leak | Ignore rules with an absolute path, an invisible character or another tool's prefix match nothing, and their files are published. | `PathFilterTest` | Fixed: [pasted text](bugs/pasted-rules-and-paths.md) |
 | G2 | Leak | A colleague restores or deletes `.fletteignore`, and then edits it. A device that is absent beyond the retention publishes a file that the earlier rules ignored. | `UncoveredFileScenarioTest#editAfterARestoreReleasesNothingAfterTheRetention` | Fixed: [a collected history proves no edit](bugs/restore-hidden-by-merge-order.md) |
 | G3 | Wrong | Outside the selection, a save conflicts with its predecessor if the file was closed between them. | `UndecidableCaseScenarioTest#secondSave*` | [Undecidable](undecidable-cases.md#documents), [upheld](undecidable-cases.md#review) |
-| G4 | Access | Excluded files stay under a renamed directory's old name if that gets the same file names within 1 s. They lose its owner-only mode. | `UndecidableCaseScenarioTest#renameWithAReusedName*`; `RefutedCaseScenarioTest#excludedFileStaysRestricted*` | Open: [refuted](undecidable-cases.md#review). The path is undecidable, but the files that stay must keep the restriction. |
+| G4 | Access | Excluded files stay under a renamed directory's old name if that gets the same file names within 1 s. They lose its owner-only mode. | `UndecidableCaseScenarioTest#renameWithAReusedName*`; `RefutedCaseScenarioTest#excludedFileStaysRestricted*` | Open only if the daemon stops between the scan and the capture. Otherwise [the restriction stays](bugs/replacing-directory-lifts-restriction.md). The path is undecidable. |
 | G5 | Wrong | A directory of only excluded files stays at its old name if it is renamed under invalid rules, offline or without inode numbers. | `InvalidRuleRenameScenarioTest#directoryWithOnlyExcludedFilesMoves*` | Fixed: [the delete waits for the new name](bugs/empty-directory-renamed-under-invalid-rules.md) |
 | G6 | Wrong | A published file that was ignored during a rebuild stays outdated if its rule ends during an absence beyond the retention. The sync wait succeeds. It did not on ccf6866. | `ChangeDuringRebuildScenarioTest#publishedFile*` | Open: [review](expectation-review.md#three-fixes) |
 | H1 | Wrong | A restore skips, as another file, one that an earlier restore brought back after a failed commit, if it was edited since. | `RestoreIdentityScenarioTest#replacesARestoredFile*` | Fixed: [a restore names its version](bugs/restore-skips-uploaded-restoration.md) |

@@ -357,10 +357,9 @@ public final class Capture {
 
   private void addRemove(String path, NodeView node, Chain chain, boolean isResolution) {
     DotSet versionDots = Version.collectDots(node.versions());
-    // A restriction stays live, because a concurrent SAVE or KEEP may show the content again.
-    boolean isRestrictedFile =
-        !node.isDirectory() && node.link().modes().getPermissions().isOwnerOnly();
-    DotSet restrictionDots = node.selectDots(record -> isRestrictedFile && record.isChmod());
+    // A restriction stays live, because a concurrent change may show or imply the node again.
+    boolean isOwnerOnly = node.link().modes().getPermissions().isOwnerOnly();
+    DotSet restrictionDots = node.selectDots(record -> isOwnerOnly && record.isChmod());
     buffer.addOperation(
         path,
         chain.withNamesOf(path),

@@ -160,6 +160,12 @@ final class RenameDetector {
     }
     if ((known == null || !known.isAt(path, stat)) && inodes.isReplaced(path, stat)) {
       inodes.recordIfReplaced(path, stat);
+      LocalFile row = index.getEntry(path).local();
+      if (row != null
+          && row.snapshot().stat().permissions().isOwnerOnly()
+          && !stat.permissions().isOwnerOnly()) {
+        inodes.addWidenedPath(path);
+      }
       new RecreatedDirectories(context).sampleFiles(path);
     }
     if (stat.inode() != 0

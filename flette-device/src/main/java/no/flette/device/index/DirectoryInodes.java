@@ -2,9 +2,11 @@ package no.flette.device.index;
 
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import no.flette.core.PathKeys;
 import no.flette.platform.fs.FileStat;
 import no.flette.platform.store.KeyValueStore;
@@ -25,6 +27,7 @@ public final class DirectoryInodes {
   private final KeyValueStore store;
   private final Transactions transactions;
   private final Map<String, Long> replacementNanosByPath = new HashMap<>();
+  private final Set<String> widenedPaths = new HashSet<>();
   private final FormerFiles formerFiles;
 
   DirectoryInodes(KeyValueStore store, Transactions transactions) {
@@ -86,6 +89,16 @@ public final class DirectoryInodes {
             getReplacementNanos(PathKeys.getParent(path)));
   }
 
+  /** Records that a readable directory has replaced the owner-only one at {@code path}. */
+  public void addWidenedPath(String path) {
+    widenedPaths.add(path);
+  }
+
+  /** Returns whether {@link #addWidenedPath} has recorded {@code path} since the last call. */
+  boolean removeWidenedPath(String path) {
+    return widenedPaths.remove(path);
+  }
+
   public boolean containsPath(String path) {
     return !listInodes(path).isEmpty();
   }
@@ -103,6 +116,7 @@ public final class DirectoryInodes {
   }
 
   void removePath(String path) {
+    widenedPaths.remove(path);
     listInodes(path).forEach(this::removeInode);
     store.deleteKey(getKey(path));
   }

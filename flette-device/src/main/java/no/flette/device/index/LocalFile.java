@@ -199,7 +199,6 @@ public record LocalFile(
    */
   LocalFile deferRestriction(Permissions installed) {
     if (version == null
-        || !snapshot.isFile()
         || !version.item().permissions().isOwnerOnly()
         || installed.isOwnerOnly()
         || snapshot.stat().permissions().isOwnerOnly()) {

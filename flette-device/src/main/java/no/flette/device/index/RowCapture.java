@@ -181,6 +181,19 @@ public final class RowCapture {
   }
 
   private void addAttributes(LocalFile row, Save save) {
+    if (row.isDirectory()
+        && index.getMoves().inodes().removeWidenedPath(save.path())
+        && !save.item().permissions().isOwnerOnly()
+        && hasUninstalledDescendant(save.path())) {
+      // No chmod is published, because it would expose files that the new directory never had.
+      ownRowsByPath.put(
+          save.path(),
+          row.withSnapshot(save.snapshot())
+              .withDiskName(save.diskName())
+              .markPresent()
+              .deferRestriction(save.item().permissions()));
+      return;
+    }
     String ownerPath = row.getOwnerPath(save.path());
     Permissions shown =
         Link.combinePermissions(row.view().nodes().stream().map(NodeView::link).toList());
@@ -323,6 +336,14 @@ public final class RowCapture {
                     && tree.getView(node.path()).findNode(node.id()) != null
                     && (row.isDirectory()
                         || tree.getView(node.path()).getVersionDots().containsAll(row.base())));
+  }
+
+  private boolean hasUninstalledDescendant(String path) {
+    return index.listChildren(path).stream()
+        .anyMatch(child ->
+            child.local() == null
+                ? !child.view().isEmpty()
+                : child.isLocalDirectory() && hasUninstalledDescendant(child.path()));
   }
 
   private boolean hasChildRows(String path, LocalFile row) {

@@ -274,6 +274,21 @@ class MissedRestrictionScenarioTest extends BaseSpoolScenarioTest {
     assertOwnerOnlyEverywhere(mainPath);
   }
 
+  @Test
+  void deletedDirectoryThatANewFileImpliesKeepsItsRestriction() throws IOException {
+    writeAndSync(alpha, "payroll/a", "first");
+    disconnectDevices(Schedule.BETA_OFFLINE);
+    alpha.getDisk().setPermissions("payroll", OWNER_ONLY);
+    runFor(SETTLE_SECONDS);
+    alpha.getDisk().deleteFile("payroll/a");
+    alpha.getDisk().deleteDirectory("payroll");
+    saveTexts(beta, "payroll/b", List.of("second"));
+    reconnectDevices(Schedule.BETA_OFFLINE);
+
+    assertEverywhere(Map.of("payroll/b", "second"));
+    assertOwnerOnlyEverywhere("payroll");
+  }
+
   private void assertOwnerOnlyEverywhere(String path) {
     for (SimulatedDevice device : cluster.getDevices()) {
       assertThat(device.listEntries().get(path).permissions())

@@ -58,7 +58,6 @@ class RefutedCaseScenarioTest extends BaseHistoryScenarioTest {
   }
 
   @Test
-  @ExpectedFailure(messagePart = "an owner-only ancestor")
   void excludedFileStaysRestrictedIfItsDirectorysNameIsReused() throws IOException {
     writeFiles(alpha, Map.of("D/plan", "plan", "D/Scans/a", "scan"));
     alpha.getDisk().setPermissions("D", Permissions.of(Permissions.OWNER_ONLY));
@@ -76,5 +75,10 @@ class RefutedCaseScenarioTest extends BaseHistoryScenarioTest {
         .anyMatch(entry ->
             scanPath.startsWith(entry.getKey() + "/")
                 && entry.getValue().permissions().isOwnerOnly());
+    assertThat(beta.listEntries().get("D").permissions().isOwnerOnly()).isTrue();
+
+    beta.getDisk().setPermissions("D", Permissions.DEFAULT);
+    syncAfterDelay();
+    assertThat(gamma.listEntries().get("D").permissions()).isEqualTo(Permissions.DEFAULT);
   }
 }
