@@ -7,6 +7,7 @@ import no.flette.core.Dot;
 import no.flette.core.DotSet;
 import no.flette.core.FileId;
 import no.flette.core.Hash;
+import no.flette.device.index.LocalFile;
 import no.flette.device.queue.QueueListener;
 import no.flette.device.reconcile.WaitCondition;
 import no.flette.platform.Lane;
@@ -23,6 +24,10 @@ record QueueEvents(EngineState state, IndexSweep sweep) implements QueueListener
   public void onRowReverted(String path, Lane lane, long generation) {
 
     if (!state.table().isSwapping(path)) {
+      LocalFile unmatched = state.restoreDetector().takeUnmatchedRow(path);
+      if (unmatched != null) {
+        state.table().setRow(path, unmatched);
+      }
       state.table().requestRead(path, lane, generation);
     }
   }

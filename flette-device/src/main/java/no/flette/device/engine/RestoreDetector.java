@@ -63,6 +63,7 @@ public final class RestoreDetector {
   private final Set<String> releasedPaths = new HashSet<>();
 
   private final Map<String, Hash> collectedHashesByPath = new HashMap<>();
+  private final Map<String, LocalFile> collectedRowsByPath = new HashMap<>();
   private @Nullable RestoreBurst burst;
   private long lastBackupFileNanos = Long.MIN_VALUE;
 
@@ -195,6 +196,16 @@ public final class RestoreDetector {
    */
   void addCollectedSave(String path, Hash hash) {
     collectedHashesByPath.put(path, hash);
+    LocalFile row = context.index().getEntry(path).local();
+    if (row != null) {
+      collectedRowsByPath.put(path, LocalFile.ofUnpublished(row.snapshot(), row.diskName()));
+    }
+  }
+
+  /** Returns the row that lets a running rebuild search the history for such a save. */
+  @Nullable LocalFile takeUnmatchedRow(String path) {
+    LocalFile row = collectedRowsByPath.remove(path);
+    return rebuild.scope().getPhase(path) == RebuildPhase.DONE ? null : row;
   }
 
   /** Returns how long the task's save or delete must wait until it is read again. */

@@ -222,8 +222,7 @@ public final class ForgottenOperations {
     }
 
     checkpointDot = null;
-    long historyStartMillis =
-        context.environment().clock().getWallMillis() - context.retention().get().toMillis();
+
     Set<FileId> unpublishedNodes = new HashSet<>();
     List<QueueEntry> collected = new ArrayList<>();
     for (QueueEntry entry : store.streamEntries().filter(this::isRemovable).toList()) {
@@ -241,7 +240,7 @@ public final class ForgottenOperations {
       if (published.isPresent()) {
         scheduler.removePublished(entry, published.get().dot(), published.get());
       } else if (unpublishedNodes.contains(entry.getNode())
-          || operation.timeMillis() >= Math.min(historyStartMillis, latest.checkpointMillis())
+          || operation.timeMillis() >= latest.checkpointMillis()
           || lacksEffect(operation, live)) {
         unpublishedNodes.add(entry.getNode());
       } else if (item != null) {

@@ -15,6 +15,7 @@ import no.flette.platform.fs.FileHandle;
 import no.flette.platform.fs.FileSystem.OpenMode;
 import no.flette.simulation.FileSystemProfile;
 import no.flette.simulation.SimulatedNode;
+import no.flette.testkit.simulator.FileBackup;
 import no.flette.testkit.simulator.SimulatedDevice;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -246,6 +247,38 @@ class LostQueueScenarioTest extends BaseSpoolScenarioTest {
     runScript(alpha, concurrentScript);
 
     assertImageChangesNothing(laterScript);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "save D/a.txt; save G/new.txt; save D/a.txt; chmod G; mv D/b.txt D/c.txt, rm G; save D/c.txt",
+    "save G/new.txt; chmod G, rm G",
+    "mv D/b.txt D/c.txt, save D/c.txt",
+    "save D/a.txt; save D/a.txt, save other"
+  })
+  void restoredHomeRepeatsNoPublishedChange(String queuedScript, String laterScript)
+      throws IOException {
+    writeFiles(alpha, Map.of("D/a.txt", "a", "D/b.txt", "b", "D/c.txt", "c", "G/g.txt", "g"));
+    runFor(SETTLE_SECONDS);
+    setPaused(gamma, true);
+    runScript(gamma, queuedScript);
+    FileBackup files = new FileBackup(gamma.getDisk());
+    SimulatedNode.Snapshot state = gamma.getNode().takeSnapshot();
+    gamma.restartProcess();
+    runScript(gamma, laterScript);
+    setPaused(gamma, false);
+    syncAfterDelay();
+    Map<String, String> expected = alpha.readAllTexts();
+
+    gamma.getNode().restoreStores(state);
+    gamma.getDisk().replaceRoot();
+    files.restoreFiles(true);
+    gamma.startProcess();
+    runFor(10);
+    setPaused(gamma, false);
+    syncAfterDelay();
+
+    assertEverywhere(expected);
   }
 
   @ParameterizedTest
