@@ -54,6 +54,8 @@ On the old engine, the journal alone made 7 expected failures pass. 399 of 400 s
   metadata, and otherwise leads to a rebuild.
 - The operations of a disk image can be captured again after the log is merged, so `ForgottenOperations` keeps the device's unmatched records until the first scan ends.
 - Holding those operations until the catch-up ended held them for ever if the servers connected before the folder opened.
+- Operations within the retention were compared only with segments. A rebuild reads the latest checkpoint instead, so a restored home published
+  them again (`restored_home_repeats_queue.py`). They are now compared with that checkpoint, and their files with the history.
 
 ## What remains
 
