@@ -51,6 +51,7 @@ final class RenameCandidates {
     boolean matchesFile(FileStat stat, @Nullable Hash hash) {
       Snapshot snapshot = file.snapshot();
       return snapshot.stat().inode() == stat.inode()
+          && !isReusedInode(snapshot.stat(), stat)
           && snapshot.hasSizeAndTimeOf(stat)
           && (stat.inode() != 0 || hash == null || hash.equals(snapshot.hash()));
     }
