@@ -63,6 +63,7 @@ confirmed cause. Scripts are in `regressions/`.
 | A28 | Wrong | One user deletes a directory, a second renames it and a third deletes a file in it, published in that order. The file survives. | `three_device_races.py two_deletes_against_directory_rename` | Open |
 | A29 | Lead | ccf6866 had published a `chmod 600`, and another device had queued a new extension. After the upgrade the file had both names, and the new one was readable. | None; 2 of 36 random histories on ad22ff14 | Open |
 | A30 | Lead | A file stayed readable after three concurrent changes: `chmod 600`, a rename of its directory, and its rename over another file. | None; one random history on 65d648f0 | Open. Not repeated since the fix of A25, which may cover it. |
+| A31 | Access | A file with a new extension stays readable if it arrives while its source's `chmod 600` settles, and the source changes again before its capture or has no change time. | None | Open; the rest of A25 |
 | B1 | Wrong | A deleted file returns if a colleague renames its directory, and that directory once survived a delete. | `UndoneDeleteScenarioTest#deleteFollowsTheRename*` | Open only while nothing has changed in the directory since. It then has no record that could guard its files. |
 | B2 | Wrong | A file that is renamed over another stays at the old path if a colleague renames its directory and reuses the name. | `tree-outcomes.txt` | Fixed: [tree model](tree-model.md) |
 | B3 | Wrong | A directory that survived a delete vanishes with its last file. | `tree-outcomes.txt` | Fixed: [tree model](tree-model.md) |
@@ -96,6 +97,7 @@ confirmed cause. Scripts are in `regressions/`.
 | E15 | Loss | One reused file name makes a replaced directory count as a saved bundle. A concurrently renamed directory then loses its files. | `UndecidableCaseScenarioTest#recreatedDirectoryWithAReusedName*` | Open: [refuted](undecidable-cases.md#review). Take a directory that lacks one of its former files for a new one. |
 | E16 | Loss | A conflict copy that is renamed over another file replaces that file although a colleague has renamed it. | `CompoundRenameScenarioTest#copyThatIsRenamedOverARenamed*` | Fixed: [the tree model](tree-model.md) |
 | E17 | Stall | Where handles are hidden, replaced and deleted files fill the disk until a reboot, and downloads stop. Caused by the fix of E1. | None | Open: [review](expectation-review.md#three-fixes) |
+| E18 | Wrong | Deleted files return if equal files have got each other's inode numbers. | `RenameCandidatesTest` | Fixed: [cause](bugs/reused-inode-counted-as-rename.md) |
 | F1 | Loss | Files that are restored without `.flette` are published as edits. | `UndecidableCaseScenarioTest#restoreWithout*` | [Undecidable](undecidable-cases.md#restores), [upheld](undecidable-cases.md#review) |
 | F2 | Loss | A restore with `--delete-before` publishes its deletes. | `UndecidableCaseScenarioTest#restoreThatDeletes*` | [Undecidable](undecidable-cases.md#restores), [upheld](undecidable-cases.md#review) |
 | F3 | Loss | A slow restore into a running folder publishes its files, possibly half-written. | `UndecidableCaseScenarioTest#stalledRestore*` | [Undecidable](undecidable-cases.md#restores), [upheld](undecidable-cases.md#review) |
@@ -152,6 +154,9 @@ confirmed cause. Scripts are in `regressions/`.
 | U9 | Lead | Seed 1903 on 867e405f: the delete of a conflict copy published no KEEP, so opposite choices left one version. Probably `RowCapture.isSavedAfter`, which compares a version's time with the wall clock. | [Simulator](#simulator) | Open |
 | U10 | Lead | Seed 1548 on 867e405f: a directory that replaces a moved file publishes that file's delete before its new name. | [Simulator](#simulator) | Open |
 | U11 | Lead | Seeds 617 and 2946 on 867e405f: a file ends under the old name of a renamed directory. In 617 the renamer deleted the directory without having that file; in 2946 the rename was captured as one move per file. | [Simulator](#simulator) | Open |
+| U12 | Lead | Read from the code: the migration drops a pending republication of an empty directory; a mass-delete notice may outlast a directory's second rename; a restore of over 150,000 paths ignores a conflict's peers on other pages; a lost segment of an earlier release repeats its saves but not its deletes; the queue accepts a chain beyond the path limits, which the codec then refuses. | None | Open |
+| U13 | Lead | `join --dry-run` failed in 1 of 3 runs with "the folder cannot be read completely". | `resolve_destroys_withheld_file.py` | Open |
+| U14 | Lead | A restored home rebuilt its index endlessly, because its journal's snapshot lacked a chain. That journal decodes since the fix, but the restore was not repeated. | None | Open |
 
 ## Simulator
 

@@ -1,0 +1,37 @@
+# Replacing the data model, and its cost
+
+## Stages or one change
+
+The design had three stages: choices and the journal, then renames, then the queue. The first two would each have adapted code that the next
+deletes. All three were built at once on a branch instead, from written contracts between the core, the formats, the index, capture, the queue and the journal.
+The fallback, moves with content and whole paths, was not needed.
+
+| Commit | Simulator seeds that fail | Main cause |
+|---|---|---|
+| First build that ran | 119 of 200 | The row of an acknowledged operation was never deleted, so a restart published it again |
+| c45fa65b | 16 of 300 | An install that waited for ever; `rm -r` against a rename lost the files |
+| 15775916 | 61 of 300 | A change that was landed without running a seed |
+| c60dd056 | 4 of 400 | Various |
+
+The simulator missed several bugs that real processes showed within minutes: a crash after an upgrade, a journal snapshot that lacked a chain, and lost
+restrictions. It never upgrades or runs `chmod`, and its folders fit in one slice of a cursor or snapshot. Those are the next things to add to it.
+
+The design expected to save 3,500 lines. `flette-device` instead grew from 47,077 to 49,772, which includes the migration and about 30 unrelated fixes.
+`engine/` has 60 files instead of 77, and is not split yet. The install rules still query `InstallFacts`.
+
+## Cost
+
+`bin/bench s3 s5r --timeout 60`, alternating, on a quiet AMD EPYC machine with 32 cores, with random seeds.
+
+| | ccf68664 | 93345f94 |
+|---|---|---|
+| Import of 50,000 files, s | 10.6, 9.0, 9.4 | 17.0, 17.5 |
+| Its writer's CPU time, s | 36, 31, 32 | 48, 47 |
+| Its readers' CPU time, s | 108, 89, 90 | 97, 97 |
+| Rename of that tree, s | 12.6, 12.3, 12.4 | 24.0, 27.3 |
+| Sent for the rename before coding, MB | 0.97, 0.97, 0.98 | 3.94, 3.94 |
+
+The third run of 93345f94 exceeded the limit of 150 s for both rows, and left no figures. The other two took 131 and 140 s. Whether it was slow or stalled is unknown.
+
+Both miss their targets of 10% and 25%. The writer's profile is flat, but it projects and stores each new file twice: when it is queued, and when it is sealed.
+[The queue](operation-queue.md) and [the projection](incremental-projection.md) name fixes that are not tried yet.
