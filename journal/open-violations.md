@@ -157,8 +157,26 @@ confirmed cause. Scripts are in `regressions/`.
 | U12 | Lead | Read from the code: the migration drops a pending republication of an empty directory; a mass-delete notice may outlast a directory's second rename; a restore of over 150,000 paths ignores a conflict's peers on other pages; a lost segment of an earlier release repeats its saves but not its deletes; the queue accepts a chain beyond the path limits, which the codec then refuses. | None | Open |
 | U13 | Lead | `join --dry-run` failed in 1 of 3 runs with "the folder cannot be read completely". | `resolve_destroys_withheld_file.py` | Open |
 | U14 | Lead | A restored home rebuilt its index endlessly, because its journal's snapshot lacked a chain. That journal decodes since the fix, but the restore was not repeated. | None | Open |
+| U15 | Lead | The other failing seeds of 039b8d41. The worst are 7427 and 3991. | [Simulator](#simulator) | Open |
 
 ## Simulator
+
+On 039b8d41, with the tree model, 23 of seeds 1 to 10,000 fail. The oracle now requires a user's action for every record, and excuses nothing
+after a lost index beside its journal, so the count is not comparable with the earlier ones. None has an expected failure.
+
+| Seeds | Check | Finding |
+|---|---|---|
+| 7427 | P1 | An install displaces a save, the device restarts without write access, and its user deletes the directory. The save is never published, but a wait completes. The device has an automatic backup of that path in `.flette/discarded`. |
+| 1903, 9839 | Race | Opposite choices leave one version, because one device publishes no KEEP. In 9839 its clock is a day behind, which supports the cause of U9. That breaks I6. |
+| 5143 | P3 | A renamed version is missing after a colleague's concurrent delete of it, beside live versions. Probably rule 6, which the oracle does not know here. |
+| 3991 | P4 | A renamed version is missing. Not traced. |
+| 2946, 9950 | Race | A new file does not follow its directory's rename (U11). |
+| 617, 6457, 7206, 8544, 8613 | P2 | A deleted version is shown. Only 617 is traced (U11). |
+| 6083, 9656 | P2 | A version is flagged against its successor. Not traced. |
+| 896, 3522 | Rename | A rename is published as a new file. |
+| 1548, 6902 | Rename | A delete precedes its new name (U10). |
+| 5389, 6927, 9054 | I10 | An ATTRIBUTE has no user's action (U7). |
+| 9633, 9905 | I10 | A directory, and a file's content, have none. Not traced. |
 
 On ccf6866, 6 of seeds 810,001 to 820,000 fail: 813274, 813841, 814548 and 818319 (I10), 813382 (P2), and 818795 (a delete precedes its new name).
 

@@ -12,12 +12,13 @@ The fallback, moves with content and whole paths, was not needed.
 | c45fa65b | 16 of 300 | An install that waited for ever; `rm -r` against a rename lost the files |
 | 15775916 | 61 of 300 | A change that was landed without running a seed |
 | c60dd056 | 4 of 400 | Various |
+| 039b8d41 | 23 of 10,000 | [Various](open-violations.md#simulator) |
 
 The simulator missed several bugs that real processes showed within minutes: a crash after an upgrade, a journal snapshot that lacked a chain, and lost
 restrictions. It never upgrades or runs `chmod`, and its folders fit in one slice of a cursor or snapshot. Those are the next things to add to it.
 
 The design expected to save 3,500 lines. `flette-device` instead grew from 47,077 to 49,772, which includes the migration and about 30 unrelated fixes.
-`engine/` has 60 files instead of 77, and is not split yet. The install rules still query `InstallFacts`.
+`engine/` has 60 files instead of 77, and is not split yet. The install rules still query `InstallFacts`. 14 of the 46 faults of `bin/plant-faults` name code that is gone.
 
 ## Cost
 
