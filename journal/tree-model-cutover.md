@@ -34,5 +34,13 @@ The design expected to save 3,500 lines. `flette-device` instead grew from 47,07
 
 The third run of 93345f94 exceeded the limit of 150 s for both rows, and left no figures. The other two took 131 and 140 s. Whether it was slow or stalled is unknown.
 
-Both miss their targets of 10% and 25%. The writer's profile is flat, but it projects and stores each new file twice: when it is queued, and when it is sealed.
+`bin/bench s1 s2e --timeout 90`, in the same way:
+
+| | ccf68664 | 039b8d41 |
+|---|---|---|
+| Save during an import, 99th percentile, ms | 345, 265, 396 | 673, 653, 562 |
+| The same, median | 128, 102, 100 | 196, 162, 146 |
+| Save among 25 files, median, ms | 27.0, 25.4, 25.3 | 30.1, 28.2, 29.9 |
+
+All miss their targets, which are 25% for the rename and 10% otherwise. The writer's profile is flat, but it projects and stores each new file twice: when it is queued, and when it is sealed.
 [The queue](operation-queue.md) and [the projection](incremental-projection.md) name fixes that are not tried yet.
