@@ -25,7 +25,7 @@ import no.flette.device.history.DeleteLog;
 import no.flette.device.index.Entry;
 import no.flette.device.index.FolderIndex;
 import no.flette.device.index.LocalFile;
-import no.flette.device.publish.Activity;
+import no.flette.device.queue.Activity;
 import no.flette.platform.Futures;
 import org.jspecify.annotations.Nullable;
 

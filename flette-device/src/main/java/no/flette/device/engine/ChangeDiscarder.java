@@ -18,6 +18,7 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import no.flette.core.PathKeys;
 import no.flette.device.disk.DiscardedFiles;
+import no.flette.device.documents.OpenDocuments;
 import no.flette.device.filter.OsMetadata;
 import no.flette.device.filter.PathFilter;
 import no.flette.device.index.FolderIndex;
@@ -25,12 +26,17 @@ import no.flette.device.index.LocalFile;
 import no.flette.device.index.OutboxCommit;
 import no.flette.device.index.QueueTable;
 import no.flette.device.index.SpooledFile;
-import no.flette.device.install.OpenDocuments;
+import no.flette.device.queue.OperationQueue;
 import no.flette.device.queue.Withdrawals;
 import no.flette.device.reconcile.DiskState;
 import no.flette.device.reconcile.WaitCondition;
+import no.flette.device.task.LocalChange;
+import no.flette.device.task.PathTable;
+import no.flette.device.task.PathTask;
+import no.flette.device.task.Suspensions;
 import no.flette.device.work.FolderContext;
 import no.flette.device.work.Generations;
+import no.flette.device.work.ScanQueue;
 import no.flette.platform.AsyncLoop;
 import no.flette.platform.Errors;
 import no.flette.platform.Lane;
@@ -61,13 +67,24 @@ public final class ChangeDiscarder {
   /** Lets the command's response precede the restart. */
   private static final Duration RESTART_DELAY = Duration.ofSeconds(1);
 
-  private final EngineState state;
+  private final PathTable table;
+  private final ScanQueue scans;
+  private final OperationQueue queue;
+  private final Suspensions suspensions;
   private final FolderContext context;
   private Result result;
 
-  ChangeDiscarder(EngineState state) {
-    this.state = state;
-    this.context = state.context();
+  ChangeDiscarder(
+      FolderContext context,
+      PathTable table,
+      ScanQueue scans,
+      OperationQueue queue,
+      Suspensions suspensions) {
+    this.table = table;
+    this.scans = scans;
+    this.queue = queue;
+    this.suspensions = suspensions;
+    this.context = context;
     this.result =
         new Result(
             new ArrayList<>(),
@@ -86,7 +103,7 @@ public final class ChangeDiscarder {
                     .generations()
                     .awaitWork(Generations.Kind.QUEUE_EXAMINATION)
                     .thenCompose(_ -> {
-                      boolean hasDeferredChanges = state.scans().admitDeferredScans(root);
+                      boolean hasDeferredChanges = scans.admitDeferredScans(root);
                       return discardQueuedChanges(root).thenApply(_ -> hasDeferredChanges);
                     }))
         .thenCompose(_ -> discardCommits(root))
@@ -97,13 +114,12 @@ public final class ChangeDiscarder {
   /** The files go first. A file that stayed without its operation would be captured again. */
   private CompletableFuture<Void> discardQueuedChanges(String root) {
     Map<Boolean, List<String>> editPathsByIsWithin =
-        state
-            .table()
+        table
             .streamTasks()
             .filter(ChangeDiscarder::hasEdit)
             .map(task -> task.path)
             .collect(Collectors.partitioningBy(path -> PathKeys.isWithin(path, root)));
-    Withdrawals withdrawals = state.queue().getWithdrawals();
+    Withdrawals withdrawals = queue.getWithdrawals();
     Withdrawals.Discard discard =
         listSignedPaths(root).isEmpty()
             ? withdrawals.planDiscard(root, editPathsByIsWithin.getOrDefault(false, List.of()))
@@ -136,7 +152,7 @@ public final class ChangeDiscarder {
     if (listSignedPaths(root).isEmpty()) {
       return CompletableFuture.completedFuture(null);
     }
-    Withdrawals.Discard unsealed = state.queue().getWithdrawals().planDiscard(root, List.of());
+    Withdrawals.Discard unsealed = queue.getWithdrawals().planDiscard(root, List.of());
     List<String> paths =
         Stream.concat(listSignedPaths(root).stream(), unsealed.paths().stream())
             .distinct()
@@ -158,7 +174,7 @@ public final class ChangeDiscarder {
     }
     // The index would install the discarded versions again.
     Suspensions.Suspension suspension =
-        state.suspensions().suspendRoots(paths, false, context.getGeneration());
+        suspensions.suspendRoots(paths, false, context.getGeneration());
     Map<String, String> diskPaths = new LinkedHashMap<>();
     paths.forEach(path -> diskPaths.put(path, context.index().getDiskPath(path)));
     List<SpooledFile> saves =
@@ -185,8 +201,8 @@ public final class ChangeDiscarder {
             }),
         error -> {
           paths.forEach(path -> result.failuresByPath().put(path, Errors.describeError(error)));
-          suspension.waitingTasks.forEach(state.table()::wakeTask);
-          state.suspensions().resumeRoots(suspension);
+          suspension.waitingTasks.forEach(table::wakeTask);
+          suspensions.resumeRoots(suspension);
         });
   }
 
@@ -211,18 +227,18 @@ public final class ChangeDiscarder {
   }
 
   private List<String> listSignedPaths(String root) {
-    return state.queue().getStatus().listSignedPaths().stream()
+    return queue.getStatus().listSignedPaths().stream()
         .filter(path -> PathKeys.isWithin(path, root))
         .toList();
   }
 
   private void rebuildIndex(List<Long> unsealedSequences) {
     FolderIndex index = context.index();
-    QueueTable table = index.getJournal().getQueueTable();
-    unsealedSequences.forEach(table::removeOperation);
-    for (OutboxCommit commit : table.listCommits()) {
-      commit.operationSequences().forEach(table::removeOperation);
-      table.removeCommit(commit);
+    QueueTable queueTable = index.getJournal().getQueueTable();
+    unsealedSequences.forEach(queueTable::removeOperation);
+    for (OutboxCommit commit : queueTable.listCommits()) {
+      commit.operationSequences().forEach(queueTable::removeOperation);
+      queueTable.removeCommit(commit);
     }
     context.syncIndex(
         Lane.INTERACTIVE, () -> index.reportDamage("it has a commit that was discarded"));
@@ -238,7 +254,7 @@ public final class ChangeDiscarder {
       discard.failuresByPath().put(path, "the change is being published");
       return CompletableFuture.completedFuture(null);
     }
-    PathTask task = state.table().findTask(path);
+    PathTask task = table.findTask(path);
     long generation = context.getGeneration();
     String diskPath =
         task == null || task.change == null
@@ -251,14 +267,13 @@ public final class ChangeDiscarder {
             .getScheduler()
             .offloadWork(Lane.BULK, () -> revertEntry(diskPath, indexed, filter))
             .thenAccept(isDirectoryKept -> {
-              state.delayedSaves().discardSave(path);
+              queue.getDelayedSaves().discardSave(path);
               LocalFile row = context.index().getEntry(path).local();
               // Without its row, the absence of the file is no delete.
-              if (row != null && !state.table().isSwapping(path)) {
-                state.table().setRow(path, isDirectoryKept ? row.withoutVersion() : null);
+              if (row != null && !table.isSwapping(path)) {
+                table.setRow(path, isDirectoryKept ? row.withoutVersion() : null);
               }
-              LocalChange change =
-                  state.table().requestRead(path, Lane.BULK, generation).getChange();
+              LocalChange change = table.requestRead(path, Lane.BULK, generation).getChange();
               // No scan reports a file that was already absent.
               if (change.getState() instanceof DiskState.Queued) {
                 change.setHint(new DiskState.Suspected(), context.getMonotonicNanos());

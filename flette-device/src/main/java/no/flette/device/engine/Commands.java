@@ -13,17 +13,27 @@ import no.flette.core.PathView;
 import no.flette.core.Permissions;
 import no.flette.core.Projection;
 import no.flette.core.Version;
+import no.flette.device.capture.CaptureSteps;
+import no.flette.device.capture.RestoreRemovals;
 import no.flette.device.filter.OsMetadata;
 import no.flette.device.filter.PathFilter;
 import no.flette.device.index.Entry;
 import no.flette.device.index.LocalFile;
 import no.flette.device.index.RowCapture;
 import no.flette.device.index.Snapshot;
+import no.flette.device.queue.OperationQueue;
+import no.flette.device.rebuild.Rebuild;
 import no.flette.device.reconcile.DiskState;
 import no.flette.device.reconcile.Operation;
 import no.flette.device.reconcile.Outcome;
 import no.flette.device.reconcile.RebuildPhase;
+import no.flette.device.task.InstallProgress;
+import no.flette.device.task.LocalRows;
+import no.flette.device.task.PathTable;
+import no.flette.device.task.PathTask;
+import no.flette.device.task.Suspensions;
 import no.flette.device.work.FolderContext;
+import no.flette.device.work.ScanQueue;
 import no.flette.platform.Futures;
 import no.flette.platform.Lane;
 import no.flette.platform.Workers;
@@ -32,31 +42,52 @@ import org.jspecify.annotations.Nullable;
 
 /** Applies a user's choices to the working copy. Their results are then published as edits. */
 public final class Commands {
-  private final EngineState state;
+  private final ScanQueue scans;
+  private final LocalRows localRows;
+  private final OperationQueue queue;
+  private final CaptureSteps captures;
+  private final Suspensions suspensions;
+  private final RestoreRemovals restoreRemovals;
+  private final Rebuild rebuild;
   private final FolderContext context;
   private final PathTable table;
 
-  Commands(EngineState state) {
-    this.state = state;
-    this.context = state.context();
-    this.table = state.table();
+  Commands(
+      FolderContext context,
+      PathTable table,
+      ScanQueue scans,
+      LocalRows localRows,
+      OperationQueue queue,
+      CaptureSteps captures,
+      Suspensions suspensions,
+      RestoreRemovals restoreRemovals,
+      Rebuild rebuild) {
+    this.scans = scans;
+    this.localRows = localRows;
+    this.queue = queue;
+    this.captures = captures;
+    this.suspensions = suspensions;
+    this.restoreRemovals = restoreRemovals;
+    this.rebuild = rebuild;
+    this.context = context;
+    this.table = table;
   }
 
   public Restorations createRestorations() {
-    return new Restorations(state, this, false);
+    return new Restorations(context, table, localRows, restoreRemovals, this, false);
   }
 
   /** Queues a COLLECT for each of {@code nodes}, which no path shows. */
   public void collectNodes(List<NodeState> nodes) {
     RowCapture action =
-        state.captures().beginAction(context.environment().clock().getWallMillis(), _ -> false);
+        captures.beginAction(context.environment().clock().getWallMillis(), _ -> false);
     nodes.forEach(action.getCapture()::collectNode);
-    state.captures().commitAction(action, Lane.BULK, context.getGeneration());
+    captures.commitAction(action, Lane.BULK, context.getGeneration());
   }
 
   /** See {@code DeviceApi.discardChanges}. */
   public CompletableFuture<ChangeDiscarder.Result> discardChanges(String root) {
-    return new ChangeDiscarder(state).discardChanges(root);
+    return new ChangeDiscarder(context, table, scans, queue, suspensions).discardChanges(root);
   }
 
   /**
@@ -108,7 +139,7 @@ public final class Commands {
         .thenCompose(current -> {
           try {
             Resolution latest = Resolution.createResolution(context.index(), path, keepPath);
-            PathView shown = resolution.shown().mapDots(state.queue()::resolveDot);
+            PathView shown = resolution.shown().mapDots(queue::resolveDot);
             if (!shown.getVersionDots().equals(latest.shown().getVersionDots())) {
               throw new IOException(path + " changed; list the conflict again");
             }
@@ -133,7 +164,7 @@ public final class Commands {
   private CompletableFuture<Void> applyResolution(String path, Resolution resolution)
       throws IOException {
     LocalFile main = Objects.requireNonNull(context.index().getEntry(path).getMain());
-    if (state.suspensions().containsPath(path)) {
+    if (suspensions.containsPath(path)) {
       throw new IOException(path + " is being renamed; try again in a few seconds");
     } else if (main.isWithheld() && resolution.kept().copy() != null) {
       throw new IOException(
@@ -149,7 +180,7 @@ public final class Commands {
           table.requestRead(path, Lane.INTERACTIVE, context.getGeneration()),
           main.markUnpublished(resolution.shown()));
       outcome = CompletableFuture.completedFuture(Outcome.of(Outcome.Kind.APPLIED));
-    } else if (main.isUnpublished() || isModified(state, path)) {
+    } else if (main.isUnpublished() || isModified(path)) {
       throw new IOException(
           path
               + " has a change that is not published yet; keep that file, or wait until it is published");
@@ -217,7 +248,7 @@ public final class Commands {
                   .setPermissions(diskPath, Permissions.of(Permissions.OWNER_ONLY));
               context.getFileSystem().syncPaths(List.of(diskPath));
             })
-        .thenRun(() -> state.scans().scanPath(path, lane, context.getGeneration()));
+        .thenRun(() -> scans.scanPath(path, lane, context.getGeneration()));
   }
 
   /** Removes a directory as its user would. Fails unless it is empty, so no file can be lost. */
@@ -231,11 +262,11 @@ public final class Commands {
               context.workingCopy().verifyRoot();
               OsMetadata.deleteDirectory(context.getFileSystem(), filter, diskPath);
             })
-        .thenRun(() -> state.scans().scanPath(path, lane, context.getGeneration()));
+        .thenRun(() -> scans.scanPath(path, lane, context.getGeneration()));
   }
 
   /** Ends the task's command if the path is no longer what the user chose to replace. */
-  static void endIfObsolete(EngineState state, PathTask task, Entry entry) {
+  void endIfObsolete(PathTask task, Entry entry) {
     InstallProgress.Command command = task.install.command;
     if (command == null || task.status == PathTask.Status.SWAPPING) {
       return;
@@ -243,15 +274,14 @@ public final class Commands {
     Outcome.Kind kind = null;
     if (task.change != null && task.change.getState() instanceof DiskState.OpenForWriting) {
       kind = Outcome.Kind.OPEN;
-    } else if (isModified(state, task.path)
-        || (task.change != null && task.change.failureCount > 0)) {
+    } else if (isModified(task.path) || (task.change != null && task.change.failureCount > 0)) {
       kind = Outcome.Kind.CHANGED;
     } else if (!command.operation().expectsBaseOf(entry.local())
-        || !state.isUsableDirectory(PathKeys.getParent(task.path))) {
+        || !localRows.isUsableDirectory(PathKeys.getParent(task.path))) {
       kind = Outcome.Kind.OBSOLETE;
     }
     if (kind != null) {
-      task.install.recordOutcome(Outcome.of(kind), state.context().getScheduler());
+      task.install.recordOutcome(Outcome.of(kind), context.getScheduler());
     }
   }
 
@@ -259,7 +289,7 @@ public final class Commands {
   private CompletableFuture<Void> resolveUnsyncedConflict(Entry entry, String keepPath)
       throws IOException {
     String path = entry.path();
-    if (entry.local() != null || state.rebuild().scope().getPhase(path) != RebuildPhase.DONE) {
+    if (entry.local() != null || rebuild.scope().getPhase(path) != RebuildPhase.DONE) {
       // The user may be choosing among files on disk, which need not show the live versions.
       throw new IOException(
           path
@@ -289,12 +319,12 @@ public final class Commands {
                       "%s is not a version of %s; 'flette conflicts' lists them"
                           .formatted(keepPath, path)));
     }
-    state.captures().captureUnsyncedChoice(entry, kept);
+    captures.captureUnsyncedChoice(entry, kept);
     return context.index().getTransactions().syncStore(Lane.INTERACTIVE);
   }
 
-  private static boolean isModified(EngineState state, String path) {
-    PathTask task = state.table().findTask(path);
+  private boolean isModified(String path) {
+    PathTask task = table.findTask(path);
     return task != null && task.change != null && task.change.isModified;
   }
 

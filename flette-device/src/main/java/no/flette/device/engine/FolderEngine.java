@@ -7,11 +7,23 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 import no.flette.core.DotSet;
 import no.flette.core.Segment;
+import no.flette.device.capture.BlockedTargets;
+import no.flette.device.capture.DetectionBarrier;
+import no.flette.device.capture.IgnoredTrees;
+import no.flette.device.capture.PreexistingFiles;
+import no.flette.device.capture.RecreatedDirectories;
+import no.flette.device.capture.RenameDetector;
+import no.flette.device.capture.RestoreDetector;
+import no.flette.device.capture.RowMover;
+import no.flette.device.documents.LoadedDocuments;
 import no.flette.device.filter.PathFilter;
 import no.flette.device.index.Counter;
 import no.flette.device.index.Entry;
 import no.flette.device.index.FolderIndex;
 import no.flette.device.index.LocalFile;
+import no.flette.device.install.DisplacedFileRecovery;
+import no.flette.device.publish.LostContent;
+import no.flette.device.publish.QueueEvents;
 import no.flette.device.queue.ForgottenOperations;
 import no.flette.device.queue.OperationQueue;
 import no.flette.device.rebuild.HashingOrder;
@@ -22,6 +34,11 @@ import no.flette.device.reconcile.LocalState;
 import no.flette.device.reconcile.Reconciler;
 import no.flette.device.reconcile.Step;
 import no.flette.device.reconcile.WaitCondition;
+import no.flette.device.task.InstallProgress;
+import no.flette.device.task.LocalChange;
+import no.flette.device.task.PathTable;
+import no.flette.device.task.PathTask;
+import no.flette.device.task.TaskCounts;
 import no.flette.device.transfer.TransferSlots;
 import no.flette.device.work.FolderContext;
 import no.flette.device.work.Generations;
@@ -42,7 +59,7 @@ public final class FolderEngine {
   private final FolderContext context;
   private final FolderIndex index;
   private final StepRunner runner;
-  private final EngineState state;
+  private final EngineComponents components;
   private final PathTable table;
   private final RenameDetector renames;
   private final IgnoredTrees ignoredTrees;
@@ -56,26 +73,52 @@ public final class FolderEngine {
     this.context = context;
     this.index = context.index();
     this.runner = new StepRunner(context, scans, rebuild, uploadSlots, downloadSlots);
-    this.state = runner.getState();
-    this.table = state.table();
-    this.ignoredTrees = new IgnoredTrees(context, state.deleteBurst());
+    this.components = runner.getComponents();
+    this.table = components.table;
+    this.ignoredTrees = new IgnoredTrees(context, components.deleteBurst);
     this.renames =
         new RenameDetector(
-            state, new RowMover(state, runner.getSweep()), runner::interruptTransfers);
+            context,
+            table,
+            components.scans,
+            components.renameCandidates,
+            components.renamePairs,
+            components.suspensions,
+            components.rebuild,
+            new RowMover(
+                context,
+                components.scans,
+                components.localRows,
+                components.queue,
+                components.captures,
+                components.restoreDetector,
+                components.retainedFiles,
+                components.loadedDocuments,
+                components.rebuild,
+                runner.getSweep()),
+            runner::interruptTransfers);
   }
 
   /** Resumes the intents, commits, spooled saves and installs of earlier runs. */
   public void resumeWork() {
 
-    state.queue().startPublishing(new QueueEvents(state, runner.getSweep()));
+    components.queue.startPublishing(
+        new QueueEvents(
+            context,
+            table,
+            components.captures,
+            components.catchUp,
+            components.restoreDetector,
+            runner.getSweep()));
     // The servers may have connected before the folder opened.
-    state.catchUp().observeConnectivity(state.queue()::resumePublishing);
-    state.retentionTracker().startChecks();
-    state.retainedFiles().startPolling();
+    components.catchUp.observeConnectivity(components.queue::resumePublishing);
+    components.retentionTracker.startChecks();
+    components.retainedFiles.startPolling();
     runner.recoverIntents();
     renames.resumeMoves();
-    state
-        .delayedSaves()
+    components
+        .queue
+        .getDelayedSaves()
         .listPaths()
         .forEach(path -> table.requestRead(path, Lane.INTERACTIVE, Generations.OLDEST));
     index.listConflictPaths("", Integer.MAX_VALUE).forEach(path -> requestInstall(path, Lane.BULK));
@@ -85,11 +128,17 @@ public final class FolderEngine {
   }
 
   public EngineStatus getStatus() {
-    return new EngineStatus(state, runner.getSweep());
+    return new EngineStatus(
+        context,
+        table,
+        components.queue,
+        components.retainedFiles,
+        components.automaticBackups,
+        runner.getSweep());
   }
 
   public LoadedDocuments getLoadedDocuments() {
-    return state.loadedDocuments();
+    return components.loadedDocuments;
   }
 
   public PreexistingFiles getPreexistingFiles() {
@@ -97,41 +146,47 @@ public final class FolderEngine {
   }
 
   public RestoreDetector getRestoreDetector() {
-    return state.restoreDetector();
+    return components.restoreDetector;
   }
 
   public ForgottenOperations getForgottenOperations() {
-    return state.queue().getForgottenOperations();
+    return components.queue.getForgottenOperations();
   }
 
   public BlockedTargets getBlockedTargets() {
-    return state.blockedTargets();
+    return components.blockedTargets;
   }
 
   public DetectionBarrier getBarrier() {
-    return state.barrier();
+    return components.barrier;
   }
 
   public Commands getCommands() {
-    return new Commands(state);
+    return runner.getCommands();
   }
 
   public DisplacedFileRecovery createDisplacedFileRecovery(LogSearch search) {
-    return new DisplacedFileRecovery(state, search);
+    return new DisplacedFileRecovery(
+        context,
+        components.queue,
+        components.captures,
+        components.retainedFiles,
+        components.retentionTracker,
+        search);
   }
 
   /** Completes when every earlier save through a descriptor of a displaced file is queued. */
   public CompletableFuture<Void> queueDisplacedSaves() {
-    return state.retainedFiles().queueSaves();
+    return components.retainedFiles.queueSaves();
   }
 
   /** Completes when the files that show {@code dots} are uploaded and acknowledged again. */
   public CompletableFuture<Void> republishLostContent(DotSet dots) {
-    return new LostContent(state, dots).republishFiles();
+    return new LostContent(context, table, components.captures, dots).republishFiles();
   }
 
   public LocalState getLocalState(Entry entry) {
-    return state.getLocalState(entry);
+    return components.localRows.getLocalState(entry);
   }
 
   /**
@@ -141,7 +196,7 @@ public final class FolderEngine {
    */
   public void markChanged(
       Entry entry, @Nullable FileStat stat, @Nullable String diskName, Lane lane, long generation) {
-    HashingOrder hashing = state.rebuild().hashing();
+    HashingOrder hashing = components.rebuild.hashing();
     FileStat oldStat =
         stat != null && entry.local() == null && hashing.predatesRebuild(stat) ? stat : null;
     if (oldStat != null
@@ -156,12 +211,12 @@ public final class FolderEngine {
     if (task.status == PathTask.Status.RUNNING || task.status == PathTask.Status.SWAPPING) {
       deferScan(task, generation);
       if (task.change != null && stat != null) {
-        state.renameCandidates().addTarget(task, entry.local(), stat);
+        components.renameCandidates.addTarget(task, entry.local(), stat);
       } else if (task.change != null
           && entry.local() != null
           && DeleteRules.needsRemovalMark(entry.local(), context.filter().classifyEntry(entry))) {
 
-        table.setRow(task, state.markRemoved(entry.local()));
+        table.setRow(task, components.localRows.markRemoved(entry.local()));
       }
       return;
     }
@@ -203,17 +258,17 @@ public final class FolderEngine {
   /** Reports a directory that the index lacks. */
   public void addDirectory(
       String path, FileStat stat, @Nullable String diskName, Lane lane, long generation) {
-    state.addDirectory(table.requireTask(path, lane), stat, diskName, generation);
+    components.localRows.addDirectory(table.requireTask(path, lane), stat, diskName, generation);
   }
 
   /** Reports a completed wait. No tool that removes the root waits between two files. */
   public void reportCompletedWait() {
-    state.deleteBurst().getSeries().resetIfPaused(context.getMonotonicNanos());
+    components.deleteBurst.getSeries().resetIfPaused(context.getMonotonicNanos());
   }
 
   /** Reports an ignored file or directory that the index lacks. */
   public void reportIgnored(String path) {
-    state.rebuild().scope().addIgnoredPath(path);
+    components.rebuild.scope().addIgnoredPath(path);
   }
 
   /** Reports such a directory, in which no watch reports removals. */
@@ -233,7 +288,7 @@ public final class FolderEngine {
     if (isSwapping) {
       deferScan(table.requireTask(path, Lane.BULK), generation);
     }
-    return state.suspensions().deferScan(path, generation) || isSwapping;
+    return components.suspensions.deferScan(path, generation) || isSwapping;
   }
 
   /**
@@ -284,7 +339,8 @@ public final class FolderEngine {
 
   /** Reports the paths in {@code directory} whose content the scanner cannot tell. */
   public void setBlockedTargets(String directory, Set<String> paths) {
-    if (state.blockedTargets().setPaths(directory, paths, state.scans().isSearchingRenames())) {
+    if (components.blockedTargets.setPaths(
+        directory, paths, components.scans.isSearchingRenames())) {
       retryTasks(task -> task.isWaitingFor(WaitCondition.MOVE_TARGET));
     }
   }
@@ -306,7 +362,7 @@ public final class FolderEngine {
   /** Reports a watch event, which may have closed a file or emptied {@code directory}. */
   public void reportActivity(String directory) {
     table.listHeldTasks(directory).forEach(table::retryTask);
-    state.blockedTargets().reportActivity(directory);
+    components.blockedTargets.reportActivity(directory);
   }
 
   /** Reports the watch event of a removal, whose scan a full queue may defer. */
@@ -328,9 +384,9 @@ public final class FolderEngine {
   public boolean isRelatedToTask(Entry entry, @Nullable FileStat stat) {
     return hasChange(entry.path())
         || (stat == null
-            ? !state.renameCandidates().listTargets(entry).isEmpty()
-            : state
-                .renameCandidates()
+            ? !components.renameCandidates.listTargets(entry).isEmpty()
+            : components
+                .renameCandidates
                 .streamSources(entry.path(), stat)
                 .anyMatch(source -> table.findTask(source.path()) != null));
   }
@@ -357,16 +413,16 @@ public final class FolderEngine {
 
   /** Reports what the servers have truncated, before the merge of a checkpoint. */
   public void reportTruncation(DotSet baseDots, boolean hasMissedChanges) {
-    state.retentionTracker().reportTruncation(baseDots, hasMissedChanges);
+    components.retentionTracker.reportTruncation(baseDots, hasMissedChanges);
   }
 
   /** Reports a merged segment, after the installs of its paths were requested. */
   public void linkRenames(Segment segment) {
-    state.contentLinks().linkTasks(segment);
+    components.contentLinks.linkTasks(segment);
   }
 
   public OperationQueue getQueue() {
-    return state.queue();
+    return components.queue;
   }
 
   /** Completes once the unmatched file at {@code path} has taken or refused {@code match}. */
@@ -383,7 +439,7 @@ public final class FolderEngine {
    * Captures the rename of a directory whose files a rebuild has found below {@code targetPath}.
    */
   public void captureUnrecordedRename(String sourcePath, String targetPath) {
-    state.captures().captureProjectedRename(sourcePath, targetPath);
+    components.captures.captureProjectedRename(sourcePath, targetPath);
   }
 
   /** Decides again for the paths that wait for one of {@code conditions}. */
@@ -398,16 +454,16 @@ public final class FolderEngine {
                   && (task.isWaitingFor(WaitCondition.IGNORE_RULES) || task.blockage != null))
           .toList()
           .forEach(renames::repeatProposal);
-      state.queue().resumePublishing();
+      components.queue.resumePublishing();
     }
     retryTasks(task -> task.wait != null && ended.contains(task.wait.condition()));
   }
 
   /** Retries the local changes that have failed or wait for the servers or for write access. */
   public void retryChanges() {
-    state.retentionTracker().reportConnectivityChange();
-    state.catchUp().observeConnectivity(state.queue()::resumePublishing);
-    state.queue().resumePublishing();
+    components.retentionTracker.reportConnectivityChange();
+    components.catchUp.observeConnectivity(components.queue::resumePublishing);
+    components.queue.resumePublishing();
     boolean canWrite = context.log().findWriteProblem().isEmpty();
     retryTasks(task ->
         task.change != null
@@ -435,9 +491,9 @@ public final class FolderEngine {
     if (row != null
         && !row.isRemoved()
         && !row.view().isEmpty()
-        && row.listNodes().stream().noneMatch(state.queue().getWithdrawals()::isShared)
+        && row.listNodes().stream().noneMatch(components.queue.getWithdrawals()::isShared)
         && context.filter().classifyEntry(entry) == PathFilter.Verdict.UNSELECTED) {
-      table.setRow(task, state.markRemoved(row));
+      table.setRow(task, components.localRows.markRemoved(row));
     }
   }
 
@@ -448,7 +504,7 @@ public final class FolderEngine {
             : file != null && !file.isRemoved();
     if (stat != null
         && (!wasPresent || (file != null && !file.snapshot().hasSizeAndTimeOf(stat)))) {
-      state.deleteBurst().getSeries().recordCreation();
+      components.deleteBurst.getSeries().recordCreation();
     } else if (stat == null
         && wasPresent
         && file != null
@@ -459,7 +515,8 @@ public final class FolderEngine {
   }
 
   private void recordRemoval(LocalFile file) {
-    state.deleteBurst().recordRemoval(context.getMonotonicNanos(), file.snapshot().stat().size());
+    components.deleteBurst.recordRemoval(
+        context.getMonotonicNanos(), file.snapshot().stat().size());
     ignoredTrees.reportRemoval();
   }
 

@@ -9,6 +9,7 @@ import no.flette.core.PathKeys;
 import no.flette.core.PathView;
 import no.flette.core.Permissions;
 import no.flette.core.Version;
+import no.flette.device.capture.RestoreRemovals;
 import no.flette.device.filter.OsMetadata;
 import no.flette.device.filter.PathFilter;
 import no.flette.device.index.Entry;
@@ -17,6 +18,9 @@ import no.flette.device.index.LocalFile;
 import no.flette.device.reconcile.LocalState;
 import no.flette.device.reconcile.Operation;
 import no.flette.device.reconcile.Outcome;
+import no.flette.device.task.LocalRows;
+import no.flette.device.task.PathTable;
+import no.flette.device.task.PathTask;
 import no.flette.device.work.FolderContext;
 import no.flette.grid.content.ContentUnavailableException;
 import no.flette.platform.Lane;
@@ -37,7 +41,8 @@ public final class Restorations {
     }
   }
 
-  private final EngineState state;
+  private final LocalRows localRows;
+  private final RestoreRemovals restoreRemovals;
   private final FolderContext context;
   private final FolderIndex index;
   private final PathTable table;
@@ -45,18 +50,25 @@ public final class Restorations {
   private final boolean isDryRun;
   private final Set<String> plannedRemovals = ConcurrentHashMap.newKeySet();
 
-  Restorations(EngineState state, Commands commands, boolean isDryRun) {
-    this.state = state;
-    this.context = state.context();
+  Restorations(
+      FolderContext context,
+      PathTable table,
+      LocalRows localRows,
+      RestoreRemovals restoreRemovals,
+      Commands commands,
+      boolean isDryRun) {
+    this.localRows = localRows;
+    this.restoreRemovals = restoreRemovals;
+    this.context = context;
     this.index = context.index();
-    this.table = state.table();
+    this.table = table;
     this.commands = commands;
     this.isDryRun = isDryRun;
   }
 
   /** Returns an instance that makes the same checks on the index, and changes nothing. */
   public Restorations createDryRun() {
-    return new Restorations(state, commands, true);
+    return new Restorations(context, table, localRows, restoreRemovals, commands, true);
   }
 
   /** Returns the entry at {@code path}, which is empty if this dry run has removed it. */
@@ -119,7 +131,7 @@ public final class Restorations {
       if (entry.isConflict()) {
         throw new IOException("the path has a conflict; resolve it first");
       }
-      if (state.getLocalState(entry) instanceof LocalState.Committed) {
+      if (localRows.getLocalState(entry) instanceof LocalState.Committed) {
         throw new BusyException("the path has a change that is not acknowledged yet");
       }
     } catch (IOException e) {
@@ -133,9 +145,8 @@ public final class Restorations {
     }
     return local.isDirectory()
         ? commands.removeDirectory(path, lane).thenApply(_ -> true)
-        : state
-            .restoreRemovals()
-            .trackRemoval(local.listNodes(), runOperation(new Operation(path, local, null), lane));
+        : restoreRemovals.trackRemoval(
+            local.listNodes(), runOperation(new Operation(path, local, null), lane));
   }
 
   private CompletableFuture<Boolean> planRemoval(String diskPath, boolean isDirectory, Lane lane) {

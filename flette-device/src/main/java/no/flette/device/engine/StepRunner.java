@@ -6,12 +6,21 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import no.flette.core.PathKeys;
+import no.flette.device.capture.ChangeOrder;
+import no.flette.device.capture.FactReader;
+import no.flette.device.capture.ReadSteps;
 import no.flette.device.index.Entry;
 import no.flette.device.index.LocalFile;
-import no.flette.device.queue.AutomaticBackups;
-import no.flette.device.queue.OperationQueue;
+import no.flette.device.install.FetchSteps;
+import no.flette.device.install.InstallView;
+import no.flette.device.install.MoveSteps;
+import no.flette.device.install.MoveView;
+import no.flette.device.install.ProbeSteps;
+import no.flette.device.install.SwapRecorder;
+import no.flette.device.install.SwapSteps;
+import no.flette.device.publish.PublishSteps;
+import no.flette.device.publish.SaveMonitor;
 import no.flette.device.rebuild.Rebuild;
-import no.flette.device.reconcile.DeleteBurst;
 import no.flette.device.reconcile.DiskState;
 import no.flette.device.reconcile.InstallFacts;
 import no.flette.device.reconcile.LocalState;
@@ -20,6 +29,11 @@ import no.flette.device.reconcile.Outcome;
 import no.flette.device.reconcile.Reconciler;
 import no.flette.device.reconcile.Step;
 import no.flette.device.reconcile.WaitCondition;
+import no.flette.device.task.IndexSweep;
+import no.flette.device.task.LocalChange;
+import no.flette.device.task.PathTable;
+import no.flette.device.task.PathTask;
+import no.flette.device.task.TaskCounts;
 import no.flette.device.transfer.TransferQueue;
 import no.flette.device.transfer.TransferSlots;
 import no.flette.device.work.Backoff;
@@ -41,8 +55,11 @@ final class StepRunner {
       Set.of(WaitCondition.RENAME_PARTNER, WaitCondition.MOVE_TARGET, WaitCondition.HISTORY_SEARCH);
 
   private final FolderContext context;
-  private final EngineState state;
+  private final EngineComponents components;
   private final PathTable table;
+  private final Commands commands;
+  private final FactReader factReader;
+  private final MoveView moveView;
   private final IndexSweep sweep;
   private final ReadSteps reads;
   private final PublishSteps publications;
@@ -62,38 +79,85 @@ final class StepRunner {
       TransferSlots uploadSlots,
       TransferSlots downloadSlots) {
     this.context = context;
-    this.table = new PathTable(context, scans, this::reconcileTask);
-
-    AutomaticBackups automaticBackups = new AutomaticBackups(context);
-    this.state =
-        new EngineState(
+    this.components =
+        new EngineComponents(context, scans, rebuild, uploadSlots, this::reconcileTask);
+    this.table = components.table;
+    this.commands =
+        new Commands(
             context,
             table,
-            scans,
-            new PathPlans(context, table, rebuild),
-            new OperationQueue(context, uploadSlots, automaticBackups),
-            new RenameCandidates(context.index(), table),
-            new Suspensions(scans),
-            new CatchUp(context),
-            new DetectionBarrier(context, table, scans),
-            new ContentLinks(context, table),
-            new DeleteBurst(),
-            new RestoreDetector(context, rebuild),
-            new BlockedTargets(context),
-            new RetainedFiles(context, this::getState, automaticBackups),
-            new RetentionTracker(context),
-            automaticBackups,
-            new LoadedDocuments(context, table),
-            new RestoreRemovals(),
-            rebuild);
-    this.sweep = new IndexSweep(state);
-    this.reads = new ReadSteps(state);
+            components.scans,
+            components.localRows,
+            components.queue,
+            components.captures,
+            components.suspensions,
+            components.restoreRemovals,
+            components.rebuild);
+    ChangeOrder changeOrder =
+        new ChangeOrder(context, table, components.renameCandidates, components.renamePairs);
+    this.factReader =
+        new FactReader(
+            context,
+            table,
+            components.scans,
+            components.localRows,
+            components.suspensions,
+            components.catchUp,
+            components.barrier,
+            components.deleteBurst,
+            components.restoreDetector,
+            components.blockedTargets,
+            components.loadedDocuments,
+            components.rebuild,
+            changeOrder);
+    this.moveView =
+        new MoveView(
+            context,
+            table,
+            components.localRows,
+            components.suspensions,
+            components.contentLinks,
+            context.index());
+    this.sweep = new IndexSweep(context, table, components.plans, components.rebuild);
+    this.reads =
+        new ReadSteps(
+            context,
+            components.scans,
+            components.localRows,
+            components.captures,
+            components.renamePairs,
+            components.suspensions,
+            components.restoreDetector,
+            components.blockedTargets,
+            components.loadedDocuments,
+            components.queue.getDelayedSaves());
 
-    this.publications = new PublishSteps(state);
-    this.probes = new ProbeSteps(state);
-    this.fetches = new FetchSteps(state, downloadSlots);
-    this.swaps = new SwapSteps(state);
-    this.moves = new MoveSteps(state);
+    this.publications =
+        new PublishSteps(
+            context, table, components.queue, components.captures, components.suspensions);
+    this.probes =
+        new ProbeSteps(
+            context,
+            table,
+            components.localRows,
+            components.queue.getDelayedSaves(),
+            components.rebuild);
+    this.fetches = new FetchSteps(context, table, downloadSlots);
+    SwapRecorder recorder =
+        new SwapRecorder(
+            context,
+            table,
+            components.scans,
+            components.localRows,
+            components.captures,
+            components.retainedFiles,
+            components.retentionTracker,
+            components.loadedDocuments,
+            components.rebuild);
+    this.swaps = new SwapSteps(context, table, components.loadedDocuments, recorder);
+    this.moves =
+        new MoveSteps(
+            context, table, components.scans, components.retainedFiles, components.loadedDocuments);
 
     this.readQueue =
         uploadSlots.createQueue(
@@ -101,8 +165,12 @@ final class StepRunner {
     this.saveMonitor = new SaveMonitor(context, this::copySaves);
   }
 
-  EngineState getState() {
-    return state;
+  EngineComponents getComponents() {
+    return components;
+  }
+
+  Commands getCommands() {
+    return commands;
   }
 
   IndexSweep getSweep() {
@@ -188,27 +256,47 @@ final class StepRunner {
         && task.install.ownerPath == null
         && !task.install.hasSkippedChildren
         && !table.hasDependents(task.path)
-        && state.rebuild().hashing().predatesRebuild(stat)
-        && state.rebuild().hashing().tryPostpone(context.index().getEntry(task.path), stat);
+        && components.rebuild.hashing().predatesRebuild(stat)
+        && components.rebuild.hashing().tryPostpone(context.index().getEntry(task.path), stat);
   }
 
   private void reconcileTask(PathTask task) {
     table.endWait(task);
     task.isReady = false;
     Entry entry = context.index().getEntry(task.path);
-    Commands.endIfObsolete(state, task, entry);
+    commands.endIfObsolete(task, entry);
 
-    InstallView install = new InstallView(state, task, entry);
+    InstallView install =
+        new InstallView(
+            context,
+            table,
+            components.scans,
+            components.localRows,
+            components.plans,
+            components.queue,
+            moveView,
+            task,
+            entry);
     Outcome failure = task.install.failure;
     if (failure != null && failure.isHold() && !failure.isHoldOf(install.getPlan())) {
       task.install.failure = null;
-      install = new InstallView(state, task, entry);
+      install =
+          new InstallView(
+              context,
+              table,
+              components.scans,
+              components.localRows,
+              components.plans,
+              components.queue,
+              moveView,
+              task,
+              entry);
     }
     requestRelatives(task, entry, install);
     if (task.status == PathTask.Status.QUEUED) {
       queueRead(task);
     } else if (task.status == PathTask.Status.IDLE) {
-      Step step = Reconciler.decideStep(new FactReader(state, task, entry).readFacts(), install);
+      Step step = Reconciler.decideStep(factReader.readFacts(task, entry), install);
       SaveTrace.recordStep(context, task.path, step);
 
       if (!(step instanceof Step.Match)) {
@@ -266,16 +354,16 @@ final class StepRunner {
       case Step.Wait wait -> startWait(task, wait);
       case Step.Observe _ -> queueRead(task);
       case Step.ObserveChildren _ -> {
-        state.scans().scanMissingTree(task.path, task.getChange().generation);
+        components.scans.scanMissingTree(task.path, task.getChange().generation);
         startWait(
             task,
             new Step.Wait(
                 WaitCondition.CHILD_CHANGES, Backoff.getDelay(task.getChange().failureCount++)));
       }
-      case Step.UpdateRow(LocalFile file) -> state.captures().updateRow(task, file);
+      case Step.UpdateRow(LocalFile file) -> components.captures.updateRow(task, file);
       case Step.MarkRemoved _ -> {
         LocalFile row = Objects.requireNonNull(context.index().getEntry(task.path).local());
-        table.setRow(task, state.markRemoved(row));
+        table.setRow(task, components.localRows.markRemoved(row));
         table.wakeTask(task);
         // The deletes below a directory rely on its mark, which a stale scan may have caused.
         if (context.index().isLocalDirectory(task.path)) {
@@ -283,8 +371,8 @@ final class StepRunner {
         }
       }
       case Step.CaptureSave(DiskState.Present content) ->
-          state.captures().captureKnownContent(task, content);
-      case Step.CaptureDelete _ -> state.captures().captureDelete(task);
+          components.captures.captureKnownContent(task, content);
+      case Step.CaptureDelete _ -> components.captures.captureDelete(task);
       case Step.CopyDelayedSave(DiskState.Present content) ->
           publications.copyDelayedSave(task, content);
       case Step.Upload _ -> startUpload(task);
@@ -304,7 +392,7 @@ final class StepRunner {
     if (task.change != null) {
       task.change.releaseContent();
     }
-    if (task.install.hasSkippedChildren && state.isUsableDirectory(task.path)) {
+    if (task.install.hasSkippedChildren && components.localRows.isUsableDirectory(task.path)) {
       task.install.hasSkippedChildren = false;
       sweep.requestSweep(Math.min(task.installGeneration, context.getGeneration()));
     }
@@ -337,18 +425,18 @@ final class StepRunner {
       task.change.barrierRound = 0;
     }
     if (wait.condition() == WaitCondition.DETECTION_BARRIER) {
-      state.barrier().addTask(task);
+      components.barrier.addTask(task);
     } else if (wait.condition() == WaitCondition.PROJECTION) {
       moves.wakeAfterProjection(task);
     } else if (wait.condition() == WaitCondition.SUSPENSION) {
-      state.suspensions().addWaitingTask(task);
+      components.suspensions.addWaitingTask(task);
     } else if (wait.condition() == WaitCondition.HISTORY_SEARCH && task.change != null) {
       task.change.hasSettledDelete |= task.change.getState() instanceof DiskState.Absent;
     } else if (wait.condition() == WaitCondition.RENAME_PARTNER) {
-      state.getRenamePairs().releaseTarget(task);
+      components.renamePairs.releaseTarget(task);
     } else if (wait.condition() == WaitCondition.CHILD_CHANGES) {
       // The other half of the rename may be one of the children.
-      state.getRenamePairs().splitPair(task);
+      components.renamePairs.splitPair(task);
     }
 
     if (task.change != null && wait.condition() != WaitCondition.SETTLING) {
@@ -386,7 +474,7 @@ final class StepRunner {
   /** A change of the ignore rules scans everything, and a sweep finds every missing install. */
   private boolean canPostpone(PathTask task) {
     return task.change != null
-        ? task.change.partner == null && state.renameCandidates().listMoveSources(task).isEmpty()
+        ? task.change.partner == null && components.renameCandidates.listMoveSources(task).isEmpty()
         : !table.hasDependents(task.path)
             && !task.install.hasSkippedChildren
             && !task.install.hasLargeDownload;
@@ -397,11 +485,11 @@ final class StepRunner {
     fetches.discardContent(task);
     table.removeTask(task);
     saveMonitor.removeTask(task);
-    state.renameCandidates().finishTask(task);
-    state.contentLinks().removeTask(task);
+    components.renameCandidates.finishTask(task);
+    components.contentLinks.removeTask(task);
     if (table.getCounts().getCount(TaskCounts.Group.ROW_CHANGES) == 0
-        && !state.scans().hasPendingListings()) {
-      state.renameCandidates().removeFinishedSources();
+        && !components.scans.hasPendingListings()) {
+      components.renameCandidates.removeFinishedSources();
     }
   }
 }

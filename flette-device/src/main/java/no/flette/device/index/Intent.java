@@ -15,4 +15,9 @@ public record Intent(
     String diskPath,
     String stagedPath,
     @Nullable LocalFile previous,
-    @Nullable LocalFile next) {}
+    @Nullable LocalFile next) {
+  /** Returns whether this intent changes only the index, and therefore needs no journal entry. */
+  public boolean isRebase() {
+    return previous != null && next != null && previous.snapshot().equals(next.snapshot());
+  }
+}

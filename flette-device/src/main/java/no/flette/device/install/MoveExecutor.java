@@ -9,6 +9,7 @@ import java.util.Optional;
 import java.util.Set;
 import no.flette.core.PathKeys;
 import no.flette.device.disk.WorkingCopy;
+import no.flette.device.documents.OpenDocuments;
 import no.flette.device.index.Snapshot;
 import no.flette.platform.fs.FileStat;
 import no.flette.platform.fs.FileSystem;

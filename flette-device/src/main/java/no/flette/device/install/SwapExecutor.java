@@ -16,6 +16,8 @@ import no.flette.device.disk.DisplacedName;
 import no.flette.device.disk.InstallAccess;
 import no.flette.device.disk.LockNames;
 import no.flette.device.disk.WorkingCopy;
+import no.flette.device.documents.Displaced;
+import no.flette.device.documents.OpenDocuments;
 import no.flette.device.filter.OsMetadata;
 import no.flette.device.filter.PathFilter;
 import no.flette.device.index.Intent;
@@ -49,13 +51,6 @@ public final class SwapExecutor {
   }
 
   /**
-   * A file that was moved out of the working copy.
-   *
-   * @param mayBeOpen whether the operating system cannot rule out a writer
-   */
-  public record Displaced(String path, Snapshot snapshot, boolean mayBeOpen) {}
-
-  /**
    * A conflict copy beside the main file. If the user has changed or removed it, the main file as
    * it is now is the resolution of the conflict.
    *
@@ -78,15 +73,6 @@ public final class SwapExecutor {
     this.fileSystem = workingCopy.fileSystem();
     this.access = access;
     this.openDocuments = new OpenDocuments(fileSystem, filter, lockNames);
-  }
-
-  /**
-   * Returns whether {@code intent} changes only the index, and therefore needs no journal entry.
-   */
-  public static boolean isRebase(Intent intent) {
-    return intent.previous() != null
-        && intent.next() != null
-        && intent.previous().snapshot().equals(intent.next().snapshot());
   }
 
   /**
@@ -137,7 +123,7 @@ public final class SwapExecutor {
               access.getFormerAccess().saveTemplate(intent.diskPath(), intent.previous()));
         }
       }
-      if (isRebase(intent)) {
+      if (intent.isRebase()) {
         return new Result(Outcome.of(Kind.APPLIED), updateDirectory(intent), null);
       }
     } catch (IOException e) {
@@ -178,7 +164,7 @@ public final class SwapExecutor {
       return Outcome.of(Kind.CHANGED);
     }
     Optional<Outcome> hold =
-        expected.isFile() && !isRebase(intent)
+        expected.isFile() && !intent.isRebase()
             ? openDocuments.findReplacementHold(intent.diskPath())
             : Optional.empty();
     if (hold.isPresent()) {
@@ -224,7 +210,7 @@ public final class SwapExecutor {
     LocalFile next = intent.next();
     String displacedPath = DisplacedName.formatPath(intent);
     boolean isApplied;
-    if (isRebase(intent)) {
+    if (intent.isRebase()) {
       isApplied = false;
     } else if ((next != null && next.isDirectory())
         || (previous != null && previous.isDirectory())) {

@@ -8,7 +8,6 @@ import java.util.Set;
 import java.util.stream.Stream;
 import no.flette.core.Change;
 import no.flette.device.index.OutboxCommit;
-import no.flette.device.publish.Activity;
 import no.flette.device.work.BlockedPath;
 import no.flette.device.work.FolderContext;
 

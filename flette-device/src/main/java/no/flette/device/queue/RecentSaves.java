@@ -7,7 +7,7 @@ import java.util.List;
 import java.util.Map;
 import no.flette.core.Change;
 import no.flette.core.LogRecord;
-import no.flette.device.publish.Activity.SavedPath;
+import no.flette.device.queue.Activity.SavedPath;
 
 /** A sample of the paths in this run's commits, before and after their acknowledgement. */
 final class RecentSaves {

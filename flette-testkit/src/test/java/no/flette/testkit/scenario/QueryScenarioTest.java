@@ -9,10 +9,10 @@ import java.util.stream.IntStream;
 import no.flette.device.DeviceApi.Conflict;
 import no.flette.device.FolderView;
 import no.flette.device.FolderView.Page;
-import no.flette.device.publish.Activity;
-import no.flette.device.publish.Activity.QueueReason;
-import no.flette.device.publish.Activity.QueuedPath;
-import no.flette.device.publish.Activity.SavedPath;
+import no.flette.device.queue.Activity;
+import no.flette.device.queue.Activity.QueueReason;
+import no.flette.device.queue.Activity.QueuedPath;
+import no.flette.device.queue.Activity.SavedPath;
 import no.flette.testkit.simulator.SimulatedCluster;
 import org.junit.jupiter.api.Test;
 

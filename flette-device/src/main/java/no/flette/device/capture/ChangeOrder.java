@@ -1,0 +1,140 @@
+package no.flette.device.capture;
+
+import java.util.HashSet;
+import java.util.Objects;
+import java.util.Set;
+import java.util.stream.Stream;
+import no.flette.core.PathKeys;
+import no.flette.device.index.Entry;
+import no.flette.device.index.LocalFile;
+import no.flette.device.reconcile.ChangeFacts;
+import no.flette.device.reconcile.DiskState;
+import no.flette.device.reconcile.WaitCondition;
+import no.flette.device.task.PathTable;
+import no.flette.device.task.PathTask;
+import no.flette.device.task.RenameSource;
+import no.flette.device.work.FolderContext;
+import org.jspecify.annotations.Nullable;
+
+/** Finds the changes of other paths that must be captured before that of {@code task}. */
+public record ChangeOrder(
+    FolderContext context,
+    PathTable table,
+    RenameCandidates renameCandidates,
+    RenamePairs renamePairs) {
+
+  ChangeFacts.Origin readOrigin(PathTask task, Entry entry, DiskState.Present present) {
+    PathTask partner = task.getChange().partner;
+    return new ChangeFacts.Origin(
+        task.getChange().isRenamed(present),
+        partner == null || renamePairs.findSettledSource(task) != null ? null : partner.path,
+        Stream.concat(
+                streamPredecessorTargets(entry), Stream.ofNullable(findReplacingAncestor(task)))
+            .filter(other ->
+                !other.equals(task)
+                    && !other.equals(partner)
+                    && !other.isStalled()
+                    && !table.awaitsTask(/* task= */ other, /* other= */ task))
+            .map(other -> other.path)
+            .findFirst()
+            .orElse(null),
+        (entry.local() == null || entry.local().hasUnknownBase())
+            && new RecreatedDirectories(context).mayHaveAncestor(task.path));
+  }
+
+  /** Returns the new name of the task's absent entry. */
+  ChangeFacts.@Nullable NewName findNewName(PathTask task, Entry entry) {
+    PathTask partner = task.getChange().partner;
+    if (partner != null) {
+      return new ChangeFacts.NewName(partner.path, true, partner.isExempt);
+    }
+    RenameCandidates candidates = renameCandidates;
+    Stream<PathTask> targets =
+        entry.isLocalDirectory()
+            ? Stream.concat(
+                candidates.listReplacedFileTargets(entry).stream(), streamPostponedTargets(task))
+            : candidates.listTargets(entry).stream();
+    return targets
+        .filter(target -> !awaitsDelete(target, task.path, new HashSet<>()))
+        .map(target -> new ChangeFacts.NewName(target.path, false, target.isExempt))
+        .findFirst()
+        .orElse(null);
+  }
+
+  /** Returns the new names of this directory, if invalid ignore rules postpone its rename. */
+  private Stream<PathTask> streamPostponedTargets(PathTask task) {
+    if (context.filter().getProblem().isEmpty()) {
+      return Stream.empty();
+    }
+    return table
+        .streamTasks()
+        .filter(target ->
+            !target.equals(task)
+                && target.change != null
+                && target.change.directoryStat != null
+                && renameCandidates
+                    .listDirectorySources(
+                        target.path, target.change.directoryStat, target.change.startNanos)
+                    .stream()
+                    .anyMatch(source ->
+                        source.path().equals(task.path)
+                            && !RenameSource.isReusedInode(
+                                source.stat(),
+                                Objects.requireNonNull(target.change.directoryStat))));
+  }
+
+  private @Nullable PathTask findReplacingAncestor(PathTask task) {
+    for (String path = PathKeys.getParent(task.path);
+        !path.isEmpty();
+        path = PathKeys.getParent(path)) {
+      PathTask ancestor = table.findTask(path);
+      LocalFile row =
+          ancestor == null
+                  || ancestor.change == null
+                  || ancestor.isWaitingFor(WaitCondition.CHILD_CHANGES)
+              ? null
+              : context.index().getEntry(path).local();
+      if (row != null
+          && row.isDirectory()
+          && !row.isRemoved()
+          && !row.view().listFiles().isEmpty()) {
+        return ancestor;
+      }
+    }
+    return null;
+  }
+
+  /** Returns the new names of the unchanged file that the task's entry replaces. */
+  private Stream<PathTask> streamPredecessorTargets(Entry entry) {
+    if (entry.isLocalDirectory()) {
+      return renameCandidates.listReplacedFileTargets(entry).stream();
+    }
+    LocalFile file = entry.local();
+    return file == null || file.version() == null
+        ? Stream.empty()
+        : renameCandidates.listTargets(entry).stream()
+            .filter(target ->
+                file.snapshot()
+                    .hasSizeAndTimeOf(Objects.requireNonNull(target.getChange().newFileStat)));
+  }
+
+  /**
+   * A file that replaces a directory waits for the deletes below it, and so for their new names. A
+   * child can wait for the delete of its own directory, so the dependencies have cycles.
+   */
+  private boolean awaitsDelete(PathTask target, String deletedPath, Set<String> visitedPaths) {
+    for (String path = PathKeys.getParent(deletedPath);
+        !path.isEmpty() && visitedPaths.add(path);
+        path = PathKeys.getParent(path)) {
+      if (path.equals(target.path)
+          || table.listDependents(path).stream()
+              .filter(other ->
+                  other.isWaitingFor(WaitCondition.RENAME_PARTNER)
+                      && other.getChange().partner == null)
+              .anyMatch(other -> awaitsDelete(target, other.path, visitedPaths))) {
+        return true;
+      }
+    }
+    return false;
+  }
+}

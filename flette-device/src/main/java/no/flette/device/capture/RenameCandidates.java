@@ -1,0 +1,395 @@
+package no.flette.device.capture;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.SequencedMap;
+import java.util.SequencedSet;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+import no.flette.core.BackupNames;
+import no.flette.core.Item;
+import no.flette.core.PathKeys;
+import no.flette.device.filter.PathFilter;
+import no.flette.device.index.DirectoryInodes;
+import no.flette.device.index.Entry;
+import no.flette.device.index.FolderIndex;
+import no.flette.device.index.LocalFile;
+import no.flette.device.index.RowCapture;
+import no.flette.device.index.Save;
+import no.flette.device.index.Snapshot;
+import no.flette.device.reconcile.DiskState;
+import no.flette.device.task.PathTable;
+import no.flette.device.task.PathTask;
+import no.flette.device.task.RenameSource;
+import no.flette.platform.fs.FileStat;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Relates the entries that have left their paths to those that scans have found elsewhere. A match
+ * is only a hint: a probe decides whether it is a move, and the hash whether its content is reused.
+ */
+public final class RenameCandidates {
+  private static final int MAX_CANDIDATE_COUNT = 16;
+  private static final int MAX_SOURCE_COUNT = 200_000;
+  private static final int MAX_CAPTURED_TARGET_COUNT = 4096;
+  private static final Duration MAX_VANISHED_AGE = Duration.ofSeconds(5);
+  private static final int SAMPLED_CHILD_COUNT = 32;
+
+  /**
+   * Sorts paths by inode number or, on a platform without one, by the other metadata that a rename
+   * preserves.
+   */
+  private record Key(long inode, long size, long modifiedNanos, String path) {
+    static final Comparator<Key> FILE_ORDER =
+        Comparator.comparingLong(Key::inode)
+            .thenComparingLong(Key::size)
+            .thenComparingLong(Key::modifiedNanos);
+    static final Comparator<Key> ORDER = FILE_ORDER.thenComparing(Key::path);
+
+    static Key of(FileStat stat, String path) {
+      return stat.inode() != 0
+          ? new Key(stat.inode(), 0, 0, path)
+          : new Key(0, stat.size(), stat.modifiedNanos(), path);
+    }
+  }
+
+  private record CapturedTarget(String path, FileStat stat, long sequence) {}
+
+  private final FolderIndex index;
+  private final PathTable table;
+
+  /** A source outlives its task, because a scan may reach the new name after the delete. */
+  private final NavigableMap<Key, RenameSource> sources = new TreeMap<>(Key.ORDER);
+
+  /** The tasks that have a {@code LocalChange#newFileStat}. */
+  private final NavigableMap<Key, PathTask> targets = new TreeMap<>(Key.ORDER);
+
+  /** The keys in {@link #sources} of each unfinished path. */
+  private final Map<String, List<Key>> sourceKeysByPath = new HashMap<>();
+
+  /** The last operations of the recently captured files that may have had another name. */
+  private final SequencedMap<Key, CapturedTarget> capturedTargets = new LinkedHashMap<>();
+
+  /** The other keys, oldest first. */
+  private final SequencedSet<Key> finishedSourceKeys = new LinkedHashSet<>();
+
+  private final SequencedMap<String, Long> vanishedDirectories = new LinkedHashMap<>();
+
+  public RenameCandidates(FolderIndex index, PathTable table) {
+    this.index = index;
+    this.table = table;
+  }
+
+  /** Records that a scan found {@code stat}, or nothing, where the index has {@code entry}. */
+  void addChange(PathTask task, Entry entry, @Nullable FileStat stat, long nowNanos) {
+    LocalFile file = entry.local();
+    // An unpublished save may have changed or replaced the indexed file.
+    FileStat lastStat =
+        task.change != null && task.change.scannedStat != null && !entry.isLocalDirectory()
+            ? task.change.scannedStat
+            : findFormerStat(entry);
+    removeTask(task);
+    task.vanishedStat = stat == null ? lastStat : null;
+    if (file != null && file.isDirectory()) {
+      if (stat == null
+          && PathKeys.findAncestor(task.path, vanishedDirectories::containsKey) == null
+          && vanishedDirectories.put(task.path, nowNanos) == null
+          && vanishedDirectories.size() > MAX_CANDIDATE_COUNT) {
+        vanishedDirectories.pollFirstEntry();
+      }
+    } else if (file != null
+        && (stat == null
+            || stat.type() == FileStat.Type.DIRECTORY
+            || stat.inode() != file.snapshot().stat().inode())) {
+      addSource(
+          Key.of(Objects.requireNonNullElse(task.vanishedStat, file.snapshot().stat()), task.path),
+          new RenameSource(task.path, file));
+    }
+    if (stat != null) {
+      addTarget(task, file, stat);
+    }
+  }
+
+  private void addSource(Key key, RenameSource source) {
+    if (sources.size() >= MAX_SOURCE_COUNT && !finishedSourceKeys.isEmpty()) {
+      sources.remove(finishedSourceKeys.removeFirst());
+    }
+    if (sources.size() < MAX_SOURCE_COUNT
+        && (sources.put(key, source) == null || finishedSourceKeys.remove(key))) {
+      sourceKeysByPath.computeIfAbsent(key.path(), _ -> new ArrayList<>(1)).add(key);
+    }
+  }
+
+  /** Records that the task's path has {@code stat}, where the index has {@code file}. */
+  public void addTarget(PathTask task, @Nullable LocalFile file, FileStat stat) {
+    removeTask(task);
+    if (stat.type() == FileStat.Type.DIRECTORY) {
+      return;
+    }
+    task.getChange().scannedStat = stat;
+    if (file == null || !Key.of(stat, "").equals(Key.of(file.snapshot().stat(), ""))) {
+      task.getChange().newFileStat = stat;
+      targets.put(Key.of(stat, task.path), task);
+    }
+  }
+
+  /** Forgets the task's change, except as a source of content. */
+  void removeTask(PathTask task) {
+    task.vanishedStat = null;
+    vanishedDirectories.remove(task.path);
+    if (task.change != null && task.change.newFileStat != null) {
+      targets.remove(Key.of(task.change.newFileStat, task.path));
+      task.change.newFileStat = null;
+    }
+    if (task.change != null) {
+      task.change.scannedStat = null;
+    }
+  }
+
+  /** Reports that {@code task} has left the table. */
+  public void finishTask(PathTask task) {
+    removeTask(task);
+    finishedSourceKeys.addAll(
+        Objects.requireNonNullElse(sourceKeysByPath.remove(task.path), List.of()));
+  }
+
+  /**
+   * Records that the operation {@code sequence} saves the file with {@code stat} at {@code path}.
+   */
+  void addCapturedTarget(String path, FileStat stat, long sequence) {
+    capturedTargets.putLast(Key.of(stat, ""), new CapturedTarget(path, stat, sequence));
+    if (capturedTargets.size() > MAX_CAPTURED_TARGET_COUNT) {
+      capturedTargets.pollFirstEntry();
+    }
+  }
+
+  /** Returns the operations that have saved a former file of {@code entry} under another name. */
+  List<Long> listCapturedTargets(Entry entry) {
+    return Stream.concat(Stream.ofNullable(findFormerStat(entry)), streamSourceStats(entry.path()))
+        .flatMap(stat ->
+            Stream.ofNullable(capturedTargets.get(Key.of(stat, "")))
+                .filter(target ->
+                    !target.path().equals(entry.path())
+                        && !RenameSource.isReusedInode(stat, target.stat())))
+        .map(CapturedTarget::sequence)
+        .distinct()
+        .toList();
+  }
+
+  private Stream<FileStat> streamSourceStats(String path) {
+    return sourceKeysByPath.getOrDefault(path, List.of()).stream()
+        .map(sources::get)
+        .filter(Objects::nonNull)
+        .map(source -> source.file().snapshot().stat());
+  }
+
+  public void removeFinishedSources() {
+
+    while (!finishedSourceKeys.isEmpty()) {
+      sources.remove(finishedSourceKeys.removeFirst());
+    }
+  }
+
+  /**
+   * Returns the files that the one with {@code stat} at {@code path} may be, the likeliest first.
+   */
+  public Stream<RenameSource> streamSources(String path, FileStat stat) {
+    if (sources.isEmpty()) {
+      return Stream.empty(); // An import asks three times per file.
+    }
+    return streamMatches(sources, stat)
+        .filter(source -> !source.path().equals(path))
+        .sorted(Comparator.comparing(RenameSource::path, orderByLikelihood(path)));
+  }
+
+  /** Returns the new files that the former file of {@code entry} may have become, likewise. */
+  public List<PathTask> listTargets(Entry entry) {
+    FileStat stat = findFormerStat(entry);
+    return stat == null || entry.isLocalDirectory() ? List.of() : listTargets(entry.path(), stat);
+  }
+
+  /** The same for a file whose row a new directory has taken over. Omits the files inside it. */
+  List<PathTask> listReplacedFileTargets(Entry entry) {
+    LocalFile row = entry.local();
+    if (row == null || !row.isDirectory() || row.view().listFiles().isEmpty()) {
+      return List.of();
+    }
+    return streamSourceStats(entry.path())
+        .flatMap(stat -> listTargets(entry.path(), stat).stream())
+        .filter(target -> !PathKeys.isWithin(target.path, entry.path()))
+        .toList();
+  }
+
+  /** The same for a file that had {@code stat} at {@code path}. */
+  List<PathTask> listTargets(String path, FileStat stat) {
+    return stat.type() == FileStat.Type.DIRECTORY
+        ? List.of()
+        : streamMatches(targets, stat)
+            .filter(task -> !(task.getChange().getState() instanceof DiskState.Absent))
+            .filter(task ->
+                !RenameSource.isReusedInode(
+                    stat, Objects.requireNonNull(task.getChange().newFileStat)))
+            .sorted(Comparator.comparing(task -> task.path, orderByLikelihood(path)))
+            .toList();
+  }
+
+  /** Returns the unused paths from which the new file of {@code target} may have been moved. */
+  public List<String> listMoveSources(PathTask target) {
+    FileStat stat = target.getChange().newFileStat;
+    if (stat == null || index.getEntry(target.path).local() != null) {
+      return List.of();
+    }
+    return streamSources(target.path, stat)
+        .map(source -> table.findTask(source.path()))
+        .filter(Objects::nonNull)
+        .filter(source -> source.vanishedStat != null)
+        .map(source -> source.path)
+        .filter(source -> keepsIdentity(source, target.path))
+        .toList();
+  }
+
+  /** Returns the save of {@code item} at the task's path, with its relation to other paths. */
+  Save describeSave(PathTask task, Item item, Snapshot snapshot, @Nullable String diskName) {
+    FileStat stat = snapshot.stat();
+    LocalFile row = index.getEntry(task.path).getMain();
+    RenameSource source =
+        !snapshot.isFile()
+                || (row != null && Key.of(stat, "").equals(Key.of(row.snapshot().stat(), "")))
+            ? null
+            : streamSources(task.path, stat)
+                .filter(other -> other.file().version() != null)
+                .filter(other -> other.matchesFile(stat, snapshot.hash()) || other.hasInodeOf(stat))
+                .findFirst()
+                .orElse(task.getChange().renamedFrom);
+    return new Save(
+        task.path,
+        item,
+        snapshot,
+        diskName,
+        source == null ? null : source.file(),
+        task.getChange().hasSettledDelete
+            || (row != null && source != null && isReplacement(source, task.path, row)));
+  }
+
+  /**
+   * Returns whether {@code source} is another file that was renamed over {@code row}, not its save.
+   */
+  private static boolean isReplacement(RenameSource source, String path, LocalFile row) {
+    String ownerPath = source.file().getOwnerPath(source.path());
+    return !ownerPath.equals(path)
+        && keepsIdentity(ownerPath, path)
+        && Collections.disjoint(source.file().listNodes(), row.listNodes());
+  }
+
+  private static boolean keepsIdentity(String sourcePath, String targetPath) {
+    return !sourcePath.equals(PathFilter.IGNORE_FILE_PATH)
+        && !targetPath.equals(PathFilter.IGNORE_FILE_PATH)
+        && !BackupNames.isBackupName(sourcePath, targetPath);
+  }
+
+  /** Returns the directories that the new directory with {@code stat} may be. */
+  List<RenameProbe.Source> listDirectorySources(String targetPath, FileStat stat, long nowNanos) {
+    DirectoryInodes.Directory known = index.getMoves().inodes().findDirectory(stat.inode());
+    if (known != null && index.isLocalDirectory(known.path())) {
+      FileStat before =
+          new FileStat(stat.type(), 0, 0, known.changeNanos(), stat.inode(), false, false)
+              .withGeneration(known.generation());
+      return findSource(known.path(), before).stream().toList();
+    }
+    return vanishedDirectories.entrySet().stream()
+        .filter(vanished -> nowNanos - vanished.getValue() < MAX_VANISHED_AGE.toNanos())
+        .map(Map.Entry::getKey)
+        .filter(path -> !index.getMoves().inodes().containsPath(path))
+        .sorted(orderByLikelihood(targetPath))
+        .flatMap(path -> findSource(path, null).stream())
+        .toList();
+  }
+
+  List<RenameProbe.Source> describeSources(List<String> paths) {
+    return paths.stream()
+        .flatMap(path -> findSource(path, null).stream())
+        .filter(source -> !source.children().isEmpty() || !hasLocalChildren(source.path()))
+        .toList();
+  }
+
+  /** A directory with only unpublished children must not match an unrelated empty one. */
+  private boolean hasLocalChildren(String path) {
+    return index.getDirectoryDigest(path) != 0 || table.getRowChanges().hasTasks(path);
+  }
+
+  /**
+   * Describes the main file at {@code path}, with {@code stat} instead of its row's if not null.
+   */
+  private Optional<RenameProbe.Source> findSource(String path, @Nullable FileStat stat) {
+    LocalFile main = index.getEntry(path).getMain();
+
+    if (main == null) {
+      return Optional.empty();
+    }
+    Map<String, Snapshot> children = new LinkedHashMap<>();
+    for (Entry child :
+        main.isDirectory() ? index.listChildren(path, "", SAMPLED_CHILD_COUNT) : List.<Entry>of()) {
+      LocalFile file = child.getMain();
+      if (file != null
+          && !file.hasUnknownBase()
+          && !RowCapture.isDuplicate(index, child.path(), file)) {
+        children.put(
+            Objects.requireNonNullElse(file.diskName(), PathKeys.getName(child.path())),
+            file.snapshot());
+      }
+    }
+    // What a merged move has left behind is only a duplicate.
+    return children.isEmpty() && RowCapture.isDuplicate(index, path, main)
+        ? Optional.empty()
+        : Optional.of(
+            new RenameProbe.Source(
+                path,
+                index.getDiskPath(path),
+                Objects.requireNonNull(stat != null ? stat : findFormerStat(index.getEntry(path))),
+                main.snapshot().hash(),
+                children));
+  }
+
+  private @Nullable FileStat findFormerStat(Entry entry) {
+    PathTask task = table.findTask(entry.path());
+    if (task != null && task.vanishedStat != null) {
+      return task.vanishedStat;
+    }
+    return entry.local() == null ? null : entry.local().snapshot().stat();
+  }
+
+  private static <T> Stream<T> streamMatches(NavigableMap<Key, T> candidates, FileStat stat) {
+    Key first = Key.of(stat, "");
+    Stream.Builder<T> matches = Stream.builder();
+    int matchCount = 0;
+    // A stream of the tail would first count its entries.
+    for (Map.Entry<Key, T> entry : candidates.tailMap(first).entrySet()) {
+      if (Key.FILE_ORDER.compare(first, entry.getKey()) != 0
+          || matchCount++ == MAX_CANDIDATE_COUNT) {
+        break;
+      }
+      matches.add(entry.getValue());
+    }
+    return matches.build();
+  }
+
+  /** Decides between identical copies. A rename keeps the directory, and a move keeps the name. */
+  private static Comparator<String> orderByLikelihood(String targetPath) {
+    return Comparator.comparing(
+            (String source) -> !PathKeys.getParent(source).equals(PathKeys.getParent(targetPath)))
+        .thenComparing(source -> !PathKeys.getName(source).equals(PathKeys.getName(targetPath)))
+        .thenComparingInt(
+            source -> -Arrays.mismatch(source.toCharArray(), targetPath.toCharArray()));
+  }
+}

@@ -1,0 +1,644 @@
+package no.flette.device.capture;
+
+import java.io.IOException;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.SequencedMap;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+import no.flette.core.DotSet;
+import no.flette.core.Item;
+import no.flette.core.PathKeys;
+import no.flette.core.Permissions;
+import no.flette.device.documents.OpenDocuments;
+import no.flette.device.filter.PathFilter;
+import no.flette.device.index.DirectoryInodes;
+import no.flette.device.index.Entry;
+import no.flette.device.index.FolderIndex;
+import no.flette.device.index.LocalFile;
+import no.flette.device.index.MoveJournal;
+import no.flette.device.index.Snapshot;
+import no.flette.device.rebuild.Rebuild;
+import no.flette.device.reconcile.DeleteRules;
+import no.flette.device.reconcile.DiskState;
+import no.flette.device.reconcile.HeuristicDelay;
+import no.flette.device.reconcile.RebuildPhase;
+import no.flette.device.reconcile.Step;
+import no.flette.device.reconcile.WaitCondition;
+import no.flette.device.task.LocalChange;
+import no.flette.device.task.PathTable;
+import no.flette.device.task.PathTask;
+import no.flette.device.task.Suspensions;
+import no.flette.device.work.Backoff;
+import no.flette.device.work.BatchQueue;
+import no.flette.device.work.FolderContext;
+import no.flette.device.work.Generations;
+import no.flette.device.work.SaveTrace;
+import no.flette.device.work.ScanQueue;
+import no.flette.platform.Lane;
+import no.flette.platform.Permits;
+import no.flette.platform.Scheduler;
+import no.flette.platform.fs.FileStat;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Turns a user's rename into a move of the index rows, after which the new paths have no change or
+ * an ordinary edit. Until that is decided, both paths and their descendants are suspended.
+ */
+public final class RenameDetector {
+  private static final int MAX_BATCH_SIZE = 256;
+
+  /** After this many failed probes, the tasks of the two paths proceed and report the error. */
+  private static final int MAX_FAILURE_COUNT = 8;
+
+  /** A save is found sooner than this after its last write. */
+  private static final Duration MIN_RENAMED_FILE_AGE = Duration.ofMillis(250);
+
+  private static final Duration BUSY_POLL_INTERVAL = Duration.ofMillis(100);
+
+  /** A suspended save is not spooled, so a rename waits only this many polls for the servers. */
+  private static final int MAX_TRANSFER_POLL_COUNT = 3;
+
+  /** One possible rename. It has a single source once the first probe has identified it. */
+  private final class Rename {
+    final String targetPath;
+    final @Nullable String diskName;
+    final boolean isDirectory;
+    final Suspensions.Suspension suspension;
+    final DotSet knowledge = index.getKnowledge();
+    List<RenameProbe.Source> sources;
+
+    boolean hasSettled;
+    boolean isTargetAbsent;
+    int failureCount;
+    int busyPollCount;
+    RenameProbe.@Nullable Successor successor;
+
+    Rename(
+        String targetPath,
+        @Nullable String diskName,
+        List<RenameProbe.Source> sources,
+        long generation) {
+      this.targetPath = targetPath;
+      this.diskName = diskName;
+      this.isDirectory = sources.getFirst().stat().type() == FileStat.Type.DIRECTORY;
+      this.sources = sources;
+      List<String> roots =
+          Stream.concat(sources.stream().map(RenameProbe.Source::path), Stream.of(targetPath))
+              .toList();
+      this.suspension = suspensions.suspendRoots(roots, isDirectory, generation);
+    }
+  }
+
+  private final ScanQueue scans;
+  private final RenameCandidates renameCandidates;
+  private final RenamePairs renamePairs;
+  private final Suspensions suspensions;
+  private final Rebuild rebuild;
+  private final FolderContext context;
+  private final FolderIndex index;
+  private final PathTable table;
+  private final RowMover rowMover;
+  private final Consumer<List<PathTask>> interruptTransfers;
+  private final RecentInodes recentInodes;
+  private final PreexistingFiles preexistingFiles;
+  private final BatchQueue<Rename> probes;
+
+  /** New directories that are no rename, until their next scan. */
+  private final Set<String> rejectedDirectories = new HashSet<>();
+
+  /** Where the directories were that have recently been found at the path of an indexed one. */
+  private final SequencedMap<Long, DirectoryInodes.Directory> formerDirectoriesByInode =
+      new LinkedHashMap<>();
+
+  public RenameDetector(
+      FolderContext context,
+      PathTable table,
+      ScanQueue scans,
+      RenameCandidates renameCandidates,
+      RenamePairs renamePairs,
+      Suspensions suspensions,
+      Rebuild rebuild,
+      RowMover rowMover,
+      Consumer<List<PathTask>> interruptTransfers) {
+    this.interruptTransfers = interruptTransfers;
+    this.scans = scans;
+    this.renameCandidates = renameCandidates;
+    this.renamePairs = renamePairs;
+    this.suspensions = suspensions;
+    this.rebuild = rebuild;
+    this.context = context;
+    this.index = context.index();
+    this.table = table;
+    this.rowMover = rowMover;
+    this.recentInodes = new RecentInodes(index);
+    this.preexistingFiles = new PreexistingFiles(context);
+    Scheduler scheduler = context.getScheduler();
+    this.probes =
+        new BatchQueue<>(scheduler, new Permits(scheduler, 2), MAX_BATCH_SIZE, this::probeBatch);
+  }
+
+  public PreexistingFiles getPreexistingFiles() {
+    return preexistingFiles;
+  }
+
+  /** Finishes the row moves and the replacements of directories of the previous run. */
+  public void resumeMoves() {
+    new RecreatedDirectories(context).loadSamples();
+    for (MoveJournal.Move move : index.getMoves().rowMoves().listMoves()) {
+      FileStat stat = Snapshot.ofDirectory(Permissions.DEFAULT).stat();
+      RenameProbe.Source source =
+          new RenameProbe.Source(
+              move.sourcePath(), move.sourcePath(), stat, Snapshot.DIRECTORY_HASH, Map.of());
+      Rename rename = new Rename(move.targetPath(), null, List.of(source), Generations.OLDEST);
+
+      awaitIdlePaths(rename, () -> moveRows(rename));
+    }
+  }
+
+  /** Records the inode of an indexed directory. */
+  public void observeDirectory(String path, FileStat stat) {
+    if (context.filter().getProblem().isPresent() && isPostponedTarget(path, stat)) {
+      return;
+    }
+    rejectedDirectories.remove(path);
+    DirectoryInodes inodes = index.getMoves().inodes();
+    DirectoryInodes.Directory known = inodes.findDirectory(stat.inode());
+    if (known != null && !known.path().equals(path)) {
+      formerDirectoriesByInode.putLast(stat.inode(), known);
+      if (formerDirectoriesByInode.size() > MAX_BATCH_SIZE) {
+        formerDirectoriesByInode.pollFirstEntry();
+      }
+    }
+    if ((known == null || !known.isAt(path, stat)) && inodes.isReplaced(path, stat)) {
+      inodes.recordIfReplaced(path, stat);
+      LocalFile row = index.getEntry(path).local();
+      if (row != null
+          && row.snapshot().stat().permissions().isOwnerOnly()
+          && !stat.permissions().isOwnerOnly()) {
+        inodes.addWidenedPath(path);
+      }
+      new RecreatedDirectories(context).sampleFiles(path);
+    }
+    if (stat.inode() != 0
+        && (known == null || !known.isAt(path, stat) || known.changeNanos() < stat.changeNanos())
+        && inodes.putDirectory(
+            stat.inode(),
+            new DirectoryInodes.Directory(path, stat.changeNanos(), stat.generation()))) {
+      scans.startRenameSearch();
+      suspendReplacedDirectory(path);
+    }
+  }
+
+  /**
+   * The first scan can reach the old name of a renamed directory long before its new one. The
+   * entries of another directory at the old name must not be compared with the rows until then.
+   */
+  private void suspendReplacedDirectory(String path) {
+    if (preexistingFiles.isFirstScanRunning()
+        && index.getMoves().inodes().getReplacementNanos(PathKeys.getParent(path)) == 0) {
+      resumeAfterRenameSearch(
+          suspensions.suspendRoots(List.of(path), false, Generations.OLDEST),
+          context.getMonotonicNanos());
+    }
+  }
+
+  private void resumeAfterRenameSearch(Suspensions.Suspension suspension, long startNanos) {
+    if ((scans.isSearchingRenames() || suspensions.hasDirectories())
+        && !context.hasElapsed(startNanos, HeuristicDelay.MAX_DELAY)) {
+      context
+          .getScheduler()
+          .scheduleTask(BUSY_POLL_INTERVAL, () -> resumeAfterRenameSearch(suspension, startNanos));
+    } else {
+      resumeSuspension(suspension);
+    }
+  }
+
+  /** Reports that a scan found {@code stat}, or nothing, where that differs from the index. */
+  public void observeChange(PathTask task, Entry entry, @Nullable FileStat stat) {
+    task.getChange().isMovedIn |=
+        stat != null && task.getChange().scannedStat == null && preexistingFiles.containsFile(stat);
+    task.getChange().mayBeRenamed =
+        stat != null
+            && (!context.workingCopy().isRecent(stat.modifiedNanos(), MIN_RENAMED_FILE_AGE)
+                || task.getChange().isMovedIn);
+    String formerPath = stat != null && entry.local() == null ? recentInodes.takePath(stat) : null;
+    if (formerPath != null && !isKnownAbsent(formerPath)) {
+      task.getChange().mayBeRenamed = true;
+      scans.startRenameSearch();
+      scans.scanPath(formerPath, task.lane, task.getChange().generation);
+    }
+    renameCandidates.addChange(task, entry, stat, context.getMonotonicNanos());
+    renamePairs.observeScan(task, entry, stat);
+    proposeFileRenames(task, entry, task.getChange().generation);
+  }
+
+  /** Reports that {@code entry} is probably absent, without starting a change. */
+  public void observeAbsence(Entry entry, long generation) {
+    PathTask task = table.findTask(entry.path());
+    if (task == null) {
+      task = table.requireTask(entry.path(), Lane.BULK);
+      table.startWait(task, new Step.Wait(WaitCondition.OTHER_PATH, DeleteRules.SETTLE_DELAY));
+    }
+    renameCandidates.addChange(task, entry, null, context.getMonotonicNanos());
+    proposeFileRenames(task, entry, generation);
+  }
+
+  /** Examines the rename to {@code target} that invalid ignore rules have postponed, if any. */
+  public void repeatProposal(PathTask target) {
+    PathTask parent = table.findTask(PathKeys.getParent(target.path));
+    if (parent != null && parent.change != null && !suspensions.containsPath(parent.path)) {
+      repeatProposal(parent); // The rename of an ancestor includes this one.
+    }
+    LocalChange change = target.getChange();
+    if (change.directoryStat == null) {
+      proposeFileRenames(target, index.getEntry(target.path), change.generation);
+    } else if (isNewDirectory(index.getEntry(target.path))) {
+      startRename(
+          target.path,
+          change.directoryStat,
+          change.diskName,
+          renameCandidates.listDirectorySources(
+              target.path, change.directoryStat, change.startNanos),
+          change.generation);
+    }
+  }
+
+  /**
+   * Returns whether the directory with {@code stat} is unpublished at {@code path}, and still
+   * indexed at another path. Under invalid ignore rules it has both rows, so that its saves are
+   * spooled.
+   */
+  private boolean isPostponedTarget(String path, FileStat stat) {
+    Entry entry = index.getEntry(path);
+    DirectoryInodes.Directory known =
+        entry.local() == null || isNewDirectory(entry)
+            ? index.getMoves().inodes().findDirectory(stat.inode())
+            : null;
+    return known != null && !known.path().equals(path) && index.isLocalDirectory(known.path());
+  }
+
+  private static boolean isNewDirectory(Entry entry) {
+    return entry.local() != null && entry.local().isDirectory() && entry.local().hasUnknownBase();
+  }
+
+  private boolean isKnownAbsent(String path) {
+    PathTask task = table.findTask(path);
+    return task != null && task.vanishedStat != null;
+  }
+
+  private void proposeFileRenames(PathTask task, Entry entry, long generation) {
+    RenameCandidates candidates = renameCandidates;
+    for (PathTask target :
+        task.vanishedStat != null ? candidates.listTargets(entry) : List.of(task)) {
+      LocalChange change = target.getChange();
+      List<String> sourcePaths = candidates.listMoveSources(target);
+      if (!change.probedSourcePaths.containsAll(sourcePaths)) {
+        if (startRename(
+            target.path,
+            change.newFileStat,
+            change.diskName,
+            candidates.describeSources(sourcePaths),
+            generation)) {
+          change.probedSourcePaths = sourcePaths;
+        }
+      }
+    }
+  }
+
+  /** Returns true, and scans {@code path} again later, if the directory may be a renamed one. */
+  public boolean claimDirectory(
+      String path, FileStat stat, @Nullable String diskName, long generation) {
+    LocalFile row = index.getEntry(path).local();
+    return (row == null
+            || (row.isDirectory() && row.isRemoved() && row.view().isEmpty())
+            || isPostponedTarget(path, stat))
+        && !rejectedDirectories.remove(path)
+        && startRename(
+            path,
+            stat,
+            diskName,
+            renameCandidates.listDirectorySources(path, stat, context.getMonotonicNanos()),
+            generation);
+  }
+
+  private boolean startRename(
+      String targetPath,
+      @Nullable FileStat targetStat,
+      @Nullable String diskName,
+      List<RenameProbe.Source> candidates,
+      long generation) {
+    List<RenameProbe.Source> sources =
+        candidates.stream()
+            .filter(source -> canMove(source.path()) && !areNested(source.path(), targetPath))
+            .toList();
+    if (sources.isEmpty()
+        || suspensions.containsPath(targetPath)
+        || context.filter().getProblem().isPresent()
+        || context
+                .filter()
+                .classifyPath(targetPath, index.isLocalDirectory(sources.getFirst().path()))
+            == PathFilter.Verdict.IGNORED
+        || !context.writeAccess().isContinuousSince(generation)) {
+      return false;
+    }
+    Rename rename = new Rename(targetPath, diskName, sources, generation);
+
+    RenameProbe.Source first = sources.getFirst();
+    if (rename.isDirectory
+        && (first.stat().inode() == 0
+            || (first.stat().generation() == 0 && first.children().isEmpty()))) {
+      // Only its children identify the directory, and a step may be about to index them.
+      awaitIdlePaths(
+          rename,
+          () -> {
+            rename.sources =
+                first.stat().inode() == 0
+                    ? renameCandidates.describeSources(
+                        sources.stream().map(RenameProbe.Source::path).toList())
+                    : renameCandidates
+                        .listDirectorySources(
+                            targetPath,
+                            Objects.requireNonNull(targetStat),
+                            context.getMonotonicNanos())
+                        .stream()
+                        .filter(source -> source.path().equals(first.path()))
+                        .toList();
+            probes.addValue(rename);
+          });
+    } else {
+      probes.addValue(rename);
+    }
+    return true;
+  }
+
+  /** No single rename connects such paths, and the rows of one cannot move within the other's. */
+  private static boolean areNested(String firstPath, String secondPath) {
+    return PathKeys.isWithin(firstPath, secondPath) || PathKeys.isWithin(secondPath, firstPath);
+  }
+
+  /** A new directory has the base of the file that it replaces, which must not move with it. */
+  private boolean canMove(String path) {
+    LocalFile file = index.getEntry(path).local();
+    return hasKnownVersion(path)
+        && (file == null
+            || file.version() == null
+            || file.isDirectory() == (file.version().item() instanceof Item.Directory))
+        && context.filter().classifyEntry(index.getEntry(path)) == PathFilter.Verdict.SYNCED;
+  }
+
+  private boolean hasKnownVersion(String path) {
+    LocalFile main = index.getEntry(path).getMain();
+    return rebuild.scope().getPhase(path) == RebuildPhase.DONE
+        || (main != null
+            && (main.version() != null
+                || (main.isDirectory()
+                    && (!rebuild.replay().isHidingVersions() || isLogUnread()))));
+  }
+
+  /** Only the rows move then, and the rebuild recovers the rename from their records. */
+  private boolean isLogUnread() {
+    return index.getKnowledge().isEmpty() && !rebuild.replay().isRunning();
+  }
+
+  private CompletableFuture<Void> probeBatch(List<Rename> renames) {
+    List<String> diskPaths =
+        renames.stream()
+            .map(rename -> index.getDiskPath(rename.targetPath, rename.diskName))
+            .toList();
+    RenameProbe probe =
+        new RenameProbe(
+            context.workingCopy(),
+            new OpenDocuments(context.getFileSystem(), context.filter(), context.lockNames()));
+    return FolderContext.recoverFromFailure(
+        context
+            .getScheduler()
+            .offloadWork(Lane.INTERACTIVE, () -> findSources(probe, renames, diskPaths))
+            .thenAccept(sources -> renames.forEach(rename -> recordProbe(rename, sources))),
+        _ -> renames.forEach(rename -> recordProbe(rename, Map.of())));
+  }
+
+  /**
+   * Blocking. Omits the renames with an unreadable path. Makes the settled ones durable, so that a
+   * power loss cannot undo them.
+   */
+  private Map<Rename, Optional<RenameProbe.Source>> findSources(
+      RenameProbe probe, List<Rename> renames, List<String> diskPaths) throws IOException {
+    Map<Rename, Optional<RenameProbe.Source>> found = new HashMap<>();
+    Set<String> directories = new LinkedHashSet<>();
+    for (int position = 0; position < renames.size(); position++) {
+      Rename rename = renames.get(position);
+      String diskPath = diskPaths.get(position);
+      try {
+        RenameProbe.Source source = probe.findSource(rename.sources, diskPath, rename.hasSettled);
+        if (rename.isDirectory) {
+          rename.successor = source == null ? null : probe.findSuccessor(source, diskPath);
+          rename.isTargetAbsent =
+              source == null && context.getFileSystem().statPath(diskPath) == null;
+        }
+        if (source != null && rename.hasSettled) {
+          directories.addAll(
+              List.of(PathKeys.getParent(source.diskPath()), PathKeys.getParent(diskPath)));
+        }
+        found.put(rename, Optional.ofNullable(source));
+      } catch (IOException _) {
+        // The probe is repeated.
+      }
+    }
+    if (!directories.isEmpty()) {
+      context.workingCopy().syncChanges(directories);
+    }
+    context.workingCopy().verifyRoot();
+    return found;
+  }
+
+  private void recordProbe(Rename rename, Map<Rename, Optional<RenameProbe.Source>> sources) {
+    RenameProbe.Source source = sources.getOrDefault(rename, Optional.empty()).orElse(null);
+    if (!sources.containsKey(rename) && rename.failureCount < MAX_FAILURE_COUNT) {
+      context
+          .getScheduler()
+          .scheduleTask(Backoff.getDelay(rename.failureCount++), () -> probes.addValue(rename));
+    } else if (source == null) {
+      rejectRename(rename);
+    } else if (!rename.hasSettled) {
+      rename.sources = List.of(source);
+      rename.hasSettled = true;
+      context.getScheduler().scheduleTask(DeleteRules.SETTLE_DELAY, () -> probes.addValue(rename));
+    } else {
+      awaitIdlePaths(rename, () -> acceptRename(rename));
+    }
+  }
+
+  private void acceptRename(Rename rename) {
+    String sourcePath = rename.sources.getFirst().path();
+    if (index.getEntry(sourcePath).getMain() == null
+        || index.isLocalDirectory(sourcePath) != rename.isDirectory
+        || !index.isLocalDirectory(PathKeys.getParent(rename.targetPath))
+        || (index.getEntry(rename.targetPath).local() != null
+            && !(rename.isDirectory && tryRemoveNewDirectoryRows(rename.targetPath)))) {
+      rejectRename(rename);
+    } else {
+      moveRows(rename);
+    }
+  }
+
+  /** Returns false, and changes nothing, if another kind of row is at or below {@code root}. */
+  private boolean tryRemoveNewDirectoryRows(String root) {
+    List<Entry> entries =
+        Stream.concat(
+                Stream.of(index.getEntry(root)),
+                index.listDescendants(root, "", Integer.MAX_VALUE).stream())
+            .filter(entry -> entry.local() != null)
+            .toList();
+    if (!entries.stream().allMatch(RenameDetector::isNewDirectory)) {
+      return false;
+    }
+    entries.reversed().forEach(entry -> table.setRow(entry.path(), null));
+    return true;
+  }
+
+  /**
+   * The next scan must index the target as a new entry, or it would propose the rename forever. If
+   * the rename of an ancestor has moved the source's rows, that scan proposes their new path.
+   */
+  private void rejectRename(Rename rename) {
+    SaveTrace.recordStep(context, rename.targetPath, "no rename among " + rename.suspension.roots);
+    LocalFile target = index.getEntry(rename.targetPath).local();
+    if (rename.isDirectory
+        && !rename.isTargetAbsent
+        && rename.sources.stream()
+            .allMatch(source -> index.getEntry(source.path()).getMain() != null)
+        && (target == null || target.view().isEmpty())) {
+      rejectedDirectories.add(rename.targetPath);
+    }
+    resumePaths(rename);
+  }
+
+  /** A step that began before the suspension still owns its row, and so does another row move. */
+  private void awaitIdlePaths(Rename rename, Runnable action) {
+    List<PathTask> busyTasks =
+        streamTasks(rename)
+            .filter(task ->
+                task.status == PathTask.Status.RUNNING || task.status == PathTask.Status.SWAPPING)
+            .toList();
+    // An upload can take hours, and continues under the new path.
+    busyTasks.forEach(task -> context.transfers().getUploader().interruptUpload(task.path));
+    if (!busyTasks.isEmpty() && rename.busyPollCount++ >= MAX_TRANSFER_POLL_COUNT) {
+      interruptTransfers.accept(busyTasks);
+    }
+    if (rowMover.isBusy() || !busyTasks.isEmpty()) {
+      context.getScheduler().scheduleTask(BUSY_POLL_INTERVAL, () -> awaitIdlePaths(rename, action));
+    } else {
+      action.run();
+    }
+  }
+
+  private void moveRows(Rename rename) {
+    MoveJournal.Move move =
+        new MoveJournal.Move(rename.sources.getFirst().path(), rename.targetPath);
+    RenameProbe.Successor successor = rename.successor;
+    DirectoryInodes.Directory successorOrigin = findOrigin(successor, move.sourcePath());
+    rowMover.moveRows(
+        new RowMover.Request(
+            move,
+            rename.diskName,
+            rename.isDirectory,
+            successor != null && successorOrigin == null
+                ? new SuccessorRows(context, move.sourcePath(), successor)
+                : null,
+            rename.knowledge,
+            rename.suspension.generation),
+        () -> {
+          for (PathTask task : streamTasks(rename).filter(task -> task.change != null).toList()) {
+            renamePairs.splitPair(task);
+            renameCandidates.removeTask(task);
+            task.getChange().renamedFrom = null;
+            task.getChange().setHint(new DiskState.Suspected(), context.getMonotonicNanos());
+            table.wakeTask(task);
+          }
+          if (successor != null && successor.stat().inode() != 0) {
+            // With an origin, the next scan finds the old name without a row, and examines that
+            // second rename.
+            FileStat stat = successor.stat();
+            index
+                .getMoves()
+                .inodes()
+                .putDirectory(
+                    stat.inode(),
+                    Objects.requireNonNullElse(
+                        successorOrigin,
+                        new DirectoryInodes.Directory(
+                            move.sourcePath(), stat.changeNanos(), stat.generation())));
+          }
+          // An offline device makes no commit, and a scan has less evidence than the watcher had.
+          context.syncIndex(Lane.BULK, () -> {});
+          resumePaths(rename);
+        });
+  }
+
+  /**
+   * Returns the indexed directory that has been renamed to {@code directory}, unless one of its
+   * children is already recorded there.
+   */
+  private DirectoryInodes.@Nullable Directory findOrigin(
+      RenameProbe.@Nullable Successor successor, String directory) {
+    if (successor == null) {
+      return null;
+    }
+    long inode = successor.stat().inode();
+    SuccessorRows rows = new SuccessorRows(context, directory, successor);
+    DirectoryInodes.Directory origin = index.getMoves().inodes().findDirectory(inode);
+    if (origin != null && origin.path().equals(directory)) {
+      origin = formerDirectoriesByInode.remove(inode);
+    }
+    return origin != null
+            && origin.generation() != 0
+            && origin.generation() == successor.stat().generation()
+            && !PathKeys.isWithin(origin.path(), directory)
+            && index.isLocalDirectory(origin.path())
+            && successor.childNames().stream()
+                .map(name -> PathKeys.joinPath(directory, name))
+                .filter(rows::containsPath)
+                .allMatch(path -> index.getEntry(path).local() == null)
+        ? origin
+        : null;
+  }
+
+  private Stream<PathTask> streamTasks(Rename rename) {
+    return rename.isDirectory
+        ? rename.suspension.roots.stream()
+            .flatMap(root -> table.listTreeTasks(root).stream())
+            .distinct()
+        : rename.suspension.roots.stream().map(table::findTask).filter(Objects::nonNull);
+  }
+
+  private void resumePaths(Rename rename) {
+    for (PathTask task : streamTasks(rename).toList()) {
+      // The scan finds the task's change again under its new path.
+      suspensions.addWork(
+          rename.suspension, task.change == null ? task.rescanGeneration : task.change.generation);
+    }
+    if (rename.diskName != null) {
+      // Without a row, only a listing finds a name that is not in NFC.
+      scans.scanDirectory(
+          PathKeys.getParent(rename.targetPath), Lane.INTERACTIVE, rename.suspension.generation);
+    }
+    resumeSuspension(rename.suspension);
+  }
+
+  private void resumeSuspension(Suspensions.Suspension suspension) {
+    suspension.waitingTasks.stream()
+        .filter(task -> task.isWaitingFor(WaitCondition.SUSPENSION))
+        .forEach(table::wakeTask);
+    suspensions.resumeRoots(suspension);
+  }
+}

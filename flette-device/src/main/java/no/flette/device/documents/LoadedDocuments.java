@@ -1,0 +1,452 @@
+package no.flette.device.documents;
+
+import java.io.Closeable;
+import java.io.IOException;
+import java.nio.file.NoSuchFileException;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.SequencedMap;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.stream.Stream;
+import no.flette.core.PathKeys;
+import no.flette.core.Version;
+import no.flette.device.filter.LocklessTypes;
+import no.flette.device.index.Intent;
+import no.flette.device.index.Journal;
+import no.flette.device.index.LoadedDocument;
+import no.flette.device.index.LocalFile;
+import no.flette.device.reconcile.DiskState;
+import no.flette.device.task.PathTable;
+import no.flette.device.task.PathTask;
+import no.flette.device.work.FolderContext;
+import no.flette.platform.fs.FileStat;
+import no.flette.platform.fs.ReadMonitor;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Gives the save of a document of the {@link LocklessTypes} the base that its editor has loaded, if
+ * no process has read the version that was installed since (P3). A document counts as loaded once
+ * another process has read or written it, or if events about it may have been lost. An editor saves
+ * to a path, so the record stays at the old path of a move and is copied to the new one. The {@link
+ * UnlockedDocuments} are protected in the same way. See journal/open-files.md.
+ */
+public final class LoadedDocuments implements Closeable {
+  /** A backup program reads every document. The least recently read ones are forgotten. */
+  private static final int MAX_DOCUMENT_COUNT = 65_536;
+
+  /** Which file a read at this position of the event stream has read. */
+  private enum Phase {
+    /** The one that the current swap or move is about to replace. */
+    BEFORE_SWAP,
+    INSTALLED,
+    /** A save that is not captured yet. */
+    OVERWRITTEN
+  }
+
+  private final FolderContext context;
+  private final Journal journal;
+  private final PathTable table;
+  private final LocklessTypes types;
+  private final UnlockedDocuments unlocked = new UnlockedDocuments();
+  private final ReadMonitor monitor;
+  private final SequencedMap<String, LoadedDocument> documentsByPath = new LinkedHashMap<>();
+
+  /** Has the paths that are pinned or in a swap. */
+  private final Map<String, Phase> phasesByPath = new HashMap<>();
+
+  private final AtomicBoolean hasLoggedFailure = new AtomicBoolean();
+
+  /** Every access since this wall time is recorded. */
+  private long completeSinceMillis;
+
+  public LoadedDocuments(FolderContext context, PathTable table) {
+    this.context = context;
+    this.journal = context.index().getJournal();
+    this.table = table;
+    this.types = context.locklessTypes();
+    this.monitor =
+        context
+            .getFileSystem()
+            .createReadMonitor(
+                context.getScheduler(),
+                path -> isDocument(path) || unlocked.mayBeLockPath(path),
+                this::handleEvent);
+    long bootMillis = context.index().getMetadata().getBootMillis();
+    for (LoadedDocument document : journal.listLoaded()) {
+      if (document.readMillis() < bootMillis || !isMonitored(document.path())) {
+        journal.removeLoaded(document.path());
+      } else {
+        documentsByPath.put(document.path(), document);
+        if (document.pinned() != null) {
+          phasesByPath.put(document.path(), Phase.INSTALLED);
+        }
+      }
+    }
+    recoverLostEvents();
+  }
+
+  /**
+   * Monitors {@code diskDirectory} if one of {@code names} is such a document. Call on a worker.
+   */
+  public void watchDirectory(String diskDirectory, Stream<String> names) {
+    try {
+      if (names.anyMatch(this::isDocument)) {
+        monitor.addDirectory(diskDirectory);
+      }
+    } catch (NoSuchFileException _) {
+      // The scan of a new directory registers it.
+    } catch (IOException e) {
+      if (!hasLoggedFailure.getAndSet(true)) {
+        LoggerFactory.getLogger(LoadedDocuments.class)
+            .warn(
+                "folder {}: cannot observe reads in '{}'", context.folderName(), diskDirectory, e);
+      }
+    }
+  }
+
+  @Override
+  public void close() throws IOException {
+    monitor.deliverEvents();
+    monitor.close();
+  }
+
+  public void watchDocument(String diskPath) {
+    watchDirectory(PathKeys.getParent(diskPath), Stream.of(diskPath));
+  }
+
+  public void beginSwap(Intent intent) {
+    if (!intent.isRebase()) {
+      pinUnlockedDocument(intent.path(), intent.previous());
+    }
+    if (isMonitored(intent)) {
+      if (intent.previous() == null) {
+        beginCreation(intent.path(), Objects.requireNonNull(intent.next()));
+      } else {
+        beginReplacement(intent.path());
+      }
+    }
+  }
+
+  /** Call before the index records the outcome. */
+  public void endSwap(Intent intent, boolean isApplied) {
+    if (isMonitored(intent)) {
+      monitor.deliverEvents();
+      endChange(intent.path(), isApplied && intent.next() != null);
+      releaseUnlockedDocument(intent.path(), isApplied, intent.next());
+    }
+  }
+
+  /** Delivers the earlier events, and pins {@code previous} if it has had a lock file. */
+  private void pinUnlockedDocument(String path, @Nullable LocalFile previous) {
+    boolean isUnlocked =
+        !monitor.equals(ReadMonitor.NONE)
+            && previous != null
+            && previous.copy() == null
+            && previous.snapshot().isFile()
+            && !types.matchesPath(path)
+            && context.lockNames().getReleases().wasLocked(path);
+    if (isUnlocked || isMonitored(path)) {
+      monitor.deliverEvents();
+    }
+    if (isUnlocked && !unlocked.containsPath(path)) {
+      unlocked.addPath(path);
+      putDocument(path, previous);
+    }
+  }
+
+  /** Ends a needless pin, and one that no read could end: an empty file's load causes no event. */
+  private void releaseUnlockedDocument(String path, boolean isApplied, @Nullable LocalFile next) {
+    boolean isUnreadable =
+        next != null && !(next.snapshot().isFile() && next.snapshot().stat().size() > 0);
+    if (unlocked.containsPath(path)
+        && (isApplied ? isUnreadable : findDocumentRow(path) != null && !hasOutdatedPin(path))) {
+      removeDocument(path);
+    }
+  }
+
+  /** Call before a merged move is applied to the disk. */
+  public void beginMove(String sourcePath, String targetPath) {
+    pinUnlockedDocument(sourcePath, findDocumentRow(sourcePath));
+    if (isMonitored(sourcePath) || isMonitored(targetPath)) {
+      monitor.deliverEvents();
+      beginReplacement(sourcePath);
+      beginCreation(
+          targetPath, Objects.requireNonNull(context.index().getEntry(sourcePath).local()));
+      if (findPinned(targetPath) == null) {
+        copyDocument(sourcePath, targetPath);
+      }
+    }
+  }
+
+  /** Call before the index records the outcome. */
+  public void endMove(String sourcePath, String targetPath, boolean isApplied) {
+    if (isMonitored(sourcePath) || isMonitored(targetPath)) {
+      monitor.deliverEvents();
+      endChange(sourcePath, false);
+      endChange(targetPath, isApplied);
+      if (isApplied && phasesByPath.get(sourcePath) == Phase.OVERWRITTEN) {
+        // A save that races with a move follows it.
+        advancePhase(targetPath);
+      }
+      releaseUnlockedDocument(sourcePath, isApplied, null);
+      releaseUnlockedDocument(targetPath, isApplied, findDocumentRow(sourcePath));
+    }
+  }
+
+  /**
+   * Call after the row {@code file} has followed its user's rename.
+   *
+   * @param isOwnRename false if an ancestor was renamed
+   */
+  public void followRename(
+      String sourcePath, String targetPath, boolean isOwnRename, LocalFile file) {
+    if (file.copy() != null || !file.snapshot().isFile() || !isMonitored(targetPath)) {
+      return;
+    }
+    monitor.deliverEvents();
+    pinRow(sourcePath, file);
+    // The event of a file's own rename has removed the target's record, so this is a later read.
+    boolean isReloaded =
+        isOwnRename && documentsByPath.containsKey(targetPath) && findPinned(targetPath) == null;
+    if (!isReloaded) {
+      removeDocument(targetPath);
+      copyDocument(sourcePath, targetPath);
+      if (findPinned(targetPath) != null) {
+        phasesByPath.put(targetPath, Phase.INSTALLED);
+        verifyPhase(targetPath);
+      }
+    }
+  }
+
+  /** Returns whether an editor may be about to save an earlier version than the row's. */
+  public boolean hasUnreadVersion(String path) {
+    return mayBeOpen(path) && hasOutdatedPin(path);
+  }
+
+  private boolean mayBeOpen(String path) {
+    return !unlocked.containsPath(path) || unlocked.isRelocked(path);
+  }
+
+  private boolean hasOutdatedPin(String path) {
+    LocalFile pinned = findPinned(path);
+    LocalFile installed = pinned == null ? null : findDocumentRow(path);
+    return pinned != null && installed != null && isOutdated(pinned, installed);
+  }
+
+  /** Gives the task's row the pinned base, if {@code capture} is a save over an unread version. */
+  public void observeCapture(PathTask task, DiskState.Present capture) {
+    if (!isMonitored(task.path) || capture.stat().type() != FileStat.Type.FILE) {
+      return;
+    }
+    monitor.deliverEvents();
+    LocalFile installed = findDocumentRow(task.path);
+    if (installed != null
+        && (capture.hash() == null
+            ? installed.snapshot().matchesStat(capture.stat())
+            : installed.snapshot().hash().equals(capture.hash()))) {
+      if (phasesByPath.get(task.path) == Phase.OVERWRITTEN && isOnDisk(task.path, capture.stat())) {
+        // The write has kept the content, so a later read is still one of the installed version.
+        phasesByPath.put(task.path, Phase.INSTALLED);
+      }
+      return;
+    }
+    LocalFile pinned = findPinned(task.path);
+    boolean isOverwritten = phasesByPath.get(task.path) == Phase.OVERWRITTEN;
+    if (pinned != null && installed != null) {
+      if (isOverwritten && hasUnreadVersion(task.path)) {
+        table.setRow(task, createConcurrentRow(pinned, installed));
+      } else if (!isOverwritten
+          && capture.hash() == null
+          && capture.stat().size() == installed.snapshot().stat().size()) {
+        return; // Only the attributes of a large file have changed.
+      }
+    }
+    phasesByPath.remove(task.path);
+    if (pinned != null || !mayHaveLostEvents(capture.stat())) {
+      putDocument(task.path, null);
+    }
+  }
+
+  /** Another file may have taken the path. The save then stays there, and replaces nothing. */
+  private static LocalFile createConcurrentRow(LocalFile pinned, LocalFile installed) {
+    Version loaded = pinned.version();
+    Version unread = installed.version();
+    return loaded != null && unread != null && loaded.node().equals(unread.node())
+        ? pinned
+            .markUnpublished(pinned.view().followMove(installed.view()))
+            .withDiskName(installed.diskName())
+        : LocalFile.ofUnpublished(installed.snapshot(), installed.diskName());
+  }
+
+  private static boolean isOutdated(LocalFile pinned, LocalFile installed) {
+    return pinned.hasUnknownBase() || !installed.snapshot().hasContentOf(pinned.snapshot());
+  }
+
+  private void beginReplacement(String path) {
+    // A swap over a save fails, and must not hide that save.
+    phasesByPath.compute(
+        path, (_, phase) -> phase == Phase.OVERWRITTEN ? phase : Phase.BEFORE_SWAP);
+    LocalFile row = findDocumentRow(path);
+    if (row != null) {
+      pinRow(path, row);
+    }
+  }
+
+  /** A document that was loaded from a path which its user has vacated has no base there. */
+  private void beginCreation(String path, LocalFile next) {
+    phasesByPath.put(path, Phase.BEFORE_SWAP);
+    if (documentsByPath.containsKey(path) && findPinned(path) == null) {
+      putDocument(path, LocalFile.ofUnpublished(next.snapshot(), null));
+    }
+  }
+
+  private void endChange(String path, boolean hasWrittenPath) {
+    if (findPinned(path) == null) {
+      phasesByPath.remove(path);
+    } else if (hasWrittenPath) {
+      // The event of that write may have been lost.
+      phasesByPath.replace(path, Phase.BEFORE_SWAP, Phase.INSTALLED);
+    } else {
+      // The swap has caused no event, so any that arrived is a save.
+      advancePhase(path);
+    }
+  }
+
+  /** Pins {@code row}, which is about to leave {@code path}, if it is the loaded version. */
+  private void pinRow(String path, LocalFile row) {
+    if (isMonitored(path)
+        && findPinned(path) == null
+        && (documentsByPath.containsKey(path) || mayHaveLostEvents(row.snapshot().stat()))) {
+      putDocument(path, row);
+      phasesByPath.putIfAbsent(path, Phase.INSTALLED);
+    }
+  }
+
+  private void copyDocument(String sourcePath, String targetPath) {
+    LocalFile pinned = findPinned(sourcePath);
+    if (pinned != null && isMonitored(targetPath)) {
+      putDocument(targetPath, pinned);
+    }
+  }
+
+  private void handleEvent(ReadMonitor.Event event) {
+    String path = PathKeys.normalizePath(event.path());
+    Phase phase = phasesByPath.getOrDefault(path, Phase.INSTALLED);
+    if (event.kind() == ReadMonitor.Kind.OVERFLOW) {
+      recoverLostEvents();
+    } else if (!isDocument(path)) {
+      if (event.kind() == ReadMonitor.Kind.WRITTEN) {
+        unlocked.recordLock(path, document -> phasesByPath.get(document) != Phase.OVERWRITTEN);
+      }
+    } else if (event.kind() == ReadMonitor.Kind.WRITTEN) {
+      advancePhase(path);
+      if (documentsByPath.containsKey(path)
+          && !table.isSwapping(path)
+          && findDocumentRow(path) == null) {
+        // A user has put a file at the vacant path, and its capture or its rename records it.
+        removeDocument(path);
+      }
+    } else if (phase != Phase.OVERWRITTEN) {
+      putDocument(path, phase == Phase.BEFORE_SWAP ? findDocumentRow(path) : null);
+      if (!table.isSwapping(path)) {
+        phasesByPath.remove(path);
+      }
+    }
+  }
+
+  /** Assumes that every existing document was loaded, and that no pinned one was loaded again. */
+  private void recoverLostEvents() {
+    completeSinceMillis = context.environment().clock().getWallMillis();
+    List.copyOf(phasesByPath.keySet()).forEach(this::verifyPhase);
+  }
+
+  /**
+   * Finds a save over an unread version whose event may have been lost. It blocks the loop, so that
+   * no later read of that save passes for a read of the version.
+   */
+  private void verifyPhase(String path) {
+    if (hasOutdatedPin(path) && !table.isSwapping(path)) {
+      LocalFile installed = Objects.requireNonNull(findDocumentRow(path));
+      watchDocument(context.index().getDiskPath(path));
+      if (!isOnDisk(path, installed.snapshot().stat())) {
+        phasesByPath.put(path, Phase.OVERWRITTEN);
+      }
+    }
+  }
+
+  private boolean isOnDisk(String path, FileStat expected) {
+    try {
+      FileStat actual = context.getFileSystem().statPath(context.index().getDiskPath(path));
+      return actual != null
+          && actual.inode() == expected.inode()
+          && actual.size() == expected.size()
+          && actual.modifiedNanos() == expected.modifiedNanos();
+    } catch (IOException _) {
+      return false;
+    }
+  }
+
+  private boolean mayHaveLostEvents(FileStat stat) {
+    return TimeUnit.NANOSECONDS.toMillis(stat.getLastChangeNanos()) < completeSinceMillis;
+  }
+
+  private void advancePhase(String path) {
+    phasesByPath.computeIfPresent(
+        path, (_, phase) -> phase == Phase.BEFORE_SWAP ? Phase.INSTALLED : Phase.OVERWRITTEN);
+  }
+
+  private boolean isMonitored(Intent intent) {
+    return isMonitored(intent.path()) && !intent.isRebase();
+  }
+
+  /** Where no read is reported, a reload could never end a pin. */
+  private boolean isMonitored(String path) {
+    return !monitor.equals(ReadMonitor.NONE) && isDocument(path);
+  }
+
+  /** Thread-safe. */
+  private boolean isDocument(String path) {
+    return types.matchesPath(path) || unlocked.containsPath(path);
+  }
+
+  private @Nullable LocalFile findPinned(String path) {
+    LoadedDocument document = documentsByPath.get(path);
+    return document == null ? null : document.pinned();
+  }
+
+  private @Nullable LocalFile findDocumentRow(String path) {
+    LocalFile main = context.index().getEntry(path).getMain();
+    return main != null && main.snapshot().isFile() ? main : null;
+  }
+
+  private void putDocument(String path, @Nullable LocalFile pinned) {
+    if (pinned == null && unlocked.containsPath(path)) {
+      removeDocument(path);
+      return;
+    }
+    long wallMillis = context.environment().clock().getWallMillis();
+    LoadedDocument known = documentsByPath.get(path);
+    LoadedDocument document =
+        new LoadedDocument(path, known == null ? wallMillis : known.readMillis(), pinned);
+    if (!document.equals(documentsByPath.putLast(path, document))) {
+      journal.putLoaded(document);
+    }
+    if (documentsByPath.size() > MAX_DOCUMENT_COUNT) {
+      removeDocument(documentsByPath.firstEntry().getKey());
+      completeSinceMillis = wallMillis;
+    }
+  }
+
+  private void removeDocument(String path) {
+    unlocked.removePath(path);
+    phasesByPath.remove(path);
+    if (documentsByPath.remove(path) != null) {
+      journal.removeLoaded(path);
+    }
+  }
+}

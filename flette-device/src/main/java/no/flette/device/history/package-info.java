@@ -1,0 +1,2 @@
+/** Lists former versions, restores them, and detects and undoes mass deletes. */
+package no.flette.device.history;

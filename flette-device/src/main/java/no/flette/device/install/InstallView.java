@@ -1,0 +1,403 @@
+package no.flette.device.install;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+import no.flette.core.IgnoreRules;
+import no.flette.core.PathKeys;
+import no.flette.device.filter.PathFilter;
+import no.flette.device.index.Entry;
+import no.flette.device.index.FolderIndex;
+import no.flette.device.index.LocalFile;
+import no.flette.device.queue.OperationQueue;
+import no.flette.device.reconcile.InstallFacts;
+import no.flette.device.reconcile.LocalState;
+import no.flette.device.reconcile.Operation;
+import no.flette.device.reconcile.Outcome;
+import no.flette.device.reconcile.Plan;
+import no.flette.device.reconcile.Planner;
+import no.flette.device.task.InstallProgress;
+import no.flette.device.task.LocalRows;
+import no.flette.device.task.PathPlans;
+import no.flette.device.task.PathTable;
+import no.flette.device.task.PathTask;
+import no.flette.device.work.FolderContext;
+import no.flette.device.work.ScanQueue;
+import no.flette.platform.Lane;
+import org.jspecify.annotations.Nullable;
+
+/** Reads the {@link InstallFacts} of one task. */
+public final class InstallView implements InstallFacts {
+  private final FolderContext context;
+  private final ScanQueue scans;
+  private final LocalRows localRows;
+  private final PathPlans plans;
+  private final OperationQueue queue;
+  private final MoveView moveView;
+  private final FolderIndex index;
+  private final PathTable table;
+  private final PathTask task;
+  private final Entry entry;
+  private final Plan plan;
+
+  /** The entry whose plan has the operation: that of the copy's owner, or else the path's own. */
+  private final Entry owner;
+
+  private final @Nullable Operation operation;
+
+  public InstallView(
+      FolderContext context,
+      PathTable table,
+      ScanQueue scans,
+      LocalRows localRows,
+      PathPlans plans,
+      OperationQueue queue,
+      MoveView moveView,
+      PathTask task,
+      Entry entry) {
+    this.context = context;
+    this.scans = scans;
+    this.localRows = localRows;
+    this.plans = plans;
+    this.queue = queue;
+    this.moveView = moveView;
+    this.index = context.index();
+    this.table = table;
+    this.task = task;
+    this.entry = entry;
+    this.plan = plans.planPath(entry);
+    Entry copyOwner =
+        task.install.ownerPath == null ? null : index.getEntry(task.install.ownerPath);
+    Operation copyOperation =
+        copyOwner == null ? null : chooseOperation(copyOwner, plans.planPath(copyOwner));
+    this.owner = copyOwner != null && copyOperation != null ? copyOwner : entry;
+    InstallProgress.Command command = task.install.command;
+    if (command != null) {
+      this.operation = new Operation(task.path, entry.local(), command.operation().target());
+    } else {
+      this.operation = copyOperation != null ? copyOperation : chooseOperation(entry, plan);
+    }
+  }
+
+  public boolean isCopyOperation() {
+    return !owner.path().equals(task.path);
+  }
+
+  @Override
+  public String getPath() {
+    return task.path;
+  }
+
+  @Override
+  public Move getMove() {
+    if (task.install.command != null) {
+      return new Move.None();
+    }
+    // The copy's version must not appear at the new path while its delete settles.
+    Optional<String> changedCopy = findChangedConflictCopy(listFormerCopyPaths());
+    if (changedCopy.isPresent()) {
+      return new Move.RemovedAtSource(changedCopy.get());
+    }
+    return isCopyOperation()
+        ? moveView.getCopyMove(task, entry, getOperation())
+        : moveView.getMove(task, entry, getOperation());
+  }
+
+  @Override
+  public Lane getLane() {
+    return task.lane;
+  }
+
+  @Override
+  public LocalState getLocalState() {
+    return localRows.getLocalState(entry);
+  }
+
+  @Override
+  public Plan getPlan() {
+    return plan;
+  }
+
+  @Override
+  public @Nullable Operation findOperation() {
+    return operation;
+  }
+
+  @Override
+  public boolean isEviction() {
+    return context.filter().canEvict(owner);
+  }
+
+  @Override
+  public boolean isOnlyCopy() {
+    LocalFile file = context.index().getEntry(task.path).local();
+    return file != null && file.version() != null && queue.needsLocalFile(file.version().dot());
+  }
+
+  @Override
+  public boolean isBackupOfOpenDocument() {
+    String directory = PathKeys.getParent(task.path);
+    String name = PathKeys.getName(task.path);
+    int stemLength = name.lastIndexOf('.');
+    if (stemLength <= 0
+        || entry.getMain() == null
+        || entry.isLocalDirectory()
+        || context.locklessTypes().matchesPath(name)) {
+      return false;
+    }
+    String stemPath = PathKeys.joinPath(directory, name.substring(0, stemLength));
+    return context.locklessTypes().extensions().stream()
+            .anyMatch(extension -> isOwnLocklessSave(table.findTask(stemPath + extension)))
+        || context.lockNames().listKnownNames(directory).stream()
+            .filter(lockName -> lockName.regionMatches(true, 0, name, 0, stemLength + 1))
+            .filter(lockName -> !IgnoreRules.isLockFor(lockName, name))
+            .anyMatch(lockName -> hasDocument(directory, lockName));
+  }
+
+  /** The document of a stale lock file is evicted, and then holds no backup. */
+  private boolean hasDocument(String directory, String lockName) {
+    return index.listChildren(directory).stream()
+        .anyMatch(child ->
+            child.getMain() != null
+                && IgnoreRules.isLockFor(lockName, PathKeys.getName(child.path())));
+  }
+
+  @Override
+  public boolean isOwnLocklessSave() {
+    return isOwnLocklessSave(task);
+  }
+
+  private boolean isOwnLocklessSave(@Nullable PathTask document) {
+    if (document == null
+        || document.sealedLane != Lane.INTERACTIVE
+        || !context.locklessTypes().matchesPath(document.path)) {
+      return false;
+    }
+    // A file that has moved or is replaced would only keep its old directory.
+    Entry saved = index.getEntry(document.path);
+    LocalFile main = saved.getMain();
+    return main != null
+        && saved.getLive().stream()
+            .anyMatch(version ->
+                main.base().containsDot(version.dot())
+                    && version.author().equals(context.deviceName()));
+  }
+
+  @Override
+  public Optional<Duration> findTimeSinceChange() {
+    return Optional.ofNullable(task.changeEndNanos).map(context::getElapsed);
+  }
+
+  @Override
+  public Duration getAge() {
+    return context.getElapsed(task.createdNanos);
+  }
+
+  @Override
+  public Optional<String> findChangingOwner() {
+    return Optional.of(owner.path()).filter(_ -> isCopyOperation() && plans.isChanging(owner));
+  }
+
+  @Override
+  public boolean isRequired() {
+    return table.hasDependents(task.path)
+        || task.install.hasSkippedChildren
+        || isCopyOperation()
+        || (entry.local() == null && index.getDirectoryDigest(task.path) != 0);
+  }
+
+  @Override
+  public @Nullable Outcome findFailure() {
+    return task.install.failure;
+  }
+
+  @Override
+  public boolean isFailureFresh() {
+    return task.install.isFailureFresh;
+  }
+
+  @Override
+  public int getFailureCount() {
+    return task.install.failureCount;
+  }
+
+  @Override
+  public boolean isAwaitingIgnoreRules() {
+    return context.filter().isAwaitingRules() && !owner.path().equals(PathFilter.IGNORE_FILE_PATH);
+  }
+
+  @Override
+  public Name getName() {
+    return task.install.name;
+  }
+
+  @Override
+  public Optional<String> findNameProblem() {
+    // A copy's marker, or concurrent moves, can make a path exceed the limits.
+    return context
+        .getFileSystem()
+        .findNameProblem(PathKeys.getName(task.path))
+        .or(() -> PathKeys.findProblem(task.path));
+  }
+
+  @Override
+  public Parent getParent() {
+    Parent parent = new Parent.Present();
+    for (String path = PathKeys.getParent(task.path);
+        !localRows.isUsableDirectory(path);
+        path = PathKeys.getParent(path)) {
+      PathTask ancestor = table.findTask(path);
+      PathFilter filter = context.filter();
+      // An ignored path has an operation only if a file has moved there.
+      if (filter.classifyEntry(index.getEntry(path)) != PathFilter.Verdict.SYNCED
+          && filter.classifyEntry(entry) != PathFilter.Verdict.IGNORED) {
+        return new Parent.Filtered();
+      } else if (ancestor != null && ancestor.isStalled()) {
+        return new Parent.Blocked(path);
+      }
+      parent = new Parent.Pending();
+    }
+    return parent;
+  }
+
+  @Override
+  public Children getChildren() {
+    boolean isEmpty = true;
+    List<String> pendingPaths = new ArrayList<>();
+    for (Entry child : index.listChildren(task.path)) {
+      LocalFile file = child.local();
+      if (file != null) {
+        isEmpty = false;
+        Entry childOwner = file.copy() == null ? child : index.getEntry(file.copy().ownerPath());
+        if (!plans.planPath(childOwner).isComplete()
+            && !isStalled(child)
+            && !isStalled(childOwner)) {
+          pendingPaths.add(childOwner.path());
+        }
+      }
+    }
+    return new Children(isEmpty, pendingPaths);
+  }
+
+  @Override
+  public boolean isMovedDirectory() {
+    return entry.isLocalDirectory() && index.findTarget(task.path) != null;
+  }
+
+  @Override
+  public boolean hasUncapturedEntries() {
+    return scans.hasPendingListings()
+        || table.listTreeTasks(task.path).stream()
+            .filter(descendant -> descendant.change != null)
+            .map(descendant -> index.getEntry(descendant.path))
+            .anyMatch(changed -> changed.local() == null || changed.local().hasUnknownBase());
+  }
+
+  @Override
+  public boolean isProjecting() {
+    return index.isProjecting(task.path);
+  }
+
+  @Override
+  public Download getDownload() {
+    if (task.install.isDownloading) {
+      return Download.RUNNING;
+    }
+    return task.install.staged != null && task.install.hasContentOf(getOperation())
+        ? Download.STAGED
+        : Download.NOT_STARTED;
+  }
+
+  @Override
+  public Optional<String> findFetchPrerequisite() {
+    return findRelative(relative -> {
+      Operation fetched = relative.install.fetched;
+      return fetched != null
+          && relative.install.isDownloading
+          && (relative.install.hasContentOf(getOperation())
+              || !owner.getLive().contains(fetched.getVersion()));
+    });
+  }
+
+  @Override
+  public Optional<String> findSwapPrerequisite() {
+    return findRelative(relative -> relative.status == PathTask.Status.SWAPPING)
+        .or(this::findSwappingDirectory)
+        .or(() -> findChangedConflictCopy(owner.copyPaths()));
+  }
+
+  /** Returns the main file's or a copy's task, other than this one, that {@code filter} accepts. */
+  Optional<String> findRelative(Predicate<PathTask> filter) {
+    List<PathTask> copies = table.listCopyTasks(owner.path());
+    return copies.isEmpty()
+        ? Optional.empty()
+        : Stream.concat(Stream.ofNullable(table.findTask(owner.path())), copies.stream())
+            .filter(relative -> !relative.equals(task) && filter.test(relative))
+            .map(relative -> relative.path)
+            .findFirst();
+  }
+
+  /** The new path of a renamed directory reads the access rights that the old path changes. */
+  private Optional<String> findSwappingDirectory() {
+    Operation.Target target = getOperation().target();
+    if (!entry.isLocalDirectory() && (target == null || !target.isDirectory())) {
+      return Optional.empty();
+    }
+
+    return Stream.concat(
+            Stream.ofNullable(index.findTarget(task.path)),
+            Stream.ofNullable(index.findSource(entry)))
+        .filter(table::isSwapping)
+        .findFirst();
+  }
+
+  /**
+   * A change of a conflict copy is captured against the other rows, which stay as they are
+   * meanwhile.
+   */
+  private Optional<String> findChangedConflictCopy(List<String> copyPaths) {
+    for (String path : task.install.command == null ? copyPaths : List.<String>of()) {
+      PathTask copy = table.findTask(path);
+      if (copy != null
+          && copy.change != null
+          && !copy.isStalled()
+          && Objects.requireNonNull(index.getEntry(path).local()).isConflictCopy()) {
+        return Optional.of(path);
+      }
+    }
+    return Optional.empty();
+  }
+
+  /** Returns the copies of the other paths at which the working copy shows the owner's nodes. */
+  private List<String> listFormerCopyPaths() {
+    return owner.view().listFiles().stream()
+        .flatMap(node -> index.listLocalPaths(node.getId()).stream())
+        .map(path -> Objects.requireNonNull(index.getEntry(path).local()).getOwnerPath(path))
+        .filter(path -> !path.equals(owner.path()))
+        .flatMap(path -> index.getEntry(path).copyPaths().stream())
+        .toList();
+  }
+
+  private Operation getOperation() {
+    return Objects.requireNonNull(operation);
+  }
+
+  private @Nullable Operation chooseOperation(Entry planned, Plan ownerPlan) {
+    Operation fetched =
+        task.install.isDownloading || task.install.staged != null ? task.install.fetched : null;
+    return fetched != null && Planner.isWorthFinishing(fetched, entry.local(), planned, ownerPlan)
+        ? new Operation(task.path, entry.local(), fetched.target())
+        : ownerPlan.findOperation(task.path);
+  }
+
+  private boolean isStalled(Entry child) {
+    PathTask childTask = table.findTask(child.path());
+    return childTask != null
+        ? childTask.isStalled()
+        : localRows.getLocalState(child) instanceof LocalState.Unmatched;
+  }
+}

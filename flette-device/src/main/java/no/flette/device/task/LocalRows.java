@@ -1,0 +1,59 @@
+package no.flette.device.task;
+
+import no.flette.device.index.Entry;
+import no.flette.device.index.LocalFile;
+import no.flette.device.index.Snapshot;
+import no.flette.device.queue.OperationQueue;
+import no.flette.device.rebuild.Rebuild;
+import no.flette.device.reconcile.LocalState;
+import no.flette.device.reconcile.RebuildPhase;
+import no.flette.device.work.FolderContext;
+import no.flette.device.work.ScanQueue;
+import no.flette.platform.fs.FileStat;
+import org.jspecify.annotations.Nullable;
+
+/** Interprets the local rows of the index, together with the queue and the state of a rebuild. */
+public record LocalRows(
+    FolderContext context,
+    PathTable table,
+    ScanQueue scans,
+    OperationQueue queue,
+    Rebuild rebuild) {
+  public LocalState getLocalState(Entry entry) {
+    LocalFile file = entry.local();
+    return LocalState.of(
+        file, rebuild.scope().getPhase(entry.path()), file != null && queue.isUnacknowledged(file));
+  }
+
+  public RebuildPhase getRebuildPhase(PathTask task, Entry entry) {
+    RenameSource source = task.getChange().renamedFrom;
+    // A matched file under a new name is new there. Without inodes, it may be an old equal one.
+    return source != null && source.file().snapshot().stat().inode() != 0 && entry.local() == null
+        ? RebuildPhase.DONE
+        : rebuild.scope().getPhase(task.path);
+  }
+
+  public boolean isUnmatched(String path) {
+    return getLocalState(context.index().getEntry(path)) instanceof LocalState.Unmatched;
+  }
+
+  /** Returns {@code file} as removed now. */
+  public LocalFile markRemoved(LocalFile file) {
+    return file.markRemoved(context.environment().clock().getWallMillis());
+  }
+
+  public boolean isUsableDirectory(String path) {
+    LocalFile file = path.isEmpty() ? null : context.index().getEntry(path).local();
+    return path.isEmpty() || (file != null && file.isDirectory() && !file.isRemoved());
+  }
+
+  /** Indexes a new directory at once, so that its children need not wait until it is published. */
+  public void addDirectory(
+      PathTask task, FileStat stat, @Nullable String diskName, long generation) {
+    table.setRow(task, LocalFile.ofUnpublished(Snapshot.ofDirectory(stat.permissions()), diskName));
+    table.requestRead(task.path, task.lane, generation);
+    task.getChange().directoryStat = stat;
+    scans.getClassifier().addTree(task.path, context.getMonotonicNanos());
+    scans.scanNewTree(task.path, task.lane, generation);
+  }
+}

@@ -1,0 +1,34 @@
+package no.flette.device.task;
+
+import no.flette.core.Hash;
+import no.flette.device.index.LocalFile;
+import no.flette.device.index.Snapshot;
+import no.flette.platform.fs.FileStat;
+import org.jspecify.annotations.Nullable;
+
+/** A file that is no longer at {@code path}, where {@code file} was its row. */
+public record RenameSource(String path, LocalFile file) {
+  /** Without inode numbers, only the hash distinguishes two files with the same size and time. */
+  public boolean matchesFile(FileStat stat, @Nullable Hash hash) {
+    Snapshot snapshot = file.snapshot();
+    return snapshot.stat().inode() == stat.inode()
+        && !isReusedInode(snapshot.stat(), stat)
+        && snapshot.hasSizeAndTimeOf(stat)
+        && (stat.inode() != 0 || hash == null || hash.equals(snapshot.hash()));
+  }
+
+  /** Also identifies a file that was written in place, if {@code stat} has a generation. */
+  public boolean hasInodeOf(FileStat stat) {
+    FileStat former = file.snapshot().stat();
+    return stat.inode() != 0
+        && stat.inode() == former.inode()
+        && stat.generation() != 0
+        && stat.generation() == former.generation();
+  }
+
+  public static boolean isReusedInode(FileStat former, FileStat present) {
+    return former.generation() != 0
+        && present.generation() != 0
+        && former.generation() != present.generation();
+  }
+}

@@ -1,0 +1,2 @@
+/** Uploads and downloads the content of files, within the limits of the transfer slots. */
+package no.flette.device.transfer;
