@@ -23,6 +23,7 @@ import no.flette.device.publish.SaveMonitor;
 import no.flette.device.rebuild.Rebuild;
 import no.flette.device.reconcile.DiskState;
 import no.flette.device.reconcile.InstallFacts;
+import no.flette.device.reconcile.InstallRules;
 import no.flette.device.reconcile.LocalState;
 import no.flette.device.reconcile.Operation;
 import no.flette.device.reconcile.Outcome;
@@ -266,37 +267,17 @@ final class StepRunner {
     Entry entry = context.index().getEntry(task.path);
     commands.endIfObsolete(task, entry);
 
-    InstallView install =
-        new InstallView(
-            context,
-            table,
-            components.scans,
-            components.localRows,
-            components.plans,
-            components.queue,
-            moveView,
-            task,
-            entry);
+    InstallView install = createInstallView(task, entry);
     Outcome failure = task.install.failure;
     if (failure != null && failure.isHold() && !failure.isHoldOf(install.getPlan())) {
       task.install.failure = null;
-      install =
-          new InstallView(
-              context,
-              table,
-              components.scans,
-              components.localRows,
-              components.plans,
-              components.queue,
-              moveView,
-              task,
-              entry);
+      install = createInstallView(task, entry);
     }
     requestRelatives(task, entry, install);
     if (task.status == PathTask.Status.QUEUED) {
       queueRead(task);
     } else if (task.status == PathTask.Status.IDLE) {
-      Step step = Reconciler.decideStep(factReader.readFacts(task, entry), install);
+      Step step = decideStep(task, entry, install);
       SaveTrace.recordStep(context, task.path, step);
 
       if (!(step instanceof Step.Match)) {
@@ -307,6 +288,32 @@ final class StepRunner {
       }
       runStep(task, step, install);
     }
+  }
+
+  /** Reads the facts of a stage only if the earlier stages have no step. */
+  private Step decideStep(PathTask task, Entry entry, InstallView install) {
+    Step localStep = Reconciler.decideLocalStep(factReader.readFacts(task, entry));
+    if (localStep != null) {
+      return localStep;
+    }
+    InstallFacts facts = install.readFacts();
+    Step planStep = InstallRules.decidePlanStep(facts);
+    return planStep != null
+        ? planStep
+        : InstallRules.decideOperationStep(facts, install.readOperationFacts());
+  }
+
+  private InstallView createInstallView(PathTask task, Entry entry) {
+    return new InstallView(
+        context,
+        table,
+        components.scans,
+        components.localRows,
+        components.plans,
+        components.queue,
+        moveView,
+        task,
+        entry);
   }
 
   /** Each copy is a path with a task of its own, which gets its operation from its owner's plan. */

@@ -1,6 +1,5 @@
 package no.flette.device.install;
 
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -15,8 +14,14 @@ import no.flette.device.index.FolderIndex;
 import no.flette.device.index.LocalFile;
 import no.flette.device.queue.OperationQueue;
 import no.flette.device.reconcile.InstallFacts;
+import no.flette.device.reconcile.InstallFacts.Children;
+import no.flette.device.reconcile.InstallFacts.DirectoryMove;
+import no.flette.device.reconcile.InstallFacts.Download;
+import no.flette.device.reconcile.InstallFacts.Move;
+import no.flette.device.reconcile.InstallFacts.Parent;
 import no.flette.device.reconcile.LocalState;
 import no.flette.device.reconcile.Operation;
+import no.flette.device.reconcile.OperationFacts;
 import no.flette.device.reconcile.Outcome;
 import no.flette.device.reconcile.Plan;
 import no.flette.device.reconcile.Planner;
@@ -30,8 +35,8 @@ import no.flette.device.work.ScanQueue;
 import no.flette.platform.Lane;
 import org.jspecify.annotations.Nullable;
 
-/** Reads the {@link InstallFacts} of one task. */
-public final class InstallView implements InstallFacts {
+/** Reads the {@link InstallFacts} and {@link OperationFacts} of one task. */
+public final class InstallView {
   private final FolderContext context;
   private final ScanQueue scans;
   private final LocalRows localRows;
@@ -87,13 +92,82 @@ public final class InstallView implements InstallFacts {
     return !owner.path().equals(task.path);
   }
 
-  @Override
-  public String getPath() {
-    return task.path;
+  public InstallFacts readFacts() {
+    InstallProgress progress = task.install;
+    LocalState localState = getLocalState();
+    return new InstallFacts(
+        task.path,
+        task.lane,
+        localState,
+        context.getElapsed(task.createdNanos),
+        plan,
+        operation,
+        progress.failure == null
+            ? null
+            : new InstallFacts.Failure(
+                progress.failure, progress.failureCount, progress.isFailureFresh),
+        isOptional(localState) && isRequired(),
+        index.isProjecting(task.path),
+        readDirectoryMove());
   }
 
-  @Override
-  public Move getMove() {
+  /** Requires an operation. */
+  public OperationFacts readOperationFacts() {
+    Download download = getOperation().needsStaging() ? getDownload() : Download.STAGED;
+    return new OperationFacts(
+        getMove(),
+        findChangingOwner().orElse(null),
+        context.filter().canEvict(owner) ? readEviction() : null,
+        getOperation().previous() == null ? readCreation() : null,
+        getOperation().removesDirectory() ? getChildren() : null,
+        isOnlyCopy(),
+        download,
+        switch (download) {
+          case NOT_STARTED -> findFetchPrerequisite().orElse(null);
+          case RUNNING -> null;
+          case STAGED -> findSwapPrerequisite().orElse(null);
+        });
+  }
+
+  private OperationFacts.Eviction readEviction() {
+    return new OperationFacts.Eviction(
+        isBackupOfOpenDocument(),
+        isOwnLocklessSave(task),
+        task.changeEndNanos == null ? null : context.getElapsed(task.changeEndNanos));
+  }
+
+  private OperationFacts.Creation readCreation() {
+    return new OperationFacts.Creation(
+        isAwaitingIgnoreRules(), findNameProblem().orElse(null), getParent(), task.install.name);
+  }
+
+  /** Returns whether the path is processed only if {@link #isRequired}, which reads the index. */
+  private boolean isOptional(LocalState localState) {
+    return localState instanceof LocalState.Unmatched
+        || task.install.name == InstallFacts.Name.TAKEN
+        || (operation != null && operation.createsImpliedDirectory());
+  }
+
+  private boolean isRequired() {
+    return table.hasDependents(task.path)
+        || task.install.hasSkippedChildren
+        || isCopyOperation()
+        || (entry.local() == null && index.getDirectoryDigest(task.path) != 0);
+  }
+
+  private DirectoryMove readDirectoryMove() {
+    boolean losesNode =
+        task.install.hasFailed(Outcome.Kind.NOT_EMPTY)
+            || (operation != null
+                && operation.dropsDirectoryNode()
+                && !operation.removesDirectory());
+    if (!losesNode || !entry.isLocalDirectory() || index.findTarget(task.path) == null) {
+      return DirectoryMove.NONE;
+    }
+    return hasUncapturedEntries() ? DirectoryMove.AWAITING_CAPTURE : DirectoryMove.CAPTURED;
+  }
+
+  private Move getMove() {
     if (task.install.command != null) {
       return new Move.None();
     }
@@ -107,39 +181,20 @@ public final class InstallView implements InstallFacts {
         : moveView.getMove(task, entry, getOperation());
   }
 
-  @Override
-  public Lane getLane() {
-    return task.lane;
-  }
-
-  @Override
   public LocalState getLocalState() {
     return localRows.getLocalState(entry);
   }
 
-  @Override
   public Plan getPlan() {
     return plan;
   }
 
-  @Override
-  public @Nullable Operation findOperation() {
-    return operation;
-  }
-
-  @Override
-  public boolean isEviction() {
-    return context.filter().canEvict(owner);
-  }
-
-  @Override
-  public boolean isOnlyCopy() {
+  private boolean isOnlyCopy() {
     LocalFile file = context.index().getEntry(task.path).local();
     return file != null && file.version() != null && queue.needsLocalFile(file.version().dot());
   }
 
-  @Override
-  public boolean isBackupOfOpenDocument() {
+  private boolean isBackupOfOpenDocument() {
     String directory = PathKeys.getParent(task.path);
     String name = PathKeys.getName(task.path);
     int stemLength = name.lastIndexOf('.');
@@ -166,11 +221,6 @@ public final class InstallView implements InstallFacts {
                 && IgnoreRules.isLockFor(lockName, PathKeys.getName(child.path())));
   }
 
-  @Override
-  public boolean isOwnLocklessSave() {
-    return isOwnLocklessSave(task);
-  }
-
   private boolean isOwnLocklessSave(@Nullable PathTask document) {
     if (document == null
         || document.sealedLane != Lane.INTERACTIVE
@@ -187,56 +237,15 @@ public final class InstallView implements InstallFacts {
                     && version.author().equals(context.deviceName()));
   }
 
-  @Override
-  public Optional<Duration> findTimeSinceChange() {
-    return Optional.ofNullable(task.changeEndNanos).map(context::getElapsed);
-  }
-
-  @Override
-  public Duration getAge() {
-    return context.getElapsed(task.createdNanos);
-  }
-
-  @Override
-  public Optional<String> findChangingOwner() {
+  private Optional<String> findChangingOwner() {
     return Optional.of(owner.path()).filter(_ -> isCopyOperation() && plans.isChanging(owner));
   }
 
-  @Override
-  public boolean isRequired() {
-    return table.hasDependents(task.path)
-        || task.install.hasSkippedChildren
-        || isCopyOperation()
-        || (entry.local() == null && index.getDirectoryDigest(task.path) != 0);
-  }
-
-  @Override
-  public @Nullable Outcome findFailure() {
-    return task.install.failure;
-  }
-
-  @Override
-  public boolean isFailureFresh() {
-    return task.install.isFailureFresh;
-  }
-
-  @Override
-  public int getFailureCount() {
-    return task.install.failureCount;
-  }
-
-  @Override
-  public boolean isAwaitingIgnoreRules() {
+  private boolean isAwaitingIgnoreRules() {
     return context.filter().isAwaitingRules() && !owner.path().equals(PathFilter.IGNORE_FILE_PATH);
   }
 
-  @Override
-  public Name getName() {
-    return task.install.name;
-  }
-
-  @Override
-  public Optional<String> findNameProblem() {
+  private Optional<String> findNameProblem() {
     // A copy's marker, or concurrent moves, can make a path exceed the limits.
     return context
         .getFileSystem()
@@ -244,8 +253,7 @@ public final class InstallView implements InstallFacts {
         .or(() -> PathKeys.findProblem(task.path));
   }
 
-  @Override
-  public Parent getParent() {
+  private Parent getParent() {
     Parent parent = new Parent.Present();
     for (String path = PathKeys.getParent(task.path);
         !localRows.isUsableDirectory(path);
@@ -264,8 +272,7 @@ public final class InstallView implements InstallFacts {
     return parent;
   }
 
-  @Override
-  public Children getChildren() {
+  private Children getChildren() {
     boolean isEmpty = true;
     List<String> pendingPaths = new ArrayList<>();
     for (Entry child : index.listChildren(task.path)) {
@@ -283,13 +290,7 @@ public final class InstallView implements InstallFacts {
     return new Children(isEmpty, pendingPaths);
   }
 
-  @Override
-  public boolean isMovedDirectory() {
-    return entry.isLocalDirectory() && index.findTarget(task.path) != null;
-  }
-
-  @Override
-  public boolean hasUncapturedEntries() {
+  private boolean hasUncapturedEntries() {
     return scans.hasPendingListings()
         || table.listTreeTasks(task.path).stream()
             .filter(descendant -> descendant.change != null)
@@ -297,13 +298,7 @@ public final class InstallView implements InstallFacts {
             .anyMatch(changed -> changed.local() == null || changed.local().hasUnknownBase());
   }
 
-  @Override
-  public boolean isProjecting() {
-    return index.isProjecting(task.path);
-  }
-
-  @Override
-  public Download getDownload() {
+  private Download getDownload() {
     if (task.install.isDownloading) {
       return Download.RUNNING;
     }
@@ -312,8 +307,7 @@ public final class InstallView implements InstallFacts {
         : Download.NOT_STARTED;
   }
 
-  @Override
-  public Optional<String> findFetchPrerequisite() {
+  private Optional<String> findFetchPrerequisite() {
     return findRelative(relative -> {
       Operation fetched = relative.install.fetched;
       return fetched != null
@@ -323,8 +317,7 @@ public final class InstallView implements InstallFacts {
     });
   }
 
-  @Override
-  public Optional<String> findSwapPrerequisite() {
+  private Optional<String> findSwapPrerequisite() {
     return findRelative(relative -> relative.status == PathTask.Status.SWAPPING)
         .or(this::findSwappingDirectory)
         .or(() -> findChangedConflictCopy(owner.copyPaths()));

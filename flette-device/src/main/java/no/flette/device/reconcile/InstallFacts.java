@@ -2,28 +2,64 @@ package no.flette.device.reconcile;
 
 import java.time.Duration;
 import java.util.List;
-import java.util.Optional;
 import no.flette.platform.Lane;
 import org.jspecify.annotations.Nullable;
 
-/** What the decisions on a path's install depend on. No method has a side effect. */
-public interface InstallFacts {
+/**
+ * What decides whether a path without a local change has an operation to run now.
+ *
+ * @param age the time since the path was first requested
+ * @param plan the plan for the path's own versions
+ * @param operation from a command, {@code plan}, or the plan of the path's owner
+ * @param isRequired whether other paths wait for this one, or have rows below it. Set only for an
+ *     unmatched file, an unscanned name that is taken, and an implied directory.
+ * @param isProjecting whether the index is still moving the descendants of a directory to or from
+ *     the path
+ * @param directoryMove set only if the directory stays while it loses a node
+ */
+public record InstallFacts(
+    String path,
+    Lane lane,
+    LocalState localState,
+    Duration age,
+    Plan plan,
+    @Nullable Operation operation,
+    @Nullable Failure failure,
+    boolean isRequired,
+    boolean isProjecting,
+    DirectoryMove directoryMove) {
+  /**
+   * The last of {@code count} consecutive failures.
+   *
+   * @param isFresh whether the path has not waited since
+   */
+  public record Failure(Outcome outcome, int count, boolean isFresh) {}
+
+  /** Whether a node of the local directory is shown at another path. */
+  public enum DirectoryMove {
+    NONE,
+    /** It is, and the directory may have new entries that are not captured yet. */
+    AWAITING_CAPTURE,
+    /** It is, and all entries of the directory are captured. */
+    CAPTURED
+  }
+
   /** Whether the name of an unscanned path exists on disk. */
-  enum Name {
+  public enum Name {
     UNKNOWN,
     FREE,
     TAKEN
   }
 
   /** The content that the operation needs. */
-  enum Download {
+  public enum Download {
     NOT_STARTED,
     RUNNING,
     STAGED
   }
 
   /** The directory in which a new entry belongs. */
-  sealed interface Parent {
+  public sealed interface Parent {
     record Present() implements Parent {}
 
     record Pending() implements Parent {}
@@ -39,10 +75,10 @@ public interface InstallFacts {
    *
    * @param pendingPaths the paths whose steps may still remove some of them
    */
-  record Children(boolean isEmpty, List<String> pendingPaths) {}
+  public record Children(boolean isEmpty, List<String> pendingPaths) {}
 
   /** The path's part in a move that the working copy has yet to apply. */
-  sealed interface Move {
+  public sealed interface Move {
     record None() implements Move {}
 
     /**
@@ -66,78 +102,4 @@ public interface InstallFacts {
      */
     record AwaitingNewName(List<String> targetPaths) implements Move {}
   }
-
-  String getPath();
-
-  Move getMove();
-
-  Lane getLane();
-
-  LocalState getLocalState();
-
-  /** Returns the plan for the path's own versions. */
-  Plan getPlan();
-
-  /** Returns the operation at this path: from a command, its own plan, or its owner's plan. */
-  @Nullable Operation findOperation();
-
-  /** Returns whether the operation removes a file only because it is outside the selection. */
-  boolean isEviction();
-
-  /** Returns whether the file is the only copy of a queued save. */
-  boolean isOnlyCopy();
-
-  /** Returns whether the file is named like the backup of a document that may be open. */
-  boolean isBackupOfOpenDocument();
-
-  /** Returns whether the file is this device's save, and no import, of a lockless type. */
-  boolean isOwnLocklessSave();
-
-  /** Returns the time since the path last had a local change, if it had one recently. */
-  Optional<Duration> findTimeSinceChange();
-
-  /** Returns the time since the path was first requested. */
-  Duration getAge();
-
-  /** Returns the owner of this copy, if a local change holds the owner's file. */
-  Optional<String> findChangingOwner();
-
-  /** Returns whether other paths wait for this one, or have rows below it. */
-  boolean isRequired();
-
-  @Nullable Outcome findFailure();
-
-  /** Returns whether the path has not waited since its last failure. */
-  boolean isFailureFresh();
-
-  int getFailureCount();
-
-  boolean isAwaitingIgnoreRules();
-
-  Name getName();
-
-  Optional<String> findNameProblem();
-
-  Parent getParent();
-
-  Children getChildren();
-
-  /** Returns whether a node of the local directory is shown at another path. */
-  boolean isMovedDirectory();
-
-  /** Returns whether the local directory may have new entries that are not captured yet. */
-  boolean hasUncapturedEntries();
-
-  /**
-   * Returns whether the index is still moving the descendants of a directory to or from the path.
-   */
-  boolean isProjecting();
-
-  Download getDownload();
-
-  /** Returns a path that is downloading the same content or an earlier version. */
-  Optional<String> findFetchPrerequisite();
-
-  /** Returns a path whose step the swap must not overtake or overlap. */
-  Optional<String> findSwapPrerequisite();
 }

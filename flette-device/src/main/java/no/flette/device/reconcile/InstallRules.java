@@ -2,6 +2,7 @@ package no.flette.device.reconcile;
 
 import java.time.Duration;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import no.flette.core.PathKeys;
 import no.flette.device.work.Backoff;
@@ -10,7 +11,7 @@ import no.flette.platform.Lane;
 import org.jspecify.annotations.Nullable;
 
 /** The {@link Reconciler}'s rules for a path that has no local change. */
-final class InstallRules {
+public final class InstallRules {
   /** A local change usually ends sooner than this, so no copy needs to appear beside it. */
   private static final Duration OWNER_CHANGE_TIMEOUT = Duration.ofSeconds(3);
 
@@ -48,34 +49,40 @@ final class InstallRules {
 
   private InstallRules() {}
 
-  static Step decideStep(InstallFacts facts) {
-    if (facts.getLocalState() instanceof LocalState.Unmatched) {
+  /** Returns null if the operation can proceed. {@link #decideOperationStep} decides then. */
+  public static @Nullable Step decidePlanStep(InstallFacts facts) {
+    if (facts.localState() instanceof LocalState.Unmatched) {
       return facts.isRequired() ? new Step.Wait(WaitCondition.HISTORY_SEARCH) : new Step.Done();
     }
     if (facts.isProjecting()) {
       return new Step.Wait(WaitCondition.PROJECTION);
     }
-    Outcome failure = facts.findFailure();
-    if (failure != null && isLeftoverDirectory(facts, failure)) {
+    InstallFacts.Failure failure = facts.failure();
+    if (failure != null && isLeftoverDirectory(facts, failure.outcome())) {
       return new Step.DetachDirectory();
     }
-    Operation operation = facts.findOperation();
+    Operation operation = facts.operation();
     if (failure != null
-        && failure.isHoldOf(facts.getPlan())
+        && failure.outcome().isHoldOf(facts.plan())
         && (operation == null || !operation.isRebase())) {
-      return facts.isFailureFresh() ? decideRetry(facts, failure) : new Step.ProbeHold();
+      return failure.isFresh() ? decideRetry(facts, failure) : new Step.ProbeHold();
     }
-    if (operation == null && facts.getLocalState() instanceof LocalState.Withheld) {
+    if (operation == null && facts.localState() instanceof LocalState.Withheld) {
       return new Step.Wait(WaitCondition.USER_DECISION)
-          .withBlockage(facts.getPath(), BlockedPath.WITHHELD_REASON, BlockedPath.Kind.WITHHELD);
+          .withBlockage(facts.path(), BlockedPath.WITHHELD_REASON, BlockedPath.Kind.WITHHELD);
     }
     if (operation == null) {
-      return facts.getPlan().isComplete() ? new Step.Done() : new Step.Wait(WaitCondition.COPIES);
+      return facts.plan().isComplete() ? new Step.Done() : new Step.Wait(WaitCondition.COPIES);
     }
-    if (failure != null && !failure.isHold() && facts.isFailureFresh()) {
+    if (failure != null && !failure.outcome().isHold() && failure.isFresh()) {
       return decideRetry(facts, failure);
     }
-    InstallFacts.Move move = facts.getMove();
+    return null;
+  }
+
+  public static Step decideOperationStep(InstallFacts facts, OperationFacts details) {
+    Operation operation = Objects.requireNonNull(facts.operation());
+    InstallFacts.Move move = details.move();
     Step prerequisite =
         switch (move) {
           case InstallFacts.Move.AwaitingNewName(List<String> targetPaths) ->
@@ -84,32 +91,30 @@ final class InstallRules {
               new Step.Wait(WaitCondition.ACKNOWLEDGEMENT, RELEASE_POLL_INTERVAL);
           case InstallFacts.Move.RemovedAtSource(String sourcePath) -> awaitPath(sourcePath);
           case InstallFacts.Move.Outgoing(String targetPath) -> awaitPath(targetPath);
-          default -> decideDelay(facts);
+          default -> decideDelay(facts, details);
         };
-    if (prerequisite == null && operation.previous() == null) {
-      prerequisite = decideCreation(facts, operation);
-    } else if (prerequisite == null && operation.removesDirectory()) {
-      prerequisite = decideChildren(facts.getChildren());
+    if (prerequisite == null && details.creation() != null) {
+      prerequisite = decideCreation(facts, operation, details.creation());
+    } else if (prerequisite == null && details.children() != null) {
+      prerequisite = decideChildren(details.children());
     } else if (prerequisite == null
         && operation.dropsDirectoryNode()
-        && facts.getAge().compareTo(OWNER_CHANGE_TIMEOUT) < 0
-        && facts.isMovedDirectory()
-        && facts.hasUncapturedEntries()) {
+        && facts.age().compareTo(OWNER_CHANGE_TIMEOUT) < 0
+        && facts.directoryMove() == InstallFacts.DirectoryMove.AWAITING_CAPTURE) {
       // Those entries were created in the renamed directory, and not in its successor.
       prerequisite = new Step.Wait(WaitCondition.OWNER_CHANGE, CAPTURE_POLL_INTERVAL);
     }
     if (prerequisite == null && move instanceof InstallFacts.Move.Incoming incoming) {
       prerequisite = decideMove(facts, incoming);
     }
-    return prerequisite != null ? prerequisite : decideExecution(facts, operation);
+    return prerequisite != null ? prerequisite : decideExecution(details, operation);
   }
 
   /** Returns whether only open, ignored or later files keep a renamed directory at its old path. */
   private static boolean isLeftoverDirectory(InstallFacts facts, Outcome failure) {
     return failure.kind() == Outcome.Kind.NOT_EMPTY
-        && facts.getAge().compareTo(DETACH_DELAY) >= 0
-        && facts.isMovedDirectory()
-        && !facts.hasUncapturedEntries();
+        && facts.age().compareTo(DETACH_DELAY) >= 0
+        && facts.directoryMove() == InstallFacts.DirectoryMove.CAPTURED;
   }
 
   /** A source that stays busy is copied, so that the new path does not depend on it (P5). */
@@ -117,15 +122,16 @@ final class InstallRules {
     if (!move.isSourceBusy()) {
       return new Step.Move(move.sourcePath());
     }
-    Duration timeout = OWNER_CHANGE_TIMEOUT.minus(facts.getAge());
+    Duration timeout = OWNER_CHANGE_TIMEOUT.minus(facts.age());
     return timeout.isPositive()
         ? new Step.Wait(WaitCondition.OWNER_CHANGE, List.of(move.sourcePath()), timeout, null)
         : null;
   }
 
-  private static Step decideRetry(InstallFacts facts, Outcome failure) {
-    String path = facts.getPath();
-    Duration delay = Backoff.getDelay(facts.getFailureCount() - 1);
+  private static Step decideRetry(InstallFacts facts, InstallFacts.Failure lastFailure) {
+    Outcome failure = lastFailure.outcome();
+    String path = facts.path();
+    Duration delay = Backoff.getDelay(lastFailure.count() - 1);
     Step.Wait retry =
         new Step.Wait(
             failure.kind() == Outcome.Kind.UNAVAILABLE
@@ -142,7 +148,7 @@ final class InstallRules {
           retry.withBlockage(path, failure.describeFailure(), BlockedPath.Kind.NOTICE);
       case APPLIED, OBSOLETE, UNKNOWN -> retry;
       case CHANGED, UNAVAILABLE, NO_SPACE, FAILED, STAGED_FILE_MISSING ->
-          facts.getFailureCount() < BLOCKED_FAILURE_COUNT
+          lastFailure.count() < BLOCKED_FAILURE_COUNT
               ? retry
               : retry.withBlockage(
                   path,
@@ -153,69 +159,71 @@ final class InstallRules {
     };
   }
 
-  private static @Nullable Step decideDelay(InstallFacts facts) {
-    Optional<String> owner = facts.findChangingOwner();
-    if (owner.isPresent() && facts.getAge().compareTo(OWNER_CHANGE_TIMEOUT) < 0) {
+  private static @Nullable Step decideDelay(InstallFacts facts, OperationFacts details) {
+    String ownerPath = details.changingOwnerPath();
+    if (ownerPath != null && facts.age().compareTo(OWNER_CHANGE_TIMEOUT) < 0) {
       return new Step.Wait(
           WaitCondition.OWNER_CHANGE,
-          List.of(owner.get()),
-          OWNER_CHANGE_TIMEOUT.minus(facts.getAge()),
+          List.of(ownerPath),
+          OWNER_CHANGE_TIMEOUT.minus(facts.age()),
           null);
     }
-    if (!facts.isEviction()) {
+    OperationFacts.Eviction eviction = details.eviction();
+    if (eviction == null) {
       return null;
     }
-    if (facts.getLocalState() instanceof LocalState.Committed) {
+    if (facts.localState() instanceof LocalState.Committed) {
       return new Step.Wait(WaitCondition.ACKNOWLEDGEMENT);
     }
     // Without the row, the application's next save would conflict with its previous one (P2).
-    if (facts.isBackupOfOpenDocument()) {
+    if (eviction.isBackupOfOpenDocument()) {
       return new Step.Wait(WaitCondition.CLOSED_FILE, BACKUP_POLL_INTERVAL)
-          .withBlockage(facts.getPath(), BACKUP_REASON, BlockedPath.Kind.NOTICE);
+          .withBlockage(facts.path(), BACKUP_REASON, BlockedPath.Kind.NOTICE);
     }
-    boolean isLockless = facts.isOwnLocklessSave();
-    return facts
-        .findTimeSinceChange()
+    boolean isLockless = eviction.isOwnLocklessSave();
+    return Optional.ofNullable(eviction.timeSinceChange())
         .map((isLockless ? LOCKLESS_EVICTION_DELAY : EVICTION_DELAY)::minus)
         .filter(Duration::isPositive)
         .map(delay ->
             isLockless
                 ? new Step.Wait(WaitCondition.CLOSED_FILE, delay)
-                    .withBlockage(facts.getPath(), LOCKLESS_REASON, BlockedPath.Kind.NOTICE)
+                    .withBlockage(facts.path(), LOCKLESS_REASON, BlockedPath.Kind.NOTICE)
                 : new Step.Wait(WaitCondition.SETTLING, delay))
         .orElse(null);
   }
 
-  private static @Nullable Step decideCreation(InstallFacts facts, Operation operation) {
+  private static @Nullable Step decideCreation(
+      InstallFacts facts, Operation operation, OperationFacts.Creation creation) {
     // A deleted directory must not return for descendants that this device does not sync.
     if (operation.createsImpliedDirectory() && !facts.isRequired()) {
-      return facts.getPlan().operations().size() > 1
+      return facts.plan().operations().size() > 1
           ? new Step.Wait(WaitCondition.COPIES)
           : new Step.Done();
     }
-    if (facts.isAwaitingIgnoreRules() && facts.getAge().compareTo(IGNORE_RULES_TIMEOUT) < 0) {
-      return new Step.Wait(WaitCondition.IGNORE_RULES, IGNORE_RULES_TIMEOUT.minus(facts.getAge()));
+    if (creation.isAwaitingIgnoreRules() && facts.age().compareTo(IGNORE_RULES_TIMEOUT) < 0) {
+      return new Step.Wait(WaitCondition.IGNORE_RULES, IGNORE_RULES_TIMEOUT.minus(facts.age()));
     }
-    Optional<String> problem = facts.findNameProblem();
-    if (problem.isPresent()) {
-      return new Step.Fail(new Outcome(Outcome.Kind.ILLEGAL_NAME, problem.get()));
+    if (creation.nameProblem() != null) {
+      return new Step.Fail(new Outcome(Outcome.Kind.ILLEGAL_NAME, creation.nameProblem()));
     }
-    return switch (facts.getParent()) {
+    return switch (creation.parent()) {
       case InstallFacts.Parent.Filtered _ -> new Step.Done();
       case InstallFacts.Parent.Blocked(String ancestorPath) -> new Step.Skip(ancestorPath);
-      case InstallFacts.Parent.Pending _ -> awaitPath(PathKeys.getParent(facts.getPath()));
+      case InstallFacts.Parent.Pending _ -> awaitPath(PathKeys.getParent(facts.path()));
       case InstallFacts.Parent.Present _ ->
-          facts.getLocalState() instanceof LocalState.Unscanned ? decideUnscanned(facts) : null;
+          facts.localState() instanceof LocalState.Unscanned
+              ? decideUnscanned(facts, creation.name())
+              : null;
     };
   }
 
   /** A missing file needs no match. An existing one is hashed out of turn only if it is urgent. */
-  private static @Nullable Step decideUnscanned(InstallFacts facts) {
-    return switch (facts.getName()) {
+  private static @Nullable Step decideUnscanned(InstallFacts facts, InstallFacts.Name name) {
+    return switch (name) {
       case UNKNOWN -> new Step.ProbeName();
       case FREE -> null;
       case TAKEN ->
-          facts.getLane() == Lane.INTERACTIVE || facts.isRequired()
+          facts.lane() == Lane.INTERACTIVE || facts.isRequired()
               ? new Step.Observe()
               : new Step.Done();
     };
@@ -228,26 +236,20 @@ final class InstallRules {
     return children.isEmpty() ? null : new Step.Fail(Outcome.of(Outcome.Kind.NOT_EMPTY));
   }
 
-  private static Step decideExecution(InstallFacts facts, Operation operation) {
+  private static Step decideExecution(OperationFacts details, Operation operation) {
     if (operation.awaitsSeal()) {
       return new Step.Wait(WaitCondition.ACKNOWLEDGEMENT);
-    } else if (!operation.isRebase() && facts.isOnlyCopy()) {
+    } else if (!operation.isRebase() && details.isOnlyCopy()) {
       // The file has moved to a path that cannot take it, as on a full disk. The spool may still do
       // so.
       return new Step.Wait(WaitCondition.ACKNOWLEDGEMENT, SPOOL_POLL_INTERVAL);
+    } else if (details.prerequisitePath() != null) {
+      return awaitPath(details.prerequisitePath());
     }
-    return switch (operation.needsStaging() ? facts.getDownload() : InstallFacts.Download.STAGED) {
-      case NOT_STARTED ->
-          facts
-              .findFetchPrerequisite()
-              .map(InstallRules::awaitPath)
-              .orElseGet(() -> new Step.Fetch(operation));
+    return switch (details.download()) {
+      case NOT_STARTED -> new Step.Fetch(operation);
       case RUNNING -> new Step.Wait(WaitCondition.DOWNLOAD);
-      case STAGED ->
-          facts
-              .findSwapPrerequisite()
-              .map(InstallRules::awaitPath)
-              .orElseGet(() -> new Step.Swap(operation));
+      case STAGED -> new Step.Swap(operation);
     };
   }
 

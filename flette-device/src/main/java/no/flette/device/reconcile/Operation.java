@@ -71,12 +71,12 @@ public record Operation(String path, @Nullable LocalFile previous, @Nullable Tar
     return target != null && target.version() != null && !isRebase();
   }
 
-  boolean removesDirectory() {
+  public boolean removesDirectory() {
     return target == null && previous != null && previous.isDirectory();
   }
 
   /** Returns whether a local directory stays, but loses one of its nodes. */
-  boolean dropsDirectoryNode() {
+  public boolean dropsDirectoryNode() {
     return previous != null
         && previous.isDirectory()
         && target != null
@@ -91,7 +91,7 @@ public record Operation(String path, @Nullable LocalFile previous, @Nullable Tar
         && target.getItem().getFileSize() > 0;
   }
 
-  boolean createsImpliedDirectory() {
+  public boolean createsImpliedDirectory() {
     return previous == null
         && target != null
         && target.version() == null

@@ -20,13 +20,8 @@ public final class Reconciler {
 
   private Reconciler() {}
 
-  public static Step decideStep(PathFacts local, InstallFacts remote) {
-    return Objects.requireNonNullElseGet(
-        decideLocalStep(local), () -> InstallRules.decideStep(remote));
-  }
-
-  /** Returns null if the path has no local change. */
-  static @Nullable Step decideLocalStep(PathFacts facts) {
+  /** Returns null if the path has no local change. The {@link InstallRules} decide then. */
+  public static @Nullable Step decideLocalStep(PathFacts facts) {
     if (facts.isSuspended()) {
       return new Step.Wait(WaitCondition.SUSPENSION);
     } else if (facts.match() != null) {

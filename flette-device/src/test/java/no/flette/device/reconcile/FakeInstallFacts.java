@@ -5,14 +5,20 @@ import static no.flette.device.Versions.createVersion;
 
 import java.time.Duration;
 import java.util.List;
-import java.util.Optional;
+import java.util.Objects;
 import no.flette.device.filter.PathFilter;
 import no.flette.device.index.LocalFile;
+import no.flette.device.reconcile.InstallFacts.Children;
+import no.flette.device.reconcile.InstallFacts.DirectoryMove;
+import no.flette.device.reconcile.InstallFacts.Download;
+import no.flette.device.reconcile.InstallFacts.Move;
+import no.flette.device.reconcile.InstallFacts.Name;
+import no.flette.device.reconcile.InstallFacts.Parent;
 import no.flette.platform.Lane;
 import org.jspecify.annotations.Nullable;
 
 /** The facts of a synced file on a device that is online. A test changes the fields it needs. */
-final class FakeInstallFacts implements InstallFacts {
+final class FakeInstallFacts {
   static final LocalFile FILE = createLocalFile(createVersion(1), null);
 
   Lane lane = Lane.INTERACTIVE;
@@ -40,143 +46,42 @@ final class FakeInstallFacts implements InstallFacts {
   boolean isProjecting;
   @Nullable String prerequisite;
 
-  @Override
-  public String getPath() {
-    return "f";
+  Step decideStep() {
+    Operation operation = plan.findOperation("f");
+    DirectoryMove directoryMove =
+        hasUncapturedEntries ? DirectoryMove.AWAITING_CAPTURE : DirectoryMove.CAPTURED;
+    InstallFacts facts =
+        new InstallFacts(
+            "f",
+            lane,
+            LocalState.of(file, phase, isUnacknowledged),
+            age,
+            plan,
+            operation,
+            failure == null ? null : new InstallFacts.Failure(failure, failureCount, isFresh),
+            isRequired,
+            isProjecting,
+            isMovedDirectory ? directoryMove : DirectoryMove.NONE);
+    Step step = InstallRules.decidePlanStep(facts);
+    return step != null
+        ? step
+        : InstallRules.decideOperationStep(
+            facts, createOperationFacts(Objects.requireNonNull(operation)));
   }
 
-  @Override
-  public Move getMove() {
-    return move;
-  }
-
-  @Override
-  public Lane getLane() {
-    return lane;
-  }
-
-  @Override
-  public LocalState getLocalState() {
-    return LocalState.of(file, phase, isUnacknowledged);
-  }
-
-  @Override
-  public int getFailureCount() {
-    return failureCount;
-  }
-
-  @Override
-  public boolean isAwaitingIgnoreRules() {
-    return isAwaitingIgnoreRules;
-  }
-
-  @Override
-  public Plan getPlan() {
-    return plan;
-  }
-
-  @Override
-  public @Nullable Operation findOperation() {
-    return plan.findOperation(getPath());
-  }
-
-  @Override
-  public boolean isBackupOfOpenDocument() {
-    return false;
-  }
-
-  @Override
-  public boolean isOwnLocklessSave() {
-    return false;
-  }
-
-  @Override
-  public boolean isEviction() {
-    return verdict == PathFilter.Verdict.UNSELECTED;
-  }
-
-  @Override
-  public boolean isOnlyCopy() {
-    return false;
-  }
-
-  @Override
-  public Optional<Duration> findTimeSinceChange() {
-    return Optional.of(age);
-  }
-
-  @Override
-  public Duration getAge() {
-    return age;
-  }
-
-  @Override
-  public Optional<String> findChangingOwner() {
-    return Optional.ofNullable(changingOwner);
-  }
-
-  @Override
-  public boolean isRequired() {
-    return isRequired;
-  }
-
-  @Override
-  public @Nullable Outcome findFailure() {
-    return failure;
-  }
-
-  @Override
-  public boolean isFailureFresh() {
-    return isFresh;
-  }
-
-  @Override
-  public Name getName() {
-    return name;
-  }
-
-  @Override
-  public Optional<String> findNameProblem() {
-    return Optional.ofNullable(nameProblem);
-  }
-
-  @Override
-  public Parent getParent() {
-    return parent;
-  }
-
-  @Override
-  public Children getChildren() {
-    return children;
-  }
-
-  @Override
-  public Download getDownload() {
-    return download;
-  }
-
-  @Override
-  public Optional<String> findFetchPrerequisite() {
-    return Optional.ofNullable(prerequisite);
-  }
-
-  @Override
-  public Optional<String> findSwapPrerequisite() {
-    return Optional.ofNullable(prerequisite);
-  }
-
-  @Override
-  public boolean isMovedDirectory() {
-    return isMovedDirectory;
-  }
-
-  @Override
-  public boolean hasUncapturedEntries() {
-    return hasUncapturedEntries;
-  }
-
-  @Override
-  public boolean isProjecting() {
-    return isProjecting;
+  private OperationFacts createOperationFacts(Operation operation) {
+    return new OperationFacts(
+        move,
+        changingOwner,
+        verdict == PathFilter.Verdict.UNSELECTED
+            ? new OperationFacts.Eviction(false, false, age)
+            : null,
+        operation.previous() == null
+            ? new OperationFacts.Creation(isAwaitingIgnoreRules, nameProblem, parent, name)
+            : null,
+        operation.removesDirectory() ? children : null,
+        /* isOnlyCopy= */ false,
+        operation.needsStaging() ? download : Download.STAGED,
+        prerequisite);
   }
 }

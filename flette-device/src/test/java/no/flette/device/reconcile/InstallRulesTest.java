@@ -96,7 +96,7 @@ class InstallRulesTest {
 
   private static Step decideStep(String factNames) {
     FakeInstallFacts facts = createFacts(factNames);
-    return InstallRules.decideStep(facts);
+    return facts.decideStep();
   }
 
   private static FakeInstallFacts createFacts(String names) {
@@ -153,7 +153,7 @@ class InstallRulesTest {
   }
 
   private static void setTarget(FakeInstallFacts facts, Operation.@Nullable Target target) {
-    Operation operation = new Operation(facts.getPath(), facts.file, target);
+    Operation operation = new Operation("f", facts.file, target);
     facts.plan = new Plan(List.of(operation), false, operation.removesDirectory());
   }
 }
