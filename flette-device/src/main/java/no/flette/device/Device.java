@@ -16,7 +16,7 @@ import no.flette.device.DeviceApi.Status;
 import no.flette.device.disk.RestoredBackupException;
 import no.flette.device.engine.ChangeDiscarder;
 import no.flette.device.history.HistoryApi;
-import no.flette.device.index.DamagedStores;
+import no.flette.device.index.store.DamagedStores;
 import no.flette.device.transfer.TransferSlots;
 import no.flette.device.work.QueueBudgets;
 import no.flette.grid.FolderId;

@@ -24,12 +24,13 @@ import no.flette.device.filter.SelectionSetting;
 import no.flette.device.history.FolderHistory;
 import no.flette.device.history.HistoryApi;
 import no.flette.device.history.MassDeletes;
-import no.flette.device.index.Counter;
-import no.flette.device.index.Entry;
 import no.flette.device.index.FolderIndex;
 import no.flette.device.index.IndexCursor;
-import no.flette.device.index.LocalFile;
-import no.flette.device.index.QueueTable;
+import no.flette.device.index.local.QueueTable;
+import no.flette.device.index.migration.IndexMigration;
+import no.flette.device.index.rows.Counter;
+import no.flette.device.index.rows.Entry;
+import no.flette.device.index.rows.LocalFile;
 import no.flette.device.journal.IndexRecovery;
 import no.flette.device.journal.RecoveryJournal;
 import no.flette.device.transfer.FolderTransfers;
@@ -124,7 +125,10 @@ final class Folder implements Closeable {
     try {
       index =
           new FolderIndex(
-              shared.environment().scheduler(), store, shared.budgets().cachedEntries());
+              shared.environment().scheduler(),
+              store,
+              shared.budgets().cachedEntries(),
+              IndexMigration::migrateIndex);
       massDeletes = massDeletesFactory.createMassDeletes(index);
       stoppedStatus = null;
     } catch (IOException e) {

@@ -16,8 +16,9 @@ import no.flette.device.filter.SelectionSetting;
 import no.flette.device.history.DeleteLog;
 import no.flette.device.history.HistoryApi;
 import no.flette.device.history.MassDeletes;
-import no.flette.device.index.DamagedStores;
 import no.flette.device.index.FolderIndex;
+import no.flette.device.index.migration.IndexMigration;
+import no.flette.device.index.store.DamagedStores;
 import no.flette.device.transfer.TransferProgress;
 import no.flette.device.work.WriteAccess;
 import no.flette.grid.FolderId;
@@ -253,7 +254,8 @@ final class FolderTable {
     return new FolderIndex(
         shared.environment().scheduler(),
         DamagedStores.openIndexStore(stores, Device.getStoreName(id)),
-        shared.budgets().cachedEntries());
+        shared.budgets().cachedEntries(),
+        IndexMigration::migrateIndex);
   }
 
   private void openFolder(FolderAccess access, PendingFolder pending) throws IOException {

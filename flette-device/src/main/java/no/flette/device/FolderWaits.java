@@ -11,7 +11,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import no.flette.device.engine.FolderEngine;
 import no.flette.device.filter.PathFilter;
-import no.flette.device.index.PathSet;
+import no.flette.device.index.rows.PathSet;
 import no.flette.device.scan.ChangeMonitor;
 import no.flette.device.work.BlockedPath;
 import no.flette.device.work.FolderContext;

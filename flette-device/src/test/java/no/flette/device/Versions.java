@@ -14,8 +14,8 @@ import no.flette.core.PackRange;
 import no.flette.core.PathView;
 import no.flette.core.ServerSet;
 import no.flette.core.Version;
-import no.flette.device.index.LocalFile;
-import no.flette.device.index.Snapshot;
+import no.flette.device.index.rows.LocalFile;
+import no.flette.device.index.rows.Snapshot;
 import no.flette.platform.fs.FileStat;
 import org.jspecify.annotations.Nullable;
 

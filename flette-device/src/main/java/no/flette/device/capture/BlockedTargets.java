@@ -13,7 +13,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import no.flette.core.PathKeys;
-import no.flette.device.index.BlockedEntry;
+import no.flette.device.index.rows.BlockedEntry;
 import no.flette.device.work.FolderContext;
 import no.flette.device.work.Generations;
 import no.flette.device.work.ScanQueue;

@@ -2,9 +2,9 @@ package no.flette.device.capture;
 
 import java.util.LinkedHashMap;
 import java.util.SequencedMap;
-import no.flette.device.index.Entry;
 import no.flette.device.index.FolderIndex;
-import no.flette.device.index.LocalFile;
+import no.flette.device.index.rows.Entry;
+import no.flette.device.index.rows.LocalFile;
 import no.flette.platform.fs.FileStat;
 import org.jspecify.annotations.Nullable;
 

@@ -6,10 +6,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
 import no.flette.core.PathKeys;
-import no.flette.device.index.Entry;
-import no.flette.device.index.FormerFiles;
-import no.flette.device.index.LocalFile;
-import no.flette.device.index.Snapshot;
+import no.flette.device.index.local.FormerFiles;
+import no.flette.device.index.rows.Entry;
+import no.flette.device.index.rows.LocalFile;
+import no.flette.device.index.rows.Snapshot;
 import no.flette.device.work.FolderContext;
 import org.jspecify.annotations.Nullable;
 

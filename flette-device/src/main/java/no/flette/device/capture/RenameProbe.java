@@ -14,7 +14,7 @@ import no.flette.core.PathKeys;
 import no.flette.core.Permissions;
 import no.flette.device.disk.WorkingCopy;
 import no.flette.device.documents.OpenDocuments;
-import no.flette.device.index.Snapshot;
+import no.flette.device.index.rows.Snapshot;
 import no.flette.device.reconcile.DeleteRules;
 import no.flette.platform.fs.FileStat;
 import no.flette.platform.fs.FileSystem;

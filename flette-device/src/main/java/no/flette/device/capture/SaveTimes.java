@@ -2,7 +2,7 @@ package no.flette.device.capture;
 
 import java.util.concurrent.TimeUnit;
 import no.flette.core.PathKeys;
-import no.flette.device.index.LocalFile;
+import no.flette.device.index.rows.LocalFile;
 import no.flette.device.task.LocalChange;
 import no.flette.device.task.PathTable;
 import no.flette.device.task.PathTask;

@@ -6,8 +6,8 @@ import java.util.TreeSet;
 import java.util.concurrent.TimeUnit;
 import no.flette.core.PathKeys;
 import no.flette.core.Permissions;
-import no.flette.device.index.Entry;
-import no.flette.device.index.LocalFile;
+import no.flette.device.index.rows.Entry;
+import no.flette.device.index.rows.LocalFile;
 import no.flette.device.work.FolderContext;
 
 /**

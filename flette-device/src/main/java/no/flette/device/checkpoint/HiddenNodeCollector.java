@@ -4,9 +4,9 @@ import java.time.Duration;
 import java.util.List;
 import java.util.function.Consumer;
 import no.flette.core.NodeState;
-import no.flette.device.index.Counter;
 import no.flette.device.index.FolderIndex;
-import no.flette.device.index.PathSet;
+import no.flette.device.index.rows.Counter;
+import no.flette.device.index.rows.PathSet;
 import no.flette.device.work.FolderContext;
 
 /**

@@ -1,7 +1,7 @@
 package no.flette.device.disk;
 
 import java.time.Duration;
-import no.flette.device.index.IndexMetadata;
+import no.flette.device.index.merged.IndexMetadata;
 import no.flette.platform.Clock;
 import no.flette.platform.Environment;
 import no.flette.platform.Scheduler;

@@ -5,8 +5,8 @@ import java.util.HexFormat;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import no.flette.core.Hash;
-import no.flette.device.index.Intent;
-import no.flette.device.index.Snapshot;
+import no.flette.device.index.rows.Intent;
+import no.flette.device.index.rows.Snapshot;
 import org.jspecify.annotations.Nullable;
 
 /**

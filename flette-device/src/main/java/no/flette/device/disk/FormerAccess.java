@@ -6,7 +6,7 @@ import java.util.List;
 import no.flette.core.Hash;
 import no.flette.core.PathKeys;
 import no.flette.core.Permissions;
-import no.flette.device.index.LocalFile;
+import no.flette.device.index.rows.LocalFile;
 import no.flette.platform.fs.FileOperations;
 import no.flette.platform.fs.FileStat;
 import no.flette.platform.fs.FileSystem;

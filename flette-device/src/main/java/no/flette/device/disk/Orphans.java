@@ -9,7 +9,7 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.random.RandomGenerator;
 import no.flette.core.PathKeys;
-import no.flette.device.index.Snapshot;
+import no.flette.device.index.rows.Snapshot;
 import no.flette.platform.fs.DirectoryEntry;
 import no.flette.platform.fs.FileOperations;
 import no.flette.platform.fs.FileStat;

@@ -3,9 +3,9 @@ package no.flette.device.disk;
 import java.util.List;
 import java.util.Optional;
 import no.flette.core.PathKeys;
-import no.flette.device.index.IndexMetadata;
-import no.flette.device.index.RootBinding;
-import no.flette.device.index.RootIdentity;
+import no.flette.device.index.merged.IndexMetadata;
+import no.flette.device.index.rows.RootBinding;
+import no.flette.device.index.rows.RootIdentity;
 import org.jspecify.annotations.Nullable;
 
 /**

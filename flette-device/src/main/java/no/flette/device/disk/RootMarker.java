@@ -8,7 +8,7 @@ import java.util.Optional;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import no.flette.core.PathKeys;
-import no.flette.device.index.RootIdentity;
+import no.flette.device.index.rows.RootIdentity;
 import no.flette.grid.FolderId;
 import no.flette.platform.fs.FileOperations;
 import no.flette.platform.fs.FileStat;

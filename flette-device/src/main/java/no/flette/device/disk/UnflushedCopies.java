@@ -24,7 +24,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Stream;
 import no.flette.core.PathKeys;
-import no.flette.device.index.Snapshot;
+import no.flette.device.index.rows.Snapshot;
 import no.flette.platform.Clock;
 import no.flette.platform.fs.FileHandle;
 import no.flette.platform.fs.FileOperations;

@@ -8,7 +8,7 @@ import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import no.flette.core.Hash;
-import no.flette.device.index.Snapshot;
+import no.flette.device.index.rows.Snapshot;
 import no.flette.grid.coding.ContentHasher;
 import no.flette.platform.Clock;
 import no.flette.platform.fs.FileHandle;

@@ -1,6 +1,6 @@
 package no.flette.device.documents;
 
-import no.flette.device.index.Snapshot;
+import no.flette.device.index.rows.Snapshot;
 
 /**
  * A file that was moved out of the working copy.

@@ -4,8 +4,8 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.UnaryOperator;
-import no.flette.device.index.Journal;
-import no.flette.device.index.RetainedFile;
+import no.flette.device.index.local.Journal;
+import no.flette.device.index.rows.RetainedFile;
 import no.flette.device.reconcile.RetentionBudget;
 import org.jspecify.annotations.Nullable;
 

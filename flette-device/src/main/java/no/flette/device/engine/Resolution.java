@@ -6,10 +6,10 @@ import java.util.Map;
 import java.util.Objects;
 import no.flette.core.PathView;
 import no.flette.core.Version;
-import no.flette.device.index.Entry;
 import no.flette.device.index.FolderIndex;
-import no.flette.device.index.LocalFile;
-import no.flette.device.index.Snapshot;
+import no.flette.device.index.rows.Entry;
+import no.flette.device.index.rows.LocalFile;
+import no.flette.device.index.rows.Snapshot;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -20,7 +20,7 @@ import no.flette.core.Lineage;
 import no.flette.core.LogRecord;
 import no.flette.core.PathKeys;
 import no.flette.device.index.FolderIndex;
-import no.flette.device.index.IgnoreTable;
+import no.flette.device.index.local.IgnoreTable;
 import no.flette.platform.fs.FileStat;
 
 /**

@@ -8,9 +8,9 @@ import java.util.function.Supplier;
 import no.flette.core.IgnoreRules;
 import no.flette.core.IgnoreRules.Tier;
 import no.flette.core.PathKeys;
-import no.flette.device.index.Entry;
-import no.flette.device.index.LocalFile;
-import no.flette.device.index.LocalFile.Presence;
+import no.flette.device.index.rows.Entry;
+import no.flette.device.index.rows.LocalFile;
+import no.flette.device.index.rows.LocalFile.Presence;
 import no.flette.platform.fs.FileStat;
 import org.jspecify.annotations.Nullable;
 

@@ -8,8 +8,8 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Stream;
 import no.flette.core.PathKeys;
-import no.flette.device.index.Entry;
 import no.flette.device.index.FolderIndex;
+import no.flette.device.index.rows.Entry;
 
 /** Finds the paths of a selection that exist neither on the grid nor in the working copy. */
 final class SelectionMatcher {

@@ -14,7 +14,7 @@ import no.flette.core.FileId;
 import no.flette.core.NodeView;
 import no.flette.core.PathKeys;
 import no.flette.device.index.FolderIndex;
-import no.flette.device.index.MovedDirectory;
+import no.flette.device.index.rows.MovedDirectory;
 import no.flette.platform.Scheduler;
 
 /**

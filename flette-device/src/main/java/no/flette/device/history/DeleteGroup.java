@@ -6,7 +6,7 @@ import java.util.Set;
 import no.flette.core.Dot;
 import no.flette.core.DotSet;
 import no.flette.core.PathKeys;
-import no.flette.device.index.DeletedPath;
+import no.flette.device.index.rows.DeletedPath;
 import no.flette.device.proto.DeleteBurstProto;
 import no.flette.grid.format.FormatException;
 import no.flette.grid.format.WireTypes;

@@ -4,7 +4,7 @@ import java.io.IOException;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import no.flette.core.Version;
-import no.flette.device.index.Entry;
+import no.flette.device.index.rows.Entry;
 import no.flette.platform.Lane;
 import org.jspecify.annotations.Nullable;
 

@@ -24,7 +24,7 @@ import no.flette.core.Item;
 import no.flette.core.PathKeys;
 import no.flette.core.Version;
 import no.flette.device.engine.Restorations;
-import no.flette.device.index.LocalFile;
+import no.flette.device.index.rows.LocalFile;
 import no.flette.device.work.FolderContext;
 import no.flette.grid.history.FileLifetimes;
 import no.flette.grid.history.FileScope;

@@ -10,7 +10,7 @@ import no.flette.core.LiveRecord;
 import no.flette.core.PathKeys;
 import no.flette.core.Version;
 import no.flette.device.index.FolderIndex;
-import no.flette.device.index.StoredNode;
+import no.flette.device.index.rows.StoredNode;
 import no.flette.grid.history.CurrentTree;
 import org.jspecify.annotations.Nullable;
 

@@ -13,7 +13,7 @@ import java.util.function.Function;
 import java.util.stream.LongStream;
 import no.flette.core.Hash;
 import no.flette.core.PathKeys;
-import no.flette.device.index.Entry;
+import no.flette.device.index.rows.Entry;
 import no.flette.device.work.FolderContext;
 import no.flette.platform.AsyncLoop;
 import no.flette.platform.Futures;

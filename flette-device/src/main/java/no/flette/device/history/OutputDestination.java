@@ -16,7 +16,7 @@ import no.flette.core.PathKeys;
 import no.flette.core.Permissions;
 import no.flette.core.Version;
 import no.flette.device.disk.OpenFiles;
-import no.flette.device.index.Entry;
+import no.flette.device.index.rows.Entry;
 import no.flette.device.work.BatchQueue;
 import no.flette.device.work.FolderContext;
 import no.flette.grid.Priority;

@@ -6,9 +6,9 @@ import no.flette.core.CopyNames;
 import no.flette.core.Projection;
 import no.flette.core.Sibling;
 import no.flette.core.Version;
-import no.flette.device.index.Entry;
-import no.flette.device.index.LocalFile;
-import no.flette.device.index.Snapshot;
+import no.flette.device.index.rows.Entry;
+import no.flette.device.index.rows.LocalFile;
+import no.flette.device.index.rows.Snapshot;
 
 /** Decides where the former file versions of one path go. Pure. */
 final class RestorePlanner {

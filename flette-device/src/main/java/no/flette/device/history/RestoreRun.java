@@ -20,7 +20,7 @@ import no.flette.core.Sibling;
 import no.flette.core.Version;
 import no.flette.device.history.HistoryApi.RestoreStatus;
 import no.flette.device.history.HistoryApi.SkippedPath;
-import no.flette.device.index.Entry;
+import no.flette.device.index.rows.Entry;
 import no.flette.device.work.FolderContext;
 import no.flette.grid.content.ContentUnavailableException;
 import no.flette.grid.pool.ServerPool;

@@ -20,7 +20,7 @@ import no.flette.core.LogRecord;
 import no.flette.core.PathKeys;
 import no.flette.core.Segment;
 import no.flette.core.Version;
-import no.flette.device.index.DeletedPath;
+import no.flette.device.index.rows.DeletedPath;
 
 /** Tells what the delete records of a segment remove. Pure. */
 public final class SegmentDeletes {

@@ -6,7 +6,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import no.flette.core.Version;
 import no.flette.device.engine.Restorations;
-import no.flette.device.index.Entry;
+import no.flette.device.index.rows.Entry;
 import no.flette.device.work.FolderContext;
 import no.flette.platform.Lane;
 import no.flette.platform.RetryPolicy;

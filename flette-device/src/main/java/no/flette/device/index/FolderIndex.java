@@ -23,6 +23,38 @@ import no.flette.core.PathState;
 import no.flette.core.RecordId;
 import no.flette.core.SharedBudget;
 import no.flette.core.WorkingTree;
+import no.flette.device.index.local.DirectoryDigests;
+import no.flette.device.index.local.IgnoreTable;
+import no.flette.device.index.local.Journal;
+import no.flette.device.index.local.LocalNodes;
+import no.flette.device.index.local.MoveTables;
+import no.flette.device.index.local.UnmatchedCopies;
+import no.flette.device.index.merged.Catalog;
+import no.flette.device.index.merged.CommitTable;
+import no.flette.device.index.merged.DeleteTable;
+import no.flette.device.index.merged.DependentTable;
+import no.flette.device.index.merged.DirectoryTable;
+import no.flette.device.index.merged.EntryRows;
+import no.flette.device.index.merged.EntryTable;
+import no.flette.device.index.merged.EntryWriter;
+import no.flette.device.index.merged.GuardTable;
+import no.flette.device.index.merged.IncrementalProjection;
+import no.flette.device.index.merged.IndexMetadata;
+import no.flette.device.index.merged.KnowledgeTable;
+import no.flette.device.index.merged.MergedState;
+import no.flette.device.index.merged.NodeTable;
+import no.flette.device.index.merged.PendingSets;
+import no.flette.device.index.merged.ProjectionCursors;
+import no.flette.device.index.merged.StagedCheckpoint;
+import no.flette.device.index.rows.Counter;
+import no.flette.device.index.rows.Entry;
+import no.flette.device.index.rows.LocalFile;
+import no.flette.device.index.rows.MovedDirectory;
+import no.flette.device.index.rows.PathSet;
+import no.flette.device.index.rows.StoredNode;
+import no.flette.device.index.store.ChecksummedStore;
+import no.flette.device.index.store.Table;
+import no.flette.device.index.store.Transactions;
 import no.flette.grid.checkpoint.CheckpointSource;
 import no.flette.grid.log.CommitStore;
 import no.flette.platform.Scheduler;
@@ -35,6 +67,11 @@ import org.jspecify.annotations.Nullable;
  * <p>Its entries have the projection of the merged state and the queue, and the local files.
  */
 public final class FolderIndex implements FolderState, Closeable {
+  /** Converts the rows of an earlier format, as the last step of opening an index. */
+  public interface Migration {
+    void migrateIndex(
+        FolderIndex index, KeyValueStore store, PendingSets pendingSets, MergedState mergedState);
+  }
 
   private final ChecksummedStore store;
   private final EntryTable entries;
@@ -65,7 +102,11 @@ public final class FolderIndex implements FolderState, Closeable {
   private Runnable commitObserver = () -> {};
   private Consumer<CommittedSegment> segmentObserver = _ -> {};
 
-  public FolderIndex(Scheduler scheduler, KeyValueStore backingStore, SharedBudget cacheBudget)
+  public FolderIndex(
+      Scheduler scheduler,
+      KeyValueStore backingStore,
+      SharedBudget cacheBudget,
+      Migration migration)
       throws IOException {
     this.store = new ChecksummedStore(backingStore, scheduler);
     this.storeBirthNanos = backingStore.readBirthNanos();
@@ -102,7 +143,7 @@ public final class FolderIndex implements FolderState, Closeable {
     this.mergedState =
         new MergedState(
             scheduler, transactions, writer, knowledgeTable, stagedCheckpoint, cursors, projection);
-    new IndexMigration(this, store, pendingSets, mergedState).migrateIndex();
+    migration.migrateIndex(this, store, pendingSets, mergedState);
   }
 
   /** Reports each later segment, local or remote, before it is merged. */
@@ -540,7 +581,7 @@ public final class FolderIndex implements FolderState, Closeable {
   }
 
   /** Forgets the counts that derive from the entries, before a migration writes those again. */
-  void clearCounts() {
+  public void clearCounts() {
     metadata.clearCounts();
     unmatchedCopies.clearCopies();
   }

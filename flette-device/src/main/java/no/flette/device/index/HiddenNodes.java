@@ -5,10 +5,16 @@ import java.util.List;
 import no.flette.core.DotSet;
 import no.flette.core.FileId;
 import no.flette.core.NodeState;
+import no.flette.device.index.rows.RowCodec;
+import no.flette.device.index.rows.StoredNode;
+import no.flette.device.index.rows.VersionRows;
+import no.flette.device.index.store.RowReader;
+import no.flette.device.index.store.RowWriter;
+import no.flette.device.index.store.Table;
 import no.flette.platform.store.KeyValueStore;
 
 /**
- * Measures how long the nodes of {@link PathSet#HIDDEN_NODES} have been hidden. The row of a path
+ * Measures how long the nodes of {@code PathSet#HIDDEN_NODES} have been hidden. The row of a path
  * gets the dots of its hidden records, and the time at which those were first found.
  */
 public final class HiddenNodes {

@@ -5,6 +5,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import no.flette.device.index.rows.Entry;
 
 /** One pass over all entries of an index, parents first. The index may change between pages. */
 public final class IndexCursor {

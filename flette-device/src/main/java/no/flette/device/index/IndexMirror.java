@@ -8,6 +8,10 @@ import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import no.flette.device.index.store.ChecksummedStore;
+import no.flette.device.index.store.RowChanges;
+import no.flette.device.index.store.Table;
+import no.flette.device.index.store.Transactions;
 import no.flette.platform.store.KeyValueStore;
 import org.jspecify.annotations.Nullable;
 

@@ -17,6 +17,8 @@ import no.flette.core.PathKeys;
 import no.flette.core.PathView;
 import no.flette.core.Permissions;
 import no.flette.core.Version;
+import no.flette.device.index.rows.Entry;
+import no.flette.device.index.rows.LocalFile;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -21,6 +21,9 @@ import no.flette.core.Permissions;
 import no.flette.core.RecordId;
 import no.flette.core.Version;
 import no.flette.core.WorkingTree;
+import no.flette.device.index.rows.Entry;
+import no.flette.device.index.rows.LocalFile;
+import no.flette.device.index.rows.Snapshot;
 import org.jspecify.annotations.Nullable;
 
 /** The local rows as the {@link WorkingTree} of one action. */

@@ -1,6 +1,8 @@
 package no.flette.device.index;
 
 import no.flette.core.Item;
+import no.flette.device.index.rows.LocalFile;
+import no.flette.device.index.rows.Snapshot;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -12,7 +12,7 @@ import no.flette.core.Item;
 import no.flette.core.PathKeys;
 import no.flette.core.Version;
 import no.flette.device.index.FolderIndex;
-import no.flette.device.index.LocalFile;
+import no.flette.device.index.rows.LocalFile;
 import no.flette.device.reconcile.Operation;
 import no.flette.device.reconcile.Outcome;
 import no.flette.device.reconcile.Step;

@@ -10,7 +10,7 @@ import java.util.Set;
 import no.flette.core.PathKeys;
 import no.flette.device.disk.WorkingCopy;
 import no.flette.device.documents.OpenDocuments;
-import no.flette.device.index.Snapshot;
+import no.flette.device.index.rows.Snapshot;
 import no.flette.platform.fs.FileStat;
 import no.flette.platform.fs.FileSystem;
 

@@ -6,7 +6,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import no.flette.device.disk.InstallAccess;
-import no.flette.device.index.LocalFile;
+import no.flette.device.index.rows.LocalFile;
 import no.flette.device.task.PathTable;
 import no.flette.device.task.PathTask;
 import no.flette.device.work.FolderContext;

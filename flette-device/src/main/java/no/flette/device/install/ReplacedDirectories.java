@@ -9,11 +9,11 @@ import no.flette.core.FileId;
 import no.flette.core.PathKeys;
 import no.flette.device.disk.InstallAccess;
 import no.flette.device.filter.PathFilter;
-import no.flette.device.index.Entry;
 import no.flette.device.index.FolderIndex;
-import no.flette.device.index.Intent;
-import no.flette.device.index.LocalFile;
-import no.flette.device.index.StoredNode;
+import no.flette.device.index.rows.Entry;
+import no.flette.device.index.rows.Intent;
+import no.flette.device.index.rows.LocalFile;
+import no.flette.device.index.rows.StoredNode;
 import no.flette.device.work.FolderContext;
 import org.jspecify.annotations.Nullable;
 

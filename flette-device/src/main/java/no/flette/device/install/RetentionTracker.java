@@ -10,13 +10,13 @@ import java.util.stream.Stream;
 import no.flette.core.Dot;
 import no.flette.core.DotSet;
 import no.flette.core.Version;
-import no.flette.device.index.Counter;
-import no.flette.device.index.Entry;
 import no.flette.device.index.FolderIndex;
 import no.flette.device.index.IndexCursor;
-import no.flette.device.index.LocalFile;
-import no.flette.device.index.ReplacedDots;
-import no.flette.device.index.StoredNode;
+import no.flette.device.index.rows.Counter;
+import no.flette.device.index.rows.Entry;
+import no.flette.device.index.rows.LocalFile;
+import no.flette.device.index.rows.ReplacedDots;
+import no.flette.device.index.rows.StoredNode;
 import no.flette.device.work.FolderContext;
 import org.jspecify.annotations.Nullable;
 

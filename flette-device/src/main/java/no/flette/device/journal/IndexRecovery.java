@@ -8,7 +8,7 @@ import no.flette.device.disk.RootEvidence;
 import no.flette.device.disk.RootMarker;
 import no.flette.device.index.FolderIndex;
 import no.flette.device.index.IndexReplay;
-import no.flette.device.index.RootBinding;
+import no.flette.device.index.rows.RootBinding;
 import no.flette.grid.trust.FolderAccess;
 import no.flette.platform.Environment;
 import no.flette.platform.Lane;

@@ -6,7 +6,7 @@ import java.util.concurrent.TimeUnit;
 import no.flette.device.disk.RootEvidence;
 import no.flette.device.index.IndexReplay;
 import no.flette.device.index.MirroredRows;
-import no.flette.device.index.RootBinding;
+import no.flette.device.index.rows.RootBinding;
 import no.flette.platform.AsyncLoop;
 import no.flette.platform.Environment;
 import no.flette.platform.Lane;

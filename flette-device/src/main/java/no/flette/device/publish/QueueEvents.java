@@ -10,7 +10,7 @@ import no.flette.core.Hash;
 import no.flette.device.capture.CaptureSteps;
 import no.flette.device.capture.CatchUp;
 import no.flette.device.capture.RestoreDetector;
-import no.flette.device.index.LocalFile;
+import no.flette.device.index.rows.LocalFile;
 import no.flette.device.queue.QueueListener;
 import no.flette.device.reconcile.WaitCondition;
 import no.flette.device.task.IndexSweep;

@@ -21,7 +21,7 @@ import no.flette.core.ServerSet;
 import no.flette.core.Version;
 import no.flette.device.filter.PathFilter;
 import no.flette.device.index.FolderIndex;
-import no.flette.device.index.SpooledFile;
+import no.flette.device.index.rows.SpooledFile;
 import no.flette.device.reconcile.DiskState;
 import no.flette.device.transfer.FileChangedException;
 import no.flette.device.transfer.TransferQueue;

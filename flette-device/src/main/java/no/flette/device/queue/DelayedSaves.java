@@ -4,9 +4,9 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.UnaryOperator;
-import no.flette.device.index.QueueTable;
-import no.flette.device.index.Snapshot;
-import no.flette.device.index.SpooledFile;
+import no.flette.device.index.local.QueueTable;
+import no.flette.device.index.rows.Snapshot;
+import no.flette.device.index.rows.SpooledFile;
 import no.flette.device.reconcile.DiskState;
 import org.jspecify.annotations.Nullable;
 

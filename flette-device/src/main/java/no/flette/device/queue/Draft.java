@@ -2,8 +2,8 @@ package no.flette.device.queue;
 
 import no.flette.core.Item;
 import no.flette.core.Permissions;
-import no.flette.device.index.Snapshot;
-import no.flette.device.index.SpooledFile;
+import no.flette.device.index.rows.Snapshot;
+import no.flette.device.index.rows.SpooledFile;
 import org.jspecify.annotations.Nullable;
 
 /**

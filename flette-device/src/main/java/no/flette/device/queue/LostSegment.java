@@ -8,8 +8,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 import no.flette.core.Dot;
 import no.flette.core.DotSet;
-import no.flette.device.index.OutboxCommit;
-import no.flette.device.index.SpooledFile;
+import no.flette.device.index.rows.OutboxCommit;
+import no.flette.device.index.rows.SpooledFile;
 import no.flette.device.work.FolderContext;
 
 /** Publishes the operations of a segment again after the servers lost it before its commit. */

@@ -10,7 +10,7 @@ import no.flette.core.FileId;
 import no.flette.core.NodeOperation;
 import no.flette.core.ServerSet;
 import no.flette.core.Version;
-import no.flette.device.index.QueuedOperation;
+import no.flette.device.index.rows.QueuedOperation;
 import no.flette.grid.content.Upload;
 import org.jspecify.annotations.Nullable;
 

@@ -7,7 +7,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Stream;
 import no.flette.core.Change;
-import no.flette.device.index.OutboxCommit;
+import no.flette.device.index.rows.OutboxCommit;
 import no.flette.device.work.BlockedPath;
 import no.flette.device.work.FolderContext;
 

@@ -9,7 +9,7 @@ import no.flette.core.NodeOperation;
 import no.flette.core.NodeView;
 import no.flette.core.PathView;
 import no.flette.core.Version;
-import no.flette.device.index.LocalFile;
+import no.flette.device.index.rows.LocalFile;
 
 /** Removes a withdrawn operation from the base of a local row. Pure. */
 final class RevertedRows {

@@ -3,9 +3,9 @@ package no.flette.device.queue;
 import java.util.concurrent.CompletableFuture;
 import no.flette.core.ServerSet;
 import no.flette.core.Version;
-import no.flette.device.index.LocalFile;
-import no.flette.device.index.QueuedOperation;
-import no.flette.device.index.SpooledFile;
+import no.flette.device.index.rows.LocalFile;
+import no.flette.device.index.rows.QueuedOperation;
+import no.flette.device.index.rows.SpooledFile;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -22,7 +22,7 @@ import no.flette.core.DotSet;
 import no.flette.core.FileId;
 import no.flette.core.LiveRecord;
 import no.flette.device.filter.PathFilter;
-import no.flette.device.index.OutboxCommit;
+import no.flette.device.index.rows.OutboxCommit;
 import no.flette.device.transfer.FileChangedException;
 import no.flette.device.transfer.TransferSlots;
 import no.flette.device.work.Backoff;

@@ -10,7 +10,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import no.flette.core.Content;
 import no.flette.core.Version;
-import no.flette.device.index.Snapshot;
+import no.flette.device.index.rows.Snapshot;
 import no.flette.device.reconcile.DiskState;
 import no.flette.device.transfer.FileChangedException;
 import no.flette.device.transfer.LargeFileUploader;

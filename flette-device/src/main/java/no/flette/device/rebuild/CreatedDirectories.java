@@ -2,9 +2,9 @@ package no.flette.device.rebuild;
 
 import java.util.HashSet;
 import java.util.Set;
-import no.flette.device.index.Entry;
 import no.flette.device.index.FolderIndex;
-import no.flette.device.index.LocalFile;
+import no.flette.device.index.rows.Entry;
+import no.flette.device.index.rows.LocalFile;
 
 /** The directories that the working copy lacked, and that the running rebuild has installed. */
 public final class CreatedDirectories {

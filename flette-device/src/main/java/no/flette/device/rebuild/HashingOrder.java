@@ -7,9 +7,9 @@ import java.util.SequencedSet;
 import java.util.concurrent.TimeUnit;
 import no.flette.core.Item;
 import no.flette.core.PathKeys;
-import no.flette.device.index.Entry;
 import no.flette.device.index.FolderIndex;
-import no.flette.device.index.Snapshot;
+import no.flette.device.index.rows.Entry;
+import no.flette.device.index.rows.Snapshot;
 import no.flette.platform.Clock;
 import no.flette.platform.fs.FileStat;
 

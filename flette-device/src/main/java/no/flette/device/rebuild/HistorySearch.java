@@ -25,7 +25,7 @@ import no.flette.core.PathView;
 import no.flette.core.SegmentMerge;
 import no.flette.core.Version;
 import no.flette.device.index.FolderIndex;
-import no.flette.device.index.LocalFile;
+import no.flette.device.index.rows.LocalFile;
 import no.flette.device.work.Backoff;
 import no.flette.device.work.FolderContext;
 import no.flette.grid.checkpoint.CheckpointReader;

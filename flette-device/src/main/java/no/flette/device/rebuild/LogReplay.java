@@ -10,9 +10,9 @@ import no.flette.core.Item;
 import no.flette.core.PathView;
 import no.flette.core.Segment;
 import no.flette.core.Version;
-import no.flette.device.index.Entry;
 import no.flette.device.index.FolderIndex;
-import no.flette.device.index.LocalFile;
+import no.flette.device.index.rows.Entry;
+import no.flette.device.index.rows.LocalFile;
 import no.flette.platform.Clock;
 
 /**

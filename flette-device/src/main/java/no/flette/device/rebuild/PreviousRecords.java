@@ -4,10 +4,10 @@ import java.io.IOException;
 import java.util.BitSet;
 import no.flette.core.Dot;
 import no.flette.core.DotSet;
-import no.flette.device.index.Entry;
 import no.flette.device.index.FolderIndex;
-import no.flette.device.index.LocalFile;
-import no.flette.device.index.PreviousIndex;
+import no.flette.device.index.local.PreviousIndex;
+import no.flette.device.index.rows.Entry;
+import no.flette.device.index.rows.LocalFile;
 import no.flette.device.recovery.ShownVersionTable;
 import org.jspecify.annotations.Nullable;
 

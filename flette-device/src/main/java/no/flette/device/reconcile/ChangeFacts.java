@@ -2,7 +2,7 @@ package no.flette.device.reconcile;
 
 import java.time.Duration;
 import java.util.List;
-import no.flette.device.index.LocalFile;
+import no.flette.device.index.rows.LocalFile;
 import org.jspecify.annotations.Nullable;
 
 /** The {@link DiskState} of a path, with the values that the decision in that state needs. */

@@ -4,8 +4,8 @@ import java.time.Duration;
 import java.util.Objects;
 import no.flette.core.Hash;
 import no.flette.core.Permissions;
-import no.flette.device.index.LocalFile;
-import no.flette.device.index.Snapshot;
+import no.flette.device.index.rows.LocalFile;
+import no.flette.device.index.rows.Snapshot;
 import no.flette.platform.fs.FileStat;
 import org.jspecify.annotations.Nullable;
 

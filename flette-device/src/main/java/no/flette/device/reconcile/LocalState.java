@@ -1,6 +1,6 @@
 package no.flette.device.reconcile;
 
-import no.flette.device.index.LocalFile;
+import no.flette.device.index.rows.LocalFile;
 import org.jspecify.annotations.Nullable;
 
 /** What the index says about the working copy at one path. */

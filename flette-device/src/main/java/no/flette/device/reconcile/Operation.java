@@ -5,8 +5,8 @@ import no.flette.core.DotSet;
 import no.flette.core.Item;
 import no.flette.core.PathView;
 import no.flette.core.Version;
-import no.flette.device.index.LocalFile;
-import no.flette.device.index.Snapshot;
+import no.flette.device.index.rows.LocalFile;
+import no.flette.device.index.rows.Snapshot;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -16,9 +16,9 @@ import no.flette.core.PathView;
 import no.flette.core.Projection;
 import no.flette.core.Sibling;
 import no.flette.core.Version;
-import no.flette.device.index.Entry;
-import no.flette.device.index.LocalFile;
-import no.flette.device.index.Snapshot;
+import no.flette.device.index.rows.Entry;
+import no.flette.device.index.rows.LocalFile;
+import no.flette.device.index.rows.Snapshot;
 import no.flette.device.reconcile.Operation.Target;
 import org.jspecify.annotations.Nullable;
 

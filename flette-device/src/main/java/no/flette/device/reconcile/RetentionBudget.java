@@ -5,7 +5,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
-import no.flette.device.index.RetainedFile;
+import no.flette.device.index.rows.RetainedFile;
 
 /**
  * Decides which displaced files are no longer kept. Only a reboot proves that a file has no

@@ -3,7 +3,7 @@ package no.flette.device.reconcile;
 import java.time.Duration;
 import java.util.List;
 import no.flette.device.filter.PathFilter;
-import no.flette.device.index.LocalFile;
+import no.flette.device.index.rows.LocalFile;
 import no.flette.device.work.BlockedPath;
 import org.jspecify.annotations.Nullable;
 

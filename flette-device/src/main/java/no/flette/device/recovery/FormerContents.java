@@ -8,7 +8,7 @@ import java.util.List;
 import no.flette.core.Content;
 import no.flette.core.Hash;
 import no.flette.core.PathKeys;
-import no.flette.device.index.LocalFile;
+import no.flette.device.index.rows.LocalFile;
 import no.flette.device.work.FolderContext;
 import no.flette.platform.Lane;
 import no.flette.platform.Workers;

@@ -4,8 +4,8 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.BitSet;
 import no.flette.core.Dot;
-import no.flette.device.index.RestoreTable;
-import no.flette.device.index.Snapshot;
+import no.flette.device.index.local.RestoreTable;
+import no.flette.device.index.rows.Snapshot;
 import no.flette.device.work.FolderContext;
 import org.jspecify.annotations.Nullable;
 

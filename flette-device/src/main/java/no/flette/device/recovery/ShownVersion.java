@@ -11,10 +11,10 @@ import no.flette.core.DotSet;
 import no.flette.core.Hash;
 import no.flette.core.LiveRecord;
 import no.flette.core.Permissions;
-import no.flette.device.index.Entry;
-import no.flette.device.index.LocalFile;
-import no.flette.device.index.RootIdentity;
-import no.flette.device.index.Snapshot;
+import no.flette.device.index.rows.Entry;
+import no.flette.device.index.rows.LocalFile;
+import no.flette.device.index.rows.RootIdentity;
+import no.flette.device.index.rows.Snapshot;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -15,9 +15,9 @@ import no.flette.core.Dot;
 import no.flette.core.DotSet;
 import no.flette.core.Permissions;
 import no.flette.core.Version;
-import no.flette.device.index.Entry;
-import no.flette.device.index.RootIdentity;
-import no.flette.device.index.Snapshot;
+import no.flette.device.index.rows.Entry;
+import no.flette.device.index.rows.RootIdentity;
+import no.flette.device.index.rows.Snapshot;
 import no.flette.grid.format.FormatException;
 import org.jspecify.annotations.Nullable;
 

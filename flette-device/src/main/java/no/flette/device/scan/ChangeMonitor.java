@@ -12,7 +12,7 @@ import java.util.concurrent.CompletableFuture;
 import no.flette.core.PathKeys;
 import no.flette.device.engine.FolderEngine;
 import no.flette.device.filter.PathFilter;
-import no.flette.device.index.LocalFile;
+import no.flette.device.index.rows.LocalFile;
 import no.flette.device.work.FolderContext;
 import no.flette.device.work.SaveTrace;
 import no.flette.device.work.ScanQueue;

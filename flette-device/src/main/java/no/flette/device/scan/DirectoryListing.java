@@ -12,7 +12,7 @@ import java.util.function.Function;
 import no.flette.core.PathKeys;
 import no.flette.device.disk.WorkingCopy;
 import no.flette.device.filter.PathFilter;
-import no.flette.device.index.LocalFile;
+import no.flette.device.index.rows.LocalFile;
 import no.flette.platform.fs.DirectoryEntry;
 import no.flette.platform.fs.FileStat;
 import org.jspecify.annotations.Nullable;

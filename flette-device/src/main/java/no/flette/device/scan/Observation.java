@@ -8,7 +8,7 @@ import no.flette.core.PathKeys;
 import no.flette.device.filter.PathFilter;
 import no.flette.device.filter.PathWarning;
 import no.flette.device.filter.WarningFinder;
-import no.flette.device.index.DirectoryDigests;
+import no.flette.device.index.local.DirectoryDigests;
 import no.flette.device.work.ScanQueue;
 import no.flette.platform.Errors;
 import no.flette.platform.fs.DirectoryEntry;

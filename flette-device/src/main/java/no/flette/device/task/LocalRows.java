@@ -1,8 +1,8 @@
 package no.flette.device.task;
 
-import no.flette.device.index.Entry;
-import no.flette.device.index.LocalFile;
-import no.flette.device.index.Snapshot;
+import no.flette.device.index.rows.Entry;
+import no.flette.device.index.rows.LocalFile;
+import no.flette.device.index.rows.Snapshot;
 import no.flette.device.queue.OperationQueue;
 import no.flette.device.rebuild.Rebuild;
 import no.flette.device.reconcile.LocalState;

@@ -16,7 +16,7 @@ import java.util.stream.Stream;
 import no.flette.core.PathKeys;
 import no.flette.device.filter.PathFilter;
 import no.flette.device.index.FolderIndex;
-import no.flette.device.index.LocalFile;
+import no.flette.device.index.rows.LocalFile;
 import no.flette.device.reconcile.Outcome;
 import no.flette.device.reconcile.Step;
 import no.flette.device.reconcile.WaitCondition;

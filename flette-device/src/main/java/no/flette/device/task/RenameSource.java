@@ -1,8 +1,8 @@
 package no.flette.device.task;
 
 import no.flette.core.Hash;
-import no.flette.device.index.LocalFile;
-import no.flette.device.index.Snapshot;
+import no.flette.device.index.rows.LocalFile;
+import no.flette.device.index.rows.Snapshot;
 import no.flette.platform.fs.FileStat;
 import org.jspecify.annotations.Nullable;
 

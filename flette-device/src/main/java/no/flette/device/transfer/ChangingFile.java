@@ -7,7 +7,7 @@ import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import no.flette.core.Hash;
-import no.flette.device.index.Snapshot;
+import no.flette.device.index.rows.Snapshot;
 import no.flette.grid.coding.ContentHasher;
 import no.flette.platform.fs.FileHandle;
 import no.flette.platform.fs.FileStat;

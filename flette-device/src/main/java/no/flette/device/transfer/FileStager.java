@@ -17,7 +17,7 @@ import no.flette.device.disk.PrivateArea;
 import no.flette.device.disk.WorkingCopy;
 import no.flette.device.filter.LinkTargets;
 import no.flette.device.index.FolderIndex;
-import no.flette.device.index.Snapshot;
+import no.flette.device.index.rows.Snapshot;
 import no.flette.grid.Priority;
 import no.flette.grid.content.FolderContent;
 import no.flette.platform.Futures;

@@ -14,7 +14,7 @@ import no.flette.core.Hash;
 import no.flette.core.Version;
 import no.flette.device.disk.OpenFiles;
 import no.flette.device.disk.WorkingCopy;
-import no.flette.device.index.Snapshot;
+import no.flette.device.index.rows.Snapshot;
 import no.flette.device.transfer.UploadSessions.Session;
 import no.flette.grid.Priority;
 import no.flette.grid.content.FolderContent;

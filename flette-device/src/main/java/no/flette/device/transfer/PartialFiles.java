@@ -9,7 +9,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import no.flette.device.disk.WorkingCopy;
-import no.flette.device.index.Snapshot;
+import no.flette.device.index.rows.Snapshot;
 import no.flette.platform.Environment;
 import no.flette.platform.Futures;
 import no.flette.platform.Scheduler;

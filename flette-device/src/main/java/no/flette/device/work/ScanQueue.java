@@ -14,7 +14,7 @@ import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
 import no.flette.core.PathKeys;
 import no.flette.device.disk.WorkingCopy;
-import no.flette.device.index.Snapshot;
+import no.flette.device.index.rows.Snapshot;
 import no.flette.platform.Lane;
 
 /**

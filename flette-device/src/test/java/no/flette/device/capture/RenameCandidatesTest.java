@@ -4,8 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import no.flette.core.Hash;
 import no.flette.core.PathView;
-import no.flette.device.index.LocalFile;
-import no.flette.device.index.Snapshot;
+import no.flette.device.index.rows.LocalFile;
+import no.flette.device.index.rows.Snapshot;
 import no.flette.device.task.RenameSource;
 import no.flette.platform.fs.FileStat;
 import org.junit.jupiter.params.ParameterizedTest;

@@ -6,9 +6,10 @@ import java.io.IOException;
 import java.util.List;
 import java.util.SplittableRandom;
 import no.flette.device.index.FolderIndex;
-import no.flette.device.index.IndexMetadata;
-import no.flette.device.index.RootBinding;
-import no.flette.device.index.RootIdentity;
+import no.flette.device.index.merged.IndexMetadata;
+import no.flette.device.index.migration.IndexMigration;
+import no.flette.device.index.rows.RootBinding;
+import no.flette.device.index.rows.RootIdentity;
 import no.flette.device.work.QueueBudgets;
 import no.flette.grid.FolderId;
 import no.flette.simulation.SimulatedNode;
@@ -76,6 +77,7 @@ class RootEvidenceTest {
     return new FolderIndex(
         node.getEnvironment().scheduler(),
         node.getStores().openStore("index"),
-        QueueBudgets.createDefault().cachedEntries());
+        QueueBudgets.createDefault().cachedEntries(),
+        IndexMigration::migrateIndex);
   }
 }

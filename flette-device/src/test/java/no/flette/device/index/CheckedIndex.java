@@ -30,6 +30,9 @@ import no.flette.core.Segment;
 import no.flette.core.SegmentMerge;
 import no.flette.core.ServerSet;
 import no.flette.core.TreeProjection;
+import no.flette.device.index.merged.StagedCheckpoint;
+import no.flette.device.index.migration.IndexMigration;
+import no.flette.device.index.rows.Entry;
 import no.flette.device.work.QueueBudgets;
 import no.flette.grid.checkpoint.CheckpointSource;
 import no.flette.platform.store.KeyValueStore;
@@ -206,7 +209,10 @@ final class CheckedIndex {
     store = node.getStores().openStore("index");
     index =
         new FolderIndex(
-            node.getEnvironment().scheduler(), store, QueueBudgets.createDefault().cachedEntries());
+            node.getEnvironment().scheduler(),
+            store,
+            QueueBudgets.createDefault().cachedEntries(),
+            IndexMigration::migrateIndex);
     index.setProjectionObserver(reportedPaths::add);
   }
 }

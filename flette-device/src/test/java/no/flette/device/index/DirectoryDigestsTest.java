@@ -1,11 +1,14 @@
 package no.flette.device.index;
 
-import static no.flette.device.index.DirectoryDigests.hashChild;
+import static no.flette.device.index.local.DirectoryDigests.hashChild;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
 import java.util.List;
 import no.flette.core.PathView;
+import no.flette.device.index.migration.IndexMigration;
+import no.flette.device.index.rows.LocalFile;
+import no.flette.device.index.rows.Snapshot;
 import no.flette.device.work.QueueBudgets;
 import no.flette.platform.fs.FileStat;
 import no.flette.simulation.SimulatedNode;
@@ -68,6 +71,7 @@ class DirectoryDigestsTest {
     return new FolderIndex(
         node.getEnvironment().scheduler(),
         node.getStores().openStore("index"),
-        QueueBudgets.createDefault().cachedEntries());
+        QueueBudgets.createDefault().cachedEntries(),
+        IndexMigration::migrateIndex);
   }
 }

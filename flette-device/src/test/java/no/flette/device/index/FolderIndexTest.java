@@ -28,6 +28,10 @@ import no.flette.core.PathState;
 import no.flette.core.Segment;
 import no.flette.core.SegmentMerge;
 import no.flette.core.ServerSet;
+import no.flette.device.index.merged.Catalog;
+import no.flette.device.index.migration.IndexMigration;
+import no.flette.device.index.rows.Counter;
+import no.flette.device.index.store.Table;
 import no.flette.device.work.QueueBudgets;
 import no.flette.grid.checkpoint.CheckpointSource;
 import no.flette.platform.store.KeyValueStore;
@@ -52,7 +56,10 @@ class FolderIndexTest {
     store = node.getStores().openStore("index");
     index =
         new FolderIndex(
-            node.getEnvironment().scheduler(), store, QueueBudgets.createDefault().cachedEntries());
+            node.getEnvironment().scheduler(),
+            store,
+            QueueBudgets.createDefault().cachedEntries(),
+            IndexMigration::migrateIndex);
   }
 
   @Test

@@ -10,6 +10,14 @@ import java.util.stream.LongStream;
 import no.flette.core.Dot;
 import no.flette.core.Item;
 import no.flette.core.PathKeys;
+import no.flette.device.index.migration.IndexMigration;
+import no.flette.device.index.rows.Counter;
+import no.flette.device.index.rows.Entry;
+import no.flette.device.index.rows.LocalFileRows;
+import no.flette.device.index.rows.Snapshot;
+import no.flette.device.index.rows.VersionRows;
+import no.flette.device.index.store.RowWriter;
+import no.flette.device.index.store.Table;
 import no.flette.device.proto.MetadataProto;
 import no.flette.device.work.QueueBudgets;
 import no.flette.platform.store.KeyValueStore;
@@ -108,6 +116,9 @@ class IndexMigrationTest {
 
   private FolderIndex openIndex(KeyValueStore store) throws IOException {
     return new FolderIndex(
-        node.getEnvironment().scheduler(), store, QueueBudgets.createDefault().cachedEntries());
+        node.getEnvironment().scheduler(),
+        store,
+        QueueBudgets.createDefault().cachedEntries(),
+        IndexMigration::migrateIndex);
   }
 }

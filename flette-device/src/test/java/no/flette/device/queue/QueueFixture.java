@@ -11,7 +11,7 @@ import no.flette.core.Link;
 import no.flette.core.NodeOperation;
 import no.flette.core.PathKeys;
 import no.flette.core.ServerSet;
-import no.flette.device.index.QueuedOperation;
+import no.flette.device.index.rows.QueuedOperation;
 import no.flette.platform.Lane;
 import org.jspecify.annotations.Nullable;
 

@@ -7,7 +7,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
 import no.flette.device.filter.PathFilter;
-import no.flette.device.index.LocalFile;
+import no.flette.device.index.rows.LocalFile;
 import no.flette.device.reconcile.InstallFacts.Children;
 import no.flette.device.reconcile.InstallFacts.DirectoryMove;
 import no.flette.device.reconcile.InstallFacts.Download;

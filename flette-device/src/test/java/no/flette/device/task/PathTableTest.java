@@ -11,6 +11,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import no.flette.device.index.FolderIndex;
+import no.flette.device.index.migration.IndexMigration;
 import no.flette.device.reconcile.Step;
 import no.flette.device.reconcile.WaitCondition;
 import no.flette.device.work.FolderContext;
@@ -65,7 +66,10 @@ class PathTableTest {
     QueueBudgets budgets = QueueBudgets.createDefault();
     FolderIndex index =
         new FolderIndex(
-            environment.scheduler(), node.getStores().openStore("index"), budgets.cachedEntries());
+            environment.scheduler(),
+            node.getStores().openStore("index"),
+            budgets.cachedEntries(),
+            IndexMigration::migrateIndex);
     List<Object> components =
         List.of(environment, budgets, index, new Generations(environment.scheduler()));
     Class<?>[] types =

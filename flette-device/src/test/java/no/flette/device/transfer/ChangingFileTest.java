@@ -8,7 +8,7 @@ import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.SplittableRandom;
 import java.util.function.IntPredicate;
-import no.flette.device.index.Snapshot;
+import no.flette.device.index.rows.Snapshot;
 import no.flette.grid.coding.ContentHasher;
 import no.flette.platform.fs.FileHandle;
 import no.flette.platform.fs.FileStat;

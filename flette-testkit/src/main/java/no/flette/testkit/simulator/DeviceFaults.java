@@ -11,7 +11,7 @@ import no.flette.core.PathKeys;
 import no.flette.device.DeviceApi;
 import no.flette.device.disk.RootMarker;
 import no.flette.device.disk.WorkingCopy;
-import no.flette.device.index.Snapshot;
+import no.flette.device.index.rows.Snapshot;
 import no.flette.device.journal.StoredJournal;
 import no.flette.device.recovery.PreviousState;
 import no.flette.device.recovery.ShownVersionTable;

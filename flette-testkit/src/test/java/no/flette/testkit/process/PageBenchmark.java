@@ -28,8 +28,9 @@ import no.flette.core.Segment;
 import no.flette.core.ServerSet;
 import no.flette.device.Device;
 import no.flette.device.history.SegmentDeletes;
-import no.flette.device.index.DeletedPath;
 import no.flette.device.index.FolderIndex;
+import no.flette.device.index.migration.IndexMigration;
+import no.flette.device.index.rows.DeletedPath;
 import no.flette.device.work.QueueBudgets;
 import no.flette.grid.FolderId;
 import no.flette.grid.trust.MembershipStore;
@@ -125,7 +126,8 @@ public final class PageBenchmark {
                   eventLoop,
                   SqliteStore.createFactory(device.getStorageDirectory())
                       .openStore(Device.getStoreName(folderId)),
-                  QueueBudgets.createDefault().cachedEntries()));
+                  QueueBudgets.createDefault().cachedEntries(),
+                  IndexMigration::migrateIndex));
       for (Writer writer : writers) {
         for (int first = 0; first < writer.fileCount(); first += SEGMENT_RECORD_COUNT) {
           CommittedSegment segment = createSegment(writer, first);

@@ -1,4 +1,0 @@
-package no.flette.device.index;
-
-/** A directory whose name or parent has changed. {@code node} has its new path. */
-public record MovedDirectory(String sourcePath, StoredNode node) {}

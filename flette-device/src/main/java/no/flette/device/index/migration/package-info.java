@@ -1,0 +1,2 @@
+/** Reads the index formats of earlier releases, and converts them with their queued work. */
+package no.flette.device.index.migration;

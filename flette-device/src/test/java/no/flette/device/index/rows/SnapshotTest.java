@@ -1,0 +1,32 @@
+package no.flette.device.index.rows;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import no.flette.core.Permissions;
+import no.flette.platform.fs.FileStat;
+import org.junit.jupiter.api.Test;
+
+class SnapshotTest {
+  @Test
+  void unrecordedRestrictionOfAFileIsAChangeOnlyWithANewChangeTime() {
+    Snapshot partial =
+        new Snapshot(createStat(3, Permissions.PARTIAL), Snapshot.DIRECTORY_HASH, false);
+    assertThat(partial.isCurrent(createStat(3, Permissions.OWNER_ONLY))).isTrue();
+    assertThat(partial.isCurrent(createStat(4, Permissions.OWNER_ONLY))).isFalse();
+    assertThat(partial.hasAttributesOf(createStat(4, Permissions.OWNER_ONLY))).isFalse();
+    assertThat(partial.hasAttributesOf(createStat(4, 0))).isTrue();
+  }
+
+  @Test
+  void unrecordedRestrictionOfADirectoryIsReadAgainButIsNoChange() {
+    Snapshot partial = Snapshot.ofDirectory(Permissions.of(Permissions.PARTIAL));
+    FileStat current = Snapshot.ofDirectory(Permissions.of(Permissions.OWNER_ONLY)).stat();
+    assertThat(partial.isCurrent(current)).isFalse();
+    assertThat(partial.hasAttributesOf(current)).isTrue();
+  }
+
+  private static FileStat createStat(long changeNanos, int permissionBits) {
+    return new FileStat(
+        FileStat.Type.FILE, 1, 2, changeNanos, 5, Permissions.of(permissionBits), false);
+  }
+}
