@@ -93,9 +93,12 @@ replace_distribution() {
   delete_unused_distributions "$1"
 }
 
-# Sets JAVA_HOME, and DISTRIBUTION to a current build of module $1.
+# Sets JAVA_HOME, and DISTRIBUTION to a current build of module $1, or to the build of it that
+# FLETTE_PINNED_DISTRIBUTION names.
 prepare_distribution() {
   export_java_home
+  DISTRIBUTION=${FLETTE_PINNED_DISTRIBUTION:-}
+  [[ $DISTRIBUTION != "$DISTRIBUTIONS_DIRECTORY/$1-"* ]] || return 0
   DISTRIBUTION=$DISTRIBUTIONS_DIRECTORY/$1-$(compute_source_checksum "$1")
   create_once "$DISTRIBUTION" replace_distribution "$1" "$DISTRIBUTION"
 }

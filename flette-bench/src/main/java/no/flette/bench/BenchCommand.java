@@ -6,24 +6,21 @@ import java.io.UncheckedIOException;
 import java.lang.management.ManagementFactory;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.Callable;
-import java.util.concurrent.ThreadLocalRandom;
 import java.util.stream.Stream;
+import no.flette.bench.RunOptions.SystemFactory;
 import no.flette.bench.row.Figures;
 import no.flette.bench.row.Options;
 import no.flette.bench.row.RooflineRow;
 import no.flette.bench.row.Row;
-import no.flette.bench.system.FletteSystem;
 import no.flette.bench.system.Link;
 import no.flette.bench.system.LinkProxy;
 import no.flette.bench.system.SyncSystem;
-import no.flette.bench.system.SyncthingSystem;
 import no.flette.bench.system.Topology;
 import no.flette.bench.workload.ConflictProbe;
 import no.flette.bench.workload.MachineLock;
@@ -32,6 +29,7 @@ import no.flette.cli.home.Directories;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.ParameterException;
@@ -44,24 +42,14 @@ import picocli.CommandLine.Spec;
     sortOptions = false,
     description = "Times and verifies workloads on real processes. See docs/benchmarks.md.")
 public final class BenchCommand implements Callable<Integer> {
-  private static final String FLETTE = "flette";
-
   enum Peer {
     SYNCTHING
-  }
-
-  private interface SystemFactory {
-    SyncSystem createSystem(Path directory, Topology topology) throws IOException;
   }
 
   @Parameters(paramLabel = "ROW", description = "${COMPLETION-CANDIDATES}. Default: S1 S2 S3.")
   private List<Row> rows = List.of(Row.S1, Row.S2, Row.S3);
 
-  @Option(names = "--seed", description = "The seed of the first run. Default: random.")
-  private long firstSeed = ThreadLocalRandom.current().nextInt(1_000_000);
-
-  @Option(names = "--runs", description = "Runs per row, with consecutive seeds. Default: 1.")
-  private int runCount = 1;
+  @Mixin private final RunOptions runOptions = new RunOptions();
 
   @Option(names = "--servers", description = "Default: 30.")
   private int serverCount = 30;
@@ -81,29 +69,14 @@ public final class BenchCommand implements Callable<Integer> {
   @Option(names = "--link-device", description = "That device. Default: 0, the writer.")
   private int linkDevice = Trial.WRITER;
 
-  @Option(names = "--flette", description = "The launcher under test. Default: bin/flette.")
-  private @Nullable Path launcher;
-
   @Option(names = "--peer", description = "Also run this system: ${COMPLETION-CANDIDATES}.")
   private @Nullable Peer peer;
-
-  @Option(names = "--only-peer", description = "Do not run Flette.")
-  private boolean isPeerOnly;
 
   @Option(names = "--lock", description = "Prepare in parallel with other users of this file.")
   private @Nullable Path lockFile;
 
-  @Option(names = "--syncthing", description = "Its executable; repeatable. Default: from PATH.")
-  private List<Path> syncthingExecutables = List.of(Path.of("syncthing"));
-
   @Option(names = "--directory", description = "The parent of the data. Default: ${DEFAULT-VALUE}.")
   private Path parentDirectory = Path.of(System.getProperty("java.io.tmpdir"));
-
-  @Option(names = "--keep", description = "Do not delete the data and logs of valid runs.")
-  private boolean keepsData;
-
-  @Option(names = "--timeout", description = "The seconds that one wait may take. Default: 900.")
-  private int timeoutSeconds = 900;
 
   @Option(names = "--plot", description = "Run nothing; print this saved output as an SVG plot.")
   private @Nullable Path plottedFile;
@@ -130,9 +103,6 @@ public final class BenchCommand implements Callable<Integer> {
       return CommandLine.ExitCode.OK;
     }
     checkOptions();
-    if (launcher != null) {
-      System.setProperty("flette.launcher", launcher.toAbsolutePath().toString());
-    }
     boolean isValid = true;
     for (Row row : rows) {
       isValid &= runRow(row);
@@ -149,12 +119,12 @@ public final class BenchCommand implements Callable<Integer> {
   }
 
   private void checkOptions() {
-    requireOption(runCount > 0 && timeoutSeconds > 0, "--runs and --timeout must be positive");
+    runOptions.checkOptions(getCommandLine());
     requireOption(scale > 0 && scale <= 100, "--scale must be above 0 and at most 100");
     requireOption(savesPerSecond == null || savesPerSecond > 0, "--rate must be positive");
     for (Row row : rows) {
       requireOption(
-          !isPeerOnly || (peer != null && row.supportsPeer()),
+          !runOptions.isPeerOnly() || (peer != null && row.supportsPeer()),
           "--only-peer needs --peer and rows that have a peer; the row is " + row);
       int minServerCount = row.getMinServerCount();
       requireOption(
@@ -178,7 +148,8 @@ public final class BenchCommand implements Callable<Integer> {
   private boolean runRow(Row row) throws IOException, InterruptedException {
     Map<String, SystemFactory> factoriesByName = listSystems(row);
     Map<String, List<Figures>> runsBySystem = new LinkedHashMap<>();
-    for (long seed = firstSeed; seed < firstSeed + runCount; seed++) {
+    int runCount = runOptions.listSeeds().size();
+    for (long seed : runOptions.listSeeds()) {
       Figures fletteFigures = null;
       for (Map.Entry<String, SystemFactory> system : factoriesByName.entrySet()) {
         String label = row == Row.ROOFLINE ? row.name() : row + " " + system.getKey();
@@ -190,7 +161,7 @@ public final class BenchCommand implements Callable<Integer> {
           continue;
         }
         runsBySystem.computeIfAbsent(label, _ -> new ArrayList<>()).add(figures);
-        if (system.getKey().equals(FLETTE)) {
+        if (system.getKey().equals(RunOptions.FLETTE)) {
           fletteFigures = figures;
         } else if (fletteFigures != null) {
           printLine(label + " / flette: " + figures.formatRatios(fletteFigures));
@@ -207,17 +178,10 @@ public final class BenchCommand implements Callable<Integer> {
   }
 
   private Map<String, SystemFactory> listSystems(Row row) throws IOException {
-    Map<String, SystemFactory> factoriesByName = new LinkedHashMap<>();
-    if (!isPeerOnly) {
-      factoriesByName.put(FLETTE, FletteSystem::new);
-    }
+    Map<String, SystemFactory> factoriesByName =
+        new LinkedHashMap<>(runOptions.listFletteSystems());
     if (peer == Peer.SYNCTHING && row.supportsPeer()) {
-      for (Path path : syncthingExecutables) {
-        Path executable = path.getParent() == null ? path : path.toAbsolutePath();
-        factoriesByName.put(
-            "syncthing-" + SyncthingSystem.readVersion(executable),
-            (directory, topology) -> new SyncthingSystem(executable, directory, topology));
-      }
+      factoriesByName.putAll(runOptions.listPeerSystems());
     }
     return factoriesByName;
   }
@@ -251,7 +215,7 @@ public final class BenchCommand implements Callable<Integer> {
         .addFigure("scale", scale);
     printLine(label + ": " + figures + " seed=" + seed);
     StageBreakdown.summarizeLogs(directory).forEach(this::printLine);
-    if (!keepsData) {
+    if (!runOptions.keepsData()) {
       deleteInParallel(directory);
     }
     return figures;
@@ -276,8 +240,7 @@ public final class BenchCommand implements Callable<Integer> {
               proxy,
               linkDevice);
       try (SyncSystem system = factory.createSystem(directory.resolve("cluster"), topology)) {
-        Trial trial =
-            new Trial(system, topology, directory, seed, Duration.ofSeconds(timeoutSeconds));
+        Trial trial = new Trial(system, topology, directory, seed, runOptions.getTimeout());
         trial.setMachineLock(lock);
         Figures figures = row.measureTrial(trial, options);
         trial.verifyDevices();

@@ -21,7 +21,7 @@ import no.flette.device.work.SaveTrace;
 /**
  * Summarizes the stage traces that devices on one machine, with one monotonic clock, have logged.
  */
-final class StageBreakdown {
+public final class StageBreakdown {
   private static final Pattern LINE = Pattern.compile(" stage ([A-Z]+) (\\d+) (.*)");
 
   private record Event(Path log, SaveTrace stage, long nanos, String file) {}
@@ -31,7 +31,7 @@ final class StageBreakdown {
   private StageBreakdown() {}
 
   /** Returns, per stage, the percentiles of the time since the previous stage. */
-  static List<String> summarizeLogs(Path directory) throws IOException {
+  public static List<String> summarizeLogs(Path directory) throws IOException {
     Map<Step, Long> lastNanos = new HashMap<>();
     Map<SaveTrace, List<Long>> delays = new EnumMap<>(SaveTrace.class);
     List<SaveTrace> stages = List.of(SaveTrace.values());

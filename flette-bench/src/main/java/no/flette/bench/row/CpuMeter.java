@@ -8,12 +8,12 @@ import no.flette.bench.system.SyncSystem;
 import no.flette.bench.workload.Trial;
 
 /** Measures the CPU time that each node of a trial uses from now on. */
-final class CpuMeter {
+public final class CpuMeter {
   private final Trial trial;
   private final SyncSystem system;
   private final Map<Long, Double> startSecondsByProcessId = new HashMap<>();
 
-  CpuMeter(Trial trial) {
+  public CpuMeter(Trial trial) {
     this.trial = trial;
     this.system = trial.getSystem();
     for (List<Long> processIds :
@@ -26,11 +26,15 @@ final class CpuMeter {
     return sumSeconds(listProcessIds(List.of(device)));
   }
 
-  /** Adds the CPU time of the writer, of all readers and of all running servers. */
   Figures addCpuFigures(Figures figures) {
+    return addCpuFigures(figures, Trial.WRITER);
+  }
+
+  /** Adds the CPU time of {@code writer}, of all other devices and of all running servers. */
+  public Figures addCpuFigures(Figures figures, int writer) {
     return figures
-        .addFigure("writer_cpu_s", getDeviceSeconds(Trial.WRITER))
-        .addFigure("readers_cpu_s", sumSeconds(listProcessIds(trial.listReaders())))
+        .addFigure("writer_cpu_s", getDeviceSeconds(writer))
+        .addFigure("readers_cpu_s", sumSeconds(listProcessIds(trial.listOtherDevices(writer))))
         .addFigure("servers_cpu_s", sumSeconds(system.listServerProcessIds()));
   }
 

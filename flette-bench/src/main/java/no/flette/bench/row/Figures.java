@@ -24,16 +24,20 @@ public final class Figures {
     return values.stream().sorted().toList().get(Math.ceilDiv(values.size() * percent, 100) - 1);
   }
 
+  public static double computeMedian(List<Double> values) {
+    List<Double> sorted = values.stream().sorted().toList();
+    return (sorted.get((sorted.size() - 1) / 2) + sorted.get(sorted.size() / 2)) / 2;
+  }
+
   /** Returns the median and the range of each key figure. */
   public static String summarizeRuns(List<Figures> runs) {
     return runs.getFirst().keyNames.stream()
         .map(name -> {
           List<Double> values = runs.stream().map(run -> run.getValue(name)).sorted().toList();
-          double median = (values.get((values.size() - 1) / 2) + values.get(values.size() / 2)) / 2;
           return "%s=%s (%s-%s)"
               .formatted(
                   name,
-                  formatValue(median),
+                  formatValue(computeMedian(values)),
                   formatValue(values.getFirst()),
                   formatValue(values.getLast()));
         })
@@ -51,18 +55,18 @@ public final class Figures {
     return this;
   }
 
-  void addAll(Figures other) {
+  public void addAll(Figures other) {
     valuesByName.putAll(other.valuesByName);
     seriesByName.putAll(other.seriesByName);
     keyNames.addAll(other.keyNames);
   }
 
-  Figures addSeries(String name, List<Double> values) {
+  public Figures addSeries(String name, List<Double> values) {
     seriesByName.put(name, values);
     return this;
   }
 
-  double getValue(String name) {
+  public double getValue(String name) {
     return Objects.requireNonNull(valuesByName.get(name), name);
   }
 
@@ -86,7 +90,8 @@ public final class Figures {
     return values.stream().map(Figures::formatValue).collect(Collectors.joining(","));
   }
 
-  private static String formatValue(double value) {
+  /** Rounds to three significant digits, but never rounds the integer part. */
+  public static String formatValue(double value) {
     return value >= 100
         ? Long.toString(Math.round(value))
         : BigDecimal.valueOf(value).round(PRECISION).stripTrailingZeros().toPlainString();

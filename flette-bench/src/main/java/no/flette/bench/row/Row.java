@@ -83,9 +83,9 @@ public enum Row {
     int deviceCount = trial.getTopology().deviceCount();
     trial.startDevices(this == S7L ? deviceCount - 1 : deviceCount);
     return switch (this) {
-      case S1 -> SaveRows.measureDuringImport(trial, options, SaveRows.Fault.NONE);
-      case S1F -> SaveRows.measureDuringImport(trial, options, SaveRows.Fault.KILL);
-      case S1P -> SaveRows.measureDuringImport(trial, options, SaveRows.Fault.SUSPEND);
+      case S1 -> SaveRows.measureDuringImport(trial, options, List.of());
+      case S1F -> SaveRows.measureDuringImport(trial, options, List.of(ServerFault.KILL));
+      case S1P -> SaveRows.measureDuringImport(trial, options, List.of(ServerFault.SUSPEND));
       case S1U -> TailLatencyRows.measureDuringUpload(trial, options);
       case S1S -> TailLatencyRows.measureWithSlowServers(trial, options);
       case S1R -> TailLatencyRows.measureDuringRepair(trial, options);

@@ -34,10 +34,16 @@ public final class SaveFigures {
                 .toList());
   }
 
-  /** Also reports the saves that share a device or a folder with the bulk transfer. */
-  static Figures summarizeSamplesByOrigin(List<Sample> samples) {
+  /** Also reports the saves that share a device with the bulk transfer. */
+  public static Figures summarizeSamplesByWriter(List<Sample> samples) {
     Figures figures = summarizeSamples(samples);
     addP99(figures, "importing_device_p99_ms", samples, sample -> sample.writer() == Trial.WRITER);
+    return figures;
+  }
+
+  /** Also reports the saves that share a device or a folder with the bulk transfer. */
+  static Figures summarizeSamplesByOrigin(List<Sample> samples) {
+    Figures figures = summarizeSamplesByWriter(samples);
     addP99(
         figures, "importing_folder_p99_ms", samples, sample -> sample.folder().equals(MAIN_FOLDER));
     addP99(figures, "other_folder_p99_ms", samples, sample -> !sample.folder().equals(MAIN_FOLDER));

@@ -4,9 +4,8 @@ import static no.flette.bench.row.Row.MAIN_FOLDER;
 
 import java.io.IOException;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.List;
-import no.flette.bench.system.FletteSystem;
+import java.util.Map;
 import no.flette.bench.workload.SaveLoad;
 import no.flette.bench.workload.SaveLoad.Sample;
 import no.flette.bench.workload.SaveLoad.Target;
@@ -28,16 +27,11 @@ final class SaveRows {
   private static final int OFFICE_SAMPLE_COUNT = 500;
   private static final int FAILED_SERVER_COUNT = 7;
 
-  enum Fault {
-    NONE,
-    KILL,
-    SUSPEND
-  }
-
   private SaveRows() {}
 
   /** Saves only while an import is in progress, and repeats imports until p99 has its samples. */
-  static Figures measureDuringImport(Trial trial, Options options, Fault fault) throws IOException {
+  static Figures measureDuringImport(Trial trial, Options options, List<ServerFault> faults)
+      throws IOException {
     List<Target> targets = populateWorkingSet(trial, options);
     List<Sample> samples = List.of();
     int importCount = 0;
@@ -53,12 +47,14 @@ final class SaveRows {
         Stopwatch stopwatch = new Stopwatch();
         load.startSaving(Integer.MAX_VALUE);
         tree.copyInto(trial.getSystem().getRoot(Trial.WRITER, MAIN_FOLDER));
-        List<ClusterNode> failedServers = failServers(trial, fault);
+        Map<ClusterNode, ServerFault> faultsByServer =
+            ServerFault.failServers(trial, FAILED_SERVER_COUNT, faults);
         trial.waitForFiles(trial.listReaders(), MAIN_FOLDER, tree.files());
         load.stopSaving();
         importSeconds += stopwatch.getSeconds();
         samples = load.collectSamples();
-        restoreServers(trial, failedServers, fault);
+        // Each import meets a new fault, since detecting one is the expensive part.
+        ServerFault.restoreServers(trial, faultsByServer);
       }
     }
     return SaveFigures.summarizeSamplesByOrigin(samples)
@@ -94,12 +90,6 @@ final class SaveRows {
     return new SaveLoad(trial, targets, options.getSaveRate(OFFICE_SAVES_PER_SECOND));
   }
 
-  static List<ClusterNode> drawServers(Trial trial, int serverCount) {
-    List<ClusterNode> servers = new ArrayList<>(((FletteSystem) trial.getSystem()).getServers());
-    Collections.shuffle(servers, trial.getRandom());
-    return servers.subList(0, serverCount);
-  }
-
   private static Figures measureSaves(Trial trial, Options options, int fileCount)
       throws IOException {
     List<Target> targets = populateFolder(trial, MAIN_FOLDER, fileCount);
@@ -116,33 +106,5 @@ final class SaveRows {
     return trial.populateFolder(folder, fileCount).files().stream()
         .map(file -> new Target(folder, file.path()))
         .toList();
-  }
-
-  private static List<ClusterNode> failServers(Trial trial, Fault fault) throws IOException {
-    if (fault == Fault.NONE) {
-      return List.of();
-    }
-    List<ClusterNode> failedServers = drawServers(trial, FAILED_SERVER_COUNT);
-    for (ClusterNode server : failedServers) {
-      if (fault == Fault.KILL) {
-        server.killDaemon();
-      } else {
-        server.suspendProcess();
-      }
-    }
-    return failedServers;
-  }
-
-  /** Lets each import meet a new fault, since detecting one is the expensive part. */
-  private static void restoreServers(Trial trial, List<ClusterNode> servers, Fault fault)
-      throws IOException {
-    if (fault == Fault.SUSPEND) {
-      for (ClusterNode server : servers) {
-        server.continueProcess();
-      }
-    }
-    if (fault != Fault.NONE) {
-      trial.startDevices(trial.getTopology().deviceCount());
-    }
   }
 }

@@ -1,10 +1,10 @@
 package no.flette.bench.row;
 
 /** Measures elapsed time from its creation. */
-final class Stopwatch {
+public final class Stopwatch {
   private final long startNanos = System.nanoTime();
 
-  double getSeconds() {
+  public double getSeconds() {
     return (System.nanoTime() - startNanos) / 1e9;
   }
 }

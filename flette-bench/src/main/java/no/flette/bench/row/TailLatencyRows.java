@@ -52,7 +52,7 @@ final class TailLatencyRows {
   static Figures measureWithSlowServers(Trial trial, Options options)
       throws IOException, InterruptedException {
     List<Target> targets = SaveRows.populateWorkingSet(trial, options);
-    List<ClusterNode> slowServers = SaveRows.drawServers(trial, SLOW_SERVER_COUNT);
+    List<ClusterNode> slowServers = ServerFault.drawServers(trial, SLOW_SERVER_COUNT);
     trial.waitUntilIdle(trial.listDevices());
     try (SaveLoad load = SaveRows.createPeakLoad(trial, targets, options)) {
       load.startSaving(options.scaleCount(SaveRows.PEAK_SAMPLE_COUNT));
@@ -84,7 +84,7 @@ final class TailLatencyRows {
             MAIN_FOLDER, "large.bin", (long) options.scaleCount(REPAIRED_FILE_MIB) << 20));
     trial.waitUntilIdle(trial.listDevices());
     Map<ClusterNode, Long> byteCountsByServer = new HashMap<>();
-    for (ClusterNode server : SaveRows.drawServers(trial, WIPED_SERVER_COUNT)) {
+    for (ClusterNode server : ServerFault.drawServers(trial, WIPED_SERVER_COUNT)) {
       server.killDaemon();
       byteCountsByServer.put(server, DirectorySize.sumFileSizes(server.getStorageDirectory()));
       server.wipeStorage();

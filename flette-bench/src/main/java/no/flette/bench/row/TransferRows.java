@@ -1,13 +1,10 @@
 package no.flette.bench.row;
 
-import static java.nio.file.StandardOpenOption.WRITE;
 import static no.flette.bench.row.Row.MAIN_FOLDER;
 
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
-import java.nio.ByteBuffer;
-import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
@@ -17,6 +14,7 @@ import no.flette.bench.system.FletteSystem;
 import no.flette.bench.system.Link;
 import no.flette.bench.system.Topology;
 import no.flette.bench.workload.FileStamp;
+import no.flette.bench.workload.SingleSave;
 import no.flette.bench.workload.StagedTree;
 import no.flette.bench.workload.Trial;
 import no.flette.testkit.process.TestFiles;
@@ -25,7 +23,6 @@ import no.flette.testkit.process.TestFiles;
 final class TransferRows {
   private static final int LARGE_FILE_MIB = 1024;
   private static final String LARGE_FILE_NAME = "large.bin";
-  private static final int EDIT_BYTES = 4096;
 
   /** Changes the writer's folder and waits for the readers. */
   private interface Change {
@@ -134,41 +131,26 @@ final class TransferRows {
   }
 
   private static double overwriteBytes(Trial trial) throws IOException {
-    try (FileChannel file = FileChannel.open(getLargeFile(trial), WRITE)) {
-      file.write(
-          ByteBuffer.wrap(drawEditBytes(trial)),
-          trial.getRandom().nextLong(file.size() - EDIT_BYTES));
-    }
-    return timeLargeFileArrival(trial);
+    SingleSave save = createLargeSave(trial);
+    save.overwriteBytes(save.getFile());
+    return save.timeArrival();
   }
 
   /** Writes the new version outside the folder and renames it over the old one. */
   private static double insertBytes(Trial trial) throws IOException {
-    Path file = getLargeFile(trial);
+    SingleSave save = createLargeSave(trial);
+    Path file = save.getFile();
     Path staged = trial.getDirectory().resolve(LARGE_FILE_NAME);
     try (InputStream input = Files.newInputStream(file);
         OutputStream output = Files.newOutputStream(staged)) {
       // An early offset shifts nearly the whole file.
       output.write(input.readNBytes(trial.getRandom().nextInt(1 << 20)));
-      output.write(drawEditBytes(trial));
+      output.write(save.drawEditBytes());
       input.transferTo(output);
     }
     Trial.syncFileSystem(staged);
     Files.move(staged, file, StandardCopyOption.ATOMIC_MOVE);
-    return timeLargeFileArrival(trial);
-  }
-
-  private static double timeLargeFileArrival(Trial trial) throws IOException {
-    Stopwatch stopwatch = new Stopwatch();
-    FileStamp stamp =
-        FileStamp.readStamp(trial.getSystem().getRoot(Trial.WRITER, MAIN_FOLDER), LARGE_FILE_NAME);
-    trial.waitForFiles(trial.listReaders(), MAIN_FOLDER, List.of(stamp));
-    double seconds = stopwatch.getSeconds();
-    // Hashing the file is kept out of the timed section.
-    if (!trial.expectFile(Trial.WRITER, MAIN_FOLDER, LARGE_FILE_NAME).equals(stamp)) {
-      throw new IOException("the writer's " + LARGE_FILE_NAME + " changed after the edit");
-    }
-    return seconds;
+    return save.timeArrival();
   }
 
   private static double renameTree(Trial trial, StagedTree tree) throws IOException {
@@ -184,13 +166,7 @@ final class TransferRows {
     return stopwatch.getSeconds();
   }
 
-  private static Path getLargeFile(Trial trial) {
-    return trial.getSystem().getRoot(Trial.WRITER, MAIN_FOLDER).resolve(LARGE_FILE_NAME);
-  }
-
-  private static byte[] drawEditBytes(Trial trial) {
-    byte[] bytes = new byte[EDIT_BYTES];
-    trial.getRandom().nextBytes(bytes);
-    return bytes;
+  private static SingleSave createLargeSave(Trial trial) {
+    return new SingleSave(trial, Trial.WRITER, trial.listReaders(), MAIN_FOLDER, LARGE_FILE_NAME);
   }
 }

@@ -12,6 +12,7 @@ import no.flette.testkit.process.ClusterDevice;
 import no.flette.testkit.process.ClusterNode;
 import no.flette.testkit.process.CommandResult;
 import no.flette.testkit.process.ProcessCluster;
+import org.jspecify.annotations.Nullable;
 
 /** Flette with default settings. It uses only commands, so the launcher can be another commit's. */
 public final class FletteSystem implements SyncSystem {
@@ -24,21 +25,33 @@ public final class FletteSystem implements SyncSystem {
 
   private final ProcessCluster cluster;
 
-  public FletteSystem(Path directory, Topology topology) throws IOException {
+  public FletteSystem(Path launcher, Path directory, Topology topology) throws IOException {
     ClusterSpec spec =
         ClusterSpec.createLocal(topology.serverCount(), topology.deviceCount(), topology.folders());
-    CommandResult.runFlette(
-            "cluster",
-            "init",
-            directory.toString(),
-            "--servers=" + spec.serverCount(),
-            "--devices=" + spec.deviceCount(),
-            "--folders=" + String.join(",", spec.folderNames()),
-            "--retention=" + topology.retention().toSeconds() + "s",
-            "--base-port=" + spec.basePort(),
-            "--server-hosts=localhost")
+    CommandResult.runCommand(
+            new ProcessBuilder(
+                launcher.toString(),
+                "cluster",
+                "init",
+                directory.toString(),
+                "--servers=" + spec.serverCount(),
+                "--devices=" + spec.deviceCount(),
+                "--folders=" + String.join(",", spec.folderNames()),
+                "--retention=" + topology.retention().toSeconds() + "s",
+                "--base-port=" + spec.basePort(),
+                "--server-hosts=" + String.join(",", topology.listServerHosts())))
         .requireSuccess();
     cluster = ProcessCluster.openCluster(directory, spec.serverCount(), spec.deviceCount());
+    SwitchedNetwork network = topology.network();
+    for (int index = 0; index < spec.serverCount(); index++) {
+      setLauncher(
+          getServers().get(index),
+          launcher,
+          network == null ? null : network.getServers().get(index));
+    }
+    for (int index = 0; index < spec.deviceCount(); index++) {
+      setLauncher(getDevice(index), launcher, network == null ? null : network.getDevice(index));
+    }
     LinkProxy proxy = topology.proxy();
     if (proxy != null) {
       // All nodes share one signed list of server addresses, so only name resolution can differ.
@@ -151,6 +164,14 @@ public final class FletteSystem implements SyncSystem {
   @Override
   public void close() throws IOException {
     cluster.close();
+  }
+
+  private static void setLauncher(ClusterNode node, Path launcher, @Nullable Namespace namespace)
+      throws IOException {
+    node.setLauncher(
+        namespace == null
+            ? launcher
+            : namespace.writeLauncher(node.getHome().directory(), launcher.toString()));
   }
 
   private static CommandResult runStatus(ClusterDevice device) throws IOException {

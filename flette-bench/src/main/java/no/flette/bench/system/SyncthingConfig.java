@@ -5,7 +5,7 @@ import java.util.stream.Collectors;
 
 /**
  * The configuration of a Syncthing cluster: its fastest known settings that keep fsync, with static
- * loopback addresses and every feature that contacts another host turned off.
+ * addresses and every feature that contacts another host turned off.
  *
  * @param formatVersion the version attribute that this binary writes, so that no migration runs
  * @param basePort device {@code i} syncs on {@code basePort + 2i} and serves its API on the next
@@ -53,15 +53,16 @@ record SyncthingConfig(
           "<device id=\"%s\" compression=\"metadata\"><address>%s</address></device>%n"
               .formatted(deviceIds.get(peer), getPeerAddress(device, peer)));
     }
+    String host = topology.getDeviceHost(device);
     return """
     <configuration version="%s">
       %s
       <gui enabled="true" tls="false">
-        <address>127.0.0.1:%d</address>
+        <address>%s:%d</address>
         <apikey>%s</apikey>
       </gui>
       <options>
-        <listenAddress>tcp://127.0.0.1:%d</listenAddress>
+        <listenAddress>tcp://%s:%d</listenAddress>
         <globalAnnounceEnabled>false</globalAnnounceEnabled>
         <localAnnounceEnabled>false</localAnnounceEnabled>
         <announceLANAddresses>false</announceLANAddresses>
@@ -77,7 +78,8 @@ record SyncthingConfig(
       </options>
     </configuration>
     """
-        .formatted(formatVersion, elements, getApiPort(device), apiKey, getSyncPort(device));
+        .formatted(
+            formatVersion, elements, host, getApiPort(device), apiKey, host, getSyncPort(device));
   }
 
   /** Without discovery, "dynamic" is never dialed, so no connection bypasses the proxy. */
@@ -86,6 +88,8 @@ record SyncthingConfig(
       return "dynamic";
     }
     return "tcp://%s:%d"
-        .formatted(topology.isProxied(device) ? LinkProxy.HOST : "127.0.0.1", getSyncPort(peer));
+        .formatted(
+            topology.isProxied(device) ? LinkProxy.HOST : topology.getDeviceHost(peer),
+            getSyncPort(peer));
   }
 }

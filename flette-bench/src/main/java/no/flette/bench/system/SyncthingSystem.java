@@ -39,6 +39,7 @@ public final class SyncthingSystem implements SyncSystem {
   private final Path executable;
   private final Path directory;
   private final SyncthingConfig config;
+  private final List<Path> launchers = new ArrayList<>();
   private final Map<Integer, Process> processesByDevice = new ConcurrentHashMap<>();
   private final Thread shutdownHook = new Thread(this::killProcesses);
 
@@ -67,6 +68,11 @@ public final class SyncthingSystem implements SyncSystem {
       for (String folder : topology.folders()) {
         Files.createDirectories(getRoot(device, folder));
       }
+      SwitchedNetwork network = topology.network();
+      launchers.add(
+          network == null
+              ? executable
+              : network.getDevice(device).writeLauncher(getHome(device), executable.toString()));
       if (proxy != null) {
         proxy.forwardPort(config.getSyncPort(device));
       }
@@ -110,7 +116,7 @@ public final class SyncthingSystem implements SyncSystem {
   public void spawnDevice(int device) throws IOException {
     ProcessBuilder builder =
         new ProcessBuilder(
-                executable.toString(),
+                launchers.get(device).toString(),
                 "serve",
                 "--config=" + getHome(device),
                 "--data=" + getIndexDirectory(device),
@@ -285,7 +291,8 @@ public final class SyncthingSystem implements SyncSystem {
   }
 
   private String sendRequest(int device, String method, String path) throws IOException {
-    URI uri = URI.create("http://127.0.0.1:%d/rest/%s".formatted(config.getApiPort(device), path));
+    String host = config.topology().getDeviceHost(device);
+    URI uri = URI.create("http://%s:%d/rest/%s".formatted(host, config.getApiPort(device), path));
     HttpURLConnection connection = (HttpURLConnection) uri.toURL().openConnection(Proxy.NO_PROXY);
     connection.setRequestMethod(method);
     connection.setRequestProperty("X-API-Key", config.apiKey());

@@ -19,6 +19,8 @@ import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Supplier;
+import java.util.function.ToIntFunction;
+import java.util.random.RandomGenerator;
 import no.flette.cli.api.Deadline;
 import no.flette.testkit.process.TestFiles;
 import org.jspecify.annotations.Nullable;
@@ -34,7 +36,7 @@ public final class SaveLoad implements Closeable {
   /** Counted from the last write. */
   private static final Duration OVERDUE_DELAY = Duration.ofSeconds(15);
 
-  /** A file that exists on all devices. */
+  /** A file that exists on all devices, or on none until its first save. */
   public record Target(String folder, String path) {}
 
   /**
@@ -43,7 +45,8 @@ public final class SaveLoad implements Closeable {
    * @param latencyNanos from the return of close() to the bytes being read on the slowest device
    * @param writeDelayNanos from the scheduled time to the return of close()
    */
-  public record Sample(String folder, int writer, long latencyNanos, long writeDelayNanos) {}
+  public record Sample(
+      String folder, int writer, int byteCount, long latencyNanos, long writeDelayNanos) {}
 
   private record Save(Target target, FileHistory.Version version, long scheduledNanos) {}
 
@@ -65,6 +68,8 @@ public final class SaveLoad implements Closeable {
   private final SplittableRandom random;
   private final ZipfSampler<Target> sampler;
   private final double savesPerSecond;
+  private final List<Integer> writers;
+  private final ToIntFunction<RandomGenerator> sizeSampler;
   private final ExecutorService executor = Executors.newCachedThreadPool();
   private final Map<Target, SavedFile> filesByTarget = new HashMap<>();
   private final Map<Target, SavedFile> pendingFiles = new ConcurrentHashMap<>();
@@ -74,7 +79,19 @@ public final class SaveLoad implements Closeable {
   private Future<?> scheduler = CompletableFuture.completedFuture(null);
 
   public SaveLoad(Trial trial, List<Target> targets, double savesPerSecond) {
+    this(trial, targets, savesPerSecond, trial.listDevices(), TestFiles::drawFileSize);
+  }
+
+  /** Saves only on {@code writers}, with sizes from {@code sizeSampler}. */
+  public SaveLoad(
+      Trial trial,
+      List<Target> targets,
+      double savesPerSecond,
+      List<Integer> writers,
+      ToIntFunction<RandomGenerator> sizeSampler) {
     this.trial = trial;
+    this.writers = writers;
+    this.sizeSampler = sizeSampler;
     this.random = trial.getRandom().split();
     this.sampler = new ZipfSampler<>(targets, random);
     this.savesPerSecond = savesPerSecond;
@@ -113,6 +130,7 @@ public final class SaveLoad implements Closeable {
           new Sample(
               save.target().folder(),
               version.writer,
+              version.bytes.length,
               version.arrivalNanos - version.closeNanos,
               version.closeNanos - save.scheduledNanos()));
     }
@@ -144,8 +162,8 @@ public final class SaveLoad implements Closeable {
     while (true) {
       nextNanos += (long) (random.nextExponential() * 1e9 / savesPerSecond);
       SavedFile file = getSavedFile(sampler.drawItem());
-      int preferredWriter = random.nextInt(file.stampsByDevice.length);
-      byte[] bytes = new byte[Math.max(MIN_SAVE_BYTES, TestFiles.drawFileSize(random))];
+      int preferredWriter = writers.get(random.nextInt(writers.size()));
+      byte[] bytes = new byte[Math.max(MIN_SAVE_BYTES, sizeSampler.applyAsInt(random))];
       random.nextBytes(bytes);
       TimeUnit.NANOSECONDS.sleep(nextNanos - System.nanoTime());
       if (remainingCount.getAndDecrement() <= 0) {
@@ -163,7 +181,8 @@ public final class SaveLoad implements Closeable {
   private SavedFile getSavedFile(Target target) throws IOException {
     SavedFile file = filesByTarget.get(target);
     if (file == null) {
-      file = new SavedFile(target, Files.readAllBytes(resolvePath(Trial.WRITER, target)));
+      Path path = resolvePath(Trial.WRITER, target);
+      file = new SavedFile(target, Files.exists(path) ? Files.readAllBytes(path) : new byte[0]);
       filesByTarget.put(target, file);
     }
     return file;
@@ -188,34 +207,40 @@ public final class SaveLoad implements Closeable {
   private Void pollFiles() throws IOException {
     while (!Thread.currentThread().isInterrupted()) {
       long startNanos = System.nanoTime();
+      long readNanos = 0;
       for (SavedFile file : pendingFiles.values()) {
         for (int device = 0; device < file.stampsByDevice.length; device++) {
           if (!file.history.isCurrent(device)) {
-            pollFile(file, device);
+            readNanos += pollFile(file, device);
           }
         }
         pendingFiles.computeIfPresent(
             file.target, (_, _) -> file.history.isComplete() ? null : file);
       }
-      Trial.sleepAfterPoll(startNanos);
+      // A longer pause after reading a large save would be added to its latency on the next reader.
+      Trial.sleepAfterPoll(startNanos + readNanos);
     }
     return null;
   }
 
-  private void pollFile(SavedFile file, int device) throws IOException {
+  /** Returns the nanoseconds that it took to read and compare a changed file. */
+  private long pollFile(SavedFile file, int device) throws IOException {
     Path root = trial.getSystem().getRoot(device, file.target.folder());
     try {
-      FileStamp stamp = FileStamp.readStamp(root, file.target.path());
-      if (!stamp.equals(file.stampsByDevice[device])) {
+      FileStamp stamp = FileStamp.findStamp(root, file.target.path()).orElse(null);
+      if (stamp != null && !stamp.equals(file.stampsByDevice[device])) {
+        long startNanos = System.nanoTime();
         byte[] bytes = Files.readAllBytes(root.resolve(file.target.path()));
         file.history.recordObservation(device, bytes, System.nanoTime());
         file.stampsByDevice[device] = stamp;
+        return System.nanoTime() - startNanos;
       }
     } catch (NoSuchFileException _) {
       // Syncthing removes the old file before it renames the new one into place.
     } catch (IOException error) {
       throw new IOException(file.target + ": " + error.getMessage(), error);
     }
+    return 0;
   }
 
   private Path resolvePath(int device, Target target) {

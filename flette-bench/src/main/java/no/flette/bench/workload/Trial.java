@@ -31,6 +31,11 @@ public final class Trial {
   private static final long MIN_POLL_INTERVAL_NANOS = TimeUnit.MICROSECONDS.toNanos(500);
   private static final long MAX_POLL_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
 
+  /** Creates a file or a directory tree. */
+  public interface TreeGenerator {
+    void writeTree(Path path) throws IOException;
+  }
+
   private final SyncSystem system;
   private final Topology topology;
   private final Path directory;
@@ -96,25 +101,37 @@ public final class Trial {
   }
 
   public List<Integer> listReaders() {
-    return listDevices().subList(WRITER + 1, topology.deviceCount());
+    return listOtherDevices(WRITER);
+  }
+
+  public List<Integer> listOtherDevices(int device) {
+    return listDevices().stream().filter(index -> index != device).toList();
   }
 
   public void startDevices(int deviceCount) throws IOException {
     system.startNodes(deviceCount, timeout);
   }
 
-  /** Generates an import tree that {@code folder} is expected to contain from now on. */
-  public StagedTree stageImportTree(String folder, String name, int fileCount) throws IOException {
+  /** Generates a file or a tree that {@code folder} is expected to contain from now on. */
+  public StagedTree stageTree(String folder, String name, TreeGenerator generator)
+      throws IOException {
     Path staging = Files.createTempDirectory(directory, "staging-");
-    TestFiles.writeImportTree(staging.resolve(name), fileCount, random.nextLong(), maxFileBytes);
-    return expectTree(folder, StagedTree.readTree(staging, name));
+    generator.writeTree(staging.resolve(name));
+    StagedTree tree = StagedTree.readTree(staging, name);
+    getDescriptions(folder).putAll(tree.snapshot().descriptionsByPath());
+    return tree;
   }
 
-  /** Generates a file that {@code folder} is expected to contain from now on. */
+  public StagedTree stageImportTree(String folder, String name, int fileCount) throws IOException {
+    return stageTree(
+        folder,
+        name,
+        root -> TestFiles.writeImportTree(root, fileCount, random.nextLong(), maxFileBytes));
+  }
+
   public StagedTree stageFile(String folder, String name, long size) throws IOException {
-    Path staging = Files.createTempDirectory(directory, "staging-");
-    TestFiles.writeRandomFile(staging.resolve(name), size, random.nextLong());
-    return expectTree(folder, StagedTree.readTree(staging, name));
+    return stageTree(
+        folder, name, file -> TestFiles.writeRandomFile(file, size, random.nextLong()));
   }
 
   /** Moves {@code tree} into the writer's folder and waits until all readers have it. */
@@ -235,11 +252,6 @@ public final class Trial {
               .formatted(root, differences.size(), differences.getFirst()));
     }
     verifyConflictCount(device, folder, 0);
-  }
-
-  private StagedTree expectTree(String folder, StagedTree tree) {
-    getDescriptions(folder).putAll(tree.snapshot().descriptionsByPath());
-    return tree;
   }
 
   private SortedMap<String, String> getDescriptions(String folder) {

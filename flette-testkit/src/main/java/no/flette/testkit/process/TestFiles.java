@@ -59,8 +59,13 @@ public final class TestFiles {
 
   /** Draws a size from the import tree's distribution. */
   public static int drawFileSize(RandomGenerator random) {
-    double size = MEDIAN_FILE_BYTES * Math.exp(FILE_SIZE_SIGMA * random.nextGaussian());
-    return Math.clamp(Math.round(size), 1, MAX_FILE_BYTES);
+    return drawLogNormalSize(random, MEDIAN_FILE_BYTES, FILE_SIZE_SIGMA, MAX_FILE_BYTES);
+  }
+
+  public static int drawLogNormalSize(
+      RandomGenerator random, int medianBytes, double sigma, int maxBytes) {
+    double size = medianBytes * Math.exp(sigma * random.nextGaussian());
+    return Math.clamp(Math.round(size), 1, maxBytes);
   }
 
   public static byte[] generateBytes(int size, long seed) {
