@@ -263,6 +263,11 @@ public final class Device implements DeviceApi, Closeable {
   }
 
   @Override
+  public String resolveDeviceName(String name) throws IOException {
+    return membership.getMembership().resolveDeviceName(name);
+  }
+
+  @Override
   public HistoryApi getHistory(String folderName) throws IOException {
     return folders.getHistory(folderName);
   }

@@ -163,4 +163,7 @@ public interface DeviceApi {
   /** Queues all withheld files for publication or, if not {@code isPublished}, deletes them. */
   CompletableFuture<Void> releaseWithheldFiles(String folder, boolean isPublished)
       throws IOException;
+
+  /** Returns the enrolled or revoked device that a user means by {@code name}. */
+  String resolveDeviceName(String name) throws IOException;
 }

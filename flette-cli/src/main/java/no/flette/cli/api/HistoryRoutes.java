@@ -16,6 +16,7 @@ import no.flette.cli.api.ApiMessages.MassDeleteList;
 import no.flette.device.DeviceApi;
 import no.flette.device.history.HistoryApi;
 import no.flette.device.history.HistoryApi.RestoreStatus;
+import no.flette.device.history.UndoStatus;
 import no.flette.platform.fs.FileSystems;
 
 /** Exposes {@link HistoryApi} as routes of the local API. */
@@ -43,6 +44,10 @@ final class HistoryRoutes {
         routes::startRestore,
         "GET restore",
         routes::getRestoreStatus,
+        "POST undo",
+        routes::startDeviceUndo,
+        "GET undo",
+        routes::getDeviceUndoStatus,
         "GET mass-deletes/preview",
         routes::previewUndo,
         "POST mass-deletes/undo",
@@ -101,6 +106,27 @@ final class HistoryRoutes {
     return LoopBridge.awaitFuture(completion, STATUS_TIMEOUT)
         ? completion.resultNow()
         : loop.runOperation(restore::getStatus);
+  }
+
+  private UndoStatus startDeviceUndo(ApiRequest request) throws IOException {
+    String folder = request.getParameter("folder");
+    String name = request.getParameter("device");
+    long sinceMillis = request.getNumber("since_millis");
+    boolean isDryRun = request.getFlag("dry_run");
+    return loop.runOperation(() ->
+        getOnlineHistory(folder)
+            .startDeviceUndo(device.resolveDeviceName(name), sinceMillis, isDryRun)
+            .getStatus());
+  }
+
+  private UndoStatus getDeviceUndoStatus(ApiRequest request) throws IOException {
+    String folder = request.getParameter("folder");
+    String id = request.getParameter("id");
+    HistoryApi.Undo undo = loop.runOperation(() -> device.getHistory(folder).getDeviceUndo(id));
+    CompletableFuture<UndoStatus> completion = loop.startOperation(undo::awaitCompletion);
+    return LoopBridge.awaitFuture(completion, STATUS_TIMEOUT)
+        ? completion.resultNow()
+        : loop.runOperation(undo::getStatus);
   }
 
   private HistoryApi.UndoPreview previewUndo(ApiRequest request) throws IOException {

@@ -57,6 +57,13 @@ final class ApproveCommand extends AdminChangeCommand {
   List<String> folderNames = List.of();
 
   @Option(
+      names = "--like",
+      paramLabel = "DEVICE",
+      description =
+          "Also give the devices the folders and access of this one, which may be revoked.")
+  @Nullable String modelName;
+
+  @Option(
       names = "--replace",
       paramLabel = "NUMBER",
       description =
@@ -102,6 +109,12 @@ final class ApproveCommand extends AdminChangeCommand {
       }
     }
     hasOnlyDevices = deviceNames.size() == requests.size();
+    if (modelName != null) {
+      if (deviceNames.isEmpty()) {
+        throw createUsageError("--like needs the request of a device");
+      }
+      editor.copyGrants(modelName, deviceNames);
+    }
     for (String folderName : folderNames) {
       editor.shareFolder(folderName, deviceNames, true);
     }

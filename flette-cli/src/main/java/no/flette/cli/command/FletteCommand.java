@@ -47,6 +47,7 @@ public final class FletteCommand {
           DiscardCommand.class,
           HistoryCommand.class,
           RestoreCommand.class,
+          UndoCommand.class,
           MonitorCommands.Health.class,
           MonitorCommands.Metrics.class,
           GridCommand.class);

@@ -2,15 +2,12 @@ package no.flette.cli.command;
 
 import java.io.IOException;
 import java.nio.file.Path;
-import java.time.Instant;
 import java.time.ZoneId;
-import java.time.ZonedDateTime;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import no.flette.cli.api.DeviceClient;
 import no.flette.cli.home.FolderPath;
 import no.flette.cli.home.Times;
-import no.flette.device.history.HistoryApi.HistoryTime;
 import no.flette.device.history.HistoryApi.RestoreStatus;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -125,31 +122,14 @@ final class RestoreCommand extends HomeCommand {
     if (removesNewPaths && (isMissingOnly || allowsPartialView || output != null)) {
       throw createUsageError("--remove-new excludes --missing-only, --allow-partial and --output");
     }
-    ZoneId zone = ZoneId.systemDefault();
-    // A usage error needs no daemon. An age counts from the servers' time, as the versions do.
-    parseTime(time, ZonedDateTime.now(zone));
-    HistoryTime now =
-        createDeviceClient()
-            .sendRequest(
-                "GET",
-                "history/time",
-                Map.of("folder", resolveFolderPath(path).folder()),
-                HistoryTime.class);
-    long timeMillis = parseTime(time, Instant.ofEpochMilli(now.timeMillis()).atZone(zone));
+    long timeMillis =
+        new HistoryTimeOption(this, "--at", time).resolveMillis(resolveFolderPath(path).folder());
     parameters.put("time_millis", Long.toString(timeMillis));
     parameters.put("missing_only", Boolean.toString(isMissingOnly));
     parameters.put("allow_partial", Boolean.toString(allowsPartialView));
     parameters.put("remove_new", Boolean.toString(removesNewPaths));
     parameters.put("dry_run", Boolean.toString(isDryRun));
-    return "at " + Times.formatTime(timeMillis, zone);
-  }
-
-  private long parseTime(String text, ZonedDateTime now) {
-    try {
-      return Times.parseTime(text, now).toEpochMilli();
-    } catch (IllegalArgumentException error) {
-      throw createUsageError("--at: " + error.getMessage());
-    }
+    return "at " + Times.formatTime(timeMillis, ZoneId.systemDefault());
   }
 
   private RestoreStatus runRestore(String folder, Map<String, String> parameters)

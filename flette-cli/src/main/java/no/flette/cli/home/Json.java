@@ -4,13 +4,20 @@ import com.google.gson.FieldNamingPolicy;
 import com.google.gson.Gson;
 import com.google.gson.GsonBuilder;
 import com.google.gson.JsonParseException;
+import com.google.gson.JsonPrimitive;
+import com.google.gson.JsonSerializer;
 import java.io.IOException;
+import no.flette.device.history.UndoStatus;
 
 /** Maps records to JSON objects with snake_case keys. */
 public final class Json {
   private static final Gson GSON =
       new GsonBuilder()
           .setFieldNamingPolicy(FieldNamingPolicy.LOWER_CASE_WITH_UNDERSCORES)
+          .registerTypeAdapter(
+              UndoStatus.Outcome.class,
+              (JsonSerializer<UndoStatus.Outcome>)
+                  (outcome, _, _) -> new JsonPrimitive(outcome.toString()))
           .disableHtmlEscaping()
           .setPrettyPrinting()
           .create();

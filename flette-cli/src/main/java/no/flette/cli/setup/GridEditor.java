@@ -15,6 +15,7 @@ import no.flette.cli.home.DeviceSettings;
 import no.flette.cli.home.Durations;
 import no.flette.grid.FolderId;
 import no.flette.grid.placement.Placement;
+import no.flette.grid.proto.GrantFact;
 import no.flette.grid.proto.Signed;
 import no.flette.grid.trust.Administrator;
 import no.flette.grid.trust.DeviceInfo;
@@ -304,6 +305,21 @@ public final class GridEditor {
     applyEdit(edit);
   }
 
+  /** Copies the grants of {@code modelName}, which may be revoked, except for retired folders. */
+  public void copyGrants(String modelName, List<String> deviceNames) throws IOException {
+    String model = membership.resolveDeviceName(modelName);
+    int messageCount = messages.size();
+    for (FolderAccess folder : administrator.listFolders(membership)) {
+      GrantFact.Access access = membership.getLastGrant(model, folder.id());
+      if (access != GrantFact.Access.NONE && !membership.isRetired(folder.id())) {
+        shareFolder(folder.name(), deviceNames, access == GrantFact.Access.READ_WRITE);
+      }
+    }
+    if (messages.size() == messageCount) {
+      messages.add("no folder is shared with device '%s'".formatted(model));
+    }
+  }
+
   /** Also signs for a device without a grant here, if {@code mayHaveUnseenGrant} holds for it. */
   public void unshareFolder(
       String folderName, List<String> deviceNames, BiPredicate<String, FolderId> mayHaveUnseenGrant)
@@ -408,11 +424,7 @@ public final class GridEditor {
   private Set<String> resolveDeviceNames(List<String> names) throws IOException {
     Set<String> result = new LinkedHashSet<>();
     for (String name : names) {
-      result.add(
-          membership
-              .findDevice(Names.normalizeDeviceName(name))
-              .orElseThrow(() -> new IOException("no device is named '" + name + "'"))
-              .name());
+      result.add(membership.resolveDeviceName(name));
     }
     return result;
   }

@@ -46,6 +46,34 @@ class GridEditorTest {
         .hasMessageContaining("already enrolled");
   }
 
+  @Test
+  void replacementGetsTheLastGrantsOfARevokedDevice() throws IOException {
+    GridEditor editor = new GridEditor(administrator, administrator.createMembership());
+    Identity replacement = Identity.generateIdentity(random);
+    editor.approveRequests(
+        List.of(
+            new EnrollmentRequest.ForDevice(
+                "laptop", Identity.generateIdentity(random).getPublicIdentity()),
+            new EnrollmentRequest.ForDevice("replacement", replacement.getPublicIdentity())));
+    editor.createFolders(
+        List.of("writable", "readable", "unshared", "retired", "other"), Duration.ofDays(30));
+    for (String folder : List.of("writable", "readable", "unshared", "retired")) {
+      editor.shareFolder(folder, List.of("laptop"), !folder.equals("readable"));
+    }
+    editor.unshareFolder("unshared", List.of("laptop"), (_, _) -> false);
+    editor.setRetired("retired", true, 1);
+    editor.revokeDevices(List.of("laptop"));
+
+    editor.copyGrants("laptop", List.of("replacement"));
+
+    Membership membership = editor.getMembership();
+    assertThat(membership.listFolders(replacement))
+        .extracting(folder -> folder.name() + " " + membership.canWrite("replacement", folder.id()))
+        .containsExactlyInAnyOrder("writable true", "readable false");
+    assertThatThrownBy(() -> editor.copyGrants("Laptop", List.of("replacement")))
+        .hasMessageContainingAll("no device is named 'Laptop'", "'laptop'");
+  }
+
   private Membership revokeLaptop(Membership membership) throws IOException {
     GridEditor editor = new GridEditor(administrator, membership);
     editor.revokeDevices(List.of("laptop"));

@@ -251,6 +251,23 @@ public final class Commands {
         .thenRun(() -> scans.scanPath(path, lane, context.getGeneration()));
   }
 
+  /** Renames an entry as its user would. Fails if {@code targetPath} exists. */
+  CompletableFuture<Void> renamePath(String path, String targetPath, Lane lane) {
+    String source = context.index().getDiskPath(path);
+    String target = context.index().getDiskPath(targetPath);
+    return Workers.runAction(
+            context.getScheduler(),
+            lane,
+            () -> {
+              context.workingCopy().verifyRoot();
+              context.getFileSystem().renamePath(source, target);
+            })
+        .thenRun(() -> {
+          scans.scanPath(path, lane, context.getGeneration());
+          scans.scanPath(targetPath, lane, context.getGeneration());
+        });
+  }
+
   /** Removes a directory as its user would. Fails unless it is empty, so no file can be lost. */
   CompletableFuture<Void> removeDirectory(String path, Lane lane) {
     String diskPath = context.index().getDiskPath(path);

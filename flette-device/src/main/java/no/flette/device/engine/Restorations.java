@@ -149,6 +149,38 @@ public final class Restorations {
             local.listNodes(), runOperation(new Operation(path, local, null), lane));
   }
 
+  /** Renames an entry, and replaces nothing. Returns like {@link #restorePath}. */
+  public CompletableFuture<Boolean> renamePath(String path, String targetPath, Lane lane)
+      throws IOException {
+    Entry entry = index.getEntry(path);
+    requireIdle(entry, entry.showsDirectory());
+    requireIdle(index.getEntry(targetPath), entry.showsDirectory());
+    if (isDryRun) {
+      plannedRemovals.add(index.getDiskPath(path));
+      return CompletableFuture.completedFuture(true);
+    }
+    return commands.renamePath(path, targetPath, lane).thenApply(_ -> true);
+  }
+
+  /** Resolves the conflict at {@code path} with {@code kept}. */
+  public CompletableFuture<Void> keepVersion(String path, Version kept) {
+    String keepPath =
+        index.getEntry(path).copyPaths().stream()
+            .filter(copy -> {
+              LocalFile file = index.getEntry(copy).local();
+              return file != null && file.snapshot().hasContentOf(kept.item());
+            })
+            .findFirst()
+            .orElse(path);
+    try {
+      return isDryRun
+          ? CompletableFuture.completedFuture(null)
+          : commands.resolveConflict(path, keepPath, kept.dot().toString());
+    } catch (IOException e) {
+      return CompletableFuture.failedFuture(e);
+    }
+  }
+
   private CompletableFuture<Boolean> planRemoval(String diskPath, boolean isDirectory, Lane lane) {
     PathFilter filter = context.filter();
     CompletableFuture<Void> check =

@@ -42,6 +42,7 @@ public final class FolderHistory implements HistoryApi {
   private static final Duration FILE_SYNC_TIMEOUT = Duration.ofSeconds(2);
 
   private static final Duration DIRECTORY_SYNC_TIMEOUT = Duration.ofSeconds(30);
+  private static final Duration UNDO_SYNC_TIMEOUT = Duration.ofMinutes(10);
 
   /** A larger directory is restored in pages, each of which reads the history again. */
   private static final int MAX_PAGE_PATH_COUNT = 150_000;
@@ -60,6 +61,7 @@ public final class FolderHistory implements HistoryApi {
   private final MassDeletes massDeletes;
   private final Supplier<CompletableFuture<?>> awaitSynced;
   private final Map<String, RestoreRun> restoresById = new LinkedHashMap<>();
+  private final UndoRuns undoRuns;
   private int runningQueryCount;
 
   public FolderHistory(
@@ -79,6 +81,8 @@ public final class FolderHistory implements HistoryApi {
     this.restorations = restorations;
     this.massDeletes = massDeletes;
     this.awaitSynced = awaitSynced;
+    this.undoRuns =
+        new UndoRuns(context, search, restorations, () -> awaitSyncedWithin(UNDO_SYNC_TIMEOUT));
   }
 
   @Override
@@ -226,6 +230,21 @@ public final class FolderHistory implements HistoryApi {
               .formatted(id));
     }
     return restore;
+  }
+
+  @Override
+  public Undo startDeviceUndo(String device, long sinceMillis, boolean isDryRun)
+      throws IOException {
+    Optional<String> writeProblem = findWriteProblem.get();
+    if (writeProblem.isPresent()) {
+      throw new IOException(writeProblem.get());
+    }
+    return undoRuns.startUndo(device, sinceMillis, isDryRun);
+  }
+
+  @Override
+  public Undo getDeviceUndo(String id) throws IOException {
+    return undoRuns.getUndo(id);
   }
 
   /** Validates a path. A conflict copy stands for the path that it belongs to. */

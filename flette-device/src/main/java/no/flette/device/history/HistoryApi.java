@@ -117,6 +117,14 @@ public interface HistoryApi {
     CompletableFuture<RestoreStatus> awaitCompletion();
   }
 
+  /** The undo of one device's changes. It continues until it is done or this device stops. */
+  interface Undo {
+    UndoStatus getStatus();
+
+    /** Completes when its changes are durable and queued for publishing. Never fails. */
+    CompletableFuture<UndoStatus> awaitCompletion();
+  }
+
   /**
    * Many deletes by one device in quick succession, all at or below {@code directory}.
    *
@@ -167,4 +175,10 @@ public interface HistoryApi {
 
   /** Returns a running or recent restore. */
   Restore getRestore(String id) throws IOException;
+
+  /** Starts to revert the changes that {@code device} made from {@code sinceMillis} on. */
+  Undo startDeviceUndo(String device, long sinceMillis, boolean isDryRun) throws IOException;
+
+  /** Returns the running or last undo of a device's changes, if it has {@code id}. */
+  Undo getDeviceUndo(String id) throws IOException;
 }

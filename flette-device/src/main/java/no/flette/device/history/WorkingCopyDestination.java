@@ -1,7 +1,6 @@
 package no.flette.device.history;
 
 import java.io.IOException;
-import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import no.flette.core.Version;
@@ -9,24 +8,12 @@ import no.flette.device.engine.Restorations;
 import no.flette.device.index.rows.Entry;
 import no.flette.device.work.FolderContext;
 import no.flette.platform.Lane;
-import no.flette.platform.RetryPolicy;
-import no.flette.platform.RetryTimer;
 import org.jspecify.annotations.Nullable;
 
 /** Restores into the working copy, from which the files are published like saves. */
 final class WorkingCopyDestination implements Destination {
-  private interface Attempt {
-    CompletableFuture<Boolean> startAttempt() throws IOException;
-  }
-
   /** Enough to fill the installer's download and swap batches. */
   private static final int WINDOW_SIZE = 4096;
-
-  private static final Duration RETRY_DELAY = Duration.ofMillis(500);
-
-  /** A path that is being published or updated usually becomes free within these retries. */
-  private static final RetryPolicy BUSY_RETRY_POLICY =
-      new RetryPolicy(new RetryTimer.Delays(RETRY_DELAY, RETRY_DELAY), 10);
 
   private final FolderContext context;
   private final Restorations restorations;
@@ -51,19 +38,21 @@ final class WorkingCopyDestination implements Destination {
   @Override
   public CompletableFuture<Boolean> createDirectory(
       String path, @Nullable Version version, Lane lane) {
-    return retryWhileBusy(
-        () -> restorations.restorePath(path, version, guard.removesNewPaths(), lane));
+    return BusyRetry.runAttempts(
+        context, () -> restorations.restorePath(path, version, guard.removesNewPaths(), lane));
   }
 
   @Override
   public CompletableFuture<Boolean> writeFile(RestorePlanner.Step step, Lane lane) {
-    return retryWhileBusy(() -> {
-      guard.checkLocation(step.path(), step.version());
-      if (step.mayReplace()) {
-        guard.checkReplacement(getEntry(step.path()), step.version());
-      }
-      return restorations.restorePath(step.path(), step.version(), step.mayReplace(), lane);
-    });
+    return BusyRetry.runAttempts(
+        context,
+        () -> {
+          guard.checkLocation(step.path(), step.version());
+          if (step.mayReplace()) {
+            guard.checkReplacement(getEntry(step.path()), step.version());
+          }
+          return restorations.restorePath(step.path(), step.version(), step.mayReplace(), lane);
+        });
   }
 
   @Override
@@ -77,10 +66,12 @@ final class WorkingCopyDestination implements Destination {
   }
 
   CompletableFuture<Boolean> removePath(String path) {
-    return retryWhileBusy(() -> {
-      guard.checkRemoval(getEntry(path));
-      return restorations.removePath(path, Lane.BULK);
-    });
+    return BusyRetry.runAttempts(
+        context,
+        () -> {
+          guard.checkRemoval(getEntry(path));
+          return restorations.removePath(path, Lane.BULK);
+        });
   }
 
   @Override
@@ -88,18 +79,5 @@ final class WorkingCopyDestination implements Destination {
     CompletableFuture<Void> synced = new CompletableFuture<>();
     context.syncIndex(Lane.INTERACTIVE, () -> synced.complete(null));
     return synced;
-  }
-
-  private CompletableFuture<Boolean> retryWhileBusy(Attempt attempt) {
-    return BUSY_RETRY_POLICY.runOperation(
-        context.getScheduler(),
-        () -> {
-          try {
-            return attempt.startAttempt();
-          } catch (IOException error) {
-            return CompletableFuture.failedFuture(error);
-          }
-        },
-        Restorations.BusyException.class::isInstance);
   }
 }

@@ -66,7 +66,7 @@ final class CommitListing {
   }
 
   private final FolderId folderId;
-  private final List<FindCommits.Token> tokens;
+  private final FindCommits query;
   private final Runnable onProgress;
   private final AttemptGroup attempts;
   private final QuorumRule quorumRule;
@@ -75,10 +75,9 @@ final class CommitListing {
   private final BitSet answeredNumbers = new BitSet();
   private final Map<Integer, ServerSet> completeAnswers = new TreeMap<>();
 
-  CommitListing(
-      ServerPool pool, FolderId folderId, List<FindCommits.Token> tokens, Runnable onProgress) {
+  CommitListing(ServerPool pool, FolderId folderId, FindCommits query, Runnable onProgress) {
     this.folderId = folderId;
-    this.tokens = tokens;
+    this.query = query;
     this.onProgress = onProgress;
     this.quorumRule = pool.getQuorumRule();
     this.attempts = new AttemptGroup(pool, Lane.BULK, Direction.DOWNLOAD, this::dropOverdueSources);
@@ -153,10 +152,9 @@ final class CommitListing {
         Request.newBuilder()
             .setFolderId(folderId.value())
             .setFindCommits(
-                FindCommits.newBuilder()
+                query.toBuilder()
                     .setAfterReplicaId(source.cursor.replicaId())
-                    .setAfterCounter(source.cursor.counter())
-                    .addAllTokens(tokens))
+                    .setAfterCounter(source.cursor.counter()))
             .build();
     attempts.observeResult(
         attempt,

@@ -59,13 +59,13 @@ final class SegmentSearch implements SegmentLoader.Listener {
       ServerPool pool,
       FolderPermissions permissions,
       ShareTransfer transfer,
-      List<FindCommits.Token> tokens,
+      FindCommits query,
       LogSearch.Visitor visitor) {
     this.pool = pool;
     this.scheduler = pool.getEnvironment().scheduler();
     this.permissions = permissions;
     this.visitor = visitor;
-    this.listing = new CommitListing(pool, permissions.getFolderId(), tokens, this::advanceSearch);
+    this.listing = new CommitListing(pool, permissions.getFolderId(), query, this::advanceSearch);
     this.loader = new SegmentLoader(scheduler, transfer, this);
   }
 
@@ -77,8 +77,12 @@ final class SegmentSearch implements SegmentLoader.Listener {
       String path,
       LogSearch.Visitor visitor) {
     try {
-      List<FindCommits.Token> tokens = CommitFilter.createTokens(path, permissions.getKeys());
-      SegmentSearch search = new SegmentSearch(pool, permissions, transfer, tokens, visitor);
+      FindCommits query =
+          FindCommits.newBuilder()
+              .addAllTokens(CommitFilter.createTokens(path, permissions.getKeys()))
+              .setDevice(visitor.getAuthor())
+              .build();
+      SegmentSearch search = new SegmentSearch(pool, permissions, transfer, query, visitor);
       search.advanceSearch();
       return search.result;
     } catch (IOException e) {

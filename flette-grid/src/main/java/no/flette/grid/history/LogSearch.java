@@ -18,6 +18,11 @@ public interface LogSearch {
       return false;
     }
 
+    /** Returns the device whose segments are read; the empty string for all devices. */
+    default String getAuthor() {
+      return "";
+    }
+
     /** Returns whether the segment with {@code dots} must be read. */
     boolean needsSegment(DotSet dots);
 

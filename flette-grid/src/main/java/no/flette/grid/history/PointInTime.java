@@ -1,6 +1,5 @@
 package no.flette.grid.history;
 
-import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -108,11 +107,7 @@ public final class PointInTime implements LogSearch.Visitor {
     this.lifetimes = lifetimes;
     this.undoneBurst = undoneBurst;
     this.history = history;
-    this.baseTimeMillis =
-        history.getBases().stream()
-            .mapToLong(base -> base.checkpoint().timeMillis())
-            .max()
-            .orElse(Long.MIN_VALUE);
+    this.baseTimeMillis = history.getBaseTimeMillis();
     this.scope = scope;
     rootHomes.add(scope.getRoot());
     scope.getRootFiles().forEach(id -> rootHomes.add(id.homePath()));
@@ -427,7 +422,7 @@ public final class PointInTime implements LogSearch.Visitor {
     }
     List<String> problems = new ArrayList<>(history.listProblems());
     if (timeMillis < baseTimeMillis && !isBurstRetained()) {
-      problems.addFirst("changes before " + Instant.ofEpochMilli(baseTimeMillis) + " have expired");
+      problems.addFirst(history.describeExpiry());
     }
     return new Page(versionsByPath, outsidePathsByFile, nextPath, problems);
   }

@@ -3,6 +3,7 @@ package no.flette.grid.history;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import java.io.IOException;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -75,6 +76,18 @@ final class RetainedHistory {
 
   List<ParsedCheckpoint> getBases() {
     return bases;
+  }
+
+  /** Returns the time before which changes may have expired. */
+  long getBaseTimeMillis() {
+    return bases.stream()
+        .mapToLong(base -> base.checkpoint().timeMillis())
+        .max()
+        .orElse(Long.MIN_VALUE);
+  }
+
+  String describeExpiry() {
+    return "changes before " + Instant.ofEpochMilli(getBaseTimeMillis()) + " have expired";
   }
 
   /** Returns whether a base has the outcome of a segment, whose content may be collected. */

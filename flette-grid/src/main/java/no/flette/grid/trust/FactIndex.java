@@ -102,9 +102,13 @@ final class FactIndex {
   }
 
   Access getAccess(String device, long folderId) {
+    return revokedDevices.contains(device) ? Access.NONE : getLastGrant(device, folderId);
+  }
+
+  Access getLastGrant(String device, long folderId) {
     FolderFacts facts = folders.get(folderId);
     GrantFact grant = facts == null ? null : facts.grants.get(device);
-    return grant == null || revokedDevices.contains(device) ? Access.NONE : grant.getAccess();
+    return grant == null ? Access.NONE : grant.getAccess();
   }
 
   FolderFacts ensureFolder(long folderId) {

@@ -236,6 +236,19 @@ public final class Membership {
         .filter(device -> device.fingerprint().equals(fingerprint));
   }
 
+  /** Returns the enrolled or revoked device that a user means by {@code name}. */
+  public String resolveDeviceName(String name) throws IOException {
+    return findDevice(Names.normalizeDeviceName(name))
+        .orElseThrow(() ->
+            new IOException(
+                "no device is named '%s'%s"
+                    .formatted(
+                        name,
+                        Names.describeSimilarName(
+                            name, listDevices().stream().map(DeviceInfo::name).toList()))))
+        .name();
+  }
+
   /** Returns the administrator, a server that is not removed or a device that is not revoked. */
   public Optional<Member> findMember(Fingerprint fingerprint) {
     if (index.administratorKeys.contains(fingerprint)) {
@@ -321,6 +334,11 @@ public final class Membership {
 
   public boolean canWrite(String device, FolderId folder) {
     return !isRetired(folder) && index.getAccess(device, folder.value()) == Access.READ_WRITE;
+  }
+
+  /** Returns the last grant of {@code device}, even if the device is revoked. */
+  public Access getLastGrant(String device, FolderId folder) {
+    return index.getLastGrant(device, folder.value());
   }
 
   /** Returns the generation of the grant of {@code device}, which each end of access increments. */

@@ -2,6 +2,7 @@ package no.flette.server.service;
 
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 import no.flette.grid.FolderId;
 import no.flette.grid.format.FormatException;
 import no.flette.grid.history.CommitFilter;
@@ -20,13 +21,13 @@ final class CommitSearch {
   private static final int TARGET_MATCH_COUNT = 4096;
 
   private final ServerContext context;
-  private final CommitFilter filter;
+  private final Predicate<Commit> filter;
   private final CommitMatches.Builder page = CommitMatches.newBuilder();
   private final CompletableFuture<Response> result = new CompletableFuture<>();
   private CommitKey cursor;
   private int rowCount;
 
-  private CommitSearch(ServerContext context, CommitFilter filter, CommitKey cursor) {
+  private CommitSearch(ServerContext context, Predicate<Commit> filter, CommitKey cursor) {
     this.context = context;
     this.filter = filter;
     this.cursor = cursor;
@@ -34,10 +35,13 @@ final class CommitSearch {
 
   static CompletableFuture<Response> findCommits(
       ServerContext context, FolderId folderId, FindCommits request) throws FormatException {
+    CommitFilter pathFilter = new CommitFilter(request.getTokensList());
     CommitSearch search =
         new CommitSearch(
             context,
-            new CommitFilter(request.getTokensList()),
+            commit ->
+                (request.getDevice().isEmpty() || request.getDevice().equals(commit.getDevice()))
+                    && pathFilter.matchesCommit(commit),
             new CommitKey(folderId, request.getAfterReplicaId(), request.getAfterCounter()));
     Recovery recovery = context.repairServices().getRecovery();
     search.page.setIsRecovering(recovery.isRecovering() || recovery.hasSkippedHistory());
@@ -51,7 +55,7 @@ final class CommitSearch {
     for (Commit commit : slice) {
       long lastCounter = commit.getFirstCounter() + commit.getRecordCount() - 1;
       cursor = new CommitKey(cursor.folderId(), commit.getReplicaId(), lastCounter);
-      if (filter.matchesCommit(commit)) {
+      if (filter.test(commit)) {
         page.addReplicaIds(commit.getReplicaId())
             .addLastCounters(lastCounter)
             .addRecordCounts(commit.getRecordCount())

@@ -9,7 +9,11 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
+import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import no.flette.cli.api.ApiMessages.MassDeleteList;
 import no.flette.cli.home.Directories;
 import no.flette.device.history.HistoryApi.MassDelete;
@@ -70,6 +74,75 @@ class HistoryTest extends SharedClusterTest {
   @Tag("long")
   void restoresADeletedImportTreeWithOneCommand() throws IOException {
     deleteAndRestoreTree(TestFiles.IMPORT_FILE_COUNT);
+  }
+
+  @Test
+  void undoesOneDeviceWhileOthersWork() throws IOException {
+    damageAndUndo(150);
+  }
+
+  @Test
+  @Tag("long")
+  void undoesTheDamageOf5000Files() throws IOException {
+    damageAndUndo(5000);
+  }
+
+  private void damageAndUndo(int fileCount) throws IOException {
+    Map<String, String> expected = new TreeMap<>();
+    List<String> paths =
+        IntStream.range(0, fileCount)
+            .mapToObj(index -> "part%d/plan%d.dwg".formatted(index / 25, index))
+            .toList();
+    for (String path : paths) {
+      Files.createDirectories(getPath(first, path).getParent());
+      Files.writeString(getPath(first, path), path);
+      expected.put(path, path);
+    }
+    syncAll();
+    String since = Instant.now().toString();
+    second.runFlette("pause").requireSuccess();
+    for (int index = 0; index < fileCount; index++) {
+      Path file = getPath(third, paths.get(index));
+      switch (index % 4) {
+        case 0 -> Files.writeString(file, "scrambled " + index);
+        case 1 ->
+            Files.move(Files.writeString(file, "scrambled " + index), Path.of(file + ".locked"));
+        case 2 -> Files.move(file, file.resolveSibling("renamed" + index + ".dwg"));
+        default -> Files.delete(file);
+      }
+      if (index % 11 == 0) {
+        String newPath = paths.get(index).replace("plan", "new");
+        Files.writeString(getPath(first, newPath), "new " + index);
+        Files.writeString(getPath(second, paths.get(index)), "edited " + index);
+        expected.putAll(Map.of(newPath, "new " + index, paths.get(index), "edited " + index));
+      }
+    }
+    second.runFlette("resume").requireSuccess();
+    syncAll();
+    Files.move(getPath(third, "part0"), getPath(third, "encrypted"));
+    syncAll();
+    assertThat(first.runFlette("undo", "--device", "unknown", "--since", since).errorOutput())
+        .contains("no device is named 'unknown'");
+    assertThat(
+            first
+                .runFlette("undo", "--device", "d002", "--since", since, "--dry-run")
+                .requireSuccess())
+        .contains("would rename %s/%s/encrypted to".formatted(FOLDER, testDirectory));
+
+    assertThat(
+            first
+                .runFlette("undo", "--device", "d002", "--since", since, "--all-folders", "--json")
+                .requireSuccess())
+        .contains("\"outcome\": \"changed_since\"", "\"skipped\": 0");
+
+    syncAll();
+    Map<String, String> actual = new TreeMap<>();
+    try (Stream<Path> files = Files.walk(getPath(second, ""))) {
+      for (Path file : files.filter(Files::isRegularFile).toList()) {
+        actual.put(getPath(second, "").relativize(file).toString(), Files.readString(file));
+      }
+    }
+    assertThat(actual).containsExactlyInAnyOrderEntriesOf(expected);
   }
 
   private void deleteAndRestoreTree(int fileCount) throws IOException {

@@ -1,0 +1,196 @@
+package no.flette.device.history;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableSet;
+import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+import no.flette.core.FileId;
+import no.flette.core.PathKeys;
+import no.flette.device.engine.Restorations;
+import no.flette.device.history.UndoStatus.Outcome;
+import no.flette.device.work.FolderContext;
+import no.flette.grid.history.UndoPlan.Move;
+import no.flette.platform.AsyncLoop;
+import no.flette.platform.Errors;
+import no.flette.platform.Lane;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Renames nodes back on the disk, as a user would, so that colleagues' changes follow them. The
+ * renames of one round are independent, and are published before the next round reads the tree.
+ */
+final class UndoMoves {
+  private record Step(Move move, String path, String targetPath) {}
+
+  private final FolderContext context;
+  private final Restorations restorations;
+  private final UndoTree tree;
+  private final UndoReport report;
+  private final Supplier<CompletableFuture<Void>> awaitSynced;
+  private final Map<FileId, Move> pendingMoves = new LinkedHashMap<>();
+
+  /** The paths that nodes had before they got a temporary name. */
+  private final Map<FileId, String> firstPaths = new HashMap<>();
+
+  UndoMoves(
+      FolderContext context,
+      Restorations restorations,
+      UndoTree tree,
+      UndoReport report,
+      Supplier<CompletableFuture<Void>> awaitSynced) {
+    this.context = context;
+    this.restorations = restorations;
+    this.tree = tree;
+    this.report = report;
+    this.awaitSynced = awaitSynced;
+  }
+
+  CompletableFuture<Void> undoMoves(List<Move> moves, boolean isDryRun) {
+    moves.forEach(move -> pendingMoves.put(move.chain().getNode(), move));
+    return isDryRun
+        ? listSteps()
+            .thenCompose(steps ->
+                tree.visitInPages(
+                    steps, step -> reportStep(step, renameNode(step, step.targetPath()))))
+        : AsyncLoop.repeatStep(
+            context.getScheduler(), () -> listSteps().thenCompose(this::runRound));
+  }
+
+  private CompletableFuture<List<Step>> listSteps() {
+    List<Step> steps = new ArrayList<>();
+    return tree.visitInPages(
+            pendingMoves.values(),
+            move -> {
+              String path = tree.findPath(move.chain().getNode());
+              String targetPath = tree.resolveLocation(move.source());
+              if (path != null
+                  && !path.equals(targetPath)
+                  && (tree.hasLink(move.chain().link())
+                      || firstPaths.containsKey(move.chain().getNode()))) {
+                steps.add(new Step(move, path, targetPath));
+              }
+              return completedFuture(null);
+            })
+        .thenApply(_ -> steps);
+  }
+
+  /** Returns whether another round is needed. */
+  private CompletableFuture<Boolean> runRound(List<Step> steps) {
+    Map<String, Step> stepsByPath = new LinkedHashMap<>();
+    steps.forEach(step -> stepsByPath.putIfAbsent(step.path(), step));
+    List<Step> ready =
+        selectIndependent(
+            stepsByPath.values().stream()
+                .filter(step ->
+                    findOccupant(step, stepsByPath) == null
+                        && !PathKeys.isWithin(step.targetPath(), step.path()))
+                .toList());
+    if (!ready.isEmpty()) {
+      return finishRound(tree.visitInPages(ready, this::runStep));
+    }
+    // The remaining renames wait for each other, as those of a swap do.
+    List<Step> occupants =
+        selectIndependent(
+            stepsByPath.values().stream()
+                .flatMap(step -> Stream.ofNullable(findOccupant(step, stepsByPath)))
+                .filter(step -> !firstPaths.containsKey(step.move().chain().getNode()))
+                .toList());
+    if (!occupants.isEmpty()) {
+      return finishRound(tree.visitInPages(occupants, this::vacatePath));
+    }
+    stepsByPath
+        .values()
+        .forEach(step ->
+            report.skipPath(
+                step.path(), "its former path '%s' is in use".formatted(step.targetPath())));
+    return completedFuture(false);
+  }
+
+  private CompletableFuture<Boolean> finishRound(CompletableFuture<Void> renames) {
+    return renames
+        .thenRun(tree::invalidateDirectories)
+        .thenCompose(_ -> awaitSynced.get())
+        .thenApply(_ -> true);
+  }
+
+  /** Returns the step whose node has the target of {@code step}, or a deleted ancestor's path. */
+  private @Nullable Step findOccupant(Step step, Map<String, Step> stepsByPath) {
+    String path = step.targetPath();
+    for (int count = tree.countMissingLevels(step.move().source());
+        count > 0 && !path.isEmpty();
+        count--) {
+      if (stepsByPath.containsKey(path)) {
+        return stepsByPath.get(path);
+      }
+      path = PathKeys.getParent(path);
+    }
+    return null;
+  }
+
+  /** Returns steps of which none has a source or target at or below that of another. */
+  private static List<Step> selectIndependent(List<Step> steps) {
+    NavigableSet<String> usedPaths = new TreeSet<>();
+    Predicate<String> isUsed =
+        path ->
+            PathKeys.findAncestor(path, usedPaths::contains) != null
+                || !usedPaths.subSet(path + "/", path + "0").isEmpty();
+    List<Step> selected = new ArrayList<>();
+    for (Step step : steps) {
+      if (!isUsed.test(step.path()) && !isUsed.test(step.targetPath())) {
+        usedPaths.addAll(List.of(step.path(), step.targetPath()));
+        selected.add(step);
+      }
+    }
+    return selected;
+  }
+
+  private CompletableFuture<Void> runStep(Step step) {
+    pendingMoves.remove(step.move().chain().getNode());
+    return reportStep(
+        step,
+        tree.ensureParent(step.move().source(), step.targetPath())
+            .thenCompose(_ -> renameNode(step, step.targetPath())));
+  }
+
+  /** The temporary name keeps the extension, because a new one would make it another file. */
+  private CompletableFuture<Void> vacatePath(Step step) {
+    FileId node = step.move().chain().getNode();
+    firstPaths.put(node, step.path());
+    String name =
+        "undo-%08x-%s"
+            .formatted(context.environment().random().nextInt(), PathKeys.getName(step.path()));
+    return FolderContext.recoverFromFailure(
+        renameNode(step, PathKeys.joinPath(PathKeys.getParent(step.path()), name))
+            .thenAccept(_ -> {}),
+        error -> {
+          pendingMoves.remove(node);
+          report.skipPath(step.path(), Errors.describeError(error));
+        });
+  }
+
+  private CompletableFuture<Void> reportStep(Step step, CompletableFuture<Boolean> isRenamed) {
+    String path = firstPaths.getOrDefault(step.move().chain().getNode(), step.path());
+    return report.observeChange(Outcome.RENAMED, path, step.targetPath(), isRenamed);
+  }
+
+  private CompletableFuture<Boolean> renameNode(Step step, String targetPath) {
+    return BusyRetry.runAttempts(
+        context,
+        () -> {
+          if (!step.path().equals(tree.findPath(step.move().chain().getNode()))) {
+            throw new IOException("it was renamed or deleted during the undo");
+          }
+          return restorations.renamePath(step.path(), targetPath, Lane.BULK);
+        });
+  }
+}

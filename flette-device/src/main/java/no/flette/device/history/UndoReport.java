@@ -1,0 +1,65 @@
+package no.flette.device.history;
+
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.EnumMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import no.flette.device.history.UndoStatus.Outcome;
+import no.flette.device.history.UndoStatus.PathOutcome;
+import no.flette.device.work.FolderContext;
+import no.flette.platform.Errors;
+import org.jspecify.annotations.Nullable;
+
+/** Collects the outcomes of one undo. */
+final class UndoReport {
+  private static final int MAX_LISTED_PATH_COUNT = 100_000;
+
+  private final Map<Outcome, Long> counts = new EnumMap<>(Outcome.class);
+  private final List<PathOutcome> paths = new ArrayList<>();
+
+  void addOutcome(PathOutcome path) {
+    if (counts.merge(path.outcome(), 1L, Long::sum) <= MAX_LISTED_PATH_COUNT) {
+      paths.add(path);
+    }
+  }
+
+  void skipPath(String path, String reason) {
+    addOutcome(new PathOutcome(Outcome.SKIPPED, path, null, reason));
+  }
+
+  /** Reports {@code outcome} if {@code isChanged} yields true, and skips the path if it fails. */
+  CompletableFuture<Void> observeChange(
+      Outcome outcome,
+      String path,
+      @Nullable String targetPath,
+      CompletableFuture<Boolean> isChanged) {
+    return FolderContext.recoverFromFailure(
+        isChanged.thenAccept(result -> {
+          if (result) {
+            addOutcome(new PathOutcome(outcome, path, targetPath, null));
+          }
+        }),
+        error -> skipPath(path, Errors.describeError(error)));
+  }
+
+  UndoStatus.Counts getCounts() {
+    return new UndoStatus.Counts(
+        getCount(Outcome.RESTORED),
+        getCount(Outcome.REMOVED),
+        getCount(Outcome.RENAMED),
+        getCount(Outcome.CHANGED_SINCE),
+        getCount(Outcome.SKIPPED));
+  }
+
+  List<PathOutcome> listPaths() {
+    return paths.stream()
+        .sorted(Comparator.comparing(PathOutcome::outcome).thenComparing(PathOutcome::path))
+        .toList();
+  }
+
+  private long getCount(Outcome outcome) {
+    return counts.getOrDefault(outcome, 0L);
+  }
+}

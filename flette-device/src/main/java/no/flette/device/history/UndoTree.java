@@ -1,0 +1,188 @@
+package no.flette.device.history;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.Iterator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import no.flette.core.Dot;
+import no.flette.core.FileId;
+import no.flette.core.Item;
+import no.flette.core.Link;
+import no.flette.core.NodeView;
+import no.flette.core.PathKeys;
+import no.flette.core.Permissions;
+import no.flette.core.ServerSet;
+import no.flette.core.Version;
+import no.flette.device.engine.Restorations;
+import no.flette.device.index.rows.StoredNode;
+import no.flette.device.work.FolderContext;
+import no.flette.grid.history.UndoPlan;
+import no.flette.grid.history.UndoPlan.Location;
+import no.flette.platform.AsyncLoop;
+import no.flette.platform.Futures;
+import no.flette.platform.Lane;
+import org.jspecify.annotations.Nullable;
+
+/** The working copy as an undo sees it: finds where nodes belong, and creates their directories. */
+final class UndoTree {
+  private static final int PAGE_SIZE = 256;
+
+  private final FolderContext context;
+  private final Restorations restorations;
+  private final IndexTree tree;
+  private final Map<FileId, Location> locations;
+  private final Map<FileId, UndoPlan.Move> movesByNode = new LinkedHashMap<>();
+  private final Set<String> createdDirectories = new HashSet<>();
+  private final Map<String, CompletableFuture<Boolean>> directoriesByPath = new HashMap<>();
+
+  UndoTree(FolderContext context, Restorations restorations, UndoPlan plan) {
+    this.context = context;
+    this.restorations = restorations;
+    this.tree = new IndexTree(context.index());
+    this.locations = new HashMap<>(plan.locations());
+  }
+
+  /** Replaces the source directory's path by its node, since the undo may rename that too. */
+  CompletableFuture<Void> addMove(UndoPlan.Move move) {
+    Location source = move.source();
+    String directory = source.parent() == null ? PathKeys.getParent(resolveLocation(source)) : "";
+    List<NodeView> parents =
+        directory.isEmpty()
+            ? List.of()
+            : context.index().getEntry(directory).view().listDirectories();
+    if (!parents.isEmpty()) {
+      FileId parent = parents.getFirst().getId();
+      locations.putIfAbsent(parent, new Location(null, directory, null));
+      source = new Location(parent, PathKeys.getName(source.path()), null);
+    }
+    movesByNode.put(move.chain().getNode(), new UndoPlan.Move(move.chain(), source));
+    return completedFuture(null);
+  }
+
+  Collection<UndoPlan.Move> listMoves() {
+    return movesByNode.values();
+  }
+
+  /** Runs {@code action} on a page of {@code items} at a time, so that no save waits for it. */
+  <T> CompletableFuture<Void> visitInPages(
+      Collection<T> items, Function<T, CompletableFuture<Void>> action) {
+    Iterator<T> iterator = items.iterator();
+    return AsyncLoop.repeatStep(
+        context.getScheduler(),
+        () -> {
+          List<CompletableFuture<Void>> results = new ArrayList<>();
+          while (iterator.hasNext() && results.size() < PAGE_SIZE) {
+            results.add(action.apply(iterator.next()));
+          }
+          return Futures.awaitAll(results).thenApply(_ -> iterator.hasNext());
+        });
+  }
+
+  /** Returns the path that shows {@code node}, if any. */
+  @Nullable String findPath(FileId node) {
+    return tree.findPath(node);
+  }
+
+  /** Returns whether the node of {@code link} is shown, and that is still its latest rename. */
+  boolean hasLink(Link link) {
+    StoredNode node = tree.findShownNode(link.node());
+    NodeView view =
+        node == null ? null : context.index().getEntry(node.path()).view().findNode(node.id());
+    return view != null && view.link().moveId() == link.moveId();
+  }
+
+  /** Returns the path that shows {@code node}, or else the one at which it is restored. */
+  String resolveNode(FileId node) {
+    return resolveLocation(new Location(node, "", null));
+  }
+
+  String resolveLocation(Location location) {
+    List<Location> missing = listMissingLevels(location);
+    Location top = missing.getLast();
+    String anchor = top.parent() == null ? null : findPath(top.parent());
+    String path = anchor == null ? tree.followDirectory(top.path()) : joinPath(anchor, top.path());
+    for (Location level : missing.subList(0, missing.size() - 1).reversed()) {
+      path = joinPath(path, level.path());
+    }
+    return path;
+  }
+
+  /** Returns how many of the last components of {@code location} are below its shown ancestor. */
+  int countMissingLevels(Location location) {
+    return (int)
+        listMissingLevels(location).stream().filter(level -> !level.path().isEmpty()).count();
+  }
+
+  /** Creates the missing directories above {@code location}, which resolves to {@code path}. */
+  CompletableFuture<Boolean> ensureParent(Location location, String path) {
+    Map<String, Version> restricted = new HashMap<>();
+    String directory = path;
+    for (Location level : listMissingLevels(location)) {
+      directory = level.path().isEmpty() ? directory : PathKeys.getParent(directory);
+      FileId parent = level.parent();
+      Dot dot = parent == null ? null : getLocation(parent).restrictionDot();
+      if (parent != null && dot != null && findPath(parent) == null) {
+        Item item = new Item.Directory(Permissions.of(Permissions.OWNER_ONLY));
+        restricted.put(
+            directory,
+            new Version(dot, context.deviceName(), 0, 0, item, ServerSet.EMPTY, parent, 0));
+      }
+    }
+    return ensureDirectory(PathKeys.getParent(path), restricted);
+  }
+
+  /** Call after directories were renamed or removed. */
+  void invalidateDirectories() {
+    directoriesByPath.clear();
+  }
+
+  /** Creates {@code path} and its ancestors. Those in {@code restricted} get those versions. */
+  CompletableFuture<Boolean> ensureDirectory(String path, Map<String, Version> restricted) {
+    CompletableFuture<Boolean> isCreated =
+        path.isEmpty() ? completedFuture(false) : directoriesByPath.get(path);
+    if (isCreated == null) {
+      isCreated =
+          ensureDirectory(PathKeys.getParent(path), restricted)
+              .thenCompose(_ ->
+                  BusyRetry.runAttempts(
+                      context,
+                      () -> restorations.restorePath(path, restricted.get(path), true, Lane.BULK)))
+              .thenApply(isChanged ->
+                  (isChanged && createdDirectories.add(path)) || createdDirectories.contains(path));
+      directoriesByPath.put(path, isCreated);
+    }
+    return isCreated;
+  }
+
+  /** Returns {@code location}, and then the locations of its ancestors that no path shows. */
+  private List<Location> listMissingLevels(Location location) {
+    List<Location> levels = new ArrayList<>(List.of(location));
+    // The sources of several moves can form a cycle.
+    Set<FileId> visited = new HashSet<>();
+    for (FileId parent = location.parent();
+        parent != null && findPath(parent) == null && levels.size() <= PathKeys.MAX_DEPTH;
+        parent = levels.getLast().parent()) {
+      UndoPlan.Move move = visited.add(parent) ? movesByNode.get(parent) : null;
+      levels.add(move == null ? getLocation(parent) : move.source());
+    }
+    return levels;
+  }
+
+  private Location getLocation(FileId node) {
+    return Objects.requireNonNull(locations.get(node));
+  }
+
+  private static String joinPath(String directory, String path) {
+    return path.isEmpty() ? directory : PathKeys.joinPath(directory, path);
+  }
+}

@@ -1,0 +1,158 @@
+package no.flette.grid.history;
+
+import java.io.IOException;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import no.flette.core.CommittedSegment;
+import no.flette.core.Dot;
+import no.flette.core.DotSet;
+import no.flette.core.LiveRecord;
+import no.flette.core.LogRecord;
+import no.flette.core.Segment;
+import no.flette.core.Version;
+import no.flette.platform.Lane;
+import no.flette.platform.Scheduler;
+
+/** Reads what an undo needs from the grid. Each query fails unless its view is complete. */
+public final class UndoQueries {
+  /** The actions take about 400 bytes each, and are all in memory. */
+  private static final int MAX_ACTION_COUNT = 500_000;
+
+  private record Result<T>(T value, List<String> problems) {
+    CompletableFuture<T> requireComplete() {
+      return problems.isEmpty()
+          ? CompletableFuture.completedFuture(value)
+          : CompletableFuture.failedFuture(
+              new IOException("nothing was undone: " + String.join("; ", problems)));
+    }
+  }
+
+  private UndoQueries() {}
+
+  /** Plans the undo of the records of {@code device} with times from {@code sinceMillis} on. */
+  public static CompletableFuture<UndoPlan> readPlan(
+      LogSearch search, Scheduler scheduler, String device, long sinceMillis) {
+    return RetainedHistory.runQuery(
+            search,
+            new FileScope(""),
+            history -> new ActionReader(history, device, sinceMillis).readActions())
+        .thenCompose(Result::requireComplete)
+        .thenCompose(
+            actions -> scheduler.offloadWork(Lane.BULK, () -> UndoPlanner.createPlan(actions)));
+  }
+
+  /** Returns the versions with {@code dots}, without those that have expired. */
+  public static CompletableFuture<Map<Dot, Version>> readVersions(LogSearch search, DotSet dots) {
+    return dots.isEmpty()
+        ? CompletableFuture.completedFuture(Map.of())
+        : RetainedHistory.runQuery(
+                search,
+                new FileScope(""),
+                history -> new VersionReader(history, dots).readVersions())
+            .thenCompose(Result::requireComplete);
+  }
+
+  private static final class ActionReader implements LogSearch.Visitor {
+    private final RetainedHistory history;
+    private final String device;
+    private final long sinceMillis;
+    private final List<DeviceAction> actions = new ArrayList<>();
+    private long lastLegacyMillis = Long.MIN_VALUE;
+
+    ActionReader(RetainedHistory history, String device, long sinceMillis) {
+      this.history = history;
+      this.device = device;
+      this.sinceMillis = sinceMillis;
+    }
+
+    @Override
+    public String getAuthor() {
+      return device;
+    }
+
+    @Override
+    public boolean needsSegment(DotSet dots) {
+      return !history.isInBase(dots) && actions.size() <= MAX_ACTION_COUNT;
+    }
+
+    @Override
+    public void onSegment(CommittedSegment committed) {
+      Segment segment = committed.segment();
+      for (int index = 0; index < segment.records().size(); index++) {
+        LogRecord record = segment.records().get(index);
+        DeviceAction action = DeviceAction.ofRecord(segment.getDot(index), record);
+        if (action != null
+            && record.timeMillis() >= sinceMillis
+            && committed.author().equals(device)) {
+          actions.add(action);
+          if (segment.isLegacy()) {
+            lastLegacyMillis = Math.max(lastLegacyMillis, record.timeMillis());
+          }
+        }
+      }
+    }
+
+    CompletableFuture<Result<List<DeviceAction>>> readActions() {
+      return history.searchSegments(this).thenApply(_ -> new Result<>(actions, listProblems()));
+    }
+
+    private List<String> listProblems() {
+      List<String> problems = new ArrayList<>(history.listProblems());
+      if (sinceMillis < history.getBaseTimeMillis()) {
+        problems.add(history.describeExpiry());
+      }
+      if (lastLegacyMillis != Long.MIN_VALUE) {
+        problems.add(
+            "an earlier release wrote the changes up to %s; choose a later time, or use 'flette restore --at'"
+                .formatted(Instant.ofEpochMilli(lastLegacyMillis)));
+      }
+      if (actions.size() > MAX_ACTION_COUNT) {
+        problems.add(
+            "device '%s' made more than %d changes; choose a later time, or use 'flette restore --at'"
+                .formatted(device, MAX_ACTION_COUNT));
+      }
+      return problems;
+    }
+  }
+
+  private static final class VersionReader implements LogSearch.Visitor {
+    private final RetainedHistory history;
+    private final DotSet selectedDots;
+    private final Map<Dot, Version> versions = new HashMap<>();
+
+    VersionReader(RetainedHistory history, DotSet selectedDots) {
+      this.history = history;
+      this.selectedDots = selectedDots;
+    }
+
+    @Override
+    public boolean needsSegment(DotSet dots) {
+      return !history.isInBase(dots) && !dots.intersect(selectedDots).isEmpty();
+    }
+
+    @Override
+    public void onSegment(CommittedSegment committed) {
+      for (int index = 0; index < committed.segment().records().size(); index++) {
+        addRecord(PathChange.ofRecord(committed, index).record());
+      }
+    }
+
+    CompletableFuture<Result<Map<Dot, Version>>> readVersions() {
+      return history
+          .readBaseEntries(entry -> entry.state().live().forEach(this::addRecord))
+          .thenCompose(_ -> history.searchSegments(this))
+          .thenApply(_ -> new Result<>(versions, history.listProblems()));
+    }
+
+    private void addRecord(LiveRecord record) {
+      Version version = record.findVersion();
+      if (version != null && selectedDots.containsDot(version.dot())) {
+        versions.put(version.dot(), version);
+      }
+    }
+  }
+}

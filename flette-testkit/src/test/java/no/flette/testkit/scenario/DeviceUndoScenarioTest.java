@@ -1,0 +1,238 @@
+package no.flette.testkit.scenario;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+import no.flette.core.PathKeys;
+import no.flette.core.Permissions;
+import no.flette.device.history.HistoryApi;
+import no.flette.device.history.UndoStatus;
+import no.flette.device.history.UndoStatus.Outcome;
+import no.flette.device.history.UndoStatus.PathOutcome;
+import no.flette.testkit.simulator.SimulatedDevice;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** {@code gamma} does damage, {@code beta} works on, and {@code alpha} undoes the damage. */
+class DeviceUndoScenarioTest extends BaseHistoryScenarioTest {
+  private static final Map<String, String> FILES =
+      Map.of("A/a.dwg", "a", "A/b.dwg", "b", "A/S/s.dwg", "s", "B/c.dwg", "c");
+
+  /** A command with "beta" is the colleague's. The expected tree is a difference from FILES. */
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          write A/a.dwg x; write A/a.dwg y                                    |  |
+          write N/M/n.dwg x; write A/n.dwg y                                  |  |
+          rm A                                                                |  |
+          write A/a.dwg x; mv A/a.dwg A/a.dwg.locked                          |  |
+          write A/a.dwg x; mv A/a.dwg B/z.dwg; mv A Z                         |  |
+          mv A Z; mv Z/S B/T; mv B/T/s.dwg t.dwg; rm Z; rm B                  |  |
+          replace A/a.dwg A/b.dwg                                             |  |
+          mv A/a.dwg A/t.dwg; mv A/b.dwg A/a.dwg; mv A/t.dwg A/b.dwg          |  |
+          mv A T; mv B A; mv T B                                              |  |
+          mv A/S S; mv A S/A                                                  |  |
+          write N/n.dwg x; mv A N/A                                           |  |
+          mv A Z; write A/a.dwg x                                             |  |
+          mv A/a.dwg a.dwg; rm A; mv B A                                      |  |
+          rm A; write A x                                                     |  |
+          rm A/a.dwg; write A/a.dwg x                                         |  |
+          write A/a.dwg x; beta write A/a.dwg y                               | A/a.dwg=y | A/a.dwg
+          write A/a.dwg x; beta write A/a.dwg y; write A/a.dwg z              | A/a.dwg=y |
+          write A/a.dwg x; beta write A/a.dwg y; rm A                         | A/a.dwg=y |
+          write n.dwg x; beta write n.dwg y; write n.dwg z                    | n.dwg=y |
+          write A/a.dwg x; beta rm A/a.dwg                                    | A/a.dwg= | A/a.dwg
+          write A/a.dwg x; beta mv A/a.dwg B/a.dwg                            | A/a.dwg= B/a.dwg=a |
+          rm A/a.dwg; beta write A/a.dwg y                                    | A/a.dwg=y | A/a.dwg
+          rm B/c.dwg; beta mv B C                                             | B/c.dwg= C/c.dwg=c |
+          mv B Z; beta write Z/c.dwg y; beta write Z/n.dwg n                  | B/c.dwg=y B/n.dwg=n |
+          mv B Z; beta mv Z C                                                 | B/c.dwg= C/c.dwg=c | C
+          mv B Z; beta mv Z C; mv C Y                                         | B/c.dwg= C/c.dwg=c |
+          mv B/c.dwg c.dwg; beta mv B C                                       | B/c.dwg= C/c.dwg=c |
+          write N/n.dwg x; beta write N/m.dwg y                               | N/m.dwg=y | N
+          write n.dwg x; beta mv n.dwg m.dwg                                  | m.dwg=x | m.dwg
+          beta pause; write A/a.dwg x; beta write A/a.dwg y; beta resume      | A/a.dwg=y | A/a.dwg
+          beta pause; beta write A/a.dwg y; write A/a.dwg x; beta resume      | A/a.dwg=y | A/a.dwg
+          beta pause; rm A; beta write A/a.dwg y; beta resume                 | A/a.dwg=y | A/a.dwg
+          """)
+  void revertsOnlyTheChangesOfTheDevice(
+      String commands, @Nullable String difference, @Nullable String changedPath)
+      throws IOException {
+    writeFiles(alpha, FILES);
+    long sinceMillis = markTime().timeMillis();
+    runCommands(commands);
+    Map<String, String> damaged = alpha.readAllTexts();
+
+    UndoStatus preview = undoGamma(alpha, sinceMillis, true);
+    cluster.awaitSynced();
+    assertThat(alpha.readAllTexts()).isEqualTo(damaged);
+    UndoStatus status = undoGamma(alpha, sinceMillis, false);
+
+    Map<String, String> expected = new TreeMap<>(FILES);
+    for (String change : difference == null ? new String[0] : difference.split(" ", -1)) {
+      String[] parts = change.split("=", -1);
+      expected.compute(parts[0], (_, _) -> parts[1].isEmpty() ? null : parts[1]);
+    }
+    assertThat(listPaths(status, Outcome.SKIPPED)).as("%s", status).isEmpty();
+    assertExactTree(expected);
+    assertThat(listPaths(status, Outcome.CHANGED_SINCE))
+        .isEqualTo(Stream.ofNullable(changedPath).toList());
+    assertThat(preview.counts()).as("%s against %s", preview, status).isEqualTo(status.counts());
+    undoGamma(alpha, sinceMillis, false);
+    assertExactTree(expected);
+  }
+
+  @Test
+  void deviceUndoesItsOwnChangesRepeatedly() throws IOException {
+    writeFiles(alpha, FILES);
+    long sinceMillis = markTime().timeMillis();
+    runCommands("write A/a.dwg x; rm A/S; mv B Z; write n.dwg x");
+    for (int count = 0; count < 2; count++) {
+      undoGamma(gamma, sinceMillis, false);
+      assertExactTree(FILES);
+    }
+  }
+
+  @Test
+  void restoresTheVersionThatAResolutionRemoved() throws IOException {
+    createConflict("plan.dwg");
+    List<String> texts = List.copyOf(alpha.readAllTexts().values());
+    long sinceMillis = markTime().timeMillis();
+    runCommands("rm " + gamma.readAllTexts().firstKey());
+    assertThat(alpha.readAllTexts()).hasSize(texts.size() - 1);
+
+    undoGamma(alpha, sinceMillis, false);
+
+    cluster.awaitSynced();
+    assertThat(beta.readAllTexts().values()).containsExactlyInAnyOrderElementsOf(texts);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"rm A", "mv A/S/s.dwg s.dwg; rm A"})
+  void restoredEntriesKeepTheirRestrictions(String commands) throws IOException {
+    writeFiles(alpha, FILES);
+    cluster.awaitSynced();
+    List<String> restricted = List.of("A/S", "A/a.dwg");
+    for (String path : restricted) {
+      alpha.getDisk().setPermissions(path, Permissions.of(Permissions.OWNER_ONLY));
+    }
+    long sinceMillis = markTime().timeMillis();
+    runCommands(commands);
+
+    undoGamma(alpha, sinceMillis, false);
+
+    assertExactTree(FILES);
+    assertThat(beta.listEntries())
+        .allSatisfy((path, stat) ->
+            assertThat(stat.permissions().isOwnerOnly())
+                .as(path)
+                .isEqualTo(restricted.contains(path)));
+  }
+
+  @Test
+  void reportsAFormerNameThatAColleagueHasUsed() throws IOException {
+    writeFiles(alpha, Map.of("a.dwg", "a"));
+    long sinceMillis = markTime().timeMillis();
+    runCommands("mv a.dwg z.dwg; beta write a.dwg y");
+
+    assertThat(listPaths(undoGamma(alpha, sinceMillis, false), Outcome.SKIPPED))
+        .containsExactly("z.dwg");
+    assertExactTree(Map.of("a.dwg", "y", "z.dwg", "a"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {3, 8, 15, 25, 40, 55, 70, 90})
+  void repetitionCompletesAnUndoAfterAPowerLoss(int step) throws IOException {
+    writeFiles(alpha, FILES);
+    long sinceMillis = markTime().timeMillis();
+    runCommands("write A/a.dwg x; mv A/b.dwg A/b.dwg.locked; rm A/S; mv B Z; write N/n.dwg x");
+    losePowerAtStep(alpha, step);
+    alpha.awaitResult(() ->
+        completedFuture(
+            getHistory(alpha).startDeviceUndo(gamma.getDeviceName(), sinceMillis, false)));
+    waitUntil(() -> !alpha.isRunning());
+    alpha.startProcess();
+    cluster.awaitSynced();
+
+    undoGamma(alpha, sinceMillis, false);
+
+    assertExactTree(FILES);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 5, 10, 20, 30, 50, 80, 150})
+  void saveDuringTheUndoSurvives(int delayMillis) throws IOException {
+    writeFiles(alpha, FILES);
+    long sinceMillis = markTime().timeMillis();
+    runCommands("write A/a.dwg x; write A/b.dwg x; write n.dwg x; write m.dwg x");
+    HistoryApi.Undo undo =
+        alpha.awaitResult(() ->
+            completedFuture(
+                getHistory(alpha).startDeviceUndo(gamma.getDeviceName(), sinceMillis, false)));
+    cluster.getWorld().runFor(Duration.ofMillis(delayMillis));
+    alpha.writeText("A/a.dwg", "first");
+    alpha.writeText("n.dwg", "second");
+    beta.writeText("A/b.dwg", "third");
+    beta.writeText("m.dwg", "fourth");
+
+    assertThat(alpha.awaitResult(undo::awaitCompletion).error()).isNull();
+
+    cluster.awaitSynced();
+    assertThat(gamma.readAllTexts().values()).contains("first", "second", "third", "fourth");
+  }
+
+  private UndoStatus undoGamma(SimulatedDevice device, long sinceMillis, boolean isDryRun)
+      throws IOException {
+    UndoStatus status =
+        device.awaitResult(() ->
+            getHistory(device)
+                .startDeviceUndo(gamma.getDeviceName(), sinceMillis, isDryRun)
+                .awaitCompletion());
+    assertThat(status.error()).isNull();
+    return status;
+  }
+
+  private static List<String> listPaths(UndoStatus status, Outcome outcome) {
+    return status.paths().stream()
+        .filter(path -> path.outcome() == outcome)
+        .map(PathOutcome::path)
+        .toList();
+  }
+
+  /** Also requires that there is no conflict, and no empty directory. */
+  private void assertExactTree(Map<String, String> expected) throws IOException {
+    assertEverywhere(expected);
+    assertThat(beta.listConflicts()).isEmpty();
+    assertThat(beta.listEntries().keySet())
+        .allMatch(
+            path -> expected.keySet().stream().anyMatch(file -> PathKeys.isWithin(file, path)));
+  }
+
+  private void runCommands(String commands) throws IOException {
+    for (String command : commands.split("; ", -1)) {
+      SimulatedDevice device = command.startsWith("beta ") ? beta : gamma;
+      String[] words = command.replace("beta ", "").split(" ", -1);
+      switch (words[0]) {
+        case "write" -> device.writeText(words[1], words[2]);
+        case "mv" -> device.getDisk().renamePath(words[1], words[2]);
+        case "replace" -> device.getDisk().renameReplacing(words[1], words[2]);
+        case "rm" -> device.getDisk().deleteRecursively(words[1]);
+        case "pause", "resume" -> setPaused(device, words[0].equals("pause"));
+        default -> throw new IllegalArgumentException("unknown command: " + command);
+      }
+      runFor(40);
+    }
+    cluster.awaitSynced();
+  }
+}
