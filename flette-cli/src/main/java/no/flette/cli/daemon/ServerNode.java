@@ -38,7 +38,9 @@ public record ServerNode(Home home, ServerSettings settings) implements Node {
             context.membership(),
             FileSystems.openRoot(home.getDataDirectory()),
             context.trackStores().apply(SqliteStore.createFactory(home.getDataDirectory())),
-            ServerConfig.DEFAULT.withRepairAfter(settings.repairAfter()));
+            ServerConfig.DEFAULT
+                .withRepairAfter(settings.repairAfter())
+                .withScrubInterval(settings.scrubInterval()));
     Monitor monitor =
         new Monitor(
             context.loop(),

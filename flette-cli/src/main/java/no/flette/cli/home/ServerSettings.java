@@ -5,6 +5,7 @@ import java.nio.file.Files;
 import java.time.Duration;
 import java.util.List;
 import no.flette.platform.net.Address;
+import no.flette.server.config.ServerConfig;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -12,22 +13,31 @@ import org.jspecify.annotations.Nullable;
  *
  * @param listenAddress what the server binds; peers connect to its address in the membership
  * @param repairAfter how long a peer is unreachable before its shares are rebuilt
+ * @param scrubInterval the time between the starts of two passes that read every stored share
  * @param metricsAddress where metrics and health are served without a token, if anywhere
  */
 public record ServerSettings(
-    Address listenAddress, Duration repairAfter, @Nullable Address metricsAddress) {
+    Address listenAddress,
+    Duration repairAfter,
+    Duration scrubInterval,
+    @Nullable Address metricsAddress) {
+  private static final String SCRUB_KEY = "scrub_interval";
+
   public ServerSettings(Address listenAddress, Duration repairAfter) {
-    this(listenAddress, repairAfter, null);
+    this(listenAddress, repairAfter, ServerConfig.DEFAULT.scrubInterval(), null);
   }
 
   public static ServerSettings readSettings(Home home) throws IOException {
     ConfigFile file =
         ConfigFile.readFile(
             home.requireConfigFile(NodeKind.SERVER),
-            List.of("listen", "repair_after", Addresses.METRICS_KEY));
+            List.of("listen", "repair_after", SCRUB_KEY, Addresses.METRICS_KEY));
     return new ServerSettings(
         file.getValue("listen", Addresses::parseAddress),
         file.getValue("repair_after", Durations::parseDuration),
+        file.hasKey(SCRUB_KEY)
+            ? file.getValue(SCRUB_KEY, Durations::parseDuration)
+            : ServerConfig.DEFAULT.scrubInterval(),
         Addresses.readMetricsAddress(file));
   }
 
@@ -44,6 +54,9 @@ public record ServerSettings(
         # How long another server is unreachable before its shares are rebuilt (s, m, h or d).
         repair_after = %s
 
+        # How often the server reads all its shares to find damage.
+        %sscrub_interval = %s
+
         # PORT on loopback, or HOST:PORT, that serves /metrics and /health without a token.
         %s
         """
@@ -51,6 +64,8 @@ public record ServerSettings(
                 ConfigFile.VERSION,
                 listenAddress,
                 Durations.formatDuration(repairAfter),
+                scrubInterval.equals(ServerConfig.DEFAULT.scrubInterval()) ? "# " : "",
+                Durations.formatDuration(scrubInterval),
                 metricsAddress == null
                     ? "# metrics_listen = 9740"
                     : "metrics_listen = " + metricsAddress));

@@ -71,6 +71,7 @@ final class Scrubber {
   private void scrubExtent(byte[] fromKey) {
     List<Extent> extents = store.getExtents().listExtents(Table.EXTENT, fromKey, 1);
     if (extents.isEmpty()) {
+      LOGGER.info("Scrubbed all shares in {} ms", clock.getWallMillis() - passStartMillis);
       saveProgress(new byte[0]);
       schedulePass();
       return;
