@@ -37,10 +37,6 @@ public final class Capture {
     this.buffer = new CaptureBuffer(tree, deviceName, firstSequence, wallMillis, random);
   }
 
-  public String getDeviceName() {
-    return buffer.getDeviceName();
-  }
-
   /** Returns the operations to enqueue, in order. */
   public List<NodeOperation> listOperations() {
     return buffer.listOperations();

@@ -40,10 +40,6 @@ final class CaptureBuffer {
     this.random = random;
   }
 
-  String getDeviceName() {
-    return deviceName;
-  }
-
   List<NodeOperation> listOperations() {
     return List.copyOf(operations);
   }

@@ -10,7 +10,6 @@ import no.flette.core.Capture;
 import no.flette.core.Content;
 import no.flette.core.DirectoryMove;
 import no.flette.core.Dot;
-import no.flette.core.FileId;
 import no.flette.core.Item;
 import no.flette.core.NodeOperation;
 import no.flette.core.PathKeys;
@@ -162,9 +161,7 @@ public record CaptureSteps(
         && diskState instanceof DiskState.Absent
         && !context.writeAccess().isContinuousSince(generation)) {
       // No delete follows the queued edits of the file, so they would replace it everywhere.
-      for (FileId node : previous.listNodes()) {
-        queue.getWithdrawals().withdrawNode(node);
-      }
+      queue.getWithdrawals().withdrawFile(previous);
     }
     endChange(task);
     // The next read copies an unmatched save, in case it is overwritten before the rebuild ends.

@@ -3,6 +3,7 @@ package no.flette.device.capture;
 import java.util.HashSet;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import no.flette.core.PathKeys;
 import no.flette.device.index.rows.Entry;
@@ -39,7 +40,11 @@ public record ChangeOrder(
             .findFirst()
             .orElse(null),
         (entry.local() == null || entry.local().hasUnknownBase())
-            && new RecreatedDirectories(context).mayHaveAncestor(task.path));
+            ? new RecreatedDirectories(context).mayHaveAncestor(task.path)
+            : streamPostponedTargets(
+                    task, source -> PathKeys.isWithin(PathKeys.getParent(task.path), source))
+                .findAny()
+                .isPresent());
   }
 
   /** Returns the new name of the task's absent entry. */
@@ -52,7 +57,8 @@ public record ChangeOrder(
     Stream<PathTask> targets =
         entry.isLocalDirectory()
             ? Stream.concat(
-                candidates.listReplacedFileTargets(entry).stream(), streamPostponedTargets(task))
+                candidates.listReplacedFileTargets(entry).stream(),
+                streamPostponedTargets(task, task.path::equals))
             : candidates.listTargets(entry).stream();
     return targets
         .filter(target -> !awaitsDelete(target, task.path, new HashSet<>()))
@@ -61,8 +67,8 @@ public record ChangeOrder(
         .orElse(null);
   }
 
-  /** Returns the new names of this directory, if invalid ignore rules postpone its rename. */
-  private Stream<PathTask> streamPostponedTargets(PathTask task) {
+  /** Returns the new names of the directories whose renames invalid ignore rules postpone. */
+  private Stream<PathTask> streamPostponedTargets(PathTask task, Predicate<String> isSource) {
     if (context.filter().getProblem().isEmpty()) {
       return Stream.empty();
     }
@@ -77,7 +83,7 @@ public record ChangeOrder(
                         target.path, target.change.directoryStat, target.change.startNanos)
                     .stream()
                     .anyMatch(source ->
-                        source.path().equals(task.path)
+                        isSource.test(source.path())
                             && !RenameSource.isReusedInode(
                                 source.stat(),
                                 Objects.requireNonNull(target.change.directoryStat))));

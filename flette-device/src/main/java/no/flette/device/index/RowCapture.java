@@ -105,6 +105,7 @@ public final class RowCapture {
     if (row != null && row.isConflictCopy()) {
       removeVersions(path, row);
     }
+    updateRemovedCopies(save);
     Version version = view.listVersions().stream().findFirst().orElse(null);
     ownRowsByPath.put(
         path,
@@ -282,22 +283,21 @@ public final class RowCapture {
     if (row.copy() != null && main != null) {
       removed = removed.computeDifference(main.base());
     }
-    if (row.copy() != null
-        && row.isRemoved()
-        && main != null
-        && isSavedAfter(main, row.removedMillis())) {
+    if (row.copy() != null && main != null && row.isRemovedBefore(main)) {
       capture.removeEarlierVersions(ownerPath, removed);
     } else if (!removed.isEmpty()) {
       capture.removeVersions(ownerPath, removed);
     }
   }
 
-  /** Both times are from this device's clock only if it has saved the version. */
-  private boolean isSavedAfter(LocalFile row, long wallMillis) {
-    Version version = row.version();
-    return version != null
-        && version.author().equals(capture.getDeviceName())
-        && version.timeMillis() >= wallMillis;
+  /** The deletes of these copies precede {@code save}, although they are captured after it. */
+  private void updateRemovedCopies(Save save) {
+    for (String copyPath : index.getEntry(save.path()).copyPaths()) {
+      LocalFile copy = Objects.requireNonNull(index.getEntry(copyPath).local());
+      if (copy.isRemoved()) {
+        ownRowsByPath.put(copyPath, copy.addLaterHash(save.snapshot().hash()));
+      }
+    }
   }
 
   /**

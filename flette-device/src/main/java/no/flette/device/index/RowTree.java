@@ -8,7 +8,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
-import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
 import no.flette.core.Chain;
 import no.flette.core.Dot;
@@ -43,7 +42,9 @@ public final class RowTree implements WorkingTree {
    */
   public RowTree(FolderIndex index, Predicate<String> isActedOn) {
     this.index = index;
-    this.isActedOn = isActedOn;
+    // isActedOn may read the disk, and each row that an action has used must apply its result.
+    Map<String, Boolean> resultsByPath = new HashMap<>();
+    this.isActedOn = path -> resultsByPath.computeIfAbsent(path, isActedOn::test);
   }
 
   /** Makes the action see {@code view} at {@code path}, and leave the rows there unchanged. */
@@ -111,8 +112,20 @@ public final class RowTree implements WorkingTree {
             })
             .toList();
     return index.listDisabledKeeps(guard).stream()
-        .filter(keep -> !hasRowBelow(keep, vanishedPaths))
+        .filter(keep -> !hasRowBelow(keep, vanishedPaths) && !keepsUnseenVersion(keep))
         .toList();
+  }
+
+  /**
+   * A live version that this working copy lacks survives the delete of its directory. Without
+   * {@code keep}, it would return to the name that the directory had at its save.
+   */
+  private boolean keepsUnseenVersion(LiveRecord keep) {
+    NodeState node = index.getState(keep.getNode());
+    Dot keptDot = Objects.requireNonNull(keep.findVersion()).dot();
+    // The SAVE of a version that is not dead may have yet to arrive.
+    return index.listLocalPaths(node.id()).isEmpty()
+        && (node.hasEnabledRecord() || !node.deadDots().containsDot(keptDot));
   }
 
   /**
@@ -207,7 +220,7 @@ public final class RowTree implements WorkingTree {
       LocalFile copy = Objects.requireNonNull(index.getEntry(copyPath).local());
       if (copy.isConflictCopy()
           && isShown(copyPath, copy)
-          && (isActedOn.test(copyPath) || !postdatesRemoval(copy, main))) {
+          && (isActedOn.test(copyPath) || main == null || !main.isRemovedBefore(copy))) {
         rowsByPath.put(copyPath, copy);
       }
     }
@@ -237,13 +250,5 @@ public final class RowTree implements WorkingTree {
 
   private boolean isShown(String path, LocalFile row) {
     return isActedOn.test(path) || !(row.isRemoved() || RowCapture.isDuplicate(index, path, row));
-  }
-
-  /** Returns whether {@code copy} was installed after the user had removed {@code main}. */
-  private static boolean postdatesRemoval(LocalFile copy, @Nullable LocalFile main) {
-    return main != null
-        && main.isRemoved()
-        && TimeUnit.NANOSECONDS.toMillis(copy.snapshot().stat().changeNanos())
-            > main.removedMillis();
   }
 }

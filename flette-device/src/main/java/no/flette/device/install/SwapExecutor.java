@@ -42,9 +42,17 @@ public final class SwapExecutor {
    *
    * @param installed the new file, if the intent was applied
    * @param displaced the old file, if it is now in the private area
+   * @param missingOwner set if a new conflict copy has appeared after its main file was gone
    */
   public record Result(
-      Outcome outcome, @Nullable Snapshot installed, @Nullable Displaced displaced) {
+      Outcome outcome,
+      @Nullable Snapshot installed,
+      @Nullable Displaced displaced,
+      @Nullable Owner missingOwner) {
+    Result(Outcome outcome, @Nullable Snapshot installed, @Nullable Displaced displaced) {
+      this(outcome, installed, displaced, null);
+    }
+
     Result(Outcome outcome) {
       this(outcome, null, null);
     }
@@ -58,6 +66,9 @@ public final class SwapExecutor {
    *     racy change must be found (P2)
    */
   public record ConflictCopy(String diskPath, Snapshot snapshot, boolean isPromoted) {}
+
+  /** The main file beside a new conflict copy. */
+  public record Owner(String diskPath, Snapshot snapshot) {}
 
   private final WorkingCopy workingCopy;
   private final FileSystem fileSystem;
@@ -79,10 +90,14 @@ public final class SwapExecutor {
    * Applies or, if {@code isRecovery}, examines the intents. The results are durable on return.
    *
    * @param conflictCopies by intent path, the conflict copies that must be unchanged
+   * @param owners by the intent path of a new conflict copy
    * @throws IOException if no outcome is known
    */
   public List<Result> executeIntents(
-      List<Intent> intents, Map<String, List<ConflictCopy>> conflictCopies, boolean isRecovery)
+      List<Intent> intents,
+      Map<String, List<ConflictCopy>> conflictCopies,
+      Map<String, Owner> owners,
+      boolean isRecovery)
       throws IOException {
     workingCopy.verifyRoot();
     List<Result> results = new ArrayList<>(intents.size());
@@ -92,7 +107,7 @@ public final class SwapExecutor {
         results.add(
             isRecovery
                 ? recoverIntent(intent, Outcome.of(Kind.OBSOLETE))
-                : applyIntent(intent, copies));
+                : checkOwner(applyIntent(intent, copies), owners.get(intent.path())));
       } catch (IOException e) {
         results.add(new Result(Outcome.of(Kind.UNKNOWN, e)));
       }
@@ -145,6 +160,17 @@ public final class SwapExecutor {
       return recoverIntent(intent, Outcome.of(Kind.FAILED, e));
     }
     return completeIntent(intent, DisplacedName.formatPath(intent), false);
+  }
+
+  private Result checkOwner(Result result, @Nullable Owner owner) throws IOException {
+    if (owner == null || result.outcome().kind() != Kind.APPLIED) {
+      return result;
+    }
+    FileStat stat = fileSystem.statPath(owner.diskPath());
+    FileStat indexed = owner.snapshot().stat();
+    return stat != null && stat.type() == indexed.type() && stat.inode() == indexed.inode()
+        ? result
+        : new Result(result.outcome(), result.installed(), result.displaced(), owner);
   }
 
   /** A new path need not be examined, because the rename and mkdir never replace anything. */

@@ -89,6 +89,19 @@ public final class SwapRecorder {
         .toList();
   }
 
+  /** Returns the main file, if {@code intent} creates a conflict copy beside one. */
+  SwapExecutor.@Nullable Owner findOwner(Intent intent) {
+    LocalFile next = intent.next();
+    if (intent.previous() != null || next == null || !next.isConflictCopy()) {
+      return null;
+    }
+    String ownerPath = next.getOwnerPath(intent.path());
+    LocalFile main = index.getEntry(ownerPath).getMain();
+    return main == null || main.view().listFiles().isEmpty()
+        ? null
+        : new SwapExecutor.Owner(index.getDiskPath(ownerPath), main.snapshot());
+  }
+
   private void recordOutcome(PathTask task, Intent intent, Outcome outcome) {
     boolean isCommand =
         intent.next() != null ? intent.next().isUnpublished() : isRequestedRemoval(task, intent);
@@ -137,6 +150,9 @@ public final class SwapRecorder {
           next == null
               ? getRowAfterRemoval(task, intent)
               : next.withSnapshot(Objects.requireNonNull(result.installed())));
+      if (next != null && findOwner(intent) != null) {
+        updateRemovedOwner(next.getOwnerPath(task.path), next, result.missingOwner());
+      }
     } else if (result.displaced() != null) {
       // A non-atomic replace left the name vacant, so whoever took it has not seen the old file.
       table.setRow(task, null);
@@ -148,6 +164,17 @@ public final class SwapRecorder {
             index.markRacy(entry.path());
             table.requestRead(entry.path(), task.lane, context.getGeneration());
           });
+    }
+  }
+
+  /** The delete of a main file is no choice of a {@code copy} that was installed after it. */
+  private void updateRemovedOwner(
+      String ownerPath, LocalFile copy, SwapExecutor.@Nullable Owner missing) {
+    LocalFile main = Objects.requireNonNull(index.getEntry(ownerPath).getMain());
+    if (main.isRemoved()
+        || main.isDirectory()
+        || (missing != null && missing.snapshot().stat().equals(main.snapshot().stat()))) {
+      index.setLocal(ownerPath, main.addLaterHash(copy.snapshot().hash()));
     }
   }
 

@@ -144,7 +144,9 @@ public final class SwapSteps {
     }
     Map<String, InstallAccess.Predecessor> predecessors = new HashMap<>();
     Map<String, String> modelPaths = new HashMap<>();
+    Map<String, SwapExecutor.Owner> owners = new HashMap<>();
     for (Swap swap : swaps) {
+      owners.compute(swap.intent().path(), (_, _) -> recorder.findOwner(swap.intent()));
       predecessors.compute(swap.intent().diskPath(), (_, _) -> findPredecessor(swap));
       modelPaths.compute(
           swap.intent().diskPath(), (_, _) -> replacedDirectories.reserveModel(swap.intent()));
@@ -161,7 +163,7 @@ public final class SwapSteps {
                           filter,
                           context.lockNames(),
                           new InstallAccess(context.getFileSystem(), predecessors, modelPaths))
-                      .executeIntents(intents, conflictCopies, attempt + retryCount > 0);
+                      .executeIntents(intents, conflictCopies, owners, attempt + retryCount > 0);
                 })
         .thenCompose(results -> recordResults(lane, swaps, results, attempt));
   }

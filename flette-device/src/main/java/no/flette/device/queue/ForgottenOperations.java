@@ -201,6 +201,9 @@ public final class ForgottenOperations {
   private boolean isPublishedAs(QueueEntry entry, Publication publication) {
     LogRecord record = publication.record();
     NodeOperation operation = entry.getOperation();
+    if (removesLiveVersion(operation)) {
+      return false;
+    }
     // Another target shows that the earlier run found the move together with a later one.
     boolean isCombinedMove =
         entry.getNode().equals(record.getNode())
@@ -212,6 +215,19 @@ public final class ForgottenOperations {
     return isCombinedMove
         || ((entry.getNode().equals(record.getNode()) || Operations.isCreation(operation))
             && isSameAction(operation, record.chain(), record.change()));
+  }
+
+  /**
+   * The record of a delete or a choice does not identify its action. A clone's record, or one from
+   * before a restore, may have removed other versions than {@code operation} does.
+   */
+  private boolean removesLiveVersion(NodeOperation operation) {
+    StoredNode node = index.findNode(operation.getNode());
+    return !(operation.change() instanceof Change.Save)
+        && (operation.predecessors().listDots().stream().anyMatch(Dot::isProvisional)
+            || (node != null
+                && node.published().stream()
+                    .anyMatch(record -> operation.predecessors().containsDot(record.dot()))));
   }
 
   /** A checkpoint has no replaced records, so an operation stays only if its effect is missing. */

@@ -92,4 +92,10 @@ final class QueueEntry {
   boolean isUnsealed() {
     return sealedDot == null && !isRemoved;
   }
+
+  /** Returns whether a later operation replaces this unsealed one. */
+  boolean isReplaced() {
+    Dot dot = getOperation().getProvisionalDot();
+    return referrers.stream().anyMatch(later -> later.getOperation().base().containsDot(dot));
+  }
 }

@@ -313,10 +313,11 @@ final class UnitScheduler implements SegmentLane.Listener, Outbox.Listener {
         .requeueOperations(commit, listEntries(commit), dots);
   }
 
-  /** A save that full servers refuse must not hold back a delete or a much smaller save. */
+  /** A save that full servers refuse must not hold back its delete or a much smaller successor. */
   private boolean obstructsReclamation(QueueEntry entry) {
     QueueEntry last = store.listEntries(entry.getNode()).getLast();
     return Operations.isFileSave(entry.getOperation())
+        && entry.isReplaced()
         && (last.getOperation().change() instanceof Change.Remove
             || (Operations.isFileSave(last.getOperation())
                 && 2 * last.getSize() < entry.getSize()));

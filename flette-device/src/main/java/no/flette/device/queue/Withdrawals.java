@@ -15,10 +15,12 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import no.flette.core.Chain;
 import no.flette.core.Change;
+import no.flette.core.DotSet;
 import no.flette.core.FileId;
 import no.flette.core.NodeOperation;
 import no.flette.core.PathKeys;
 import no.flette.device.filter.PathFilter;
+import no.flette.device.index.rows.LocalFile;
 import no.flette.device.work.FolderContext;
 import no.flette.device.work.WriteAccess;
 import no.flette.platform.Lane;
@@ -59,15 +61,17 @@ public final class Withdrawals {
   }
 
   /**
-   * Withdraws the operations of {@code node}, whose file was removed without write access. No
-   * delete follows them, so they would replace the file everywhere.
+   * Withdraws the operations of {@code file}, which was removed without write access. No delete
+   * follows them, so they would replace the file everywhere.
    */
-  public void withdrawNode(FileId node) {
-    // The removed file may have been a conflict copy beside the edited one.
-    if (store.listEntries(node).stream()
-        .noneMatch(entry ->
-            Operations.isFileSave(entry.getOperation()) && store.findLocalPath(entry) != null)) {
-      withdrawIdle(store.listEntries(node).stream());
+  public void withdrawFile(LocalFile file) {
+    for (FileId node : file.listNodes()) {
+      // The removed file may have been a conflict copy beside the edited one.
+      if (store.listEntries(node).stream()
+          .noneMatch(entry ->
+              Operations.isFileSave(entry.getOperation()) && store.findLocalPath(entry) != null)) {
+        withdrawIdle(streamSeenEntries(node, file.base()));
+      }
     }
   }
 
@@ -148,7 +152,7 @@ public final class Withdrawals {
               .streamEntries()
               .filter(entry ->
                   isSharedDelete(entry) && entry.getOperation().timeMillis() >= lapseMillis)
-              .flatMap(entry -> store.listEntries(entry.getNode()).stream()));
+              .flatMap(entry -> streamSeenEntries(entry.getNode(), DotSet.EMPTY)));
     }
     appliedLapseMillis = lapseMillis;
     PathFilter filter = context.filter();
@@ -160,7 +164,7 @@ public final class Withdrawals {
               .filter(entry ->
                   entry.getOperation().change() instanceof Change.Save
                       && !isShared(entry.getNode())
-                      && (entry.row.spooled() == null || !entry.row.spooled().isDisplaced())
+                      && !isDisplaced(entry)
                       && CreationFilter.isIgnored(filter, entry)));
     }
   }
@@ -197,6 +201,24 @@ public final class Withdrawals {
         && previous.row.spooled() == null
         && Operations.isFileSave(next.getOperation())
         && next.getOperation().base().containsDot(previous.getOperation().getProvisionalDot());
+  }
+
+  /**
+   * Returns the entries of a removed {@code node}, without the displaced saves that its user has
+   * neither removed nor replaced.
+   *
+   * @param removedDots the versions whose removal has no operation
+   */
+  private Stream<QueueEntry> streamSeenEntries(FileId node, DotSet removedDots) {
+    return store.listEntries(node).stream()
+        .filter(entry ->
+            !isDisplaced(entry)
+                || entry.isReplaced()
+                || removedDots.containsDot(entry.getOperation().getProvisionalDot()));
+  }
+
+  private static boolean isDisplaced(QueueEntry entry) {
+    return entry.row.spooled() != null && entry.row.spooled().isDisplaced();
   }
 
   private void withdrawIdle(Stream<QueueEntry> candidates) {

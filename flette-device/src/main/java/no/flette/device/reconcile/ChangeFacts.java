@@ -85,7 +85,7 @@ public sealed interface ChangeFacts {
    * @param precedingPath a path whose change must be captured first: the new name of the replaced
    *     file, or an ancestor that replaces a file
    * @param mayHaveNewParent whether it is new, and an ancestor may have been deleted and created
-   *     again
+   *     again; or whether it has a row, and invalid ignore rules postpone the rename of an ancestor
    */
   record Origin(
       boolean isRenamed,

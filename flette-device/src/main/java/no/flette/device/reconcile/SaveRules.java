@@ -64,21 +64,27 @@ final class SaveRules {
       // Only an indexed directory is scanned, and it may contain the new name of a deleted file.
       LocalFile directory = createRow(present);
       return new Step.UpdateRow(
-          file == null ? directory : directory.withView(file.view(), file.version()));
+          file == null
+              ? directory
+              : directory
+                  .withView(file.view(), file.version())
+                  .withRemoval(new LocalFile.Removal(0, file.removal().laterHashes())));
     }
     return null;
   }
 
   private static Step decideCapture(PathFacts facts, ChangeFacts.Present present) {
     LocalFile file = facts.localState().file();
+    boolean isNewPath = file == null || file.hasUnknownBase();
     if (present.ignoreFileProblem() != null
-        && (file == null || file.hasUnknownBase())
+        && (isNewPath || present.origin().mayHaveNewParent())
         && !facts.path().equals(PathFilter.IGNORE_FILE_PATH)) {
       // The invalid rule may be meant to cover the new path.
       Step wait =
           new Step.Wait(WaitCondition.IGNORE_RULES)
               .withBlockage(facts.path(), present.ignoreFileProblem(), BlockedPath.Kind.UNSAVED);
-      return copyBefore(wait, facts, present);
+      // A delayed copy belongs to the row, which a postponed rename will move.
+      return isNewPath ? copyBefore(wait, facts, present) : wait;
     }
     ChangeFacts.Recovery recovery = present.recovery();
     Step delay = recovery.restoreDelay().decideWait(facts.path(), HeuristicDelay.MAX_DELAY);

@@ -18,9 +18,7 @@ class RenameCandidatesTest {
     FileStat stat = new FileStat(FileStat.Type.FILE, 0, 1, 1, 7, false, false);
     Hash hash = Hash.computeHash(new byte[0]);
     Snapshot snapshot = new Snapshot(stat.withGeneration(oldGeneration), hash, false);
-    LocalFile row =
-        new LocalFile(
-            null, PathView.EMPTY, null, snapshot, null, false, LocalFile.Presence.IN_SCOPE, 0);
+    LocalFile row = LocalFile.ofView(null, PathView.EMPTY, null, snapshot, null);
     RenameSource source = new RenameSource("a", row);
 
     assertThat(source.matchesFile(stat.withGeneration(newGeneration), hash)).isEqualTo(isMatch);

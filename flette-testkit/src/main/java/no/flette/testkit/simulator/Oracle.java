@@ -75,7 +75,10 @@ final class Oracle {
             .toList();
     for (Write older : versions) {
       for (Write newer : versions) {
-        if (!older.isRepeatable && newer.hasCertainAncestor(older)) {
+        if (!older.isRepeatable
+            && !older.isDuplicated
+            && newer.hasCertainAncestor(older)
+            && (newer.isEditOf(older) || !survivesByChoice(older))) {
           throw new Violation(
               Invariant.P2_REPLACED, machine + " flags " + older + " against successor " + newer);
         }
@@ -115,6 +118,7 @@ final class Oracle {
         if (isShownAs(write, key)
             && !RenameRules.survivesAsCopy(history, write, key.path())
             && !survivesByChoice(write)
+            && !write.isDuplicated
             && history.findVersions(key).stream()
                 .allMatch(version -> replaced.contains(version) && !version.isRepeatable)) {
           throw new Violation(
@@ -132,7 +136,10 @@ final class Oracle {
     List<Write> changes =
         aliases.stream()
             .flatMap(alias -> alias.possibleChildren.stream())
-            .filter(change -> change.pairedWrite == null || !aliases.contains(change.pairedWrite))
+            .filter(change ->
+                change.pairedWrite == null
+                    || change.isRenameWithoutMove()
+                    || !aliases.contains(change.pairedWrite))
             .toList();
     return changes.stream()
             .flatMap(change ->
@@ -207,32 +214,33 @@ final class Oracle {
 
   /**
    * A renamed file needs no protection from {@code delete} if another version of it, which the
-   * delete has not replaced, is at the new name. The merged state is the same as if that had
-   * replaced it.
+   * delete has not replaced, is at the new name or was deleted there. The merged state is the same
+   * as if that had replaced it.
    */
   private boolean survivesAsEdit(Write target, Write delete, Set<VersionKey> shown) {
     RenameGraph.Rename rename = target.rename;
-    return rename != null
-        && Stream.concat(
-                Stream.of(rename.source),
-                RenameGraph.listOldNames(target).stream().map(old -> old.path))
-            .distinct()
-            .flatMap(path -> history.getWrites(path).stream())
-            .filter(edit -> !edit.isDelete() && !delete.hasCertainAncestor(edit))
-            .filter(edit -> !target.renameSources.contains(edit))
-            .flatMap(edit ->
-                RenameGraph.computeClosure(
-                    edit,
-                    write ->
-                        Stream.concat(
-                            write.possibleChildren.stream(), write.renameTargets.stream()))
-                    .stream())
-            .anyMatch(edit ->
-                shown.stream()
-                    .anyMatch(key ->
-                        !key.path().equals(rename.source)
-                            && isShownAs(edit, key)
-                            && history.renames.canAppearAt(target, key.path())));
+    if (rename == null) {
+      return false;
+    }
+    Predicate<String> isNewName =
+        path -> !path.equals(rename.source) && history.renames.canAppearAt(target, path);
+    Set<String> oldPaths = new HashSet<>(List.of(rename.source));
+    RenameGraph.listOldNames(target).forEach(old -> oldPaths.add(old.path));
+    return history.getWrites().stream()
+        .filter(edit -> oldPaths.contains(edit.path) || edit.ownerTargets.contains(target))
+        .filter(edit -> !edit.isDelete() && !delete.hasCertainAncestor(edit))
+        .filter(edit -> !target.renameSources.contains(edit))
+        .flatMap(edit ->
+            RenameGraph.computeClosure(
+                edit,
+                write ->
+                    Stream.concat(write.possibleChildren.stream(), write.renameTargets.stream()))
+                .stream())
+        .anyMatch(edit ->
+            shown.stream().anyMatch(key -> isShownAs(edit, key) && isNewName.test(key.path()))
+                || (edit.isDelete()
+                    && edit.sequence > target.sequence
+                    && edit.path.equals(target.path)));
   }
 
   private boolean isShownAs(Write version, VersionKey key) {

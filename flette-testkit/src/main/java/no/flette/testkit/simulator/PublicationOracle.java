@@ -38,6 +38,7 @@ record PublicationOracle(
     List<Write> versions = listWrites(write -> contentIds.contains(write.contentId));
     List<Write> saves = versions.stream().filter(this::isQueued).toList();
     saves.forEach(this::markPublished);
+    versions.forEach(write -> write.isDuplicated |= followsForgottenRename(write, path));
     if (versions.stream()
         .anyMatch(write -> write.isRepeatable || followsForgottenRename(write, path))) {
       return;
@@ -211,9 +212,13 @@ record PublicationOracle(
    * before publishing the rename, nothing relates the file at {@code path} to {@code version}.
    */
   private boolean followsForgottenRename(Write version, String path) {
-    return history.renames.canAppearAt(version, path)
-        && history.getWrites(path).stream()
+    return !isQueued(version)
+        && history.renames.canAppearAt(version, path)
+        && history.getWrites().stream()
             .anyMatch(target ->
-                target.rename != null && target.isRepeatable && target.machine.equals(machine));
+                target.rename != null
+                    && target.isRepeatable
+                    && target.machine.equals(machine)
+                    && PathKeys.isWithin(path, target.rename.target));
   }
 }

@@ -142,6 +142,9 @@ final class RecordedEditor {
     Write delete = recordDelete(source);
     Write save = moveOver(source.diskPath(), target, source.key().contentId());
     context.history.pairWrites(addRename(source.diskPath(), target, false), delete, save);
+    if (save.isOverwritingRename()) {
+      save.sparedVersions.forEach(version -> version.choices.add(save));
+    }
     copies.stream()
         .filter(copy -> copy.role() == Role.CONFLICT_COPY)
         .flatMap(copy -> context.history.findVersions(copy.key()).stream())
@@ -220,9 +223,14 @@ final class RecordedEditor {
     if (seen != null && !replacesSeen) {
       recordDelete(seen);
     }
-    return recordWrite(
-        new VersionKey(diskPath, contentId),
-        seen != null && replacesSeen ? List.of(seen.key()) : List.of());
+    Write save =
+        recordWrite(
+            new VersionKey(diskPath, contentId),
+            seen != null && replacesSeen ? List.of(seen.key()) : List.of());
+    if (seen != null && replacesSeen) {
+      save.sparedVersions.addAll(listSiblings(seen));
+    }
+    return save;
   }
 
   /**
@@ -240,19 +248,30 @@ final class RecordedEditor {
       ShownVersion main = findMainFile(seen.key().path());
       write.isOptional |= isRacing || (main != null && main.key().equals(seen.key()));
     }
-    for (ShownVersion sibling : listSiblings(seen)) {
-      context.history.findVersions(sibling.key()).forEach(version -> version.choices.add(write));
-    }
+    listSiblings(seen).forEach(version -> version.choices.add(write));
     return write;
   }
 
-  /** Returns the other files of a conflict, also those to which a colleague's rename has led. */
-  private List<ShownVersion> listSiblings(ShownVersion file) throws IOException {
+  /**
+   * Returns the other versions of a conflict, also at the paths to which its main file has moved.
+   */
+  private List<Write> listSiblings(ShownVersion file) throws IOException {
     Set<String> paths = context.history.renames.listNewPaths(file.key().path(), workstation.name);
-    return workstation.reader.listVersions(path ->
-        paths.contains(WorkingCopyReader.removeCopyMarkers(path))
-            && !path.equals(file.diskPath())
-            && !workstation.wasOpenSince(path, Long.MAX_VALUE - 1));
+    if (file.role() == Role.CONFLICT_COPY) {
+      context.history.findVersions(file.key()).stream()
+          .flatMap(version -> RenameGraph.listAliases(version).stream())
+          .flatMap(alias -> alias.ownerTargets.stream())
+          .forEach(target -> paths.add(target.path));
+    }
+    return workstation
+        .reader
+        .listVersions(path ->
+            paths.contains(WorkingCopyReader.removeCopyMarkers(path))
+                && !path.equals(file.diskPath())
+                && !workstation.wasOpenSince(path, Long.MAX_VALUE - 1))
+        .stream()
+        .flatMap(sibling -> context.history.findVersions(sibling.key()).stream())
+        .toList();
   }
 
   /** The device may have applied a colleague's rename to the main file, but not yet to its copy. */

@@ -43,6 +43,9 @@ final class Write {
   /** The deletes of other versions of its conflict that left this version on the disk. */
   final List<Write> choices = new ArrayList<>();
 
+  /** The versions whose conflict copies this save left on the disk. */
+  final Set<Write> sparedVersions = new HashSet<>();
+
   /**
    * The paths at which its device may have queued it: its own, that of its conflict copy, and those
    * to which its user has moved it with a directory.
@@ -73,6 +76,9 @@ final class Write {
 
   /** Whether a restored or cloned device may publish the write a second time. */
   boolean isRepeatable;
+
+  /** Whether a device has published it again, after losing the index of an unpublished rename. */
+  boolean isDuplicated;
 
   /** Whether it was made before the daemon had created its present index. */
   boolean precedesIndex;
@@ -107,6 +113,17 @@ final class Write {
         && RenameGraph.hasSameExtension(rename.source, rename.target);
   }
 
+  /**
+   * Returns whether this is the old name in a rename that creates a new file and deletes the old
+   * one.
+   */
+  boolean isRenameWithoutMove() {
+    return pairedWrite != null
+        && pairedWrite.rename != null
+        && !pairedWrite.rename.isDirectory
+        && (isCopyDelete || pairedWrite.replacesFile);
+  }
+
   boolean isAcknowledged() {
     return acknowledgedSequence != NOT_ACKNOWLEDGED;
   }
@@ -127,6 +144,17 @@ final class Write {
   boolean hasCertainAncestor(Write other) {
     return certainParents.stream()
         .anyMatch(parent -> parent.equals(other) || parent.hasCertainAncestor(other));
+  }
+
+  /**
+   * Returns whether {@code other} is an ancestor that no save has spared, and no rename has
+   * overwritten.
+   */
+  boolean isEditOf(Write other) {
+    return !isOverwritingRename()
+        && !sparedVersions.contains(other)
+        && certainParents.stream()
+            .anyMatch(parent -> parent.equals(other) || parent.isEditOf(other));
   }
 
   @Override

@@ -7,7 +7,10 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import no.flette.testkit.simulator.SimulatedDevice;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** A step of the wall clock never decides what happens to a version (I6). */
 class ClockStepScenarioTest extends BaseScenarioTest {
@@ -53,5 +56,45 @@ class ClockStepScenarioTest extends BaseScenarioTest {
 
     assertEverywhere(
         Map.of("other.dwg", "other", "plan.dwg", "second", "unrelated.dwg", "unrelated"));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"true, -1", "true, 1", "false, -1", "false, 1"})
+  void oppositeChoicesKeepBothVersions(boolean deletesCopy, int stepDays) throws IOException {
+    createConflict("plan.dwg");
+    runFor(3);
+    for (SimulatedDevice device : List.of(alpha, beta)) {
+      setPaused(device, true);
+      device.getNode().shiftWallClock(Duration.ofDays(stepDays));
+      String copyPath = findPath(device, device.equals(alpha) ? "from beta" : "from alpha");
+      device.getDisk().deleteFile(deletesCopy ? copyPath : "plan.dwg");
+    }
+    runFor(5);
+
+    setPaused(alpha, false);
+    setPaused(beta, false);
+
+    assertConflictEverywhere("plan.dwg", "from alpha", "from beta");
+  }
+
+  @Test
+  void deleteOfACopyKeepsNoLaterSaveAfterAStepAndARestart() throws IOException {
+    createConflict("plan.dwg");
+    runFor(3);
+    alpha.getDisk().deleteFile(findPath(alpha, "from beta"));
+    cluster.getWorld().runFor(Duration.ofMillis(100));
+    alpha.getNode().shiftWallClock(Duration.ofDays(-1));
+    alpha.writeText("plan.dwg", "later save");
+    waitUntil(() -> containsText(beta, "later save"));
+    alpha.getNode().crashNode();
+    runFor(3);
+    for (String path : beta.readAllTexts().keySet()) {
+      beta.getDisk().deleteFile(path);
+    }
+    beta.awaitAcknowledged();
+
+    alpha.startProcess();
+
+    assertEverywhere(Map.of());
   }
 }

@@ -14,6 +14,7 @@ import no.flette.simulation.OperationHook.Operation;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class CrashScenarioTest extends BaseScenarioTest {
   @Test
@@ -178,9 +179,100 @@ class CrashScenarioTest extends BaseScenarioTest {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void displacedSaveSurvivesADeleteWithoutWriteAccess(boolean isDeleteQueued) throws IOException {
+    writeAndSync(alpha, "f", "original");
+    if (!isDeleteQueued) {
+      changeMembership(edit -> edit.grantAccess(beta.getDeviceName(), getFolderId(), false));
+    }
+    displaceSaveAndDeleteFile();
+    if (isDeleteQueued) {
+      changeMembership(edit -> edit.grantAccess(beta.getDeviceName(), getFolderId(), false));
+    }
+    beta.setIsolated(false);
+    runFor(20);
+
+    beta.getNode().setOperationHook(OperationHook.NONE);
+    changeMembership(edit -> edit.grantAccess(beta.getDeviceName(), getFolderId(), true));
+    runFor(30);
+
+    assertConflictEverywhere("f", "remote", "racing save");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void deleteKeepsNoCopyThatIsInstalledBeforeItsDetection(boolean createsDirectory)
+      throws IOException {
+    writeAndSync(alpha, "f", "original");
+    setPaused(alpha, true);
+    alpha.writeText("f", "from alpha");
+    beta.writeText("f", "from beta");
+    runFor(3);
+    beta.getNode()
+        .setOperationHook((operation, _, path) -> {
+          if (operation == Operation.RENAME && path.startsWith(".flette/files/")) {
+            beta.getNode().setOperationHook(OperationHook.NONE);
+            beta.setIsolated(true);
+            beta.getDisk().deleteFile("f");
+            if (createsDirectory) {
+              beta.getDisk().createDirectory("f");
+            }
+          }
+        });
+    setPaused(alpha, false);
+    runFor(5);
+    assertThat(beta.readAllTexts().values()).containsExactly("from alpha");
+    for (String path : alpha.readAllTexts().keySet()) {
+      alpha.getDisk().deleteFile(path);
+    }
+    runFor(5);
+
+    beta.setIsolated(false);
+
+    assertEverywhere(Map.of());
+  }
+
+  @Test
+  void displacedSaveSurvivesADeleteOnFullServers() throws IOException {
+    writeAndSync(alpha, "f", "original");
+    displaceSaveAndDeleteFile();
+    cluster.getServers().forEach(server -> server.getDisk().setUsableBytes(1 << 20));
+    beta.setIsolated(false);
+    runFor(30);
+    assertThat(containsText(alpha, "racing save")).isFalse();
+
+    beta.getNode().setOperationHook(OperationHook.NONE);
+    cluster.getServers().forEach(server -> server.getDisk().setUsableBytes(1L << 40));
+    runFor(60);
+
+    assertEverywhere(Map.of("f", "racing save"));
+  }
+
   private void startAndCrashAtMarker(Operation operation) throws IOException {
     crashBefore(beta, operation, path -> path.startsWith(".flette/root-"));
     beta.startProcess();
     waitUntil(() -> !beta.isRunning());
+  }
+
+  /** Leaves {@code beta} isolated, with a displaced save that it cannot install. */
+  private void displaceSaveAndDeleteFile() throws IOException {
+    AtomicBoolean hasSaved = new AtomicBoolean();
+    beta.getNode()
+        .setOperationHook((operation, _, path) -> {
+          if (operation == Operation.REPLACE && path.equals("f") && !hasSaved.getAndSet(true)) {
+            beta.writeText("f", "racing save");
+            beta.setIsolated(true);
+          } else if (operation == Operation.REPLACE && path.equals("f")) {
+            throw new IOException("injected error in the install of the displaced save");
+          }
+        });
+    alpha.writeText("f", "remote");
+    runFor(3);
+    assertThat(beta.readAllTexts().values()).containsOnly("remote");
+    for (String path : beta.readAllTexts().keySet()) {
+      beta.getDisk().deleteFile(path);
+    }
+    runFor(5);
   }
 }

@@ -4,12 +4,16 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.LongStream;
+import no.flette.platform.fs.FileOperations;
 import no.flette.simulation.FileSystemProfile;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class DirectoryScenarioTest extends BaseScenarioTest {
   @Test
@@ -129,5 +133,51 @@ class DirectoryScenarioTest extends BaseScenarioTest {
 
   static LongStream listSeeds() {
     return LongStream.rangeClosed(1, 60);
+  }
+
+  @Test
+  void excludedFilesKeepTheNewNameOfADeletedDirectory() throws IOException {
+    writeFiles(alpha, Map.of("Draft/plan", "plan", "Draft/Scans/site", "site"));
+    runFor(3);
+    alpha.getDisk().renamePath("Draft", "Final");
+    syncAfterDelay();
+    restartWithSelection(beta, List.of(), List.of("Final/Scans"));
+    syncAfterDelay();
+
+    beta.getDisk().deleteRecursively("Final");
+    syncAfterDelay();
+
+    assertThat(alpha.readAllTexts()).isEqualTo(Map.of("Final/Scans/site", "site"));
+    alpha.getDisk().deleteRecursively("Final");
+    assertEverywhere(Map.of());
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3})
+  void fileThatIsDeletedDuringTheCaptureOfARenameStaysDeleted(int statCount) throws IOException {
+    writeAndSync(alpha, "Draft/plan", "plan");
+    runFor(3);
+    setPaused(beta, true);
+    beta.getDisk().deleteRecursively("Draft");
+    AtomicInteger remainingCount = new AtomicInteger(statCount);
+    alpha
+        .getNode()
+        .setOperationHook((_, _, path) -> {
+          if (path.equals("Draft/plan") && alpha.listEntries().containsKey("Draft")) {
+            // This scan marks the row as removed.
+            alpha.getDisk().renamePath("Draft", "Final");
+          } else if (path.equals("Final/plan") && remainingCount.decrementAndGet() == 0) {
+            alpha.getDisk().deleteFile(path);
+          }
+        });
+    alpha.writeText("Draft/plan", "plan");
+    runFor(5);
+    remainingCount.set(0);
+    FileOperations.deleteIfExists(alpha.getDisk(), "Final/plan");
+    runFor(5);
+
+    setPaused(beta, false);
+
+    assertEverywhere(Map.of());
   }
 }

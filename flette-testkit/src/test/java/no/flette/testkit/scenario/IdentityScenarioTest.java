@@ -122,6 +122,25 @@ class IdentityScenarioTest extends BaseScenarioTest {
     assertEverywhere(Map.of("edited", "edit"));
   }
 
+  @Test
+  void deleteOfAClonesEditIsNotTakenForTheDeleteOfItsOriginal() throws IOException {
+    writeAndSync(alpha, "f", "original");
+    SimulatedDevice clone = cluster.cloneDevice(alpha);
+    cluster.startAll();
+    syncAfterDelay();
+    setPaused(clone, true);
+    clone.writeText("f", "from the clone");
+    runFor(3);
+    clone.getDisk().deleteFile("f");
+    alpha.getDisk().deleteFile("f");
+    runFor(5);
+
+    clone.restartProcess();
+    setPaused(clone, false);
+
+    assertEverywhere(Map.of());
+  }
+
   private static void setModifiedTimes(SimulatedDevice device, long modifiedNanos)
       throws IOException {
     for (String path : device.listEntries().keySet()) {

@@ -173,6 +173,20 @@ class InvalidRuleRenameScenarioTest extends BaseSpoolScenarioTest {
     assertEverywhere(expected);
   }
 
+  @ParameterizedTest
+  @EnumSource
+  void newFileAtTheOldPathIsNoEditOfTheMovedOne(Restart restart) throws IOException {
+    createConflict("Draft/plan.dwg");
+    renameUnderInvalidRules();
+    saveTexts(beta, "Draft/plan.dwg", SAVES);
+    assertThat(alpha.readAllTexts().values()).doesNotContainAnyElementsOf(SAVES);
+
+    correctRules(restart);
+
+    assertConflictEverywhere("Final/plan.dwg", "from alpha", "from beta", "save 3");
+    assertThat(alpha.readText("Draft/plan.dwg")).isEqualTo("save 3");
+  }
+
   private void renameUnderInvalidRules() throws IOException {
     runFor(3);
     beta.writeText(".fletteignore", "Payroll\\*\n");

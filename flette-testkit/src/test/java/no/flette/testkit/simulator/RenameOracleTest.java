@@ -153,6 +153,66 @@ class RenameOracleTest {
     assertThat(history.findVersions(moved)).contains(target);
   }
 
+  @Test
+  void renamedVersionMayLoseToAConflictCopyThatWasDeletedAtItsNewName() {
+    history.addWrite("z", new VersionKey(PATH, 2), List.of());
+    renamePath("x", PATH, "b.dwg");
+    changeOriginal("y", Write.NO_CONTENT);
+    history.addWrite("y", new VersionKey(PATH, Write.NO_CONTENT), List.of(new VersionKey(PATH, 2)));
+    assertRejected(Invariant.P5_VISIBLE);
+
+    history.addWrite(
+        "z", new VersionKey("b.dwg", Write.NO_CONTENT), List.of(new VersionKey("b.dwg", 2)));
+
+    assertAccepted();
+  }
+
+  @Test
+  void renamedVersionMayLoseToAConflictCopyFromAnEarlierPath() {
+    history.renames.addRename("old", "draft", true);
+    Write copy = history.addWrite("z", new VersionKey("old/a.dwg", 2), List.of());
+    changeOriginal("y", Write.NO_CONTENT);
+    Write target = renameFile("x", ORIGINAL, "b.dwg");
+    history.acknowledgeOperations("x", _ -> true);
+    assertRejected(Invariant.P5_VISIBLE, new VersionKey("b.dwg", 2));
+
+    copy.ownerTargets.add(target);
+
+    assertAccepted(new VersionKey("b.dwg", 2));
+  }
+
+  @Test
+  void chosenVersionSurvivesTheRenameOfItsConflictCopyButNoMove() {
+    Write original = history.getWrites().getFirst();
+    renameFile("x", ORIGINAL, "b.dwg");
+    addChoice(original);
+    assertRejected(Invariant.P2_REPLACED, ORIGINAL, new VersionKey("b.dwg", 1));
+
+    original.possibleChildren.getFirst().isCopyDelete = true;
+
+    assertAccepted(ORIGINAL, new VersionKey("b.dwg", 1));
+  }
+
+  @Test
+  void onlyAChosenVersionConflictsWithTheFileThatWasRenamedOverIt() {
+    Write original = history.getWrites().getFirst();
+    Write target = changeOriginal("x", 2);
+    List<VersionKey> siblings = List.of(ORIGINAL, target.getKey());
+    target.rename = history.renames.addRename("b.dwg", PATH, false);
+    assertViolation(Invariant.P2_REPLACED, () -> oracle.checkConflictIsConcurrent("r", siblings));
+
+    addChoice(original);
+    oracle.checkConflictIsConcurrent("r", siblings);
+
+    target.rename = null;
+    assertViolation(Invariant.P2_REPLACED, () -> oracle.checkConflictIsConcurrent("r", siblings));
+  }
+
+  private void addChoice(Write version) {
+    version.choices.add(
+        history.addWrite("y", new VersionKey(version.path, Write.NO_CONTENT), List.of()));
+  }
+
   /** Records an unacknowledged rename of {@code source}, and returns the write of its new name. */
   private Write renameFile(String machine, VersionKey source, String targetPath) {
     Write delete =

@@ -88,7 +88,14 @@ public record LegacyLocalFile(
                   shown == null ? createNode(id, ownerPath) : shown, node.getValue(), version));
     }
     return new LocalFile(
-        copy, view, version, snapshot, diskName, isPending, presence, removedMillis);
+        copy,
+        view,
+        version,
+        snapshot,
+        diskName,
+        isPending,
+        presence,
+        new LocalFile.Removal(removedMillis, List.of()));
   }
 
   private @Nullable Version findVersion(FolderIndex index) {

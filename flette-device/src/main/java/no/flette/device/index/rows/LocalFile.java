@@ -11,6 +11,7 @@ import no.flette.core.CopyNames;
 import no.flette.core.Dot;
 import no.flette.core.DotSet;
 import no.flette.core.FileId;
+import no.flette.core.Hash;
 import no.flette.core.Item;
 import no.flette.core.Link;
 import no.flette.core.NodeView;
@@ -29,8 +30,6 @@ import org.jspecify.annotations.Nullable;
  * @param diskName the name on disk, if it is not in NFC
  * @param isUnpublished whether the file must be captured as a save even if it does not change. That
  *     save replaces every version of {@code view}.
- * @param removedMillis when the file was found absent at a synced path; otherwise 0. The row is
- *     deleted once the absence has settled as a delete or a rename.
  */
 public record LocalFile(
     @Nullable Copy copy,
@@ -40,7 +39,19 @@ public record LocalFile(
     @Nullable String diskName,
     boolean isUnpublished,
     Presence presence,
-    long removedMillis) {
+    Removal removal) {
+  /**
+   * A file's absence at a synced path. The row is deleted once that has settled as a delete or a
+   * rename.
+   *
+   * @param timeMillis when the absence was found; 0 until a scan finds it
+   * @param laterHashes the contents that the other files of its conflict have got since. The user
+   *     has not chosen those.
+   */
+  public record Removal(long timeMillis, List<Hash> laterHashes) {
+    public static final Removal NONE = new Removal(0, List.of());
+    private static final int MAX_HASH_COUNT = 32;
+  }
 
   /** How the file was last known to be present, which decides what its absence means (I10). */
   public enum Presence {
@@ -99,13 +110,14 @@ public record LocalFile(
       @Nullable Version version,
       Snapshot snapshot,
       @Nullable String diskName) {
-    return new LocalFile(copy, view, version, snapshot, diskName, false, Presence.IN_SCOPE, 0);
+    return new LocalFile(
+        copy, view, version, snapshot, diskName, false, Presence.IN_SCOPE, Removal.NONE);
   }
 
   /** Returns a file that has no known relation to any version. */
   public static LocalFile ofUnpublished(Snapshot snapshot, @Nullable String diskName) {
     return new LocalFile(
-        null, PathView.EMPTY, null, snapshot, diskName, true, Presence.IN_SCOPE, 0);
+        null, PathView.EMPTY, null, snapshot, diskName, true, Presence.IN_SCOPE, Removal.NONE);
   }
 
   /** Returns a file whose version is replaced, and known only by its {@code dot}. */
@@ -165,7 +177,20 @@ public record LocalFile(
   }
 
   public boolean isRemoved() {
-    return removedMillis != 0;
+    return removedMillis() != 0;
+  }
+
+  /** Returns when the file was found absent, or 0. */
+  public long removedMillis() {
+    return removal.timeMillis();
+  }
+
+  /**
+   * Returns whether {@code sibling}, another file of this conflict, got its content after the
+   * removal.
+   */
+  public boolean isRemovedBefore(LocalFile sibling) {
+    return removal.laterHashes().contains(sibling.snapshot.hash());
   }
 
   /** Returns the path whose version this file, which is at {@code path}, shows. */
@@ -188,7 +213,7 @@ public record LocalFile(
 
   public LocalFile withView(PathView newView, @Nullable Version newVersion) {
     return new LocalFile(
-        copy, newView, newVersion, snapshot, diskName, isUnpublished, presence, removedMillis);
+        copy, newView, newVersion, snapshot, diskName, isUnpublished, presence, removal);
   }
 
   /**
@@ -217,42 +242,58 @@ public record LocalFile(
 
   public LocalFile withCopy(@Nullable Copy newCopy) {
     return new LocalFile(
-        newCopy, view, version, snapshot, diskName, isUnpublished, presence, removedMillis);
+        newCopy, view, version, snapshot, diskName, isUnpublished, presence, removal);
   }
 
   public LocalFile withSnapshot(Snapshot newSnapshot) {
     return new LocalFile(
-        copy, view, version, newSnapshot, diskName, isUnpublished, presence, removedMillis);
+        copy, view, version, newSnapshot, diskName, isUnpublished, presence, removal);
   }
 
   public LocalFile withDiskName(@Nullable String newDiskName) {
     return new LocalFile(
-        copy, view, version, snapshot, newDiskName, isUnpublished, presence, removedMillis);
+        copy, view, version, snapshot, newDiskName, isUnpublished, presence, removal);
   }
 
   public LocalFile withPresence(Presence newPresence) {
     return new LocalFile(
-        copy, view, version, snapshot, diskName, isUnpublished, newPresence, removedMillis);
+        copy, view, version, snapshot, diskName, isUnpublished, newPresence, removal);
   }
 
   /** Returns this file as the pending replacement of all versions of {@code replaced}. */
   public LocalFile markUnpublished(PathView replaced) {
-    return new LocalFile(
-        null, replaced, version, snapshot, diskName, true, presence, removedMillis);
+    return new LocalFile(null, replaced, version, snapshot, diskName, true, presence, removal);
   }
 
   public LocalFile markPublished() {
-    return new LocalFile(copy, view, version, snapshot, diskName, false, presence, removedMillis);
+    return new LocalFile(copy, view, version, snapshot, diskName, false, presence, removal);
   }
 
   public LocalFile markRemoved(long wallMillis) {
+    return withRemoval(new Removal(Math.max(1, wallMillis), removal.laterHashes()));
+  }
+
+  /**
+   * Returns this removed file after another file of its conflict has got the content {@code hash}.
+   */
+  public LocalFile addLaterHash(Hash hash) {
+    return withRemoval(
+        new Removal(
+            removedMillis(),
+            Stream.concat(Stream.of(hash), removal.laterHashes().stream())
+                .distinct()
+                .limit(Removal.MAX_HASH_COUNT)
+                .toList()));
+  }
+
+  public LocalFile withRemoval(Removal newRemoval) {
     return new LocalFile(
-        copy, view, version, snapshot, diskName, isUnpublished, presence, Math.max(1, wallMillis));
+        copy, view, version, snapshot, diskName, isUnpublished, presence, newRemoval);
   }
 
   public LocalFile markPresent() {
     return new LocalFile(
-        copy, view, version, snapshot, diskName, isUnpublished, Presence.IN_SCOPE, 0);
+        copy, view, version, snapshot, diskName, isUnpublished, Presence.IN_SCOPE, Removal.NONE);
   }
 
   /** Returns this file after its move. A copy moves only together with its owner's directory. */

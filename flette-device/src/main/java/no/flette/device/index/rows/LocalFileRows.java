@@ -1,8 +1,10 @@
 package no.flette.device.index.rows;
 
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.List;
 import no.flette.core.Content;
+import no.flette.core.Hash;
 import no.flette.core.Item;
 import no.flette.core.PathView;
 import no.flette.core.Permissions;
@@ -29,6 +31,7 @@ public final class LocalFileRows {
   private static final int IS_REMOVED = 1 << 7;
   private static final int IS_OUT_OF_SCOPE = 1 << 8;
   private static final int HAS_OWN_VERSION = 1 << 9;
+  private static final int HAS_LATER_HASHES = 1 << 10;
 
   // The flags of a snapshot, above the index of its type.
   private static final int IS_EXECUTABLE = 1 << 2;
@@ -55,6 +58,7 @@ public final class LocalFileRows {
     }
     Version version = local.version();
     LocalFile.Copy copy = local.copy();
+    List<Hash> laterHashes = local.removal().laterHashes();
     boolean hasOwnView = !local.view().equals(entryView);
     boolean hasFirstVersion = version != null && local.view().listVersions().indexOf(version) == 0;
     row.writeNumber(
@@ -63,6 +67,7 @@ public final class LocalFileRows {
             | (hasFirstVersion ? HAS_FIRST_VERSION : version != null ? HAS_OWN_VERSION : 0)
             | (local.isUnpublished() ? IS_UNPUBLISHED : 0)
             | (local.isRemoved() ? IS_REMOVED : 0)
+            | (laterHashes.isEmpty() ? 0 : HAS_LATER_HASHES)
             | (local.presence() == Presence.OUT_OF_SCOPE ? IS_OUT_OF_SCOPE : 0)
             | (local.diskName() != null ? HAS_DISK_NAME : 0)
             | (copy == null ? 0 : copy.isIncoming() ? IS_COPY | IS_INCOMING : IS_COPY));
@@ -81,6 +86,10 @@ public final class LocalFileRows {
     }
     if (local.isRemoved()) {
       row.writeNumber(local.removedMillis());
+    }
+    if (!laterHashes.isEmpty()) {
+      row.writeNumber(laterHashes.size());
+      laterHashes.forEach(row::writeHash);
     }
   }
 
@@ -110,7 +119,19 @@ public final class LocalFileRows {
         (flags & HAS_DISK_NAME) != 0 ? row.readText() : null,
         (flags & IS_UNPUBLISHED) != 0,
         (flags & IS_OUT_OF_SCOPE) != 0 ? Presence.OUT_OF_SCOPE : Presence.IN_SCOPE,
-        (flags & IS_REMOVED) != 0 ? row.readNumber() : 0);
+        (flags & (IS_REMOVED | HAS_LATER_HASHES)) != 0
+            ? readRemoval(row, flags)
+            : LocalFile.Removal.NONE);
+  }
+
+  private static LocalFile.Removal readRemoval(RowReader row, int flags) throws FormatException {
+    long timeMillis = (flags & IS_REMOVED) != 0 ? row.readNumber() : 0;
+    int hashCount = (flags & HAS_LATER_HASHES) != 0 ? row.readInt() : 0;
+    List<Hash> laterHashes = new ArrayList<>();
+    while (laterHashes.size() < hashCount) {
+      laterHashes.add(row.readHash());
+    }
+    return new LocalFile.Removal(timeMillis, List.copyOf(laterHashes));
   }
 
   /** Stores the size, the modification time and the hash relative to those of {@code version}. */
