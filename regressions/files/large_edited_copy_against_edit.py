@@ -1,4 +1,4 @@
-"""The main file that an offline edit of a conflict copy keeps survives a colleague's other choice and edit, whatever the size."""
+"""An edit whose author saw both versions replaces the one that an offline edit of a conflict copy keeps, whatever the size."""
 import os
 import sys
 import time
@@ -27,7 +27,9 @@ def run_test(cluster: Cluster, office: Device, laptop: Device) -> None:
 
     for device in cluster.devices:
         contents = sorted(content for content in read_tree(device.root).values() if len(content) != EDIT_BYTE_COUNT)
-        check_equal(f"versions of plan.dwg on {device.name}", contents, [b"laptop", b"office, edited"])
+        edited_copies = [content for content in read_tree(device.root).values() if len(content) == EDIT_BYTE_COUNT]
+        check_equal(f"edited copies on {device.name}", len(edited_copies), 1)
+        check_equal(f"versions of plan.dwg on {device.name}", contents, [b"office, edited"])
 
 
 run_scenario(run_test)

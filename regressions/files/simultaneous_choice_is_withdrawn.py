@@ -1,4 +1,4 @@
-"""A version that one user keeps survives a colleague's opposite choice and edit, if both devices reconnect at the same time."""
+"""After opposite choices and an edit, the edit and the version that nobody removed remain, also if both devices reconnect at the same time."""
 import json
 import os
 import signal
@@ -54,7 +54,7 @@ def run_test(cluster: Cluster, office: Device, laptop: Device, tablet: Device) -
         time.sleep(2)
         cluster.wait_for_sync()
         contents = sorted(read_tree(tablet.root / directory).values())
-        check_equal(f"versions in {directory}", contents, [b"edited", b"office", b"tablet"])
+        check_equal(f"versions in {directory}", contents, [b"edited", b"tablet"])
 
 
 run_scenario(run_test, device_count=3)
