@@ -80,7 +80,7 @@ confirmed cause. Scripts are in `regressions/`.
 | C10 | Wrong | A file that is emptied, or cut to a multiple of 512 bytes, while the index is missing conflicts with its predecessor. | `UnrecordedChangeScenarioTest#fileThatIsEmptied*` | Fixed: [one journal](recovery-journal.md) |
 | C11 | Loss | Copying a home to a new disk after an absence beyond the retention withholds its offline saves. No conflict is flagged, and both waits exit with 0. | `CollectedQueueScenarioTest#copied*` | Fixed: [evidence instead of times](bugs/saves-withheld-without-evidence.md) |
 | C12 | Lead | A conflict copy was edited and deleted, and the index was lost before the acknowledgement. The file returned. | `LostResolutionScenarioTest#indexLoss*` | Fixed: [one journal](recovery-journal.md) |
-| E1 | Loss | A save through a hidden handle to a replaced file is lost once such files exceed a tenth of the free space, or 250,000. | `RetainedFileLimitScenarioTest#*LowDiskSpace`, `#rebootFrees*` | Fixed: [kept until a reboot](bugs/hidden-handle-after-many-installs.md) |
+| E1 | Loss | A save through a hidden handle to a replaced file is lost once such files exceed a tenth of the free space, or 250,000. | `RetainedFileLimitScenarioTest#*LowDiskSpace`, `#rebootFrees*` | Fixed: [kept until it is known to be closed](bugs/hidden-handle-after-many-installs.md) |
 | E2 | Loss | An application that shows no sign of an open document saves over a colleague's version with no conflict. | `UndecidableCaseScenarioTest#staleSave*`, `#preview*` | Open: [refuted](undecidable-cases.md#review). Track reads for every file type, and use access times where no event reports them. Undecidable after a preview. |
 | E3 | Loss | So does one whose save leaves the name vacant for over 30 s. | `UndecidableCaseScenarioTest#longVacancy*` | [Undecidable](undecidable-cases.md#documents), [upheld](undecidable-cases.md#review) |
 | E4 | Loss | So does, except on Linux, one whose save drops its lock file for over 2 s. | `UndecidableCaseScenarioTest#longGap*` | Open: [refuted](undecidable-cases.md#review). Compare the access time. Undecidable where the volume records none. |
@@ -96,7 +96,7 @@ confirmed cause. Scripts are in `regressions/`.
 | E14 | Lead | After `mv E D/T; mv D Q; cp -a Q D` within 1 s, a file got a time from before the move. | `CompoundRenameScenarioTest#copyOfAMovedTree*` | Not reproduced: pauses of 0, 20 and 300 ms, online and offline, on the tree model. |
 | E15 | Loss | One reused file name makes a replaced directory count as a saved bundle. A concurrently renamed directory then loses its files. | `UndecidableCaseScenarioTest#recreatedDirectoryWithAReusedName*` | Open: [refuted](undecidable-cases.md#review). Take a directory that lacks one of its former files for a new one. |
 | E16 | Loss | A conflict copy that is renamed over another file replaces that file although a colleague has renamed it. | `CompoundRenameScenarioTest#copyThatIsRenamedOverARenamed*` | Fixed: [the tree model](tree-model.md) |
-| E17 | Stall | Where handles are hidden, replaced and deleted files fill the disk until a reboot, and downloads stop. Caused by the fix of E1. | None | Open: [review](expectation-review.md#three-fixes) |
+| E17 | Stall | Where handles are hidden, replaced and deleted files fill the disk until a reboot, and downloads stop. Caused by the fix of E1. | `RetainedFileLimitScenarioTest#macKeeps*`; never run on macOS or a network drive | Fixed: [a new listing proves a file closed](bugs/hidden-handle-after-many-installs.md). A local file that another user may have open still waits for a reboot. |
 | E18 | Wrong | Deleted files return if equal files have got each other's inode numbers. | `RenameCandidatesTest` | Fixed: [cause](bugs/reused-inode-counted-as-rename.md) |
 | F1 | Loss | Files that are restored without `.flette` are published as edits. | `UndecidableCaseScenarioTest#restoreWithout*` | [Undecidable](undecidable-cases.md#restores), [upheld](undecidable-cases.md#review) |
 | F2 | Loss | A restore with `--delete-before` publishes its deletes. | `UndecidableCaseScenarioTest#restoreThatDeletes*` | [Undecidable](undecidable-cases.md#restores), [upheld](undecidable-cases.md#review) |

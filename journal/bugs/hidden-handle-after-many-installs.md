@@ -20,9 +20,19 @@ files that were replaced before the boot, and `status` asks for a restart while 
 | Wait for the last close | Linux reports that for an unlinked inode only when its data is gone. |
 | Install nothing more beyond the budget | Breaks P5 on a disk that is 90% free. |
 
-The price is space. A Mac, where no file is known to be closed, keeps every replaced version until it restarts. If the warning is ignored, downloads stop at the disk's
-reserve, and an application's save can fail. Both are reported, whereas the dropped file lost a save that had succeeded. A handle on another client of a network
-drive outlives this machine's reboot; what its write does after the delete is up to the file server, and was not tested.
+**That fix was worse than the bug.** A Mac, where no probe reports a closed file, kept every replaced version until it restarted, and its disk filled up.
+
+**Third fix.** A file beyond the limits gets a second, expensive probe, `FileSystem.selectClosedFiles`. The file is private by then, so no new descriptor can appear, and one
+new listing is a proof for the processes that it covers. The file is examined once more afterwards, because a save can precede the close.
+
+| File | Evidence | Not covered |
+|---|---|---|
+| On macOS, owned by the user, with no other write permission and no ACL | libproc's listing | Root, and a mapping whose descriptor is closed. Listing regions takes one call per region, and could not be run here. |
+| On a Linux network drive | `/proc/PID/fd` and `maps` | Other users and clients. A local reboot proves nothing about other clients, so waiting for one bought no guarantee. |
+| Any other | A reboot | |
+
+The uncovered handles keep the protection of the limits, as in every release. The simulated macOS disk had reported closed files like Linux, which is why no seed found the full disk.
+It now answers like the real one. The calls to libproc and a real network drive were not run.
 
 **Cost.** On macOS and network drives the retained files use their space budget more often. A start and a wait examine each of them, and a lost index hashes them.
 Without a wait, a save to one of 250,000 files can take 41 minutes to be found. If the file was renamed meanwhile, the save can appear at the old name.

@@ -7,6 +7,7 @@ import java.nio.ByteBuffer;
 import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import no.flette.core.Permissions;
@@ -142,6 +143,12 @@ final class ProcessFileSystem implements FileSystem {
   public WriterState probeWriters(String path) throws IOException {
     runHook(Operation.STAT, path);
     return disk.probeWriters(path);
+  }
+
+  @Override
+  public Set<String> selectClosedFiles(Collection<String> paths) throws IOException {
+    runHook(Operation.STAT, "");
+    return disk.selectClosedFiles(paths);
   }
 
   @Override

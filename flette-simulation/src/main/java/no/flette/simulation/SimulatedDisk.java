@@ -215,7 +215,26 @@ public final class SimulatedDisk implements FileSystem {
     if (areWritersUnknown) {
       return WriterState.UNKNOWN;
     }
-    return inode.writerCount > 0 ? WriterState.OPEN : WriterState.CLOSED;
+    if (inode.writerCount > 0) {
+      return WriterState.OPEN;
+    }
+    // The cached listing of macOS proves no file closed.
+    return tree.profile == FileSystemProfile.MACOS && inode.type == FileStat.Type.FILE
+        ? WriterState.UNKNOWN
+        : WriterState.CLOSED;
+  }
+
+  @Override
+  public Set<String> selectClosedFiles(Collection<String> paths) throws IOException {
+    Set<String> closedPaths = new HashSet<>();
+    for (String path : paths) {
+      if (!areWritersUnknown
+          && statPath(path) != null
+          && tree.requireInode(path).writerCount == 0) {
+        closedPaths.add(path);
+      }
+    }
+    return closedPaths;
   }
 
   @Override
@@ -381,7 +400,7 @@ public final class SimulatedDisk implements FileSystem {
     tree.timestampTickNanos = tick.toNanos();
   }
 
-  /** Makes {@link #probeWriters} return {@link WriterState#UNKNOWN}, as on a network drive. */
+  /** Hides all handles from every probe, as for the files of another user. */
   public void setWritersUnknown(boolean areWritersUnknown) {
     this.areWritersUnknown = areWritersUnknown;
   }

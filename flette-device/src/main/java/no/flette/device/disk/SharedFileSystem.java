@@ -171,6 +171,11 @@ public final class SharedFileSystem implements FileSystem {
   }
 
   @Override
+  public Set<String> selectClosedFiles(Collection<String> paths) throws IOException {
+    return delegate.selectClosedFiles(paths);
+  }
+
+  @Override
   public Optional<String> findNameProblem(String name) {
     return delegate.findNameProblem(name);
   }

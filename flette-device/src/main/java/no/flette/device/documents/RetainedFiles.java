@@ -9,6 +9,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import no.flette.core.PathKeys;
 import no.flette.core.PathView;
@@ -40,7 +41,11 @@ public final class RetainedFiles {
   /** The state of {@code file} on disk; null if it is absent. */
   private record Observation(RetainedFile file, @Nullable Snapshot current) {}
 
-  private record Poll(List<Observation> observations, long usableBytes) {}
+  private record Poll(List<Observation> observations, long usableBytes) {
+    List<RetainedFile> listFiles() {
+      return observations.stream().map(Observation::file).toList();
+    }
+  }
 
   /**
    * Queues the private file {@code privatePath} as an edit of {@code base}, and returns its view.
@@ -125,7 +130,7 @@ public final class RetainedFiles {
         : Optional.of(
             new PathWarning(
                 PathKeys.METADATA_DIRECTORY,
-                "%d replaced file(s) take %d MiB, because programs may still have them open; restart the computer to free the space"
+                "%d replaced file(s) take %d MiB, because programs may still have them open; close those programs or restart the computer to free the space"
                     .formatted(usage.fileCount(), Math.ceilDiv(usage.allocatedBytes(), 1 << 20))));
   }
 
@@ -232,7 +237,7 @@ public final class RetainedFiles {
                 context
                     .getScheduler()
                     .observeFuture(
-                        pollFiles(rows.selectFilesToPoll()).thenAccept(this::applyBudget),
+                        pollFiles(rows.selectFilesToPoll()).thenCompose(this::applyBudget),
                         _ -> {
                           isPollScheduled = false;
                           schedulePoll();
@@ -300,21 +305,49 @@ public final class RetainedFiles {
     return new Poll(unchanged, poll.usableBytes());
   }
 
-  private void applyBudget(Poll expendable) {
+  /** A save can precede the close, so each file is examined again after the probe. */
+  private CompletableFuture<Void> applyBudget(Poll expendable) {
     long wallMillis = context.environment().clock().getWallMillis();
     List<RetainedFile> expired =
         RetentionBudget.listExpired(
-            expendable.observations().stream().map(Observation::file).toList(),
-            rows.getUsage(),
-            expendable.usableBytes(),
-            wallMillis,
-            context.lockNames().getBootMillis());
-    expired.forEach(rows::removeFile);
-    isOverBudget =
-        !expendable.observations().isEmpty()
-            && RetentionBudget.isExceeded(rows.getUsage(), expendable.usableBytes());
-    rows.evictInactiveFiles(wallMillis);
-    context.discardAfterSync(expired.stream().map(RetainedFile::privatePath).toList());
+            expendable.listFiles(), rows.getUsage(), expendable.usableBytes(), wallMillis);
+    return selectClosedFiles(expired)
+        .thenCompose(this::pollFiles)
+        .thenAccept(closed -> {
+          closed.listFiles().forEach(rows::removeFile);
+          isOverBudget =
+              RetentionBudget.isExceeded(rows.getUsage(), expendable.usableBytes())
+                  && closed.observations().size() < expired.size();
+          rows.evictInactiveFiles(wallMillis);
+          context.discardAfterSync(listPrivatePaths(closed.listFiles()));
+        });
+  }
+
+  /** A reboot has closed even the descriptors that no probe reports. */
+  private CompletableFuture<List<RetainedFile>> selectClosedFiles(List<RetainedFile> files) {
+    long bootMillis = context.lockNames().getBootMillis();
+    Predicate<RetainedFile> predatesBoot = file -> file.displacedMillis() < bootMillis;
+    List<String> probedPaths =
+        listPrivatePaths(files.stream().filter(predatesBoot.negate()).toList());
+    if (probedPaths.isEmpty()) {
+      return CompletableFuture.completedFuture(files);
+    }
+    return context
+        .getScheduler()
+        .offloadWork(Lane.BULK, () -> context.getFileSystem().selectClosedFiles(probedPaths))
+        .exceptionally(error -> {
+          LoggerFactory.getLogger(RetainedFiles.class)
+              .warn("cannot probe {} displaced file(s)", probedPaths.size(), error);
+          return Set.of();
+        })
+        .thenApply(closedPaths ->
+            files.stream()
+                .filter(predatesBoot.or(file -> closedPaths.contains(file.privatePath())))
+                .toList());
+  }
+
+  private static List<String> listPrivatePaths(List<RetainedFile> files) {
+    return files.stream().map(RetainedFile::privatePath).toList();
   }
 
   private void recordState(RetainedFile file, Snapshot current) {

@@ -7,10 +7,7 @@ import java.util.List;
 import java.util.concurrent.TimeUnit;
 import no.flette.device.index.rows.RetainedFile;
 
-/**
- * Decides which displaced files are no longer kept. Only a reboot proves that a file has no
- * descriptor, so the limits apply only to files that were displaced before it. Pure.
- */
+/** Decides which displaced files are no longer kept, provided that they are closed. Pure. */
 public final class RetentionBudget {
   /** Bounds the duration of a start and of a wait, which examine every file. */
   static final int MAX_FILE_COUNT = 250_000;
@@ -41,7 +38,7 @@ public final class RetentionBudget {
    * usage} includes rank directly below the active ones.
    */
   public static List<RetainedFile> listExpired(
-      List<RetainedFile> files, Usage usage, long usableBytes, long wallMillis, long bootMillis) {
+      List<RetainedFile> files, Usage usage, long usableBytes, long wallMillis) {
     long remainingBytes = getMaxBytes(usage, usableBytes);
     long unlistedBytes =
         usage.allocatedBytes() - files.stream().mapToLong(RetentionBudget::getAllocatedBytes).sum();
@@ -51,10 +48,9 @@ public final class RetentionBudget {
     List<RetainedFile> expired = new ArrayList<>();
     for (RetainedFile file : sortByPriority(files, wallMillis)) {
       long availableBytes = remainingBytes - (keptCount < ACTIVE_FILE_COUNT ? 0 : unlistedBytes);
-      if (file.displacedMillis() < bootMillis
-          && (keptCount >= maxKeptCount
-              || getAllocatedBytes(file) > availableBytes
-              || isOld(file, wallMillis))) {
+      if (keptCount >= maxKeptCount
+          || getAllocatedBytes(file) > availableBytes
+          || isOld(file, wallMillis)) {
         expired.add(file);
       } else {
         keptCount++;

@@ -3,7 +3,6 @@ package no.flette.device.reconcile;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.List;
 import no.flette.core.PathView;
 import no.flette.device.index.rows.RetainedFile;
@@ -21,29 +20,20 @@ class RetentionBudgetTest {
     for (int index = 1; index <= RetentionBudget.MAX_FILE_COUNT; index++) {
       files.add(createFile(10, index, true));
     }
-    assertThat(listExpired(files, Long.MAX_VALUE, 5000, 5000)).containsExactly(files.get(1));
+    assertThat(listExpired(files, Long.MAX_VALUE, 5000)).containsExactly(files.get(1));
   }
 
   @Test
   void oversizedFileExpiresAlone() {
     RetainedFile oversized = createFile(500_000, 1, false);
-    assertThat(listExpired(List.of(SAVED, oversized), 1_000_000, 2, 2)).containsExactly(oversized);
+    assertThat(listExpired(List.of(SAVED, oversized), 1_000_000, 2)).containsExactly(oversized);
   }
 
   @Test
-  void noLimitExpiresAFileBeforeAReboot() {
-    List<RetainedFile> files =
-        Collections.nCopies(RetentionBudget.MAX_FILE_COUNT + 1, createFile(500_000, 1, true));
-
-    assertThat(listExpired(files, 0, 2 * RetentionBudget.MAX_AGE.toMillis(), 1)).isEmpty();
-  }
-
-  @Test
-  void fileExpiresAfterTheMaximumAgeAndAReboot() {
+  void fileExpiresAfterTheMaximumAge() {
     long maxMillis = RetentionBudget.MAX_AGE.toMillis();
-    assertThat(listExpired(List.of(SAVED), 1_000_000, maxMillis, 1)).isEmpty();
-    assertThat(listExpired(List.of(SAVED), 1_000_000, maxMillis + 1, 0)).isEmpty();
-    assertThat(listExpired(List.of(SAVED), 1_000_000, maxMillis + 1, 1)).containsExactly(SAVED);
+    assertThat(listExpired(List.of(SAVED), 1_000_000, maxMillis)).isEmpty();
+    assertThat(listExpired(List.of(SAVED), 1_000_000, maxMillis + 1)).containsExactly(SAVED);
   }
 
   @Test
@@ -55,24 +45,23 @@ class RetentionBudgetTest {
     long usedBytes = 1L << 30;
     Usage usage = new Usage(5000, usedBytes);
 
-    assertThat(RetentionBudget.listExpired(files, usage, 10 * usedBytes, 5000, 5000)).isEmpty();
-    assertThat(RetentionBudget.listExpired(files, usage, usedBytes, 5000, 5000))
+    assertThat(RetentionBudget.listExpired(files, usage, 10 * usedBytes, 5000)).isEmpty();
+    assertThat(RetentionBudget.listExpired(files, usage, usedBytes, 5000))
         .containsExactly(files.getFirst());
     assertThat(
             RetentionBudget.listExpired(
                 files,
                 new Usage(2L * RetentionBudget.MAX_FILE_COUNT, usedBytes),
                 Long.MAX_VALUE,
-                5000,
                 5000))
         .containsExactly(files.getFirst());
   }
 
   private static List<RetainedFile> listExpired(
-      List<RetainedFile> files, long usableBytes, long wallMillis, long bootMillis) {
+      List<RetainedFile> files, long usableBytes, long wallMillis) {
     Usage usage =
         new Usage(files.size(), files.stream().mapToLong(RetentionBudget::getAllocatedBytes).sum());
-    return RetentionBudget.listExpired(files, usage, usableBytes, wallMillis, bootMillis);
+    return RetentionBudget.listExpired(files, usage, usableBytes, wallMillis);
   }
 
   private static RetainedFile createFile(long size, long displacedMillis, boolean isBulk) {

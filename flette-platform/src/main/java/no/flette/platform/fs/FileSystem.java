@@ -147,6 +147,13 @@ public interface FileSystem {
   /** Asks the operating system whether some process has the file open for writing. */
   WriterState probeWriters(String path) throws IOException;
 
+  /**
+   * Returns those {@code paths} that no process of this machine has open for writing, apart from
+   * privileged ones that the system hides. Unlike {@link #probeWriters}, each call may list the
+   * descriptors of all processes. Omits a path that is missing.
+   */
+  Set<String> selectClosedFiles(Collection<String> paths) throws IOException;
+
   /** Returns whether the file is known to be open for writing. */
   default boolean isOpenForWriting(String path) throws IOException {
     return probeWriters(path) == WriterState.OPEN;

@@ -8,6 +8,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -218,6 +219,24 @@ final class LinuxFileSystem implements FileSystem {
       }
       return result == -Errno.EAGAIN ? WriterState.OPEN : WriterState.UNKNOWN;
     }
+  }
+
+  @Override
+  public Set<String> selectClosedFiles(Collection<String> paths) throws IOException {
+    Set<String> closedPaths = new HashSet<>();
+    boolean isLocal = root.getMount().type().isLocal();
+    for (String path : paths) {
+      WriterState writers = root.statEntry(path) == null ? null : probeWriters(path);
+      if (writers == WriterState.CLOSED || (writers == WriterState.UNKNOWN && !isLocal)) {
+        closedPaths.add(path);
+      }
+    }
+    if (!isLocal) {
+      // A process can map a file and then close it, so the mappings are listed last.
+      closedPaths.removeAll(LinuxDescriptors.listFilesBelow(root.getPath()));
+      closedPaths.removeAll(listMappedFiles(Duration.ZERO));
+    }
+    return closedPaths;
   }
 
   @Override

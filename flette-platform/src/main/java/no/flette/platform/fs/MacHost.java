@@ -16,10 +16,12 @@ import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
@@ -39,11 +41,12 @@ class MacHost implements NioHost {
   private static final int SYNC_OPEN_FLAGS = 0x4 | 0x100;
 
   private static final int ACL_TYPE_EXTENDED = 0x100;
+  private static final int GROUP_AND_OTHER_WRITE = 022;
   private static final int UMASK = readUmask();
   private static final int MAX_NAME_UTF16_UNITS = 255;
 
   private final WriterTable writers =
-      new WriterTable(MacDescriptors::listWrittenFiles, System::currentTimeMillis);
+      new WriterTable(this::listWrittenFiles, System::currentTimeMillis);
 
   @Override
   public FileStat readStat(Path root, Path path) throws IOException {
@@ -205,12 +208,36 @@ class MacHost implements NioHost {
 
   @Override
   public WriterState probeWriters(Path file, FileStat stat) throws IOException {
-    long device = (long) Files.getAttribute(file, "unix:dev", NOFOLLOW_LINKS);
     // A write sets both times. A rename sets only one, and the other may be in the future.
     long lastWriteNanos = Math.min(stat.modifiedNanos(), stat.changeNanos());
     return writers.probeWriters(
-        new WriterTable.FileId((int) device, stat.inode()),
-        TimeUnit.NANOSECONDS.toMillis(lastWriteNanos));
+        readFileId(file, stat), TimeUnit.NANOSECONDS.toMillis(lastWriteNanos));
+  }
+
+  /** The listing has only this user's processes, so no other user may have write access. */
+  @Override
+  public Set<Path> selectClosedFiles(Path root, Set<Path> files) throws IOException {
+    Set<WriterTable.FileId> writtenFiles = listWrittenFiles();
+    int userId = LIBC.callFunction("geteuid").getIntValue();
+    Set<Path> closedFiles = new HashSet<>();
+    for (Path file : files) {
+      if ((int) Files.getAttribute(file, "unix:uid", NOFOLLOW_LINKS) == userId
+          && (readMode(file) & GROUP_AND_OTHER_WRITE) == 0
+          && readAcl(file).equals(MacAcl.EMPTY)
+          && !writtenFiles.contains(readFileId(file, readStat(root, file)))) {
+        closedFiles.add(file);
+      }
+    }
+    return closedFiles;
+  }
+
+  Set<WriterTable.FileId> listWrittenFiles() {
+    return MacDescriptors.listWrittenFiles();
+  }
+
+  static WriterTable.FileId readFileId(Path file, FileStat stat) throws IOException {
+    long device = (long) Files.getAttribute(file, "unix:dev", NOFOLLOW_LINKS);
+    return new WriterTable.FileId((int) device, stat.inode());
   }
 
   @Override

@@ -17,9 +17,11 @@ import java.nio.file.attribute.BasicFileAttributes;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import no.flette.core.Permissions;
@@ -195,6 +197,18 @@ final class NioFileSystem implements FileSystem {
   @Override
   public boolean isRenameBlocked(String path) throws IOException {
     return host.isRenameBlocked(resolveEntry(path));
+  }
+
+  @Override
+  public Set<String> selectClosedFiles(Collection<String> paths) throws IOException {
+    Map<Path, String> pathsByFile = new HashMap<>();
+    for (String path : paths) {
+      if (statPath(path) != null) {
+        pathsByFile.put(resolveEntry(path), path);
+      }
+    }
+    pathsByFile.keySet().retainAll(host.selectClosedFiles(root, pathsByFile.keySet()));
+    return Set.copyOf(pathsByFile.values());
   }
 
   @Override

@@ -3,8 +3,10 @@ package no.flette.platform.fs;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import no.flette.core.Permissions;
@@ -56,6 +58,17 @@ interface NioHost {
   void flushDeviceCache(Path root) throws IOException;
 
   WriterState probeWriters(Path file, FileStat stat) throws IOException;
+
+  /** Implements {@link FileSystem#selectClosedFiles} for existing {@code files}. */
+  default Set<Path> selectClosedFiles(Path root, Set<Path> files) throws IOException {
+    Set<Path> closedFiles = new HashSet<>();
+    for (Path file : files) {
+      if (probeWriters(file, readStat(root, file)) == WriterState.CLOSED) {
+        closedFiles.add(file);
+      }
+    }
+    return closedFiles;
+  }
 
   /** Implements {@link FileSystem#isRenameBlocked}. */
   default boolean isRenameBlocked(Path file) throws IOException {

@@ -21,8 +21,10 @@ import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.UUID;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
@@ -38,6 +40,7 @@ import org.junit.jupiter.api.condition.OS;
 @EnabledOnOs(OS.LINUX)
 class MacFileSystemOnLinuxTest extends HostFileSystemContract {
   private final Map<String, MacAcl> aclsByName = new HashMap<>();
+  private final Set<WriterTable.FileId> writtenFiles = new HashSet<>();
   private boolean hasRenameFlags = true;
   private volatile Watcher inotify;
 
@@ -57,6 +60,11 @@ class MacFileSystemOnLinuxTest extends HostFileSystemContract {
             return hasRenameFlags
                 ? LIBC.callFunction("renameat2", base, source, base, target, linuxFlags)
                 : new Result(-1, ENOTSUP);
+          }
+
+          @Override
+          Set<WriterTable.FileId> listWrittenFiles() {
+            return Set.copyOf(writtenFiles);
           }
 
           @Override
@@ -96,6 +104,21 @@ class MacFileSystemOnLinuxTest extends HostFileSystemContract {
     fileSystem.replaceFile("source", "target", "displaced");
     assertThat(readFile("target")).isEqualTo("new");
     assertThat(readFile("displaced")).isEqualTo("old");
+  }
+
+  @Test
+  void fileIsClosedOnlyIfANewListingLacksItAndNoOtherUserMayWrite() throws IOException {
+    List<String> paths = List.of("closed", "open", "shared");
+    Path directory = Path.of(fileSystem.getRootPath());
+    for (String path : paths) {
+      writeFile(path, "text");
+      Files.setAttribute(directory.resolve(path), "unix:mode", path.equals("shared") ? 0664 : 0644);
+    }
+    assertThat(fileSystem.probeWriters("open")).isEqualTo(WriterState.UNKNOWN);
+    writtenFiles.add(MacHost.readFileId(directory.resolve("open"), fileSystem.statPath("open")));
+
+    assertThat(fileSystem.selectClosedFiles(paths)).containsExactly("closed");
+    assertThat(fileSystem.selectClosedFiles(List.of("missing"))).isEmpty();
   }
 
   @Test

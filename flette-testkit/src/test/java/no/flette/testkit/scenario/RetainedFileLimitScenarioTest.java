@@ -11,6 +11,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import no.flette.platform.fs.FileHandle;
 import no.flette.platform.fs.FileSystem;
+import no.flette.simulation.FileSystemProfile;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -79,12 +80,48 @@ class RetainedFileLimitScenarioTest extends BaseScenarioTest {
   }
 
   @Test
+  void macKeepsClosedFilesOnlyWithinTheBudget() throws IOException {
+    startCluster(1, SERVER_COUNT, FileSystemProfile.MACOS);
+    beta.getDisk().setUsableBytes(80 << 20);
+    for (int index = 0; index < 24; index++) {
+      writeAndSync(alpha, "plan", "x".repeat(1_000_000) + index);
+      runFor(10);
+    }
+    alpha.getDisk().deleteFile("plan");
+    writeAndSync(alpha, "notes", "new");
+
+    assertEverywhere(Map.of("notes", "new"));
+    assertThat(beta.getDisk().getUsableBytes()).isGreaterThan(70 << 20);
+    assertThat(beta.getFolderStatus().warnings()).isEmpty();
+  }
+
+  @Test
   void saveToAReplacedFileSurvivesLowDiskSpace() throws IOException {
     writeAndSync(alpha, "plan", "x".repeat(500_000));
     runFor(5);
     beta.getDisk().setWritersUnknown(true);
     try (FileHandle file = beta.getDisk().openFile("plan", FileSystem.OpenMode.READ_WRITE)) {
       writeAndSync(alpha, "plan", "second");
+      beta.getDisk().setUsableBytes(1_000_000);
+      runFor(60);
+      beta.getDisk().setUsableBytes(1L << 40);
+      file.truncateFile(0);
+      writeLateSave(file);
+    }
+    syncAfterDelay();
+
+    assertLateSaveIsPublished();
+  }
+
+  @Test
+  void saveThroughAHandleThatOnlyALaterListingShowsSurvivesLowDiskSpace() throws IOException {
+    startCluster(1, SERVER_COUNT, FileSystemProfile.MACOS);
+    writeAndSync(alpha, "plan", "x".repeat(500_000));
+    runFor(5);
+    beta.getDisk().setWritersUnknown(true);
+    try (FileHandle file = beta.getDisk().openFile("plan", FileSystem.OpenMode.READ_WRITE)) {
+      writeAndSync(alpha, "plan", "second");
+      beta.getDisk().setWritersUnknown(false);
       beta.getDisk().setUsableBytes(1_000_000);
       runFor(60);
       beta.getDisk().setUsableBytes(1L << 40);
