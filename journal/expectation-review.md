@@ -82,6 +82,10 @@ on both commits. They are in `ChangeDuringRebuildScenarioTest`. The other failur
 | A delete; a rename | The file returns; it has both names | The same | F11 |
 | An ignored file's rule ends during a long absence | Passes | The file stays outdated | G6 |
 
+Since then, the tests whose subject is a rebuild or an adoption run one again, in 9 classes. `LostQueueScenarioTest` runs its changes after an offline recovery both ways, with the restarts.
+Two conversions failed, both by design. An edit with the time of its base is a conflict in a copied root, so that test of a lost index keeps its replay. And after a restore a selection follows no earlier
+rename, because `device.conf` may be newer than the backup; that test now moves the working copy.
+
 `LostChangesScenarioTest#versionThatArrivedInTheRenamedDirectoryWithoutARecordIsMatched` stays deleted. It needs an install that the journal lacks, and a rename that it has.
 
 ### Choices in the promise checker

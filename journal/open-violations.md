@@ -102,20 +102,20 @@ confirmed cause. Scripts are in `regressions/`.
 | F2 | Loss | A restore with `--delete-before` publishes its deletes. | `UndecidableCaseScenarioTest#restoreThatDeletes*` | [Undecidable](undecidable-cases.md#restores), [upheld](undecidable-cases.md#review) |
 | F3 | Loss | A slow restore into a running folder publishes its files, possibly half-written. | `UndecidableCaseScenarioTest#stalledRestore*` | [Undecidable](undecidable-cases.md#restores), [upheld](undecidable-cases.md#review) |
 | F4 | Loss | Removing the root at up to 100 files in 30 s deletes those files elsewhere. | `UndecidableCaseScenarioTest#slowRemoval*` | [Undecidable](undecidable-cases.md#restores), [upheld](undecidable-cases.md#review) |
-| F5 | Wrong | A directory that is renamed between a restore and the daemon's start can keep both names. | None | Open |
+| F5 | Wrong | A directory that is renamed between a restore and the daemon's start can keep both names. | `UnrecordedRenameScenarioTest#oldName*`, `#queuedChanges*`, `#powerLoss*`; `UndecidableCaseScenarioTest#renameAndRewrite*` | [Fixed](bugs/rebuild-forgets-directories.md) with queued changes or a restart. [Undecidable](undecidable-cases.md#restores) if most files changed; awaiting refutation. Open if the old name is in use. |
 | F6 | Wrong | A backup that is older than the retention publishes its queued saves again if it is restored without modification times, and otherwise withholds saves that were never published. | `CollectedQueueScenarioTest#oldBackup*` | Fixed: [evidence instead of times](bugs/saves-withheld-without-evidence.md) |
 | F7 | Loss | After the restore of an old backup, a new file with an old modification time is withheld, and a wait exits with 0. | `CollectedQueueScenarioTest#oldBackup*` | Fixed: [evidence instead of times](bugs/saves-withheld-without-evidence.md) |
 | F8 | Wrong | A restore that keeps birth times, as Robocopy's does, is not recognized. Read from the code. | Two in `RootEvidenceTest`; never run on Windows | Fixed: [cause](bugs/copy-kept-birth-time.md) |
 | F9 | Lead | A delete that was made while the daemon was down had no effect, amid a rename over a file and a restored backup. | None | Open |
-| F10 | Wrong | A save during the offline rebuild after a restored backup conflicts with its predecessor. It did not on ccf6866. | `ChangeDuringRebuildScenarioTest#offlineSaves*` | Open for a file that was renamed before, whose record has no home path. Otherwise the save replaces the recorded dot. |
-| F11 | Wrong | A file that is deleted during such a rebuild returns, and a renamed one gets both names. | `ChangeDuringRebuildScenarioTest#offlineDelete*`, `#offlineRename*` | Open: [review](expectation-review.md#tests-that-lost-their-rebuild) |
+| F10 | Wrong | A save during the offline rebuild after a restored backup conflicts with its predecessor. It did not on ccf6866. | `ChangeDuringRebuildScenarioTest#offlineSaves*` | Fixed: [the change waits for its base](bugs/change-before-the-match.md) |
+| F11 | Wrong | A file that is deleted during such a rebuild returns, and a renamed one gets both names. | `ChangeDuringRebuildScenarioTest#offlineDelete*`, `#offlineRename*`; `LostQueueScenarioTest#changeAfter*` | Fixed: [the change waits for its base](bugs/change-before-the-match.md) |
 | F12 | Wrong | A restored home that merges a checkpoint publishes its queued changes again. Old saves conflict with their successors, and a deleted file returns. The script passes on ccf6866. | `restored_home_repeats_queue.py`, which passes with `control` | Fixed: [compared with checkpoints too](recovery-journal.md#wrong-guesses) |
 | G1 | Leak | Ignore rules with an absolute path, an invisible character or another tool's prefix match nothing, and their files are published. | `PathFilterTest` | Fixed: [pasted text](bugs/pasted-rules-and-paths.md) |
 | G2 | Leak | A colleague restores or deletes `.fletteignore`, and then edits it. A device that is absent beyond the retention publishes a file that the earlier rules ignored. | `UncoveredFileScenarioTest#editAfterARestoreReleasesNothingAfterTheRetention` | Fixed: [a collected history proves no edit](bugs/restore-hidden-by-merge-order.md) |
 | G3 | Wrong | Outside the selection, a save conflicts with its predecessor if the file was closed between them. | `UndecidableCaseScenarioTest#secondSave*` | [Undecidable](undecidable-cases.md#documents), [upheld](undecidable-cases.md#review) |
 | G4 | Access | Excluded files stay under a renamed directory's old name if that gets the same file names within 1 s. They lose its owner-only mode. | `UndecidableCaseScenarioTest#renameWithAReusedName*`; `RefutedCaseScenarioTest#excludedFileStaysRestricted*` | Open only if the daemon stops between the scan and the capture. Otherwise [the restriction stays](bugs/replacing-directory-lifts-restriction.md). The path is undecidable. |
 | G5 | Wrong | A directory of only excluded files stays at its old name if it is renamed under invalid rules, offline or without inode numbers. | `InvalidRuleRenameScenarioTest#directoryWithOnlyExcludedFilesMoves*` | Fixed: [the delete waits for the new name](bugs/empty-directory-renamed-under-invalid-rules.md) |
-| G6 | Wrong | A published file that was ignored during a rebuild stays outdated if its rule ends during an absence beyond the retention. The sync wait succeeds. It did not on ccf6866. | `ChangeDuringRebuildScenarioTest#publishedFile*` | Open: [review](expectation-review.md#three-fixes) |
+| G6 | Wrong | A published file that was ignored during a rebuild stays outdated if its rule ends during an absence beyond the retention. The sync wait succeeds. It did not on ccf6866. | `ChangeDuringRebuildScenarioTest#publishedFile*`, `#endedRule*` | Fixed: [compared with its record](bugs/published-file-withheld-after-rebuild.md) |
 | H1 | Wrong | A restore skips, as another file, one that an earlier restore brought back after a failed commit, if it was edited since. | `RestoreIdentityScenarioTest#replacesARestoredFile*` | Fixed: [a restore names its version](bugs/restore-skips-uploaded-restoration.md) |
 | H2 | Text | After a restore has removed ransomware's files, other devices advise undoing that. After a partial undo, they still offer all of it. | `RestoreOutcomeScenarioTest#filesThatARestoreRemoves*`; `MassDeleteScenarioTest#undoOmits*` | Fixed: [cause](bugs/restore-looked-like-mass-delete.md), [partial undo](bugs/undo-offered-what-it-would-not-do.md) |
 | H3 | Text | "Undo delete" in a directory that is not synced here restores 0 files, and leaves a warning that the page cannot clear. | "an undo offers to sync a directory" in `page.test.js` | Fixed: [cause](bugs/undo-offered-what-it-would-not-do.md) |

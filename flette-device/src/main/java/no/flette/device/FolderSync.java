@@ -55,7 +55,7 @@ final class FolderSync implements Closeable {
     this.context = context;
     this.previousRecords = rebuildState.records();
     this.scans = new ScanQueue(context);
-    this.uncoveredPaths = new UncoveredPaths(context, scans, search);
+    this.uncoveredPaths = new UncoveredPaths(context, scans, search, previousRecords);
     this.engine = new FolderEngine(context, scans, rebuildState, uploadSlots, downloadSlots);
     this.monitor = new ChangeMonitor(context, engine, scans);
     this.receiver = new LogReceiver(context, engine, rebuildState);

@@ -192,7 +192,6 @@ final class IndexRebuild {
 
     rebuild.scope().finishSearch(roots);
     index.getMoves().rebuildLookups().clearTables();
-    rebuild.createdDirectories().clearPaths();
     // An ignored path is matched when its rule ends.
     rebuild.records().finishRebuild(!rebuild.scope().isEmpty());
     finishReplay();

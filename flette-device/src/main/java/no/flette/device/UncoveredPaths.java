@@ -17,6 +17,8 @@ import no.flette.core.DotSet;
 import no.flette.core.PathKeys;
 import no.flette.device.filter.FilterLoader;
 import no.flette.device.filter.PathFilter;
+import no.flette.device.rebuild.PreviousRecords;
+import no.flette.device.rebuild.RecordedIgnoredFiles;
 import no.flette.device.work.Backoff;
 import no.flette.device.work.BlockedPath;
 import no.flette.device.work.FolderContext;
@@ -47,11 +49,14 @@ final class UncoveredPaths {
   private final FilterLoader loader;
   private final ScanQueue scans;
   private final LogSearch search;
+  private final PreviousRecords records;
   private boolean isSearching;
   private boolean isScanning;
   private boolean isPolling;
 
-  UncoveredPaths(FolderContext context, ScanQueue scans, LogSearch search) {
+  UncoveredPaths(
+      FolderContext context, ScanQueue scans, LogSearch search, PreviousRecords records) {
+    this.records = records;
     this.search = search;
     this.context = context;
     this.loader = context.filterLoader();
@@ -148,7 +153,10 @@ final class UncoveredPaths {
     context
         .getScheduler()
         .observeFuture(
-            generations.awaitWork(Generations.Kind.DETECTION),
+            generations
+                .awaitWork(Generations.Kind.DETECTION)
+                .thenCompose(
+                    _ -> new RecordedIgnoredFiles(context, records.getTable()).releaseFiles()),
             _ -> {
               loader.endScan();
               isScanning = false;

@@ -9,7 +9,6 @@ import java.util.function.Predicate;
 import no.flette.core.Capture;
 import no.flette.core.Content;
 import no.flette.core.DirectoryMove;
-import no.flette.core.Dot;
 import no.flette.core.Item;
 import no.flette.core.NodeOperation;
 import no.flette.core.PathKeys;
@@ -117,16 +116,6 @@ public record CaptureSteps(
       // A rebuild has matched the file since it was copied.
       releaseContent(draft.content());
     } else {
-      Dot dot =
-          row != null
-                  && localRows.isUnmatched(task.path)
-                  && !context.locklessTypes().matchesPath(task.path)
-              ? rebuild.matcher().findRecordedBase(task.path, row)
-              : null;
-      if (row != null && dot != null) {
-        // An offline rebuild cannot match the file that this save has replaced.
-        table.setRow(task, LocalFile.ofReplacedDot(task.path, dot, row.snapshot(), row.diskName()));
-      }
       captureDraft(task, draft, null);
     }
   }

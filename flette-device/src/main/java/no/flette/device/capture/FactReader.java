@@ -52,6 +52,9 @@ public record FactReader(
   /** The scan of a rebuild can take hours, and a delete is due within 60 s. */
   private static final Duration REBUILD_BARRIER_TIMEOUT = Duration.ofSeconds(40);
 
+  private static final ChangeFacts MATCH_RETRY =
+      new ChangeFacts.Retry(WaitCondition.HISTORY_SEARCH, Duration.ofSeconds(5));
+
   private static final Duration MAX_RULE_DELAY = Duration.ofSeconds(10);
 
   public PathFacts readFacts(PathTask task, Entry entry) {
@@ -71,6 +74,7 @@ public record FactReader(
   private ChangeFacts readChange(PathTask task, Entry entry, LocalChange change) {
     return switch (change.getState()) {
       case DiskState.Suspected _ -> new ChangeFacts.Unread(awaitsRenameSearch(task, entry, change));
+      case DiskState.Absent _ when isChangedBeforeMatch(task, entry, change) -> MATCH_RETRY;
       case DiskState.Absent _ -> readAbsent(task, entry, change);
       case DiskState.Queued _ ->
           new ChangeFacts.Unstored(
@@ -90,8 +94,20 @@ public record FactReader(
       case DiskState.OpenForWriting _ ->
           new ChangeFacts.Open(
               restoreDetector.getOpenFileDelay(task), context.getElapsed(change.startNanos));
+      case DiskState.Present _ when isChangedBeforeMatch(task, entry, change) -> MATCH_RETRY;
       case DiskState.Present present -> readPresent(task, entry, change, present);
     };
+  }
+
+  /** The end of such a change would forget a delete, or saves that were undone on the disk. */
+  private boolean isChangedBeforeMatch(PathTask task, Entry entry, LocalChange change) {
+    LocalFile row = entry.local();
+    return row != null
+        && localRows.awaitsRecordedBase(task.path)
+        && (change.getState() instanceof DiskState.Present present
+            ? row.snapshot().hash().equals(present.hash())
+                && localRows.queue().getDelayedSaves().hasOtherContent(task.path, row.snapshot())
+            : row.isRemoved());
   }
 
   private ChangeFacts readPresent(

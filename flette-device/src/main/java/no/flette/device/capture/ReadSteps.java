@@ -146,12 +146,10 @@ public final class ReadSteps {
   private void recordResult(Read read, DiskState result) {
     PathTask task = read.task();
     // The copy of a renamed file must follow it. A read after the suspension decides otherwise.
-    Draft overwritten =
-        suspensions.containsPath(task.path)
-            ? null
-            : delayedSaves.takeIfOverwritten(task.path, result);
-    if (overwritten != null) {
-      captures.captureOverwrittenSave(task, overwritten);
+    if (!suspensions.containsPath(task.path) && !localRows.awaitsRecordedBase(task.path)) {
+      for (Draft overwritten : delayedSaves.takeOverwritten(task.path, result)) {
+        captures.captureOverwrittenSave(task, overwritten);
+      }
     }
     DiskState checked = checkResult(read, result);
     LocalFile file = read.request().local();

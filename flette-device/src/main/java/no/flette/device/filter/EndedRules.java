@@ -279,6 +279,19 @@ final class EndedRules {
     return !moved.isEmpty();
   }
 
+  /** Replaces the withheld {@code path} by those {@code parts} that no current rule covers. */
+  void replacePath(String path, Map<String, Boolean> parts) {
+    if (isDirectoryByPath.containsKey(path) && !parts.containsKey(path)) {
+      removePaths(List.of(path));
+      PathFilter filter = createCurrentFilter();
+      parts.forEach((part, isDirectory) -> {
+        if (!isIgnored(filter, part, isDirectory)) {
+          putPath(part, isDirectory);
+        }
+      });
+    }
+  }
+
   void removePaths(List<String> paths) {
     for (String path : paths) {
       isDirectoryByPath.remove(path);

@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableSet;
 import java.util.Objects;
 import java.util.Optional;
@@ -175,6 +176,13 @@ public final class FilterLoader {
       endedRules.removePaths(paths);
       reloadRules();
     }
+  }
+
+  /**
+   * Withholds only {@code isDirectoryByPath} instead of {@code path}. Call before {@link #endScan}.
+   */
+  public void narrowWithheldPath(String path, Map<String, Boolean> isDirectoryByPath) {
+    endedRules.replacePath(path, isDirectoryByPath);
   }
 
   /** Keeps the withheld paths below {@code directory} withheld after its user has renamed it. */

@@ -120,8 +120,7 @@ public final class ProbeSteps {
     if (hasChmod(task, matched)) {
       table.requireChange(task, Generations.OLDEST);
     }
-    Snapshot delayed = delayedSaves.findSnapshot(task.path);
-    if (delayed != null && matched.isPublished() && delayed.hasContentOf(matched.snapshot())) {
+    if (matched.isPublished() && !delayedSaves.hasOtherContent(task.path, matched.snapshot())) {
       // After an install, that copy of an old version would pass for an overwritten save.
       delayedSaves.discardSave(task.path);
     }

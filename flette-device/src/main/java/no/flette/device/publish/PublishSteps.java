@@ -141,7 +141,7 @@ public final class PublishSteps {
   /** Runs {@link Step.CopyDelayedSave}. */
   public void copyDelayedSave(PathTask task, DiskState.Present present) {
     task.getChange().delayedStat = present.stat();
-    if (queue.getDelayedSaves().findSnapshot(task.path) != null) {
+    if (queue.getDelayedSaves().hasCurrentCopy(task.path, present)) {
       table.wakeTask(task);
       return;
     }

@@ -1,8 +1,10 @@
 package no.flette.device.queue;
 
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.UnaryOperator;
 import no.flette.device.index.local.QueueTable;
 import no.flette.device.index.rows.Snapshot;
@@ -12,81 +14,99 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The copies of saves that cannot be captured yet, as during a suspected restore. One is captured
- * only if its file is overwritten or removed meanwhile; a restore writes each path once.
+ * only if its file is overwritten or removed meanwhile; a restore writes each path once. A path has
+ * several only while a rebuild has yet to find their base.
  */
 public final class DelayedSaves {
   private final QueueTable table;
   private final Spool spool;
-  private final Map<String, SpooledFile> filesByPath = new LinkedHashMap<>();
+  private final Map<String, List<SpooledFile>> filesByPath = new LinkedHashMap<>();
 
   DelayedSaves(QueueTable table, Spool spool) {
     this.table = table;
     this.spool = spool;
     for (SpooledFile file : table.listDelayed()) {
-      filesByPath.put(file.path(), file);
+      filesByPath.computeIfAbsent(file.path(), _ -> new ArrayList<>()).add(file);
       spool.countFile(file);
     }
   }
 
-  /** Takes ownership of {@code file}. A path keeps its older copy. */
+  /** Takes ownership of {@code file}. */
   public void addSave(SpooledFile file) {
-    if (filesByPath.putIfAbsent(file.path(), file) == null) {
-      table.putDelayed(file);
-      spool.scheduleSync();
-    } else {
-      spool.deleteFiles(List.of(file));
-    }
+    List<SpooledFile> files = filesByPath.computeIfAbsent(file.path(), _ -> new ArrayList<>());
+    table.putDelayed(file, files.size());
+    files.add(file);
+    spool.scheduleSync();
   }
 
   public List<String> listPaths() {
     return List.copyOf(filesByPath.keySet());
   }
 
+  /** Returns the last delayed save of {@code path}. */
   public @Nullable Snapshot findSnapshot(String path) {
-    SpooledFile file = filesByPath.get(path);
-    return file == null ? null : file.snapshot();
+    List<SpooledFile> files = filesByPath.get(path);
+    return files == null ? null : files.getLast().snapshot();
   }
 
-  /** Removes and returns the save of {@code path}, if a read has found other content or no file. */
-  public @Nullable Draft takeIfOverwritten(String path, DiskState state) {
+  /**
+   * Returns whether the last copy of {@code path} exists, and {@code state} has not replaced it.
+   */
+  public boolean hasCurrentCopy(String path, DiskState state) {
     Snapshot saved = findSnapshot(path);
-    boolean isOverwritten =
-        saved != null
-            && switch (state) {
-              case DiskState.Absent _ -> true;
-              case DiskState.Present present ->
-                  present.hash() == null
-                      ? !saved.matchesStat(present.stat())
-                      : !saved.hash().equals(present.hash());
-              default -> false;
-            };
-    SpooledFile file = isOverwritten ? removeSave(path) : null;
-    return file == null ? null : Draft.ofSpooled(file, file.snapshot().stat().permissions());
+    return saved != null
+        && !switch (state) {
+          case DiskState.Absent _ -> true;
+          case DiskState.Present present ->
+              present.hash() == null
+                  ? !saved.matchesStat(present.stat())
+                  : !saved.hash().equals(present.hash());
+          default -> false;
+        };
   }
 
-  /** Deletes the copy of a save that is now captured or recognized as restored. */
+  /** Removes and returns the saves of {@code path} that precede {@code state}, oldest first. */
+  public List<Draft> takeOverwritten(String path, DiskState state) {
+    List<SpooledFile> files = filesByPath.getOrDefault(path, List.of());
+    int overwrittenCount = files.size() - (hasCurrentCopy(path, state) ? 1 : 0);
+    if (overwrittenCount == 0) {
+      return List.of();
+    }
+    removeSaves(path).stream().skip(overwrittenCount).forEach(this::addSave);
+    return files.stream()
+        .limit(overwrittenCount)
+        .map(file -> Draft.ofSpooled(file, file.snapshot().stat().permissions()))
+        .toList();
+  }
+
+  /** Returns whether a delayed save of {@code path} has other content than {@code snapshot}. */
+  public boolean hasOtherContent(String path, Snapshot snapshot) {
+    return filesByPath.getOrDefault(path, List.of()).stream()
+        .anyMatch(file -> !file.snapshot().hasContentOf(snapshot));
+  }
+
+  /** Deletes the copies of a change that is now captured or recognized as restored. */
   public void discardSave(String path) {
-    SpooledFile file = removeSave(path);
-    if (file != null) {
-      spool.deleteFiles(List.of(file));
+    if (filesByPath.containsKey(path)) {
+      spool.deleteFiles(removeSaves(path));
     }
   }
 
   /** Gives the saves their paths after a rename. {@code mapPath} returns other paths unchanged. */
   public void movePaths(UnaryOperator<String> mapPath) {
     List<SpooledFile> moved =
-        filesByPath.values().stream()
-            .filter(file -> !mapPath.apply(file.path()).equals(file.path()))
+        listPaths().stream()
+            .filter(path -> !mapPath.apply(path).equals(path))
+            .flatMap(path -> removeSaves(path).stream())
             .toList();
-    moved.forEach(file -> removeSave(file.path()));
     moved.forEach(file -> addSave(file.withPath(mapPath.apply(file.path()))));
   }
 
-  private @Nullable SpooledFile removeSave(String path) {
-    SpooledFile file = filesByPath.remove(path);
-    if (file != null) {
-      table.removeDelayed(file);
+  private List<SpooledFile> removeSaves(String path) {
+    List<SpooledFile> files = Objects.requireNonNullElse(filesByPath.remove(path), List.of());
+    for (int position = 0; position < files.size(); position++) {
+      table.removeDelayed(files.get(position), position);
     }
-    return file;
+    return files;
   }
 }

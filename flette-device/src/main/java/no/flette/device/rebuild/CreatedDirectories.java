@@ -1,7 +1,5 @@
 package no.flette.device.rebuild;
 
-import java.util.HashSet;
-import java.util.Set;
 import no.flette.device.index.FolderIndex;
 import no.flette.device.index.rows.Entry;
 import no.flette.device.index.rows.LocalFile;
@@ -9,7 +7,6 @@ import no.flette.device.index.rows.LocalFile;
 /** The directories that the working copy lacked, and that the running rebuild has installed. */
 public final class CreatedDirectories {
   private final FolderIndex index;
-  private Set<String> paths = new HashSet<>();
 
   CreatedDirectories(FolderIndex index) {
     this.index = index;
@@ -19,24 +16,20 @@ public final class CreatedDirectories {
   }
 
   public boolean containsPath(String path) {
-    return paths.contains(path);
-  }
-
-  /** Call at the end of the rebuild. */
-  public void clearPaths() {
-    paths = new HashSet<>();
+    return index.getMoves().rebuildLookups().isCreated(path);
   }
 
   /** The first row of a directory that was found on disk has an unknown base. */
   private void observeRow(Entry before, Entry after) {
     LocalFile row = after.local();
-    if (!index.getMetadata().isRebuilding()) {
+    if (!index.getMetadata().isRebuilding()
+        || !(before.isLocalDirectory() || after.isLocalDirectory())) {
       return;
     }
     if (row == null || !row.isDirectory() || row.hasUnknownBase()) {
-      paths.remove(after.path());
+      index.getMoves().rebuildLookups().setCreated(after.path(), false);
     } else if (before.local() == null) {
-      paths.add(after.path());
+      index.getMoves().rebuildLookups().setCreated(after.path(), true);
     }
   }
 }

@@ -33,7 +33,7 @@ public final class FileMatcher {
   private final LogReplay replay;
 
   /** The directories that were renamed after their files' records were written. */
-  private final Map<String, String> sourcesByTarget = new HashMap<>();
+  private final Map<String, String> sourcesByTarget;
 
   /** The versions that a conflict copy showed before the rebuild had installed any. */
   private final Set<Dot> conflictCopyDots = new HashSet<>();
@@ -48,6 +48,7 @@ public final class FileMatcher {
     this.index = index;
     this.records = records;
     this.replay = replay;
+    this.sourcesByTarget = index.getMoves().rebuildLookups().readSourcesByTarget();
 
     RootIdentity identity = index.getMetadata().getRootIdentity();
     this.isOriginalRoot =
@@ -95,7 +96,9 @@ public final class FileMatcher {
 
   public void addMove(String sourcePath, String targetPath) {
     if (index.getMetadata().isRebuilding()) {
-      sourcesByTarget.put(targetPath, getRecordedPath(sourcePath));
+      String recordedPath = getRecordedPath(sourcePath);
+      sourcesByTarget.put(targetPath, recordedPath);
+      index.getMoves().rebuildLookups().putRename(recordedPath, targetPath);
     }
   }
 
@@ -295,7 +298,7 @@ public final class FileMatcher {
     return new Step.Match(
         LocalFile.ofView(copy, view, version, snapshot, file.diskName()),
         // A directory's listing can be stale. Only the probe of a match adds a missing restriction.
-        !file.isDirectory()
+        (!file.isDirectory() || file.isRemoved())
             && version != null
             && (!version.item().permissions().isOwnerOnly()
                 || file.snapshot().stat().permissions().isOwnerOnly())

@@ -184,22 +184,12 @@ public final class UnrecordedRenames {
             <= maxFileCount;
   }
 
-  /** A queued change at the old name would not follow the files to the new one. */
   private boolean canMove(Rename rename) {
     Source source = rename.source();
     return isMissingDirectory(index.getEntry(source.path()))
         && isUnknownDirectory(rename.targetPath())
         && listTree(source.path()).stream()
-            .noneMatch(entry ->
-                hasQueuedChange(entry) || PathKeys.findProblem(mapPath(rename, entry)).isPresent());
-  }
-
-  private boolean hasQueuedChange(Entry entry) {
-    LocalFile row = entry.local();
-    return entry.nodes().stream().anyMatch(node -> !node.queued().isEmpty())
-        || (row != null && (row.isUnpublished() || row.isRemoved()))
-        || entry.getLive().stream()
-            .anyMatch(version -> records.getChangedDots().containsDot(version.dot()));
+            .noneMatch(entry -> PathKeys.findProblem(mapPath(rename, entry)).isPresent());
   }
 
   private List<Entry> listTree(String root) {

@@ -37,6 +37,17 @@ public record LocalRows(
     return getLocalState(context.index().getEntry(path)) instanceof LocalState.Unmatched;
   }
 
+  /**
+   * Returns whether the row at {@code path} showed a recorded version that is not merged yet. Its
+   * user's changes wait for that base.
+   */
+  public boolean awaitsRecordedBase(String path) {
+    return !rebuild.records().getTable().isEmpty()
+        && (rebuild.replay().isHidingVersions() || context.index().isProjecting(path))
+        && getLocalState(context.index().getEntry(path)) instanceof LocalState.Unmatched(var file)
+        && rebuild.matcher().findRecordedBase(path, file) != null;
+  }
+
   /** Returns {@code file} as removed now. */
   public LocalFile markRemoved(LocalFile file) {
     return file.markRemoved(context.environment().clock().getWallMillis());

@@ -80,7 +80,7 @@ class AdoptedFileScenarioTest extends BaseScenarioTest {
     alpha.writeText("deleted", "text");
     writeAndSync(alpha, "edited", "text");
     runFor(5);
-    gamma.getNode().wipeStores();
+    gamma.wipeIndexOfCopiedRoot();
     hashWithoutEvents();
     gamma.getDisk().deleteFile("deleted");
     gamma.writeText("edited", "edit");

@@ -48,7 +48,7 @@ class BacklogDeadlineScenarioTest extends BaseScenarioTest {
     runFor(5);
     switch (kind) {
       case "new" -> gamma.getNode().wipeDisks();
-      case "rebuilding" -> gamma.getNode().wipeStores();
+      case "rebuilding" -> gamma.wipeIndexOfCopiedRoot();
       default -> gamma.getNode().crashNode();
     }
     runFor(5);

@@ -4,12 +4,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import no.flette.simulation.FileSystemProfile;
 import no.flette.simulation.SimulatedDisk;
-import no.flette.testkit.ExpectedFailure;
 import no.flette.testkit.simulator.SimulatedCluster;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * {@code gamma} rebuilds its index after the restore of a backup. The loss of an index alone causes
@@ -29,7 +31,6 @@ class ChangeDuringRebuildScenarioTest extends BaseSpoolScenarioTest {
   }
 
   @Test
-  @ExpectedFailure(messagePart = "files on d000")
   void offlineDeleteIsPublished() throws IOException {
     writeFiles(alpha, Map.of("D/a.txt", "a", "D/b.txt", "b"));
     startOfflineRebuild();
@@ -41,7 +42,6 @@ class ChangeDuringRebuildScenarioTest extends BaseSpoolScenarioTest {
   }
 
   @Test
-  @ExpectedFailure(messagePart = "files on d000")
   void offlineRenameIsPublished() throws IOException {
     writeAndSync(alpha, "D/a.txt", "a");
     startOfflineRebuild();
@@ -53,7 +53,6 @@ class ChangeDuringRebuildScenarioTest extends BaseSpoolScenarioTest {
   }
 
   @Test
-  @ExpectedFailure(messagePart = "files on d002")
   void publishedFileIsUpdatedAfterItsIgnoreRuleEndsDuringALongAbsence() throws IOException {
     startCluster(
         new SimulatedCluster(1, SERVER_COUNT, 3, Duration.ofSeconds(8)), FileSystemProfile.LINUX);
@@ -73,6 +72,49 @@ class ChangeDuringRebuildScenarioTest extends BaseSpoolScenarioTest {
 
     syncAfterDelay();
     assertEverywhere(Map.of(".fletteignore", "", "plan", "second"));
+  }
+
+  @Test
+  void endedRuleOfADirectoryWithholdsOnlyItsUnpublishedContent() throws IOException {
+    startCluster(
+        new SimulatedCluster(1, SERVER_COUNT, 3, Duration.ofSeconds(8)), FileSystemProfile.LINUX);
+    writeFiles(alpha, Map.of("D/S/plan", "first", "D/edited", "public"));
+    writeAndSync(alpha, ".fletteignore", "D/\n");
+    gamma.writeText("D/edited", "secret");
+    gamma.writeText("D/S/new", "secret");
+    restoreBackup();
+    gamma.startProcess();
+    syncAfterDelay();
+    setPaused(gamma, true);
+    alpha.writeText(".fletteignore", "");
+    alpha.awaitAcknowledged();
+    alpha.writeText("D/S/plan", "second");
+    alpha.awaitAcknowledged();
+    runFor(60);
+    setPaused(gamma, false);
+    syncAfterDelay();
+
+    assertThat(gamma.readText("D/S/plan")).isEqualTo("second");
+    assertThat(alpha.readAllTexts()).doesNotContainValue("secret");
+    assertThat(gamma.getProgram().listWithheldPaths(SimulatedCluster.FOLDER))
+        .containsExactlyInAnyOrder("D/S/new", "D/edited");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"last", "shared"})
+  void offlineSavesOfARenamedFileReplaceTheirPredecessor(String lastText) throws IOException {
+    writeAndSync(alpha, "draft", "shared");
+    runFor(SETTLE_SECONDS);
+    alpha.getDisk().renamePath("draft", "plan");
+    syncAfterDelay();
+    startOfflineRebuild();
+    saveTexts(gamma, "plan", SAVES);
+    gamma.restartProcess();
+    saveTexts(gamma, "plan", List.of(lastText));
+    reconnectGamma();
+
+    assertEverywhere(Map.of("plan", lastText));
+    assertThat(readHistoryTexts("plan")).containsSubsequence(SAVES).endsWith(lastText);
   }
 
   private void startOfflineRebuild() throws IOException {

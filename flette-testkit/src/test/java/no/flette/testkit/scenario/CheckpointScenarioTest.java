@@ -136,7 +136,7 @@ class CheckpointScenarioTest extends BaseScenarioTest {
     assertLogIsTruncated();
     alpha.writeText("in log, deleted", "3");
     writeAndSync(alpha, "in log, replaced", "4");
-    gamma.getNode().wipeStores();
+    gamma.wipeIndexOfCopiedRoot();
     gamma.writeText("unexplained", "5");
     alpha.getDisk().deleteFile("in base, deleted");
     alpha.getDisk().deleteFile("in log, deleted");

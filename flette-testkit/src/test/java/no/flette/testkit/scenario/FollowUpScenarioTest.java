@@ -351,7 +351,13 @@ class FollowUpScenarioTest extends BaseScenarioTest {
     writeAndSync(alpha, "Current/plan", "plan");
     startGammaWithIncludes("Current");
     syncAfterDelay();
-    gamma.getNode().wipeStores();
+    // A move to another disk causes a rebuild.
+    gamma.getNode().crashNode();
+    Map<String, byte[]> files = BackupScenarioTest.readFiles(gamma);
+    gamma.getDisk().replaceRoot();
+    for (Map.Entry<String, byte[]> file : files.entrySet()) {
+      gamma.getDisk().writeFile(file.getKey(), file.getValue());
+    }
     renameAndSettle(alpha, "Current", "Checked");
     renameAndSettle(alpha, "Checked", "Issued");
     gamma.startProcess();

@@ -43,7 +43,7 @@ class IdentityScenarioTest extends BaseScenarioTest {
     alpha.awaitAcknowledged();
     waitUntil(() -> !containsText(gamma, "deleted"));
 
-    gamma.getNode().wipeStores();
+    gamma.wipeIndexOfCopiedRoot();
     runOnlyTenServers(0);
     gamma.startProcess();
     runFor(5);
@@ -56,7 +56,7 @@ class IdentityScenarioTest extends BaseScenarioTest {
   void lostIndexInstallsWithoutABarrier() throws IOException {
     startCluster(1, 20, FileSystemProfile.LINUX);
     writeAndSync(alpha, "f", "old");
-    gamma.getNode().wipeStores();
+    gamma.wipeIndexOfCopiedRoot();
     runOnlyTenServers(0);
     alpha.writeText("g", "new");
     alpha.awaitAcknowledged();
@@ -67,10 +67,10 @@ class IdentityScenarioTest extends BaseScenarioTest {
   @Test
   void lostIndexRecognizesConflictCopies() throws IOException {
     createConflict("f");
-    gamma.getNode().wipeStores();
+    gamma.wipeIndexOfCopiedRoot();
     gamma.startProcess();
     assertConflictEverywhere("f", "from alpha", "from beta");
-    gamma.getNode().wipeStores();
+    gamma.wipeIndexOfCopiedRoot();
     resolveConflict(alpha, "f", "f");
     alpha.awaitAcknowledged();
     gamma.startProcess();

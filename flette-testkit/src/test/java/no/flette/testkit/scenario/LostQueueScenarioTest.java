@@ -135,22 +135,29 @@ class LostQueueScenarioTest extends BaseSpoolScenarioTest {
   void changeAfterAnOfflineRecoveryIsPublished(
       String localScript, String remoteScript, boolean restartsDevice, String expectedPaths)
       throws IOException {
-    writeFiles(alpha, Map.of("D/a.txt", "a", "D/b.txt", "b"));
-    runFor(SETTLE_SECONDS);
-    recoverOffline();
-    runScript(gamma, localScript);
-    runScript(alpha, remoteScript);
-    if (restartsDevice) {
-      gamma.restartProcess();
+    for (boolean isRebuild : List.of(false, true)) {
+      startDefaultCluster();
+      writeFiles(alpha, Map.of("D/a.txt", "a", "D/b.txt", "b"));
+      runFor(SETTLE_SECONDS);
+      if (isRebuild) {
+        gamma.wipeIndexOfCopiedRoot();
+      }
+      recoverOffline();
+      assertThat(gamma.isAdopting()).as("a rebuild is running").isEqualTo(isRebuild);
+      runScript(gamma, localScript);
+      runScript(alpha, remoteScript);
+      if (restartsDevice) {
+        gamma.restartProcess();
+      }
+
+      gamma.setIsolated(false);
+      syncAfterDelay();
+
+      assertThat(gamma.readAllTexts())
+          .as("files after '%s' against '%s', rebuild: %b", localScript, remoteScript, isRebuild)
+          .isEqualTo(alpha.readAllTexts())
+          .containsOnlyKeys(expectedPaths.split(" ", -1));
     }
-
-    gamma.setIsolated(false);
-    syncAfterDelay();
-
-    assertThat(gamma.readAllTexts())
-        .as("files after '%s' against '%s'", localScript, remoteScript)
-        .isEqualTo(alpha.readAllTexts())
-        .containsOnlyKeys(expectedPaths.split(" ", -1));
   }
 
   @Test
@@ -313,7 +320,7 @@ class LostQueueScenarioTest extends BaseSpoolScenarioTest {
     writeAndSync(alpha, "q", "q");
     gamma.setIsolated(true);
     runScript(gamma, "save p; save p; rm p");
-    gamma.getNode().wipeStores();
+    gamma.wipeIndexOfCopiedRoot();
     gamma.startProcess();
     runFor(SETTLE_SECONDS);
     gamma.writeText("p/x", "child");

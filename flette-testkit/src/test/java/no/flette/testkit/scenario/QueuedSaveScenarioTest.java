@@ -91,7 +91,7 @@ class QueuedSaveScenarioTest extends BaseSpoolScenarioTest {
     runFor(SETTLE_SECONDS);
     alpha.setIsolated(true);
     alpha.getNode().crashNode();
-    alpha.getNode().wipeStores();
+    alpha.wipeIndexOfCopiedRoot();
     alpha.startProcess();
     runFor(30);
     saveTexts(alpha, "plan", SAVES);

@@ -126,7 +126,7 @@ class RaceScenarioTest extends BaseScenarioTest {
   @Test
   void restartWithSpooledSaveFinishesAdoption() throws IOException {
     alpha.setIsolated(true);
-    alpha.getNode().wipeStores();
+    alpha.wipeIndexOfCopiedRoot();
     alpha.writeText("old.txt", "old");
     alpha.startProcess();
     runFor(2);
@@ -243,7 +243,7 @@ class RaceScenarioTest extends BaseScenarioTest {
   void finishedAdoptionSurvivesPowerLoss() throws IOException {
     for (int attempt = 0; attempt < 10; attempt++) {
       writeAndSync(alpha, "plan.dwg", "attempt " + attempt);
-      beta.getNode().wipeStores();
+      beta.wipeIndexOfCopiedRoot();
       beta.startProcess();
       beta.awaitSynced();
       beta.getNode().losePower();
@@ -256,7 +256,7 @@ class RaceScenarioTest extends BaseScenarioTest {
   @Test
   void adoptionRetriesUnreadableDirectory() throws IOException {
     writeAndSync(alpha, "d/plan.dwg", "original");
-    beta.getNode().wipeStores();
+    beta.wipeIndexOfCopiedRoot();
     alpha.getDisk().deleteFile("d/plan.dwg");
     alpha.awaitAcknowledged();
     failOnce(beta, Operation.LIST, "d");

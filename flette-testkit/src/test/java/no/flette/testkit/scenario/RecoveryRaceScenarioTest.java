@@ -72,7 +72,7 @@ class RecoveryRaceScenarioTest extends BaseScenarioTest {
   void editBeforeTheRebuildReplacesItsPredecessor() throws IOException {
     writeAndSync(alpha, "plan", "first");
     runFor(5);
-    gamma.getNode().wipeStores();
+    gamma.wipeIndexOfCopiedRoot();
     gamma.writeText("plan", "second");
     runFor(5);
     gamma.startProcess();
@@ -141,7 +141,7 @@ class RecoveryRaceScenarioTest extends BaseScenarioTest {
     writeAndSync(alpha, "plan", "first");
     writeAndSync(alpha, ".fletteignore", "plan\n");
     runFor(5);
-    gamma.getNode().wipeStores();
+    gamma.wipeIndexOfCopiedRoot();
     gamma.startProcess();
     syncAfterDelay();
     setPaused(gamma, true);

@@ -191,7 +191,7 @@ class SiteScenarioTest extends BaseScenarioTest {
     startServers(survivors);
     survivors.subList(0, 3).forEach(server -> server.getNode().wipeDisks());
     startServers(survivors.subList(0, 3));
-    alpha.getNode().wipeStores();
+    alpha.wipeIndexOfCopiedRoot();
     expected.put("new.txt", "needs a search of the history");
     alpha.writeText("new.txt", "needs a search of the history");
     alpha.startProcess();

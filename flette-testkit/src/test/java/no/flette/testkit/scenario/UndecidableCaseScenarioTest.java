@@ -8,6 +8,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import no.flette.device.history.HistoryApi;
 import no.flette.platform.fs.FileHandle;
 import no.flette.platform.fs.FileSystem.OpenMode;
@@ -236,6 +237,28 @@ class UndecidableCaseScenarioTest extends BaseHistoryScenarioTest {
   }
 
   @Test
+  void renameAndRewriteAfterARestoreEqualsANewDirectoryAfterAPartialOne() throws IOException {
+    compareHistories(
+        this::takeBackupAndLoseRoot,
+        new UserHistory(
+            () -> {
+              restoreBackup(".flette");
+              saveBuffer("E/a");
+              beta.startProcess();
+            },
+            "D/a=first",
+            "E/a=third"),
+        new UserHistory(
+            () -> {
+              restoreBackup("");
+              beta.getDisk().renamePath("D", "E");
+              saveBuffer("E/a");
+              beta.startProcess();
+            },
+            "E/a=third"));
+  }
+
+  @Test
   void slowRemovalOfTheRootEqualsDeletesBeforeItsRemoval() throws IOException {
     compareHistories(
         () -> writeFiles(alpha, Map.of("a", "first", "b", "second")),
@@ -319,6 +342,14 @@ class UndecidableCaseScenarioTest extends BaseHistoryScenarioTest {
     writeFiles(alpha, Map.of("plan", "second", "new", "new"));
     runFor(10);
     beta.restartProcess();
+  }
+
+  private void takeBackupAndLoseRoot() throws IOException {
+    writeAndSync(alpha, "D/a", "first");
+    runFor(10);
+    backup = new TreeMap<>(BackupScenarioTest.readFiles(beta));
+    beta.getNode().crashNode();
+    beta.getDisk().replaceRoot();
   }
 
   private void restoreBackup(String prefix) throws IOException {

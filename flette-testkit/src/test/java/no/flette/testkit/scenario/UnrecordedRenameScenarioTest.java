@@ -16,6 +16,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The user of {@code gamma} renames a directory that no index describes. */
 class UnrecordedRenameScenarioTest extends BaseScenarioTest {
@@ -60,9 +61,14 @@ class UnrecordedRenameScenarioTest extends BaseScenarioTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"RESTORED_BACKUP, Draft", "LOST_INDEX, Draft", "RESTORED_BACKUP, Draft 2"})
-  void oldNameThatTheRebuildHasDownloadedIsRemoved(Fault fault, String gridName)
-      throws IOException {
+  @CsvSource({
+    "RESTORED_BACKUP, Draft, false",
+    "LOST_INDEX, Draft, false",
+    "RESTORED_BACKUP, Draft 2, false",
+    "RESTORED_BACKUP, Draft, true"
+  })
+  void oldNameThatTheRebuildHasDownloadedIsRemoved(
+      Fault fault, String gridName, boolean restartsDevice) throws IOException {
     // The first scan needs 20 s for this tree.
     String deepPath = "e/".repeat(100) + "file";
     writeAndSync(alpha, deepPath, "file");
@@ -76,6 +82,9 @@ class UnrecordedRenameScenarioTest extends BaseScenarioTest {
     gamma.startProcess();
     waitUntil(() -> containsText(gamma, "added") && containsText(gamma, "new"));
     assertThat(gamma.listEntries()).containsKey(gridName + "/later/added");
+    if (restartsDevice) {
+      gamma.restartProcess();
+    }
 
     syncAfterDelay();
 
@@ -140,11 +149,11 @@ class UnrecordedRenameScenarioTest extends BaseScenarioTest {
   }
 
   @Test
-  void powerLossAtAnyStepOfTheRebuildLosesNoVersion() throws IOException {
+  void powerLossAtAnyStepOfTheRebuildLeavesOneName() throws IOException {
     for (int step = 1; step <= 240; step += 3) {
       startCluster(step, SERVER_COUNT, FileSystemProfile.LINUX);
       makeGammaOutdated(Fault.LOST_INDEX);
-      gamma.getDisk().renamePath("Draft", "Final");
+      gamma.getDisk().runDurably(() -> gamma.getDisk().renamePath("Draft", "Final"));
       runFor(40);
       gamma.startProcess();
       losePowerAtStep(gamma, step);
@@ -153,12 +162,40 @@ class UnrecordedRenameScenarioTest extends BaseScenarioTest {
       gamma.restartProcess();
       syncAfterDelay();
 
-      assertThat(alpha.readAllTexts().values())
+      assertThat(alpha.readAllTexts())
           .as("files after a power loss at step %d", step)
-          .containsAll(NEW_FILES.values());
+          .isEqualTo(addPrefix("Final", NEW_FILES));
       assertThat(gamma.readAllTexts().values())
           .containsExactlyInAnyOrderElementsOf(alpha.readAllTexts().values());
     }
+  }
+
+  /** The backup has the queued changes, or precedes them. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void queuedChangesFollowTheRename(boolean isQueuedInBackup) throws IOException {
+    writeFiles(alpha, addPrefix("Draft", OLD_FILES));
+    runFor(5);
+    Map<String, byte[]> backup = BackupScenarioTest.readFiles(gamma);
+    gamma.setIsolated(true);
+    gamma.writeText("Draft/replaced", "new");
+    gamma.writeText("Draft/later/added", "added");
+    gamma.getDisk().deleteFile("Draft/deleted");
+    runFor(60);
+    backup = isQueuedInBackup ? BackupScenarioTest.readFiles(gamma) : backup;
+    gamma.restartProcess();
+    runFor(5);
+    gamma.getNode().crashNode();
+    for (Map.Entry<String, byte[]> file : backup.entrySet()) {
+      gamma.getDisk().writeFile(file.getKey(), file.getValue());
+    }
+    gamma.getDisk().renamePath("Draft", "Final");
+    gamma.setIsolated(false);
+
+    startGamma();
+
+    assertEverywhere(addPrefix("Final", NEW_FILES));
+    assertNoDeviceHasTheOldName();
   }
 
   /** Leaves {@code gamma} stopped with the old files in "Draft", and the grid with the new ones. */

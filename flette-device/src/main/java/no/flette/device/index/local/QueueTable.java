@@ -1,6 +1,7 @@
 package no.flette.device.index.local;
 
 import java.util.ArrayList;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Objects;
 import no.flette.device.index.rows.OutboxCommit;
@@ -75,12 +76,18 @@ public final class QueueTable {
         .toList();
   }
 
-  public void putDelayed(SpooledFile file) {
-    putRow(Table.DELAYED_SAVES.getKey(file.path()), QueueRows.encodeSpooled(file));
+  /** {@code position} counts the earlier delayed saves of the path. */
+  public void putDelayed(SpooledFile file, int position) {
+    putRow(getDelayedKey(file, position), QueueRows.encodeSpooled(file));
   }
 
-  public void removeDelayed(SpooledFile file) {
-    removeRow(Table.DELAYED_SAVES.getKey(file.path()));
+  public void removeDelayed(SpooledFile file, int position) {
+    removeRow(getDelayedKey(file, position));
+  }
+
+  private static byte[] getDelayedKey(SpooledFile file, int position) {
+    return Table.DELAYED_SAVES.getKey(
+        position == 0 ? file.path() : file.path() + '\0' + HexFormat.of().toHexDigits(position));
   }
 
   public List<SpooledFile> listDelayed() {

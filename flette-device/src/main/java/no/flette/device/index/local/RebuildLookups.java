@@ -2,7 +2,9 @@ package no.flette.device.index.local;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import no.flette.core.Hash;
 import no.flette.device.index.store.Table;
 import no.flette.platform.store.KeyValueStore;
@@ -29,7 +31,35 @@ public final class RebuildLookups {
         .toList();
   }
 
+  /** Records whether the rebuild has installed the directory at {@code path}. */
+  public void setCreated(String path, boolean isCreated) {
+    if (isCreated) {
+      store.putValue(Table.CREATED_DIRECTORIES.getKey(path), new byte[0]);
+    } else if (isCreated(path)) {
+      store.deleteKey(Table.CREATED_DIRECTORIES.getKey(path));
+    }
+  }
+
+  public boolean isCreated(String path) {
+    return store.getValue(Table.CREATED_DIRECTORIES.getKey(path)) != null;
+  }
+
+  /** Records that the previous index had the directory {@code targetPath} at {@code sourcePath}. */
+  public void putRename(String sourcePath, String targetPath) {
+    store.putValue(Table.RECORDED_PATHS.getKey(targetPath), sourcePath.getBytes(UTF_8));
+  }
+
+  public Map<String, String> readSourcesByTarget() {
+    Map<String, String> sourcesByTarget = new HashMap<>();
+    for (KeyValueStore.Row row : Table.RECORDED_PATHS.scanAll(store)) {
+      sourcesByTarget.put(Table.readText(row.key(), 1), new String(row.value(), UTF_8));
+    }
+    return sourcesByTarget;
+  }
+
   public void clearTables() {
+    Table.CREATED_DIRECTORIES.clearRows(store);
+    Table.RECORDED_PATHS.clearRows(store);
     Table.UNMATCHED_HASHES.clearRows(store);
   }
 }

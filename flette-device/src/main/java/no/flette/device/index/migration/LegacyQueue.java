@@ -105,7 +105,7 @@ final class LegacyQueue {
         .scanAll(store)
         .forEach(row -> rowsBySequence.put(Table.readNumber(row.key()), decodeRow(row)));
     Table.LEGACY_SPOOL.clearRows(store);
-    Table.DELAYED_SAVES.scanAll(store).forEach(row -> table.putDelayed(decodeRow(row).file()));
+    Table.DELAYED_SAVES.scanAll(store).forEach(row -> table.putDelayed(decodeRow(row).file(), 0));
     convertCommits(rowsBySequence);
     settledDeletesByPath
         .descendingMap()

@@ -45,6 +45,8 @@ public enum Table {
   FILE_MOVES('F'),
   UNMATCHED_COPIES('x'),
   UNMATCHED_HASHES('X'),
+  CREATED_DIRECTORIES('+'),
+  RECORDED_PATHS('<'),
   INTENTS('i'),
   OUTBOX('o', Role.PERMANENT),
   SIGNED_COMMITS('l'),

@@ -1,0 +1,8 @@
+# A directory that was renamed after a restore kept both names
+
+**Cause.** A rebuild finds such a rename by pairing a missing directory with an unknown one. Which directories it had downloaded itself, and which it had paired, was only in memory, so after a restart the old name
+no longer counted as missing. It also refused a directory with queued changes. That rule dated from whole paths; with parent links, queued operations follow the node.
+
+**Fix.** Both sets are tables of the index, and the refusal is deleted.
+
+**Test.** `UnrecordedRenameScenarioTest`. Its power loss at every third step now requires the exact tree.
