@@ -43,12 +43,17 @@ final class Fixtures {
     return new NodeOperation(1, wallMillis, chain, change, base, base, null);
   }
 
-  /** Inverts {@link #createFile}. Any other item has the empty text. */
+  /**
+   * Inverts {@link #createFile}, and appends a nonzero modification time, as in {@code a0@5}. Any
+   * other item has the empty text.
+   */
   static String getText(Item item) {
-    return item instanceof Item.File file
-        ? new String(
-            file.content().hash().toBytes(), 0, (int) item.getFileSize(), StandardCharsets.UTF_8)
-        : "";
+    if (!(item instanceof Item.File file)) {
+      return "";
+    }
+    byte[] bytes = file.content().hash().toBytes();
+    String text = new String(bytes, 0, (int) item.getFileSize(), StandardCharsets.UTF_8);
+    return file.modifiedNanos() == 0 ? text : text + "@" + file.modifiedNanos();
   }
 
   static <T> T selectRandom(Random random, Collection<T> elements) {

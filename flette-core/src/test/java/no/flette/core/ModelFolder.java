@@ -17,7 +17,20 @@ final class ModelFolder implements FolderState {
     NO_PENDING,
     NO_EXTRA_CONTEXT,
     NO_GAPS,
-    CHECKPOINT_UNION
+    CHECKPOINT_UNION,
+
+    // Only histories with renames and attributes can detect these.
+    TREE_MOVE_AS_DELETE_AND_CREATE,
+    TREE_MOVE_REWRITES_CONTENT,
+    TREE_MOVE_OF_FIRST_NODE_ONLY,
+    TREE_EDIT_CREATES_NODE,
+    TREE_TOUCH_IS_EDIT,
+    TREE_PARENT_BY_PATH,
+    TREE_NO_GUARDS,
+    TREE_NO_DESCENDANT_KEEPS,
+    TREE_EVERY_KEEP_USES_CONTEXT,
+    TREE_NO_DEPARTED_DOTS,
+    TREE_NO_COLLECTION
   }
 
   /** A captured change; {@code item} is null for a delete. */
@@ -169,15 +182,29 @@ final class ModelFolder implements FolderState {
 
   private void setKnowledge(DotSet newKnowledge) {
     knowledge = newKnowledge;
-    departedDots.values().removeIf(knowledge::containsAll);
+    departedDots
+        .values()
+        .removeIf(
+            dots -> knowledge.containsAll(dots) || mutation == Mutation.TREE_NO_DEPARTED_DOTS);
     cachedProjection = null;
   }
 
   private LogRecord sealOperation(NodeOperation operation) {
     LogRecord record = RecordSealer.sealOperation(this, operation, operation.timeMillis());
+    Change change = record.change();
+    if (mutation == Mutation.TREE_EVERY_KEEP_USES_CONTEXT && change instanceof Change.Keep) {
+      record =
+          RecordSealer.sealOperation(
+              this, operation.withChange(new Change.Remove(false)), operation.timeMillis());
+    }
+    Chain chain = record.chain();
+    boolean isCreation = change instanceof Change.Save && operation.base().isEmpty();
+    if (mutation == Mutation.TREE_PARENT_BY_PATH && isCreation) {
+      chain = new Chain(Chain.ofLegacyDirectory(PathKeys.getParent(chain.getPath())), chain.link());
+    }
     return new LogRecord(
-        record.chain(),
-        record.change(),
+        chain,
+        change,
         record.timeMillis(),
         record.usesContext(),
         mutation == Mutation.NO_SURVIVORS ? DotSet.EMPTY : record.survivors(),

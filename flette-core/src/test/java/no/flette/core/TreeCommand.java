@@ -11,8 +11,8 @@ import java.util.TreeSet;
 
 /**
  * A user's action: {@code save PATH CONTENT [REPLACED...]}, {@code save PATH CONTENT @SOURCE},
- * {@code rm PATH [CONTENT...]}, {@code mv PATH TARGET}, {@code mkdir PATH} or {@code chmod PATH}. A
- * directory's path ends with a slash.
+ * {@code rm PATH [CONTENT...]}, {@code mv PATH TARGET}, {@code mkdir PATH}, {@code touch PATH NANOS
+ * CONTENT} or {@code chmod PATH}. A directory's path ends with a slash.
  */
 record TreeCommand(Verb verb, String path, List<String> arguments) {
   enum Verb {
@@ -20,7 +20,8 @@ record TreeCommand(Verb verb, String path, List<String> arguments) {
     RM,
     MV,
     MKDIR,
-    CHMOD
+    CHMOD,
+    TOUCH
   }
 
   static TreeCommand parseCommand(String text) {
@@ -57,6 +58,9 @@ record TreeCommand(Verb verb, String path, List<String> arguments) {
     }
     if (draw <= 0.92 && draw > (contents.size() > 1 ? 0.6 : 0.78)) {
       return parseCommand("rm " + path + " " + (random.nextDouble() < 0.8 ? oneContent : ""));
+    }
+    if (draw > 0.96 && !contents.isEmpty()) {
+      return parseCommand("touch " + path + " " + random.nextInt(1, 100) + " " + oneContent);
     }
     if (draw > 0.92
         || (contents.isEmpty() ? entries.containsKey(directoryPath) : path.equals(filePath))) {
@@ -98,6 +102,8 @@ record TreeCommand(Verb verb, String path, List<String> arguments) {
     contents.removeIf(this::removesContent);
     if (verb == Verb.SAVE) {
       contents.add(arguments.getFirst());
+    } else if (verb == Verb.TOUCH && contents.remove(arguments.getLast())) {
+      contents.add(arguments.getLast().replaceFirst("@.*", "") + "@" + arguments.getFirst());
     }
     if (verb == Verb.MV || (verb == Verb.RM && contents.isEmpty())) {
       result.keySet().removeIf(this::includesPath);

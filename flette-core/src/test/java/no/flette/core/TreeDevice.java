@@ -12,6 +12,7 @@ import java.util.Random;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
+import no.flette.core.ModelFolder.Mutation;
 
 /**
  * A device without a disk that runs {@link Capture}, {@link RecordSealer} and the projection. Its
@@ -24,16 +25,16 @@ final class TreeDevice implements WorkingTree {
   private final Map<Dot, LiveRecord> applied = new TreeMap<>();
   private final Set<Dot> removed = new HashSet<>();
   private final NavigableMap<String, PathView> rows = new TreeMap<>();
-  private final ModelFolder.Mutation mutation;
+  private final Mutation mutation;
   private ModelFolder index;
   private DotSet requiredKnowledge = DotSet.EMPTY;
   private long nextSequence = 1;
 
   TreeDevice(long replicaId, Random random) {
-    this(replicaId, random, ModelFolder.Mutation.NONE);
+    this(replicaId, random, Mutation.NONE);
   }
 
-  TreeDevice(long replicaId, Random random, ModelFolder.Mutation mutation) {
+  TreeDevice(long replicaId, Random random, Mutation mutation) {
     this.mutation = mutation;
     this.index = new ModelFolder(mutation);
     this.replicaId = replicaId;
@@ -111,6 +112,9 @@ final class TreeDevice implements WorkingTree {
         Permissions permissions = Permissions.of(false, isOwnerOnly, false);
         if (command.arguments().getLast().startsWith("@")) {
           capture.createNode(path, item, getView(command.arguments().getLast().substring(1)));
+        } else if (mutation == Mutation.TREE_EDIT_CREATES_NODE) {
+          capture.removeEarlierVersions(path, replaced);
+          capture.createNode(path, item.withPermissions(permissions), PathView.EMPTY);
         } else {
           capture.saveFile(path, item.withPermissions(permissions), replaced, null);
         }
@@ -127,6 +131,7 @@ final class TreeDevice implements WorkingTree {
         capture.removeDirectory(path);
       }
       case MV -> captureMove(capture, command);
+      case TOUCH -> captureTouch(capture, command);
     }
     List<LiveRecord> records = enqueueOperations(capture);
     if (command.verb() == TreeCommand.Verb.MV) {
@@ -137,6 +142,9 @@ final class TreeDevice implements WorkingTree {
 
   /** Removes the records of the nodes without a path. The product waits for the retention first. */
   void collectHiddenNodes() {
+    if (mutation == Mutation.TREE_NO_COLLECTION) {
+      return;
+    }
     Capture capture = createCapture();
     List<NodeState> nodes = listNodes(index.listLiveRecords());
     nodes.stream()
@@ -226,12 +234,51 @@ final class TreeDevice implements WorkingTree {
     String source = ShownTree.toPathKey(command.path());
     String target = ShownTree.toPathKey(command.arguments().getFirst());
     if (!command.isDirectory()) {
-      capture.moveFile(source, target);
+      captureFileMove(capture, source, target);
       return;
     }
     DirectoryMove move = capture.beginDirectoryMove(source, target);
-    listDescendants(source).forEach(path -> capture.keepDescendant(move, source, path));
+    DirectoryMove descendantMove =
+        mutation == Mutation.TREE_NO_GUARDS
+            ? new DirectoryMove(source, target, move.chains(), List.of())
+            : move;
+    if (mutation != Mutation.TREE_NO_DESCENDANT_KEEPS) {
+      listDescendants(source).forEach(path -> capture.keepDescendant(descendantMove, source, path));
+    }
     capture.finishDirectoryMove(move, source);
+  }
+
+  private void captureFileMove(Capture capture, String source, String target) {
+    List<Version> versions = getView(source).listVersions();
+    if (mutation == Mutation.TREE_MOVE_AS_DELETE_AND_CREATE) {
+      List.of(target, source).forEach(capture::removeFile);
+      versions.forEach(version -> capture.createNode(target, version.item(), PathView.EMPTY));
+      return;
+    }
+    if (mutation == Mutation.TREE_MOVE_OF_FIRST_NODE_ONLY) {
+      rows.put(source, new PathView(getView(source).nodes().subList(0, 1)));
+    }
+    capture.moveFile(source, target);
+    if (mutation == Mutation.TREE_MOVE_REWRITES_CONTENT) {
+      versions.forEach(
+          version -> capture.saveFile(target, version.item(), DotSet.of(version.dot()), null));
+    }
+  }
+
+  private void captureTouch(Capture capture, TreeCommand command) {
+    String path = command.path();
+    long modifiedNanos = Long.parseLong(command.arguments().getFirst());
+    List<Version> versions =
+        getView(path).listVersions().stream()
+            .filter(
+                version -> Fixtures.getText(version.item()).equals(command.arguments().getLast()))
+            .toList();
+    if (mutation == Mutation.TREE_TOUCH_IS_EDIT) {
+      Item item = versions.getFirst().withModifiedNanos(modifiedNanos).item();
+      capture.saveFile(path, item, Version.collectDots(versions), null);
+    } else {
+      capture.changeModifiedTime(path, Version.collectDots(versions), modifiedNanos);
+    }
   }
 
   private List<LiveRecord> enqueueOperations(Capture capture) {

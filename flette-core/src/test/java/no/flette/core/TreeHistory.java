@@ -26,6 +26,8 @@ final class TreeHistory {
   /** The segments that no checkpoint has truncated. */
   private final List<CommittedSegment> log = new ArrayList<>();
 
+  private int phaseStartIndex;
+
   TreeHistory(long seed) {
     this(seed, ModelFolder.Mutation.NONE);
   }
@@ -51,18 +53,7 @@ final class TreeHistory {
 
   /** Runs {@code script}, whose syntax is in {@code tree-outcomes.txt}, and returns the outcome. */
   String runScript(String script) {
-    addDevices(3);
-    for (String phase : script.split(">", -1)) {
-      String[] commands = phase.split("\\|", -1);
-      for (int index = 0; index < commands.length; index++) {
-        TreeDevice device = devices.get(index);
-        log.subList(0, log.size() - (commands[index].contains("~") ? 1 : 0))
-            .forEach(device.getIndex()::mergeSegment);
-        device.installNodes(1);
-        runCommands(device, commands[index].replace("~", ""));
-      }
-      publishInterleaved();
-    }
+    runPhases(script);
     checkpoints.add(replaySegments(sampleHalf(log)));
     ModelFolder reader = new ModelFolder();
     for (Runnable delivery : listDeliveries(reader)) {
@@ -74,6 +65,22 @@ final class TreeHistory {
       }
     }
     oracle.checkFinalTree(reader.getShownTree());
+    return reader.getShownTree().formatEntries();
+  }
+
+  /**
+   * Returns what a reader shows that has only the last record of the last phase of {@code script}.
+   */
+  String runScriptWithGap(String script) {
+    runPhases(script);
+    ModelFolder reader = new ModelFolder(mutation);
+    log.subList(0, phaseStartIndex).forEach(reader::mergeSegment);
+    ModelFolder checkpointReader = reader.createCheckpoint();
+    reader.mergeSegment(log.getLast());
+    checkpointReader.mergeCheckpoint(reader.createCheckpoint());
+    assertThat(checkpointReader.getShownTree().listEntries())
+        .as("tree after a checkpoint with the same gap")
+        .isEqualTo(reader.getShownTree().listEntries());
     return reader.getShownTree().formatEntries();
   }
 
@@ -101,6 +108,22 @@ final class TreeHistory {
     }
     allSegments.forEach(TreeHistory::checkSelfContainedSave);
     checkEmptyFinalState(devices.getLast());
+  }
+
+  private void runPhases(String script) {
+    addDevices(3);
+    for (String phase : script.split(">", -1)) {
+      phaseStartIndex = log.size();
+      String[] commands = phase.split("\\|", -1);
+      for (int index = 0; index < commands.length; index++) {
+        TreeDevice device = devices.get(index);
+        log.subList(0, log.size() - (commands[index].contains("~") ? 1 : 0))
+            .forEach(device.getIndex()::mergeSegment);
+        device.installNodes(1);
+        runCommands(device, commands[index].replace("~", ""));
+      }
+      publishInterleaved();
+    }
   }
 
   private void runStep(TreeDevice device, int step, double syncProbability) {

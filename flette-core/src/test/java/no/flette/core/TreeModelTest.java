@@ -1,6 +1,7 @@
 package no.flette.core;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
 import java.util.Map;
@@ -9,6 +10,7 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvFileSource;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 
 /** Tests capture, sealing, merge and projection together. */
@@ -22,6 +24,16 @@ class TreeModelTest {
   void reachesOutcomeInAnyOrder(String script, String expected) {
     for (int seed = 0; seed < DELIVERY_ORDER_COUNT; seed++) {
       assertThat(new TreeHistory(seed).runScript(script)).as("seed %d", seed).isEqualTo(expected);
+    }
+  }
+
+  @ParameterizedTest(name = "{0}")
+  @CsvFileSource(resources = "/tree-gaps.txt", delimiterString = "=>")
+  void showsTreeDuringGap(String script, String expected) {
+    for (int seed = 0; seed < 2; seed++) {
+      assertThat(new TreeHistory(seed).runScriptWithGap(script))
+          .as("seed %d", seed)
+          .isEqualTo(expected);
     }
   }
 
@@ -39,7 +51,9 @@ class TreeModelTest {
   }
 
   @ParameterizedTest
-  @EnumSource(mode = EnumSource.Mode.EXCLUDE, names = "NONE")
+  @EnumSource(
+      mode = EnumSource.Mode.EXCLUDE,
+      names = {"NONE", "TREE_PARENT_BY_PATH", "TREE_NO_DEPARTED_DOTS"})
   void rejectsMutant(ModelFolder.Mutation mutation) {
     assertThat(
             LongStream.range(0, 100)
@@ -48,5 +62,40 @@ class TreeModelTest {
                 .anyMatch(AssertionError.class::isInstance))
         .as("some history of %s violates the oracle", mutation)
         .isTrue();
+  }
+
+  /** Each script is a row of an outcome table. */
+  @ParameterizedTest
+  @CsvSource(
+      delimiterString = "=>",
+      textBlock =
+          """
+          TREE_MOVE_AS_DELETE_AND_CREATE => mv D/a c | save D/a x a0
+          TREE_MOVE_REWRITES_CONTENT     => mv D/a c | save D/a x a0
+          TREE_EDIT_CREATES_NODE         => mv D/a c | save D/a x a0
+          TREE_TOUCH_IS_EDIT             => touch D/a 5 a0 | rm D/a
+          TREE_PARENT_BY_PATH            => mv D/ F/; mkdir D/ | save D/n x
+          TREE_NO_GUARDS                 => mv D/ F/ | rm D/a
+          TREE_NO_DESCENDANT_KEEPS       => mv D/ F/ | rm D/
+          """)
+  void outcomeTableRejectsMutant(ModelFolder.Mutation mutation, String script) {
+    String expected = new TreeHistory(0).runScript(script);
+    assertThatThrownBy(
+            () -> assertThat(new TreeHistory(0, mutation).runScript(script)).isEqualTo(expected))
+        .isInstanceOf(AssertionError.class);
+  }
+
+  @Test
+  void gapShowsAFalseConflictWithoutDepartedDots() {
+    TreeHistory history = new TreeHistory(0, ModelFolder.Mutation.TREE_NO_DEPARTED_DOTS);
+    assertThat(history.runScriptWithGap("mv D/ F/ > mv F/a c; save F/a x"))
+        .isEqualTo("F/ F/a=a0,x F/b=b0");
+  }
+
+  @Test
+  void oracleRejectsADocumentAtTwoPaths() {
+    TreeHistory history = new TreeHistory(0, ModelFolder.Mutation.TREE_EDIT_CREATES_NODE);
+    assertThatThrownBy(() -> history.runScript("mv D/a c; save c x a0 | save D/a y a0"))
+        .hasMessageContaining("path of document");
   }
 }

@@ -43,6 +43,7 @@ final class TreeOracle {
    */
   private record Save(FileId node, Set<Dot> ancestors, Set<Dot> siblings) {}
 
+  private final DocumentOracle documents = new DocumentOracle();
   private final List<Action> actions = new ArrayList<>();
   private final Map<Dot, Save> saves = new HashMap<>();
   private final Set<Dot> removed = new HashSet<>();
@@ -73,6 +74,10 @@ final class TreeOracle {
         addValue(chmodResults, node.getId(), !before.isOwnerOnly(command.path()));
       }
     }
+    if (command.verb() == Verb.MV && !command.isDirectory()) {
+      String name = getName(command.arguments().getFirst());
+      view.listVersions().forEach(version -> documents.addRename(version.dot(), name));
+    }
     for (LiveRecord record : records) {
       action
           .publishedDots
@@ -92,6 +97,7 @@ final class TreeOracle {
       Set<Dot> siblings = new HashSet<>(shown);
       siblings.removeAll(replaced);
       saves.put(record.dot(), new Save(record.getNode(), ancestors, siblings));
+      documents.addSave(record.dot(), record.chain().link().name(), replaced);
     }
   }
 
@@ -115,6 +121,7 @@ final class TreeOracle {
   }
 
   void checkFinalTree(ShownTree tree) {
+    documents.checkTree(tree);
     for (NodeView node : tree.listNodes()) {
       Set<Dot> shown = Fixtures.getDots(node.versions());
       for (Dot dot : shown) {
@@ -211,8 +218,12 @@ final class TreeOracle {
     if (action.isDirectoryMove && !isRootRemoved) {
       return;
     }
+    Set<Dot> allDots = new HashSet<>();
+    action.publishedDots.values().forEach(allDots::addAll);
     for (KeptNode node : action.kept.values()) {
-      Set<Dot> dots = action.publishedDots.get(node.id());
+      // A rename must keep each descendant, whether or not it has published a record for it.
+      Set<Dot> dots =
+          action.publishedDots.getOrDefault(node.id(), action.isDirectoryMove ? allDots : null);
       requireProperty(
           dots == null
               || replacedNodes.contains(node.id())
