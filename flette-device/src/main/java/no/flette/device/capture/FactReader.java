@@ -19,7 +19,6 @@ import no.flette.device.reconcile.HeuristicDelay;
 import no.flette.device.reconcile.LocalState;
 import no.flette.device.reconcile.PathFacts;
 import no.flette.device.reconcile.Step;
-import no.flette.device.reconcile.WaitCondition;
 import no.flette.device.task.InstallProgress;
 import no.flette.device.task.LocalChange;
 import no.flette.device.task.LocalRows;
@@ -72,6 +71,11 @@ public record FactReader(
   }
 
   private ChangeFacts readChange(PathTask task, Entry entry, LocalChange change) {
+    ChangeFacts repetition =
+        ChangeFacts.findRepeatedRead(change.getState(), change.isFresh, change.failureCount);
+    if (repetition != null) {
+      return repetition;
+    }
     return switch (change.getState()) {
       case DiskState.Suspected _ -> new ChangeFacts.Unread(awaitsRenameSearch(task, entry, change));
       case DiskState.Absent _ when isChangedBeforeMatch(task, entry, change) -> MATCH_RETRY;
@@ -82,13 +86,6 @@ public record FactReader(
               change.retryNanos == null
                   ? Duration.ZERO
                   : context.getElapsed(change.retryNanos).negated());
-      case DiskState _ when !change.isFresh -> new ChangeFacts.Unread(false);
-      case DiskState.Unsettled(Duration delay) ->
-          new ChangeFacts.Retry(WaitCondition.SETTLING, delay);
-      case DiskState.RootMissing _ ->
-          new ChangeFacts.Retry(WaitCondition.READ_RETRY, change.getBackoff());
-      case DiskState.Rejected _ ->
-          new ChangeFacts.Retry(WaitCondition.UPLOAD_RETRY, change.getBackoff());
       case DiskState.Unreadable error ->
           new ChangeFacts.Unreadable(error, change.readFailureCount, change.getBackoff());
       case DiskState.OpenForWriting _ ->
@@ -96,6 +93,7 @@ public record FactReader(
               restoreDetector.getOpenFileDelay(task), context.getElapsed(change.startNanos));
       case DiskState.Present _ when isChangedBeforeMatch(task, entry, change) -> MATCH_RETRY;
       case DiskState.Present present -> readPresent(task, entry, change, present);
+      default -> throw new IllegalStateException("no facts for state " + change.getState());
     };
   }
 

@@ -3,10 +3,26 @@ package no.flette.device.reconcile;
 import java.time.Duration;
 import java.util.List;
 import no.flette.device.index.rows.LocalFile;
+import no.flette.device.work.Backoff;
 import org.jspecify.annotations.Nullable;
 
 /** The {@link DiskState} of a path, with the values that the decision in that state needs. */
 public sealed interface ChangeFacts {
+  /** Returns the facts of a path whose {@code state} only requires another read; otherwise null. */
+  static @Nullable ChangeFacts findRepeatedRead(
+      DiskState state, boolean isFresh, int failureCount) {
+    return switch (state) {
+      case DiskState.Suspected _, DiskState.Absent _, DiskState.Queued _ -> null;
+      case DiskState _ when !isFresh -> new Unread(false);
+      case DiskState.Unsettled(Duration delay) -> new Retry(WaitCondition.SETTLING, delay);
+      case DiskState.RootMissing _ ->
+          new Retry(WaitCondition.READ_RETRY, Backoff.getDelay(failureCount - 1));
+      case DiskState.Rejected _ ->
+          new Retry(WaitCondition.UPLOAD_RETRY, Backoff.getDelay(failureCount - 1));
+      case DiskState.Unreadable _, DiskState.OpenForWriting _, DiskState.Present _ -> null;
+    };
+  }
+
   /** The path has no local change. */
   record None() implements ChangeFacts {}
 

@@ -167,9 +167,19 @@ final class CheckedIndex {
         .filter(entry -> !entry.view().isEmpty())
         .forEach(entry -> actual.put(entry.path(), entry.view()));
     assertThat(actual).isEqualTo(expected);
-    homeStates.forEach(
-        (path, state) -> assertThat(index.getHomeState(path).live()).isEqualTo(state.live()));
+    verifyHomeStates();
     verifyReportedPaths(actual);
+  }
+
+  /** A pending dot has no effect once it has arrived, so either side may still have it. */
+  private void verifyHomeStates() {
+    homeStates.forEach((path, expected) -> {
+      PathState actual = index.getHomeState(path);
+      assertThat(actual.live()).as("live records of %s", path).isEqualTo(expected.live());
+      assertThat(actual.pending().computeDifference(knowledge))
+          .as("pending dots of %s", path)
+          .isEqualTo(expected.pending().computeDifference(knowledge));
+    });
   }
 
   private void verifyReportedPaths(Map<String, PathView> views) {

@@ -10,8 +10,10 @@ import java.util.Objects;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
+import no.flette.core.Capture;
 import no.flette.core.Chain;
 import no.flette.core.Change;
 import no.flette.core.CommittedSegment;
@@ -24,6 +26,7 @@ import no.flette.core.ModeCounts;
 import no.flette.core.NodeOperation;
 import no.flette.core.NodeState;
 import no.flette.core.PathKeys;
+import no.flette.core.PathView;
 import no.flette.core.RecordId;
 import no.flette.core.SegmentMerge;
 import no.flette.core.TreeProjection;
@@ -91,6 +94,10 @@ class IncrementalProjectionTest {
       verifyDevice(device);
     }
     devices.forEach(this::sealQueue);
+    for (CheckedIndex device : devices) {
+      mergeLog(device, () -> true);
+      assertThat(device.getIndex().getCount(Counter.PENDING)).isZero();
+    }
     verifyDeleteLeavesNoRows(devices.getFirst(), records.listNodes());
   }
 
@@ -189,6 +196,53 @@ class IncrementalProjectionTest {
   }
 
   @Test
+  void reusedNameDoesNotAccumulateState() throws IOException {
+    CheckedIndex device = openDevice(1);
+    FolderIndex index = device.getIndex();
+    for (int number = 0; number < 20; number++) {
+      String targetPath = "d" + number;
+      captureAction(
+          device, capture -> capture.createNode("Untitled", new Item.Directory(), PathView.EMPTY));
+      installEntry(index, "Untitled");
+      captureAction(
+          device,
+          capture ->
+              capture.finishDirectoryMove(
+                  capture.beginDirectoryMove("Untitled", targetPath), "Untitled"));
+      index.setLocal("Untitled", null);
+      installEntry(index, targetPath);
+    }
+
+    verifyDevice(device);
+    assertThat(index.getHomeState("Untitled").live()).hasSize(2);
+    assertThat(device.listEntries())
+        .filteredOn(Entry::isLive)
+        .hasSize(20)
+        .allSatisfy(entry ->
+            assertThat(index.getHomeState(entry.getLive().getFirst().node().homePath()).live())
+                .hasSize(2));
+  }
+
+  @Test
+  void touchUnsettlesTheEntryUntilItIsInstalled() throws IOException {
+    CheckedIndex device = openDevice(1);
+    enqueueSave(device, null, "a", Versions.createVersion(1).item());
+    sealQueue(device);
+    installEntry(device.getIndex(), "a");
+    assertThat(device.getIndex().getCount(Counter.UNSETTLED)).isZero();
+    Version shown = device.getIndex().getEntry("a").getLive().getFirst();
+    captureAction(device, capture -> capture.changeModifiedTime("a", DotSet.of(shown.dot()), 77));
+    device.restartDevice();
+
+    FolderIndex index = device.getIndex();
+    assertThat(index.getEntry("a").getLive()).containsExactly(shown.withModifiedNanos(77));
+    assertThat(index.getEntry("a").isSettled()).isFalse();
+    assertThat(index.getCount(Counter.UNSETTLED)).isOne();
+    installEntry(index, "a");
+    assertThat(index.getCount(Counter.UNSETTLED)).isZero();
+  }
+
+  @Test
   void journalHasTheLocalFilesOfASliceWhoseChainsWereDeletedDuringTheSnapshot() throws IOException {
     CheckedIndex device = openDevice(1);
     FolderIndex index = device.getIndex();
@@ -232,6 +286,22 @@ class IncrementalProjectionTest {
     assertThat(hidden.pollExpiredNodes("a", 200, minAge))
         .extracting(NodeState::id)
         .containsExactly(chain.getNode());
+  }
+
+  private void captureAction(CheckedIndex device, Consumer<Capture> action) {
+    RowTree tree = new RowTree(device.getIndex(), _ -> true);
+    Capture capture = new Capture(tree, "d1", sequence + 1, 0, new Random(sequence)::nextLong);
+    action.accept(capture);
+    sequence += capture.listOperations().size();
+    capture.listOperations().forEach(device::enqueueOperation);
+    sealQueue(device);
+  }
+
+  private static void installEntry(FolderIndex index, String path) {
+    Entry entry = index.getEntry(path);
+    Version version = entry.getLive().getFirst();
+    index.setLocal(
+        path, LocalFile.ofView(null, entry.view(), version, Snapshot.ofItem(version.item()), null));
   }
 
   private void verifyDeleteLeavesNoRows(CheckedIndex device, List<FileId> nodes) {

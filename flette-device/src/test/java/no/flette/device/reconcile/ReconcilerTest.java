@@ -53,6 +53,9 @@ class ReconcilerTest {
           open-for-writing held                                 | Wait SERIES_END UNSAVED
           unreadable                                            | Wait READ_RETRY
           unreadable many-failures                              | Wait READ_RETRY UNSAVED
+          unreadable stale                                      | Observe
+          root-missing                                          | Wait READ_RETRY
+          rejected                                              | Wait UPLOAD_RETRY
           unstored                                              | Observe
           unstored offline                                      | Wait WRITABLE_FOLDER
           unstored backoff                                      | Wait UPLOAD_RETRY
@@ -64,6 +67,7 @@ class ReconcilerTest {
           copy same owner-only                                  | CaptureSave
           unpublished same                                      | CaptureSave
           edited                                                | Upload
+          edited stale                                          | Observe
           edited unselected                                     | Upload
           no-row edited unselected                              | Upload
           copy edited                                           | Upload
@@ -118,6 +122,7 @@ class ReconcilerTest {
           copy removed absent                                   | CaptureDelete
           copy removed absent busy-owner                        | Wait SETTLING
           no-row hashing edited                                 | UpdateRow
+          no-row hashing suspected                              | Observe
           unknown-base hashing match                            | Match
           unknown-base searching same                           | UpdateRow
           unknown-base searching edited                         | Wait HISTORY_SEARCH
@@ -141,7 +146,7 @@ class ReconcilerTest {
     for (String group :
         List.of(
             "clean no-row unpublished unknown-base removed copy directory",
-            "clean suspected same edited absent open-for-writing unreadable unstored",
+            "clean suspected same edited absent open-for-writing unreadable unstored rejected",
             "clean hashing searching",
             "clean stale young",
             "clean ignored unselected",
@@ -160,7 +165,8 @@ class ReconcilerTest {
         .allSatisfy(names ->
             assertThat(names)
                 .doesNotContain("unpublished", "unknown-base", "removed", "suspected", "same")
-                .doesNotContain("edited", "absent", "open-for-writing", "unreadable", "unstored"));
+                .doesNotContain(
+                    "rejected", "edited", "absent", "open-for-writing", "unreadable", "unstored"));
     assertThat(namesByStep.get("CaptureDelete"))
         .isNotEmpty()
         .allSatisfy(names ->
@@ -214,7 +220,11 @@ class ReconcilerTest {
     }
 
     private ChangeFacts createChange() {
-      if (hasName("suspected")) {
+      ChangeFacts repetition =
+          ChangeFacts.findRepeatedRead(createDiskState(), !hasName("stale"), 1);
+      if (repetition != null) {
+        return repetition;
+      } else if (hasName("suspected")) {
         return new ChangeFacts.Unread(hasName("rename-search"));
       } else if (hasName("open-for-writing")) {
         return new ChangeFacts.Open(createDelay(), getAge());
@@ -230,7 +240,20 @@ class ReconcilerTest {
       return hasName("absent") ? createAbsent() : new ChangeFacts.None();
     }
 
-    private ChangeFacts createPresent() {
+    private DiskState createDiskState() {
+      if (hasName("root-missing")) {
+        return new DiskState.RootMissing();
+      } else if (hasName("rejected")) {
+        return new DiskState.Rejected();
+      } else if (hasName("unreadable")) {
+        return new DiskState.Unreadable("denied", true);
+      } else if (hasName("same") || hasName("edited")) {
+        return createPresent().content();
+      }
+      return hasName("absent") ? new DiskState.Absent() : new DiskState.Suspected();
+    }
+
+    private ChangeFacts.Present createPresent() {
       FileStat indexed = FILE.snapshot().stat();
       FileStat stat =
           new FileStat(
