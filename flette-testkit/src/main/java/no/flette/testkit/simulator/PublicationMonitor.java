@@ -143,7 +143,8 @@ final class PublicationMonitor implements SimulatedNetwork.FrameObserver {
             author.removedDirectories,
             author.selectQueuedActions(),
             author.inheritedWrites,
-            context.ignoreActions::mayBeIgnored);
+            context.ignoreActions::mayBeIgnored,
+            author::mayBeUnselected);
     Chain directory = item instanceof Item.Directory ? record.chain() : record.chain().parent();
     for (; directory != null; directory = directory.parent()) {
       directoryIds.add(directory.getNode());
@@ -163,7 +164,8 @@ final class PublicationMonitor implements SimulatedNetwork.FrameObserver {
       case Change.Keep keep -> {
         PublishedMove move = new PublishedMove(author, keep.version().dot(), path);
         Long previousSequence = sealSequencesByMove.put(move, segment.sequence());
-        oracle.checkMove(path, Objects.requireNonNullElse(previousSequence, 0L));
+        oracle.checkMove(
+            path, !keep.guard().isEmpty(), Objects.requireNonNullElse(previousSequence, 0L));
       }
       case Change.Attribute _ -> oracle.checkAttribute(path);
       case Change.Remove _ -> oracle.checkDelete(path, directoryIds.contains(record.getNode()));

@@ -25,7 +25,8 @@ record PublicationOracle(
     Set<String> removedDirectories,
     EntryActions queuedActions,
     List<Write> inheritedWrites,
-    Predicate<String> mayBeIgnored) {
+    Predicate<String> mayBeIgnored,
+    Predicate<String> mayBeUnselected) {
 
   /** Checks a version whose content is one of {@code contentIds}. A save explains only one. */
   void checkEdit(String path, List<Integer> contentIds) {
@@ -58,10 +59,11 @@ record PublicationOracle(
   /**
    * Checks the KEEP of a file that has moved to {@code path}, alone or with a directory.
    *
+   * @param isGuarded whether the KEEP has an effect only if its directory is deleted
    * @param previousSequence when this machine last sealed a move of that version to {@code path},
    *     or 0
    */
-  void checkMove(String path, long previousSequence) {
+  void checkMove(String path, boolean isGuarded, long previousSequence) {
     boolean isRepeated = previousSequence > 0;
     List<Write> targets =
         listWrites(write ->
@@ -70,8 +72,8 @@ record PublicationOracle(
                 && (history.renames.canAppearAt(write, path)
                     || history.renames.canAppearAt(
                         write, WorkingCopyReader.removeCopyMarkers(path))));
-
-    if ((isRepeated || !isWithinRenamedDirectory(path))
+    boolean needsNoWrite = isWithinRenamedDirectory(path) && (isGuarded || mayBeAbsent(path));
+    if ((isRepeated || !needsNoWrite)
         && WorkingCopyReader.isRecorded(path)
         && targets.stream()
             .noneMatch(write ->
@@ -143,7 +145,13 @@ record PublicationOracle(
         path);
   }
 
-  /** A directory also moves the entries that are not on this disk. */
+  /** A directory also moves its unselected files, and those with a queued delete. */
+  private boolean mayBeAbsent(String path) {
+    Set<String> paths = listConnectedPaths(path);
+    return mayBeUnselected.test(path)
+        || hasQueuedWrite(write -> write.isDelete() && paths.contains(write.path));
+  }
+
   private boolean isWithinRenamedDirectory(String path) {
     Set<String> paths = listConnectedPaths(path);
     return queuedActions.hasAction(

@@ -70,19 +70,6 @@ final class RenameGraph {
                 .flatMap(rename -> rename.mapPath(name, rename.source, rename.target)));
   }
 
-  boolean isInDirectoryRenamedBy(String machine, String path) {
-    return renames.stream()
-        .anyMatch(rename ->
-            rename.isDirectory
-                && rename.machine.equals(machine)
-                && path.startsWith(rename.target + "/"));
-  }
-
-  boolean isInRenamedDirectory(String path) {
-    return renames.stream()
-        .anyMatch(rename -> rename.isDirectory && path.startsWith(rename.target + "/"));
-  }
-
   /** Returns whether {@code version} was written at {@code path}, or can follow renames to it. */
   boolean canAppearAt(Write version, String path) {
     if (version.path.equals(path)

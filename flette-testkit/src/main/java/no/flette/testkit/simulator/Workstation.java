@@ -134,6 +134,12 @@ final class Workstation {
         unblockedWaitSequence > indexResetSequence ? unblockedWaitSequence : 0);
   }
 
+  /** Returns whether the present or a recent selection omits {@code path} under any name. */
+  boolean mayBeUnselected(String path) {
+    return !isSelected(path)
+        || !formerSelections.stream().allMatch(former -> isSelected(path, former));
+  }
+
   private boolean isSelected(String path, SelectedPaths paths) {
     return paths.equals(SelectedPaths.ALL)
         || context.history.renames.listConnectedPaths(path).stream().allMatch(paths::containsPath);

@@ -8,6 +8,7 @@ import java.util.Arrays;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import no.flette.device.journal.RecoveryJournal;
+import no.flette.platform.fs.FileStat;
 import no.flette.simulation.DelayRange;
 import no.flette.simulation.FileSystemProfile;
 import no.flette.simulation.SimulatedNode;
@@ -88,14 +89,20 @@ class CollectedVersionScenarioTest extends BaseScenarioTest {
   void orderlyStopCausesNoRewrite() throws IOException {
     runFor(5);
     writeAndSync(alpha, "plan", "1");
-    long expectedInode = gamma.getDisk().statPath(RecoveryJournal.PATH).inode();
+    runFor(1);
+    FileStat expected = gamma.getDisk().statPath(RecoveryJournal.PATH);
+    byte[] expectedPrefix = gamma.getDisk().readFile(RecoveryJournal.PATH);
 
     gamma.getProgram().close();
     gamma.getNode().crashNode();
     gamma.startProcess();
     runFor(5);
 
-    assertThat(gamma.getDisk().statPath(RecoveryJournal.PATH).inode()).isEqualTo(expectedInode);
+    // The start appends its own transactions.
+    FileStat actual = gamma.getDisk().statPath(RecoveryJournal.PATH);
+    assertThat(actual.inode()).isEqualTo(expected.inode());
+    assertThat(actual.generation()).isEqualTo(expected.generation());
+    assertThat(gamma.getDisk().readFile(RecoveryJournal.PATH)).startsWith(expectedPrefix);
   }
 
   @Test
@@ -168,20 +175,26 @@ class CollectedVersionScenarioTest extends BaseScenarioTest {
     assertEverywhere(Map.of("file", "text"));
   }
 
-  /** A damaged last record counts as a torn append, so the file's earlier record applies. */
-  @Test
-  void damagedLastRecordDestroysNoFile() throws IOException {
-    alpha.writeText("file", "text");
+  /**
+   * A damaged last record counts as a torn append, after which the earlier records still give each
+   * file its base. The outcome is that of an intact journal, whose {@code flippedBits} are 0.
+   */
+  @ParameterizedTest
+  @ValueSource(bytes = {0, 1})
+  void damagedLastRecordChangesNoOutcome(byte flippedBits) throws IOException {
+    writeFiles(alpha, Map.of("edited", "1", "file", "text"));
     loseIndex();
     byte[] log = gamma.getDisk().readFile(RecoveryJournal.PATH);
-    log[log.length - 1] ^= 1;
+    log[log.length - 1] ^= flippedBits;
     gamma.getDisk().writeFile(RecoveryJournal.PATH, log);
     alpha.getDisk().deleteFile("file");
     runFor(COLLECTION_SECONDS);
+    gamma.writeText("edited", "2");
+    gamma.writeText("new", "3");
 
     gamma.startProcess();
 
-    assertEverywhere(Map.of());
+    assertEverywhere(Map.of("edited", "2", "new", "3"));
     assertThat(gamma.getDisk().listRecursively().keySet())
         .filteredOn(path -> path.startsWith(".flette/discarded/") && path.endsWith("/file"))
         .map(gamma::readText)

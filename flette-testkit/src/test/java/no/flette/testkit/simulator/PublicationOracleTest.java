@@ -100,11 +100,11 @@ class PublicationOracleTest {
   @Test
   void renameExplainsOneMove() {
     history.addWrite("x", KEY, List.of());
-    assertUnexplained(() -> createOracle("y").checkMove("b.dwg", 0));
+    assertUnexplained(() -> createOracle("y").checkMove("b.dwg", false, 0));
     renameFile();
     long sequence = history.advanceSequence();
-    createOracle("y").checkMove("b.dwg", 0);
-    assertUnexplained(() -> createOracle("y").checkMove("b.dwg", sequence));
+    createOracle("y").checkMove("b.dwg", false, 0);
+    assertUnexplained(() -> createOracle("y").checkMove("b.dwg", false, sequence));
   }
 
   @Test
@@ -113,18 +113,25 @@ class PublicationOracleTest {
     long earlierMoveSequence = history.advanceSequence();
     renameFile();
     long sequence = history.advanceSequence();
-    createOracle("y").checkMove("b.dwg", 0);
-    createOracle("y").checkMove("b.dwg", earlierMoveSequence);
-    assertUnexplained(() -> createOracle("y").checkMove("b.dwg", sequence));
+    createOracle("y").checkMove("b.dwg", false, 0);
+    createOracle("y").checkMove("b.dwg", false, earlierMoveSequence);
+    assertUnexplained(() -> createOracle("y").checkMove("b.dwg", false, sequence));
   }
 
   @Test
   void entriesMoveOnlyWithADirectoryThatTheUserRenamed() {
     assertUnexplained(() -> createOracle("y").checkDirectory("final", true));
+    history.renames.addRename("draft", "final", true).machine = "y";
     actions.addAction(EntryActions.Kind.RENAME_DIRECTORY, "final", 1);
     createOracle("y").checkDirectory("final", true);
-    createOracle("y").checkMove("final/unselected.dwg", 0);
-    assertUnexplained(() -> createOracle("y").checkMove("other/a.dwg", 0));
+    createOracle("y").checkMove("final/unselected.dwg", false, 0);
+    createOracle("y").checkMove("final/a.dwg", true, 0);
+    assertUnexplained(() -> createOracle("y").checkMove("final/a.dwg", false, 0));
+    for (boolean isGuarded : List.of(false, true)) {
+      assertUnexplained(() -> createOracle("y").checkMove("other/unselected.dwg", isGuarded, 0));
+      assertUnexplained(() -> createOracle("z").checkMove("final/unselected.dwg", isGuarded, 0));
+    }
+    assertUnexplained(() -> createOracle("z").checkDirectory("final", true));
   }
 
   @Test
@@ -205,9 +212,10 @@ class PublicationOracleTest {
         machine,
         history.advanceSequence(),
         Set.of("removed"),
-        actions,
+        machine.equals("y") ? actions : new EntryActions(),
         List.of(),
-        _ -> false);
+        _ -> false,
+        path -> path.endsWith("unselected.dwg"));
   }
 
   private static void assertUnexplained(Runnable check) {
