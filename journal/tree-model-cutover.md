@@ -18,7 +18,7 @@ The simulator missed several bugs that real processes showed within minutes: a c
 restrictions. It never upgrades or runs `chmod`, and its folders fit in one slice of a cursor or snapshot. Those are the next things to add to it.
 
 The design expected to save 3,500 lines. `flette-device` instead grew from 47,077 to 49,772, which includes the migration and about 30 unrelated fixes.
-`engine/` has 60 files instead of 77, and is not split yet. The install rules still query `InstallFacts`. 14 of the 46 faults of `bin/plant-faults` name code that is gone.
+`engine/` had 60 files instead of 77, and was [split later](device-packages.md). Several checks [became weaker](tree-model-checks.md).
 
 ## Cost
 

@@ -17,4 +17,5 @@ For other types it does not suffice there either. inotify does not name the read
 
 Only the user knows which programs open a type, and `lockless_types` is how to say it.
 
-Expected failures: `staleSaveOfAnotherTypeIsAConflict` and `staleSaveWhereNoReadIsReportedIsAConflict` of `LocklessEditorScenarioTest`.
+Tests: `staleSaveEqualsAnExportOverTheInstalledVersion` and `staleSaveEqualsAReloadWhereNoReadIsReported` of `UndecidableCaseScenarioTest` run
+these pairs. A [review](../undecidable-cases.md#review) refuted part of the argument; E2 of the [list of bugs](../open-violations.md) has the state.

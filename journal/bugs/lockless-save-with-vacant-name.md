@@ -11,6 +11,6 @@ A longer vacancy still replaces the version, and stays open. Two histories leave
 1. An editor's slow save. It must conflict with the unread version, so the delete must not be published.
 2. A user deletes the document, which must reach the other devices, and later creates a new one. That must revive nothing.
 
-Nothing tells them apart when the delete is due, nor afterwards. Expected failure: `LocklessEditorScenarioTest.saveThatVacatesTheNameForAMinuteIsAConflict`.
+Nothing tells them apart when the delete is due, nor afterwards. `UndecidableCaseScenarioTest.longVacancyInASaveEqualsADeleteAndANewDocument` runs both.
 
 Tests: `LocklessEditorScenarioTest.saveThatVacatesTheNameOfAnUnreadVersionIsAConflict`, and the script `lockless_save_with_vacant_name`.

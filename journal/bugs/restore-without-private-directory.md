@@ -10,4 +10,5 @@ No fix was attempted, because two histories leave the same evidence:
 
 Only a restored `.flette` tells them apart. `StalledRestoreScenarioTest.filesWithoutThePrivateDirectoryAreEdits` requires the second result.
 
-Expected failures: `restoreWithoutThePrivateDirectoryRevertsNothing` and `restoreThatDeletesFirstDeletesNothing` of `StalledRestoreScenarioTest`.
+Tests: `restoreWithoutThePrivateDirectoryEqualsAnUndoFromTheBackup` and `restoreThatDeletesFirstEqualsADeleteBeforeARestore` of
+`UndecidableCaseScenarioTest` run both histories, and require the same evidence.
