@@ -19,6 +19,7 @@ import no.flette.device.reconcile.HeuristicDelay;
 import no.flette.device.reconcile.LocalState;
 import no.flette.device.reconcile.PathFacts;
 import no.flette.device.reconcile.Step;
+import no.flette.device.reconcile.WaitCondition;
 import no.flette.device.task.InstallProgress;
 import no.flette.device.task.LocalChange;
 import no.flette.device.task.LocalRows;
