@@ -21,8 +21,10 @@ with Cluster("renamed-save-is-published-twice", 16200, server_count=10, use_prox
     laptop.write_file("Plans/draft.dwg", os.urandom(SAVE_BYTES))
     time.sleep(0 if IS_CONTROL else 5)
     os.rename(f"{laptop.root}/Plans/draft.dwg", f"{laptop.root}/Plans/final.dwg")
-    assert wait_until(lambda: desktop.read_file("Plans/draft.dwg") is None, 60) is not None
+    # The rename may precede the save, or wait for it.
+    wait_until(lambda: desktop.read_file("Plans/draft.dwg") is None, 60)
     cluster.clear_link_mode("uplink")
+    assert wait_until(lambda: desktop.read_file("Plans/draft.dwg") is None, 60, 0.02) is not None
     has_returned = wait_until(lambda: desktop.read_file("Plans/draft.dwg") is not None, 20, 0.02) is not None
     assert laptop.wait_for_state("acknowledged", 120) and desktop.wait_for_state("synced", 120)
     versions = desktop.call_api("history", folder="a", path="Plans", limit=100)["versions"]
