@@ -2,7 +2,10 @@ package no.flette.server;
 
 import java.io.Closeable;
 import java.io.IOException;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import no.flette.core.PackRange;
+import no.flette.grid.FolderId;
 import no.flette.grid.proto.ServerStatus;
 import no.flette.grid.rpc.RpcServer;
 import no.flette.grid.trust.Identity;
@@ -13,6 +16,7 @@ import no.flette.platform.Scheduler;
 import no.flette.platform.fs.FileSystem;
 import no.flette.platform.net.Network;
 import no.flette.platform.store.KeyValueStore;
+import no.flette.server.balance.Rebalancer;
 import no.flette.server.config.ServerConfig;
 import no.flette.server.feed.CheckpointLog;
 import no.flette.server.feed.CommitLog;
@@ -99,6 +103,8 @@ public final class StorageServer implements Closeable {
             checkpointLog,
             repairServices,
             config);
+    Rebalancer rebalancer =
+        new Rebalancer(environment.random(), peers, store, repairServices, config.isRebalancing());
     this.context =
         new ServerContext(
             self.number(),
@@ -110,6 +116,7 @@ public final class StorageServer implements Closeable {
             checkpointLog,
             repairServices,
             collector,
+            rebalancer,
             new NoticeRelay(),
             new ContactService(environment.clock(), store));
     this.rpcServer =
@@ -120,6 +127,7 @@ public final class StorageServer implements Closeable {
             membership,
             (peer, channel) -> new Session(context, peer, channel));
     collector.startCollection();
+    rebalancer.startRebalancing();
     repairServices.startServices();
   }
 
@@ -130,6 +138,11 @@ public final class StorageServer implements Closeable {
 
   public CompletableFuture<ServerStatus> readStatus() {
     return context.readStatus();
+  }
+
+  /** Returns the parts of {@code ranges} of which this server has no intact share. */
+  public List<PackRange> findMissingRanges(FolderId folderId, List<PackRange> ranges) {
+    return store.getExtents().findMissingRanges(folderId, ranges);
   }
 
   /** Stops serving. Every write that was confirmed is already durable. */

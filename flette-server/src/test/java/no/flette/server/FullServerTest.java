@@ -36,6 +36,17 @@ class FullServerTest {
   }
 
   @Test
+  void fullHolderPassesItsSharesToAServerWithSpace() throws IOException {
+    TestSegment segment = grid.writeSegment(1000, FIRST_TEN);
+    grid.getDisk(0).setUsableBytes(0);
+
+    grid.runForSeconds(60);
+
+    assertThat(grid.hasShare(0, segment)).isFalse();
+    assertThat(grid.hasShare(10, segment)).isNotEqualTo(grid.hasShare(11, segment));
+  }
+
+  @Test
   void fullServerSubstitutesOnceItHasSpace() throws IOException {
     TestSegment segment = grid.writeSegment(1000, FIRST_TEN);
     grid.getDisk(10).setUsableBytes(0);
@@ -52,6 +63,9 @@ class FullServerTest {
 
   @Test
   void fullHolderIsReplacedOnlyIfItLacksItsShares() throws IOException {
+    grid =
+        TestGrid.startGrid(
+            12, CONFIG.withRepairAfter(Duration.ofSeconds(30)).withRebalancing(false));
     TestSegment segment = grid.writeSegment(1000, FIRST_TEN);
     grid.getDisk(0).setUsableBytes(0);
     assertThat(grid.readStatus().servers().getFirst().state()).isEqualTo(GridStatus.State.FULL);

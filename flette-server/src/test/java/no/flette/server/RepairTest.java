@@ -241,7 +241,8 @@ class RepairTest {
   @Test
   void segmentsWithFewestSharesAreRepairedFirstWithinTheRateLimit() throws IOException {
     ServerConfig config =
-        new ServerConfig(Duration.ofHours(1), Duration.ofDays(1), 10_000, 1 << 20);
+        new ServerConfig(
+            Duration.ofHours(1), Duration.ofDays(1), 10_000, 1 << 20, /* isRebalancing= */ true);
     TestGrid grid = TestGrid.startGrid(16, config);
     List<TestSegment> safer = new ArrayList<>();
     for (int index = 0; index < 40; index++) {

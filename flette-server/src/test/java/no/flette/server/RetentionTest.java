@@ -286,6 +286,8 @@ class RetentionTest {
 
   @Test
   void fullServerCollectsAndAcceptsWritesAgain() throws IOException {
+    grid = TestGrid.startGrid(SERVER_COUNT, CONFIG.withRebalancing(false));
+    writeInitialSegments();
     dead.add(grid.writeSegment(600_000, FIRST_TEN));
     grid.getDisk(0).setUsableBytes(CONFIG.reservedBytes());
     TestSegment refused = grid.createSegment(100_000, FIRST_TEN);

@@ -71,7 +71,7 @@ final class TestGrid {
 
   private final ServerConfig config;
   private final Administrator administrator;
-  private final Membership initialMembership;
+  private Membership initialMembership;
   private final List<SimulatedNode> nodes = new ArrayList<>();
   private final Map<Integer, StorageServer> servers = new TreeMap<>();
   private final Replica replica;
@@ -85,9 +85,7 @@ final class TestGrid {
     administrator = Administrator.generateKeys(random);
     MembershipEdit edit = administrator.startEdit(administrator.createMembership());
     for (int number = 0; number < serverCount; number++) {
-      nodes.add(world.addNode("s" + number));
-      edit.addServer(
-          number, new Address("s" + number, 7000), IDENTITIES.get(number).getFingerprint());
+      enrollServer(edit, number);
     }
     folderId = edit.createFolder("a", Duration.ofDays(30), random);
     edit.addDevice("writer", IDENTITIES.get(30).getPublicIdentity());
@@ -151,6 +149,25 @@ final class TestGrid {
 
   ServerInfo getServerInfo(int number) {
     return initialMembership.findServer(number).orElseThrow();
+  }
+
+  /** Enrolls and starts {@code count} more servers. */
+  void addServers(int count) throws IOException {
+    List<Integer> numbers = listRange(nodes.size(), nodes.size() + count);
+    changeMembership(edit -> {
+      for (int number : numbers) {
+        enrollServer(edit, number);
+      }
+    });
+    initialMembership = writer.membership.getMembership();
+    world.awaitResult(reader.membership.mergeStatements(initialMembership.listStatements()));
+    startServers(numbers);
+  }
+
+  private void enrollServer(MembershipEdit edit, int number) throws IOException {
+    nodes.add(world.addNode("s" + number));
+    edit.addServer(
+        number, new Address("s" + number, 7000), IDENTITIES.get(number).getFingerprint());
   }
 
   void crashServers(List<Integer> numbers) {

@@ -3,14 +3,13 @@ package no.flette.bench.aged;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.DoubleSummaryStatistics;
 import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import no.flette.bench.row.Figures;
 import no.flette.bench.system.FletteSystem;
-import no.flette.cli.api.Deadline;
 import no.flette.server.config.ServerConfig;
 import no.flette.testkit.process.ClusterDevice;
 import no.flette.testkit.process.ClusterNode;
@@ -23,11 +22,10 @@ record FillRow(Grid grid, AgedOptions options) {
   private static final int OFFICE_SAVES_PER_SECOND = 14;
   private static final int REFERENCE_SAVE_COUNT = 420;
 
-  /** Moves have ended once no server's shares have shrunk for this long. */
-  private static final Duration QUIET_PERIOD = Duration.ofSeconds(45);
+  private static final Pattern MOVE_LINE = Pattern.compile("Passing .* with (\\d+) bytes");
 
-  /** What the servers released until the last move. */
-  private record Moves(long releasedBytes, double seconds) {}
+  /** A status costs CPU time on every server, which would delay the saves. */
+  private static final Duration POLL_DELAY = Duration.ofSeconds(5);
 
   Figures measureFillLevels() throws IOException {
     mountDisks(grid.getServers());
@@ -36,19 +34,26 @@ record FillRow(Grid grid, AgedOptions options) {
     importFiles(writers.getFirst());
     Figures figures = new Figures();
     addFillLevels(figures, "imported");
+    if (grid.readStatus().stream().anyMatch(server -> server.state().equals("FULL"))) {
+      return figures;
+    }
     SaveLoop reference = LoadRows.createOrdinarySaves(grid, writers);
     reference.runSaves(REFERENCE_SAVE_COUNT, OFFICE_SAVES_PER_SECOND);
 
+    waitUntilLevel();
+    long earlierBytes = countMovedBytes();
+    figures.addFigure("leveling_moved_mb", earlierBytes / 1e6);
+    addFillLevels(figures, "leveled");
     List<Grid.ServerRow> before = grid.readStatus();
     mountDisks(grid.addServers(options.addedServerCount, options.basePort));
     grid.startServers();
-    List<Moves> moves = new ArrayList<>();
+    UsageMeter meter = new UsageMeter(grid, grid.getServers());
     SaveLoop loop = LoadRows.createOrdinarySaves(grid, writers);
-    loop.runSavesDuring(OFFICE_SAVES_PER_SECOND, () -> moves.add(awaitMoves(before)));
+    loop.runSavesDuring(OFFICE_SAVES_PER_SECOND, this::waitUntilLevel);
     addFillLevels(figures, "final");
     figures
-        .addFigure("rebalanced_s", moves.getFirst().seconds())
-        .addFigure("moved_mb", moves.getFirst().releasedBytes() / 1e6)
+        .addFigure("rebalanced_s", meter.getElapsedSeconds())
+        .addFigure("moved_mb", (countMovedBytes() - earlierBytes) / 1e6)
         .addFigure("necessary_mb", computeSurplusBytes(before) / 1e6);
     return loop.addLatencies(reference.addLatencies(figures, "save"), "save_during_moves");
   }
@@ -104,27 +109,26 @@ record FillRow(Grid grid, AgedOptions options) {
         .sum();
   }
 
-  private Moves awaitMoves(List<Grid.ServerRow> before) throws IOException {
-    long startNanos = System.nanoTime();
-    long lastMoveNanos = startNanos;
-    long releasedBytes = 0;
-    Deadline deadline = new Deadline(grid.getTimeout());
-    List<Grid.ServerRow> previous = before;
-    while (System.nanoTime() - lastMoveNanos < QUIET_PERIOD.toNanos()) {
-      if (deadline.getRemaining().isZero()) {
-        throw new IOException("shares are still moving after " + grid.getTimeout());
-      }
-      Grid.sleepFor(Duration.ofSeconds(3));
-      List<Grid.ServerRow> rows = grid.readStatus();
-      for (int number = 0; number < previous.size(); number++) {
-        long decrease = previous.get(number).shareBytes() - rows.get(number).shareBytes();
-        if (decrease > 0) {
-          releasedBytes += decrease;
-          lastMoveNanos = System.nanoTime();
-        }
-      }
-      previous = rows;
+  /** Sums what the donors have logged. */
+  private long countMovedBytes() throws IOException {
+    long byteCount = 0;
+    for (ClusterNode server : grid.getServers()) {
+      byteCount +=
+          MOVE_LINE
+              .matcher(server.readLog())
+              .results()
+              .mapToLong(match -> Long.parseLong(match.group(1)))
+              .sum();
     }
-    return new Moves(releasedBytes, (lastMoveNanos - startNanos) / 1e9);
+    return byteCount;
+  }
+
+  private void waitUntilLevel() throws IOException {
+    grid.waitUntil(
+        "the disks are level",
+        () -> {
+          Grid.sleepFor(POLL_DELAY);
+          return !grid.isRebalancing();
+        });
   }
 }

@@ -20,6 +20,7 @@ import no.flette.testkit.process.ClusterNode;
 import no.flette.testkit.process.CommandResult;
 import no.flette.testkit.process.ProcessCluster;
 import no.flette.testkit.process.TreeSnapshot;
+import org.jspecify.annotations.Nullable;
 
 /** A local cluster that is driven by commands only, so the launcher can be another commit's. */
 final class Grid implements Closeable {
@@ -38,7 +39,10 @@ final class Grid implements Closeable {
   /** A row of {@code grid status --json}. */
   record ServerRow(String state, long shareBytes, long usableBytes, long commitCount) {}
 
-  private record Status(List<ServerRow> servers) {}
+  /** Release ccf68664 reports no rebalancing. */
+  private record Status(List<ServerRow> servers, @Nullable Rebalancing rebalancing) {}
+
+  private record Rebalancing(String phase) {}
 
   private record Enrollment(String code) {}
 
@@ -169,9 +173,17 @@ final class Grid implements Closeable {
   }
 
   List<ServerRow> readStatus() throws IOException {
+    return runStatus().servers();
+  }
+
+  boolean isRebalancing() throws IOException {
+    Rebalancing rebalancing = runStatus().rebalancing();
+    return rebalancing != null && List.of("MOVING", "PAUSED").contains(rebalancing.phase());
+  }
+
+  private Status runStatus() throws IOException {
     return Json.parseValue(
-            runAsAdministrator(List.of("grid", "status"), List.of("--json")), Status.class)
-        .servers();
+        runAsAdministrator(List.of("grid", "status"), List.of("--json")), Status.class);
   }
 
   long countCommits() throws IOException {

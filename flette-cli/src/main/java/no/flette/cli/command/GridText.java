@@ -9,14 +9,15 @@ import no.flette.grid.inspect.VerifyReport;
 
 /** The text output of the grid commands. */
 final class GridText {
-  private static final String ROW_FORMAT = "%6s  %-24s %-11s %12s %12s %10s %8s";
+  private static final String ROW_FORMAT = "%6s  %-24s %-11s %12s %12s %5s %10s %8s";
 
   private GridText() {}
 
   static List<String> formatStatus(GridStatus status) {
     List<String> lines = new ArrayList<>();
     lines.add(
-        ROW_FORMAT.formatted("SERVER", "ADDRESS", "STATE", "SHARES", "FREE", "COMMITS", "REPAIRS"));
+        ROW_FORMAT.formatted(
+            "SERVER", "ADDRESS", "STATE", "SHARES", "FREE", "FILL", "COMMITS", "REPAIRS"));
     status.servers().forEach(server -> lines.add(formatServer(server)));
     lines.add(
         "Redundancy: every version has at least %d of 10 shares reachable; 3 are needed."
@@ -32,6 +33,19 @@ final class GridText {
       if (server.state() == GridStatus.State.DRAINED) {
         lines.add("Server %d is drained and can be removed.".formatted(server.number()));
       }
+    }
+    String remaining = formatBytes(status.rebalancing().remainingBytes());
+    switch (status.rebalancing().phase()) {
+      case LEVEL -> {}
+      case MOVING -> lines.add("Rebalancing: about %s left to move.".formatted(remaining));
+      case PAUSED ->
+          lines.add(
+              "Rebalancing of about %s waits for the unreachable or repairing servers."
+                  .formatted(remaining));
+      case EXHAUSTED ->
+          lines.add(
+              "Rebalancing has ended %s short of equal levels: the rest can move only in larger parts."
+                  .formatted(remaining));
     }
     return lines;
   }
@@ -89,6 +103,7 @@ final class GridText {
             state,
             formatBytes(server.shareBytes()),
             formatBytes(server.usableBytes()),
+            server.fillPercent() + "%",
             server.commitCount(),
             server.pendingRepairCount())
         + (server.failure().isEmpty() ? "" : "  (%s)".formatted(server.failure()));

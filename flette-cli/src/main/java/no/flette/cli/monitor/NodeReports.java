@@ -79,6 +79,14 @@ public final class NodeReports {
     Report report = new Report();
     report.addMetric("flette_server_share_bytes", "Size of stored shares.", status.getShareBytes());
     report.addMetric("flette_server_free_bytes", "Usable disk space.", status.getUsableBytes());
+    report.addMetric(
+        "flette_server_capacity_bytes",
+        "Size of the volumes plus the free space above the reserve.",
+        status.getSpace().getCapacityBytes());
+    report.addMetric(
+        "flette_server_rebalancing",
+        "1 while shares move to or from the server.",
+        status.getSpace().getIsReceiving() || status.getSpace().getIsReleasing() ? 1 : 0);
     report.addMetric("flette_server_commits", "Stored commits.", status.getCommitCount());
     report.addMetric(
         "flette_server_pending_repairs",

@@ -26,6 +26,9 @@ public interface ChunkStore {
   /** Returns 10 usable servers, as many as possible from {@code preferred}, or throws. */
   ServerSet choosePlacement(ServerSet preferred) throws IOException;
 
+  /** Returns the servers that now hold what was stored on {@code listed}. Never fails. */
+  CompletableFuture<ServerSet> resolveHolders(ServerSet listed);
+
   /** Completes when {@code servers} are reachable, or are no longer expected to connect. */
   CompletableFuture<Void> awaitServers(ServerSet servers);
 

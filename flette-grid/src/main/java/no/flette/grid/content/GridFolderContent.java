@@ -82,13 +82,21 @@ public final class GridFolderContent implements FolderContent {
     }
     return reader
         .loadReusableChunks(TransferOrder.of(source.priority(), size), predecessor)
-        .thenCompose(chunks ->
-            attemptUpload(
-                source, size, List.of(new StoredPack(predecessor.holders(), chunks)), session));
+        .thenCombine(
+            store.resolveHolders(predecessor.holders()),
+            (chunks, holders) -> new StoredPack(holders, chunks))
+        .thenCompose(published -> attemptUpload(source, size, List.of(published), session));
   }
 
   @Override
   public CompletableFuture<Upload> reuseContents(
+      Lane lane, List<Content> contents, ServerSet holders) {
+    return store
+        .resolveHolders(holders)
+        .thenCompose(current -> ensureContents(lane, contents, current));
+  }
+
+  private CompletableFuture<Upload> ensureContents(
       Lane lane, List<Content> contents, ServerSet holders) {
     List<PackRange> ranges =
         contents.stream().flatMap(content -> content.listRanges().stream()).toList();

@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BinaryOperator;
 import java.util.function.Consumer;
@@ -27,6 +28,7 @@ import no.flette.grid.proto.GetStatus;
 import no.flette.grid.proto.ListDevices;
 import no.flette.grid.proto.Request;
 import no.flette.grid.proto.ServerStatus;
+import no.flette.grid.proto.SpaceReport;
 import no.flette.grid.trust.DeviceInfo;
 import no.flette.grid.trust.FolderInfo;
 import no.flette.grid.trust.Identity;
@@ -74,14 +76,22 @@ public final class GridInspector {
               links.listNumbers().stream()
                   .flatMap(number -> membership.getMembership().findServer(number).stream())
                   .toList();
+          Map<Integer, SpaceReport> reports = new TreeMap<>();
           return links
               .sendToEach(servers.stream().map(ServerInfo::number).toList(), _ -> request)
-              .thenApply(answers -> describeServers(servers, answers))
+              .thenApply(answers -> {
+                for (int index = 0; index < servers.size(); index++) {
+                  reports.put(
+                      servers.get(index).number(),
+                      answers.get(index).response().getStatus().getSpace());
+                }
+                return describeServers(servers, answers);
+              })
               .thenCompose(described ->
                   findDrainedServers(links, described)
                       .thenApply(drained ->
                           GridStatus.summarizeServers(
-                              described, membership.getMembership(), drained)));
+                              described, reports, membership.getMembership(), drained)));
         });
   }
 
@@ -249,6 +259,11 @@ public final class GridInspector {
         answer.isFailure() ? State.UNREACHABLE : getState(server, status, pendingRepairCount),
         status.getShareBytes(),
         status.getUsableBytes(),
+        (int)
+            Math.round(
+                100.0
+                    * status.getSpace().getUsedBytes()
+                    / Math.max(1, status.getSpace().getCapacityBytes())),
         status.getCommitCount(),
         pendingRepairCount,
         replacedServers,

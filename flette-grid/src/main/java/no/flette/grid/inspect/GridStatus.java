@@ -1,9 +1,13 @@
 package no.flette.grid.inspect;
 
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import no.flette.core.ServerSet;
+import no.flette.grid.placement.FillLevels;
 import no.flette.grid.placement.Placement;
+import no.flette.grid.proto.SpaceReport;
 import no.flette.grid.trust.Membership;
 import no.flette.grid.trust.ServerStatements;
 import no.flette.platform.net.Address;
@@ -14,7 +18,47 @@ import no.flette.platform.net.Address;
  * @param minShareCount a lower bound on the reachable shares of any acknowledged version, given the
  *     damage that the servers know of
  */
-public record GridStatus(int minShareCount, List<Server> servers) {
+public record GridStatus(int minShareCount, List<Server> servers, Rebalancing rebalancing) {
+  /**
+   * The progress of rebalancing.
+   *
+   * @param remainingBytes what the servers that are too empty still lack
+   */
+  public record Rebalancing(Phase phase, long remainingBytes) {
+    /** What the servers are doing about their fill levels. */
+    public enum Phase {
+      LEVEL,
+      MOVING,
+      /** Waits for a server that is unreachable or repairing. */
+      PAUSED,
+      /** The levels differ, and no holder set can move without making them worse. */
+      EXHAUSTED
+    }
+
+    /** {@code reports} are those of the reachable servers that are not draining. */
+    static Rebalancing summarizeReports(Map<Integer, SpaceReport> reports, boolean lacksServer) {
+      FillLevels levels = new FillLevels(reports);
+      Map<Integer, SpaceReport> recipients = new TreeMap<>(reports);
+      recipients.keySet().removeIf(number -> levels.getDeficitBytes(number) == 0);
+      Phase phase;
+      if (reports.values().stream()
+          .anyMatch(report -> report.getIsReceiving() || report.getIsReleasing())) {
+        phase = Phase.MOVING;
+      } else if (recipients.isEmpty()) {
+        phase = Phase.LEVEL;
+      } else if (lacksServer || reports.values().stream().anyMatch(SpaceReport::getIsRepairing)) {
+        phase = Phase.PAUSED;
+      } else {
+        phase =
+            recipients.values().stream().allMatch(SpaceReport::getIsExhausted)
+                ? Phase.EXHAUSTED
+                : Phase.MOVING;
+      }
+      return new Rebalancing(
+          phase, recipients.keySet().stream().mapToLong(levels::getDeficitBytes).sum());
+    }
+  }
+
   /** The most important condition of a server. */
   public enum State {
     UNREACHABLE,
@@ -32,6 +76,7 @@ public record GridStatus(int minShareCount, List<Server> servers) {
   /**
    * One server. The counts of an unreachable one are 0.
    *
+   * @param fillPercent the live records, in percent of the space that the volumes can take
    * @param pendingRepairCount incomplete segments and damaged extents, capped at 1,000
    * @param replacedServers the missing or draining servers whose segments this one has taken its
    *     part of
@@ -43,6 +88,7 @@ public record GridStatus(int minShareCount, List<Server> servers) {
       State state,
       long shareBytes,
       long usableBytes,
+      int fillPercent,
       long commitCount,
       int pendingRepairCount,
       ServerSet replacedServers,
@@ -60,7 +106,10 @@ public record GridStatus(int minShareCount, List<Server> servers) {
    * Each server that may lack shares lowers the bound by one, unless substitutes have replaced it.
    */
   static GridStatus summarizeServers(
-      List<Server> servers, Membership membership, Set<Integer> drainedNumbers) {
+      List<Server> servers,
+      Map<Integer, SpaceReport> reports,
+      Membership membership,
+      Set<Integer> drainedNumbers) {
     List<Server> reachable =
         servers.stream().filter(server -> server.state() != State.UNREACHABLE).toList();
     long incompleteCount = reachable.stream().filter(Server::mayLackShares).count();
@@ -87,11 +136,20 @@ public record GridStatus(int minShareCount, List<Server> servers) {
         Math.min(
             Math.min(Placement.HOLDER_COUNT - unreplacedCount, reachable.size()),
             Math.max(writableCount, listedCount));
+    Map<Integer, SpaceReport> activeReports = new TreeMap<>(reports);
+    activeReports
+        .keySet()
+        .retainAll(
+            reachable.stream()
+                .filter(server -> server.isActiveIn(membership))
+                .map(Server::number)
+                .toList());
     return new GridStatus(
         (int) Math.max(0, holderCount - incompleteCount),
         servers.stream()
             .map(server -> drainedNumbers.contains(server.number()) ? markDrained(server) : server)
-            .toList());
+            .toList(),
+        Rebalancing.summarizeReports(activeReports, unreplacedCount > 0));
   }
 
   private static Server markDrained(Server server) {
@@ -101,6 +159,7 @@ public record GridStatus(int minShareCount, List<Server> servers) {
         State.DRAINED,
         server.shareBytes(),
         server.usableBytes(),
+        server.fillPercent(),
         server.commitCount(),
         server.pendingRepairCount(),
         server.replacedServers(),

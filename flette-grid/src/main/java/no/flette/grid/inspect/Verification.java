@@ -1,6 +1,7 @@
 package no.flette.grid.inspect;
 
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Iterator;
 import java.util.List;
 import java.util.ListIterator;
@@ -12,6 +13,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
 import no.flette.core.Dot;
 import no.flette.core.PackRange;
 import no.flette.core.ServerSet;
@@ -176,8 +179,10 @@ final class Verification {
   private CompletableFuture<Void> verifyGroup(
       BaseListing bases, ParsedCheckpoint base, String part, PageCodec.ReferenceGroup group) {
     ServerSet servers = new ServerSet(links.listNumbers());
-    return verifier
-        .verifyRanges(base.checkpoint().folder(), servers, group.ranges())
+    return checkUntilStable(
+            () -> verifier.verifyRanges(base.checkpoint().folder(), servers, group.ranges()),
+            findings -> findings.listIntactServers(servers.numbers()),
+            List.of())
         .thenCompose(findings -> {
           Set<Integer> intactServers = findings.listIntactServers(servers.numbers());
           findings.incompleteServers().retainAll(group.holders().numbers());
@@ -250,21 +255,50 @@ final class Verification {
   private CompletableFuture<Void> verifySegment(BaseListing bases, ListedSegment listed) {
     segmentCount++;
     SignedCommit commit = listed.commit();
-    return refreshHolders(listed)
-        .thenCompose(segment ->
-            verifier
-                .verifyRanges(
-                    commit.folder(), toServerSet(segment.holders()), segment.header().references())
-                .thenCompose(findings ->
-                    addResult(
-                        bases,
-                        () -> bases.coversDots(commit.getDots()),
-                        createProblem(
-                            commit.folder(),
-                            commit.device(),
-                            "Segment " + commit.firstDot(),
-                            findings.listIntactServers(segment.holders()),
-                            findings))));
+    // Without holders, a repetition lists them again.
+    Iterator<ListedSegment> listings =
+        Stream.iterate(listed, _ -> new ListedSegment(commit, listed.header(), Set.of()))
+            .iterator();
+    return checkUntilStable(
+            () -> refreshHolders(listings.next()).thenCompose(this::readSegment),
+            problem -> problem.intactServers().numbers(),
+            List.of())
+        .thenCompose(
+            problem -> addResult(bases, () -> bases.coversDots(commit.getDots()), problem));
+  }
+
+  private CompletableFuture<VerifyReport.Problem> readSegment(ListedSegment segment) {
+    SignedCommit commit = segment.commit();
+    return verifier
+        .verifyRanges(
+            commit.folder(), toServerSet(segment.holders()), segment.header().references())
+        .thenApply(findings ->
+            createProblem(
+                commit.folder(),
+                commit.device(),
+                "Segment " + commit.firstDot(),
+                findings.listIntactServers(segment.holders()),
+                findings));
+  }
+
+  /**
+   * Repeats a {@code check} that finds too few shares until it finds the same servers twice. A
+   * share that moves meanwhile can be missed on both of its servers.
+   */
+  private <T> CompletableFuture<T> checkUntilStable(
+      Supplier<CompletableFuture<T>> check,
+      Function<T, Collection<Integer>> listIntactServers,
+      List<Integer> previousServers) {
+    return check
+        .get()
+        .thenCompose(outcome -> {
+          List<Integer> servers = List.copyOf(listIntactServers.apply(outcome));
+          return servers.size() >= Placement.HOLDER_COUNT
+                  || servers.equals(previousServers)
+                  || problemCount > 0
+              ? CompletableFuture.completedFuture(outcome)
+              : checkUntilStable(check, listIntactServers, servers);
+        });
   }
 
   /** A segment that was written during the listing appears on only some of the pages. */

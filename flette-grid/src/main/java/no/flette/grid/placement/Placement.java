@@ -3,6 +3,8 @@ package no.flette.grid.placement;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import no.flette.grid.FolderId;
 
 /**
@@ -24,10 +26,54 @@ public final class Placement {
   /** Returns {@code serverNumbers} in descending order of preference for {@code group}. */
   public static List<Integer> orderServers(
       FolderId folderId, long group, Collection<Integer> serverNumbers) {
-    long seed = mixBits(mixBits(folderId.value()) + group);
+
     return serverNumbers.stream()
-        .sorted(Comparator.comparingLong(number -> mixBits(seed + (number + 1L) * GOLDEN_GAMMA)))
+        .sorted(Comparator.comparingLong(number -> computeHash(folderId, group, number)))
         .toList();
+  }
+
+  /**
+   * Orders the servers so that each is among the first 10 with nearly its given probability (Pareto
+   * sampling). Equal probabilities give the unweighted order.
+   */
+  public static List<Integer> orderServers(
+      FolderId folderId, long group, Map<Integer, Double> probabilities) {
+    return orderServers(folderId, group, probabilities.keySet()).stream()
+        .sorted(
+            Comparator.comparingDouble(number ->
+                computeOdds(computeHash(folderId, group, number) * 0x1p-64 + 0.5)
+                    / computeOdds(probabilities.getOrDefault(number, 0.0))))
+        .toList();
+  }
+
+  /**
+   * Returns the fraction of all versions that each server holds when the disks are equally full. A
+   * server has at most one share of a version, so a very large disk stays emptier.
+   *
+   * @param capacities positive byte counts, by server number
+   */
+  public static Map<Integer, Double> computeProbabilities(Map<Integer, Long> capacities) {
+    Map<Integer, Double> probabilities = new TreeMap<>();
+    double remainingBytes = capacities.values().stream().mapToDouble(Long::doubleValue).sum();
+    int remainingCount = HOLDER_COUNT;
+    for (Map.Entry<Integer, Long> server :
+        capacities.entrySet().stream().sorted(Map.Entry.comparingByValue()).toList().reversed()) {
+      double probability = remainingCount * (server.getValue() / remainingBytes);
+      probabilities.put(server.getKey(), Math.min(1, probability));
+      if (probability >= 1) {
+        remainingCount--;
+        remainingBytes -= server.getValue();
+      }
+    }
+    return probabilities;
+  }
+
+  private static double computeOdds(double probability) {
+    return probability / (1 - probability);
+  }
+
+  private static long computeHash(FolderId folderId, long group, int serverNumber) {
+    return mixBits(mixBits(mixBits(folderId.value()) + group) + (serverNumber + 1L) * GOLDEN_GAMMA);
   }
 
   /** The SplitMix64 finalizer. It is a bijection, so two servers never have equal weights. */

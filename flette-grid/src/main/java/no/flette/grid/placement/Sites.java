@@ -22,7 +22,7 @@ public record Sites(ByteString ids) {
   /** Leaves the 3 shares that decoding needs outside each site. */
   public static final int MAX_HOLDER_COUNT = 7;
 
-  private static final int NO_SITE = 0;
+  public static final int NO_SITE = 0;
 
   public static Sites fromServers(Collection<ServerSet> serversBySite) {
     List<List<Integer>> largeSites =

@@ -64,6 +64,7 @@ public final class ServerPool {
   private final Fingerprint self;
   private final MembershipStore store;
   private final GridClock gridClock;
+  private final GridLayout layout = new GridLayout(this);
   private final TransferScheduler uploads;
   private final TransferScheduler downloads;
   private final Runnable membershipListener = this::applyMembership;
@@ -97,6 +98,10 @@ public final class ServerPool {
   public boolean isConnecting() {
     return isConnected
         && environment.clock().getMonotonicNanos() - connectedNanos < CONNECTING_PERIOD.toNanos();
+  }
+
+  public GridLayout getLayout() {
+    return layout;
   }
 
   public GridClock getGridClock() {
@@ -312,6 +317,9 @@ public final class ServerPool {
   }
 
   void dispatchNotification(GridServer server, Notification notification) {
+    if (notification.hasSpace()) {
+      layout.recordReport(server.getNumber(), notification.getSpace());
+    }
     List.copyOf(listeners).forEach(listener -> listener.onNotification(server, notification));
   }
 

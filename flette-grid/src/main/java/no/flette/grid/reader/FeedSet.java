@@ -156,7 +156,11 @@ public final class FeedSet {
               .setIsBacklogPaused(isBacklogPaused);
       checkpoint.ifPresent(
           known -> subscribe.setKnownCheckpointId(WireTypes.toProto(known.getId())));
-      return sendRequest(Request.newBuilder().setSubscribe(subscribe));
+      return sendRequest(Request.newBuilder().setSubscribe(subscribe))
+          .thenApply(response -> {
+            pool.getLayout().recordReport(server.getNumber(), response.getSpace());
+            return response;
+          });
     }
 
     private void acceptCheckpoint(CheckpointStatus status) {

@@ -13,6 +13,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import no.flette.core.ChunkRef;
 import no.flette.core.PackRange;
+import no.flette.core.ServerSet;
 import no.flette.grid.FolderId;
 import no.flette.grid.coding.ChunkDecoder;
 import no.flette.grid.coding.CorruptChunkException;
@@ -21,6 +22,7 @@ import no.flette.grid.content.ChunkStore.ChunkRead;
 import no.flette.grid.content.ContentUnavailableException;
 import no.flette.grid.format.ShareMessages;
 import no.flette.grid.format.WireTypes;
+import no.flette.grid.placement.HolderSet;
 import no.flette.grid.pool.AttemptGroup;
 import no.flette.grid.pool.AttemptGroup.Attempt;
 import no.flette.grid.pool.Direction;
@@ -49,6 +51,7 @@ final class ChunkFetch {
     private final BitSet askedNumbers = new BitSet();
     private final List<Attempt> attempts = new ArrayList<>(FRAGMENT_COUNT);
     private final List<ReceivedShare> shares = new ArrayList<>(FRAGMENT_COUNT);
+    private ServerSet hintedHolders = ServerSet.EMPTY;
     private int rejectedCount;
     private boolean isDecoding;
     private boolean isCoalescible = true;
@@ -170,6 +173,8 @@ final class ChunkFetch {
     if (deficient.isEmpty()) {
       return;
     }
+    deficient.forEach(
+        target -> target.hintedHolders = pool.getLayout().getHolders(getHolderSet(target)));
     List<GridServer> servers = pool.rankForReading(order.getLane());
     for (GridServer server : servers) {
       Integer number = server.getNumber();
@@ -177,7 +182,7 @@ final class ChunkFetch {
           server,
           deficient.stream()
               .filter(target -> !target.askedNumbers.get(number) && target.needsRequest())
-              .filter(target -> target.read.holders().numbers().contains(number))
+              .filter(target -> target.hintedHolders.numbers().contains(number))
               .toList());
     }
     // Repair or substitution may have moved shares to servers that the hint does not name.
@@ -239,14 +244,22 @@ final class ChunkFetch {
     return spans;
   }
 
-  private static void acceptShare(int serverNumber, Span span, Share share) {
+  private HolderSet getHolderSet(Target target) {
+    return new HolderSet(folderId, target.read.holders());
+  }
+
+  private void acceptShare(int serverNumber, Span span, Share share) {
     boolean isIntact = ShareMessages.isIntact(share, span.range());
     for (Target target : span.targets()) {
       if (isIntact) {
         int start = target.getRange().offset() - span.range().offset();
         ByteString data = share.getData().substring(start, start + target.getRange().length());
         target.shares.add(new ReceivedShare(serverNumber, data));
-      } else if (span.targets().size() > 1) {
+        continue;
+      }
+      // The share may have moved. This fetch continues meanwhile, and later ones start there.
+      var _ = pool.getLayout().resolveHolders(getHolderSet(target));
+      if (span.targets().size() > 1) {
         // The server may still hold this chunk: one missing byte fails a whole range.
         target.isCoalescible = false;
         target.askedNumbers.clear(serverNumber);

@@ -28,6 +28,7 @@ import no.flette.grid.content.PackUpload;
 import no.flette.grid.format.PackRanges;
 import no.flette.grid.format.PageCodec;
 import no.flette.grid.format.ShareMessages;
+import no.flette.grid.placement.HolderSet;
 import no.flette.grid.placement.Placement;
 import no.flette.grid.pool.AttemptGroup.Attempt;
 import no.flette.grid.pool.Direction;
@@ -49,6 +50,10 @@ public final class ShareTransfer implements ChunkStore {
   // Batches of one placement group can be sealed together, so groups change rarely.
   private static final Duration GROUP_DURATION = Duration.ofMinutes(1);
   private static final long MAX_GROUP_SHARE_BYTES = 256L << 20;
+  private static final long MIN_GROUP_SHARE_BYTES = 1 << 20;
+
+  /** A group also ends at this fraction of a disk, so that small disks fill and level evenly. */
+  private static final int GROUP_COUNT_PER_DISK = 256;
 
   private static final int MIN_FAST_WINDOW_BYTES = 4 * PackUpload.MAX_DEFERRED_SHARE_BYTES;
   private static final int SLOW_LINK_DEFERRED_SHARE_BYTES = 32 << 10;
@@ -95,15 +100,28 @@ public final class ShareTransfer implements ChunkStore {
     if (problem.isPresent()) {
       throw new IOException(problem.get());
     }
-    return new ServerSet(
-        pool.selectHolders(rankForWriting(preferred).stream().map(GridServer::getNumber).toList()));
+
+    ServerSet placement = selectHolders(preferred);
+    if (!preferred.numbers().isEmpty()) {
+      return placement;
+    }
+    // The servers would move new shares of a moved holder set too.
+    ServerSet holders =
+        resolveHolders(placement)
+            .getNow(pool.getLayout().getHolders(new HolderSet(folderId, placement)));
+    return holders.equals(placement) ? placement : selectHolders(holders);
+  }
+
+  @Override
+  public CompletableFuture<ServerSet> resolveHolders(ServerSet listed) {
+    return pool.getLayout().resolveHolders(new HolderSet(folderId, listed));
   }
 
   @Override
   public CompletableFuture<ServerSet> storePack(
       TransferOrder order, Pack pack, ServerSet placement) {
     Lane lane = order.getLane();
-    groupShareBytes += pack.getRange().length();
+
     // An unanswered attempt outlives the write and its permit, so it must not retain the pack.
     AtomicReference<@Nullable Function<Integer, CompletableFuture<List<Share>>>> shares =
         new AtomicReference<>(encodeShares(lane, List.of(pack), placement));
@@ -253,6 +271,7 @@ public final class ShareTransfer implements ChunkStore {
     long byteCount =
         ReedSolomon.FRAGMENT_COUNT
             * packs.stream().mapToLong(pack -> pack.getRange().length()).sum();
+    groupShareBytes += byteCount / ReedSolomon.FRAGMENT_COUNT;
     CompletableFuture<List<List<Share>>> planned =
         environment
             .scheduler()
@@ -289,14 +308,24 @@ public final class ShareTransfer implements ChunkStore {
         .orElseGet(() -> writeQuorum(lane, placement, action));
   }
 
+  private ServerSet selectHolders(ServerSet preferred) {
+    return new ServerSet(
+        pool.selectHolders(rankForWriting(preferred).stream().map(GridServer::getNumber).toList()));
+  }
+
   private List<GridServer> rankForWriting(ServerSet preferred) {
+    long maxShareBytes =
+        Math.clamp(
+            pool.getLayout().getMedianCapacityBytes() / GROUP_COUNT_PER_DISK,
+            MIN_GROUP_SHARE_BYTES,
+            MAX_GROUP_SHARE_BYTES);
     long nowNanos = environment.clock().getMonotonicNanos();
-    if (nowNanos >= groupEndNanos || groupShareBytes >= MAX_GROUP_SHARE_BYTES) {
+    if (nowNanos >= groupEndNanos || groupShareBytes >= maxShareBytes) {
       group = environment.random().nextInt(Placement.GROUP_COUNT);
       groupEndNanos = nowNanos + GROUP_DURATION.toNanos();
       groupShareBytes = 0;
     }
-    return Placement.orderServers(folderId, group, pool.listWritableNumbers()).stream()
+    return pool.getLayout().orderWritableServers(folderId, group).stream()
         .map(pool::getServer)
         .sorted(Comparator.comparingInt(server -> computeWriteRank(server, preferred, nowNanos)))
         .toList();

@@ -92,6 +92,11 @@ final class FakeChunkStore implements ChunkStore {
   }
 
   @Override
+  public CompletableFuture<ServerSet> resolveHolders(ServerSet listed) {
+    return CompletableFuture.completedFuture(listed);
+  }
+
+  @Override
   public CompletableFuture<Void> awaitServers(ServerSet servers) {
     return completedFuture(null);
   }

@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import no.flette.grid.FolderId;
 import org.junit.jupiter.api.Test;
@@ -29,6 +31,37 @@ class PlacementTest {
       expected.removeIf(removed::equals);
       assertThat(Placement.orderServers(FOLDER, 3, remaining)).isEqualTo(expected);
     }
+  }
+
+  @Test
+  void serversGetGroupsInProportionToTheirCapacities() {
+    int groupCount = 20_000;
+    Map<Integer, Double> probabilities =
+        Placement.computeProbabilities(
+            SERVERS.stream()
+                .collect(Collectors.toMap(number -> number, number -> 1L + number % 4)));
+    int[] groupCounts = new int[SERVERS.size()];
+    for (int group = 0; group < groupCount; group++) {
+      Placement.orderServers(FOLDER, group, probabilities)
+          .subList(0, Placement.HOLDER_COUNT)
+          .forEach(number -> groupCounts[number]++);
+    }
+    double countPerUnit = 10.0 * groupCount / 73;
+    assertThat(SERVERS)
+        .allSatisfy(number ->
+            assertThat(groupCounts[number] / countPerUnit / (1 + number % 4))
+                .isBetween(0.95, 1.05));
+  }
+
+  @Test
+  void veryLargeDiskHoldsEveryVersionAndTheOthersShareTheRest() {
+    Map<Integer, Double> probabilities =
+        Placement.computeProbabilities(
+            SERVERS.subList(0, 13).stream()
+                .collect(Collectors.toMap(number -> number, number -> number == 5 ? 100L : 1L)));
+
+    assertThat(probabilities.remove(5)).isEqualTo(1);
+    assertThat(probabilities.values()).containsOnly(0.75);
   }
 
   @Test

@@ -10,14 +10,17 @@ import java.time.Duration;
  * @param backgroundBytesPerSecond the limit on rebuilt bytes, and separately on scrubbed bytes
  * @param reservedBytes the free space below which writes are refused; it reserves space for the
  *     index
+ * @param isRebalancing whether the server reports its capacity and starts or grants moves
  */
 public record ServerConfig(
     Duration repairAfter,
     Duration scrubInterval,
     long backgroundBytesPerSecond,
-    long reservedBytes) {
+    long reservedBytes,
+    boolean isRebalancing) {
   public static final ServerConfig DEFAULT =
-      new ServerConfig(Duration.ofHours(1), Duration.ofDays(7), 16 << 20, 256 << 20);
+      new ServerConfig(
+          Duration.ofHours(1), Duration.ofDays(7), 16 << 20, 256 << 20, /* isRebalancing= */ true);
 
   public ServerConfig {
     if (!repairAfter.isPositive() || !scrubInterval.isPositive() || backgroundBytesPerSecond <= 0) {
@@ -28,14 +31,22 @@ public record ServerConfig(
   }
 
   public ServerConfig withRepairAfter(Duration value) {
-    return new ServerConfig(value, scrubInterval, backgroundBytesPerSecond, reservedBytes);
+    return new ServerConfig(
+        value, scrubInterval, backgroundBytesPerSecond, reservedBytes, isRebalancing);
   }
 
   public ServerConfig withScrubInterval(Duration value) {
-    return new ServerConfig(repairAfter, value, backgroundBytesPerSecond, reservedBytes);
+    return new ServerConfig(
+        repairAfter, value, backgroundBytesPerSecond, reservedBytes, isRebalancing);
   }
 
   public ServerConfig withReservedBytes(long value) {
-    return new ServerConfig(repairAfter, scrubInterval, backgroundBytesPerSecond, value);
+    return new ServerConfig(
+        repairAfter, scrubInterval, backgroundBytesPerSecond, value, isRebalancing);
+  }
+
+  public ServerConfig withRebalancing(boolean value) {
+    return new ServerConfig(
+        repairAfter, scrubInterval, backgroundBytesPerSecond, reservedBytes, value);
   }
 }

@@ -12,6 +12,7 @@ import java.util.concurrent.CompletableFuture;
 import no.flette.grid.format.FormatException;
 import no.flette.grid.format.ParsedHeader;
 import no.flette.grid.format.SignedCommit;
+import no.flette.grid.placement.HolderSet;
 import no.flette.grid.proto.Failure;
 import no.flette.grid.proto.GetSegments;
 import no.flette.grid.proto.LogPage;
@@ -24,6 +25,7 @@ import no.flette.platform.Futures;
 import no.flette.platform.Lane;
 import no.flette.platform.Scheduler;
 import no.flette.server.feed.CommitLog;
+import no.flette.server.store.AssignmentLog;
 import no.flette.server.store.Availability;
 import no.flette.server.store.CheckpointIndex;
 import no.flette.server.store.CommitIndex;
@@ -47,6 +49,7 @@ final class CommitImporter {
   private final CommitIndex commits;
   private final CheckpointIndex checkpoints;
   private final CommitLog commitLog;
+  private final AssignmentLog assignments;
 
   // Up to 10 peers list a commit at once. Each future completes when its import ends or is overdue.
   private final Map<CommitKey, CompletableFuture<Void>> imports = new HashMap<>();
@@ -57,6 +60,7 @@ final class CommitImporter {
     this.commits = store.getCommits();
     this.checkpoints = store.getCheckpoints();
     this.commitLog = commitLog;
+    this.assignments = store.getAssignments();
   }
 
   /** Completes when each of {@code entries} is durable, and pinned if it should be. */
@@ -172,6 +176,9 @@ final class CommitImporter {
 
   private boolean shouldHold(SignedCommit commit, Availability availability) {
     return Holders.shouldHold(
-        peers.getSelfNumber(), commit.folder(), commit.holders(), availability);
+        peers.getSelfNumber(),
+        new HolderSet(commit.folder(), commit.holders()),
+        assignments,
+        availability);
   }
 }

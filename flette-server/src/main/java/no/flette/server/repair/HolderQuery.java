@@ -9,6 +9,7 @@ import no.flette.grid.proto.CheckSegments;
 import no.flette.grid.proto.Request;
 import no.flette.grid.proto.SegmentChecks;
 import no.flette.platform.Futures;
+import no.flette.server.store.Assignment;
 import no.flette.server.store.Pin;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -21,7 +22,17 @@ final class HolderQuery {
 
   /** Returns, for each of {@code pins}, the peers that confirm it with all its references. */
   static CompletableFuture<List<ServerSet>> findHolders(Peers peers, List<Pin> pins) {
-    CheckSegments.Builder check = CheckSegments.newBuilder();
+    return sendCheck(peers, pins, CheckSegments.newBuilder());
+  }
+
+  /** The same, among the peers whose assignment equals {@code assignment}. */
+  static CompletableFuture<List<ServerSet>> findHolders(
+      Peers peers, List<Pin> pins, Assignment assignment) {
+    return sendCheck(peers, pins, CheckSegments.newBuilder().setAssignment(assignment.toProto()));
+  }
+
+  private static CompletableFuture<List<ServerSet>> sendCheck(
+      Peers peers, List<Pin> pins, CheckSegments.Builder check) {
     pins.forEach(pin -> check.addKeys(pin.key().toProto()));
     Request.Builder request = Request.newBuilder().setCheckSegments(check);
     List<List<Integer>> holders = new ArrayList<>();

@@ -4,41 +4,50 @@ import java.util.ArrayList;
 import java.util.List;
 import no.flette.core.ServerSet;
 import no.flette.grid.FolderId;
+import no.flette.grid.placement.HolderSet;
 import no.flette.grid.placement.Placement;
+import no.flette.server.store.AssignmentLog;
 import no.flette.server.store.Availability;
 
 /**
- * Decides which servers hold a segment: its listed holders, then substitutes in a fixed order. The
- * order depends only on the folder and the listed holders, so segments that share content also
- * share their substitutes.
+ * Decides which servers hold a segment: its assigned holders, then substitutes in a fixed order.
+ * The order depends only on the folder and the assigned holders, so segments that share content
+ * also share their substitutes.
  */
 public final class Holders {
   private Holders() {}
 
+  /** Applies the rule to the current assignment of {@code set}. */
+  public static boolean shouldHold(
+      int server, HolderSet set, AssignmentLog assignments, Availability availability) {
+    return shouldHold(server, set.folderId(), assignments.getHolders(set), availability);
+  }
+
   /**
-   * Returns whether {@code server} is listed, or is among the first 10 candidates within the site
+   * Returns whether {@code server} is assigned, or is among the first 10 candidates within the site
    * limit.
    */
-  public static boolean shouldHold(
-      int server, FolderId folderId, ServerSet listed, Availability availability) {
-    if (listed.numbers().contains(server)) {
+  static boolean shouldHold(
+      int server, FolderId folderId, ServerSet assigned, Availability availability) {
+    if (assigned.numbers().contains(server)) {
       return true;
     }
-    if (availability.available().numbers().containsAll(listed.numbers())
-        && !availability.sites().exceedsLimit(listed.numbers())) {
+    if (assigned.numbers().size() >= Placement.HOLDER_COUNT
+        && availability.available().numbers().containsAll(assigned.numbers())
+        && !availability.sites().exceedsLimit(assigned.numbers())) {
       return false;
     }
-    List<Integer> order = orderServers(folderId, listed, availability.getCandidates(listed));
+    List<Integer> order = orderServers(folderId, assigned, availability.getCandidates(assigned));
     return availability.sites().selectHolders(order).contains(server);
   }
 
   /** Returns {@code servers} in descending order of preference. */
-  static List<Integer> orderServers(FolderId folderId, ServerSet listed, ServerSet servers) {
-    List<Integer> order = new ArrayList<>(listed.numbers());
+  static List<Integer> orderServers(FolderId folderId, ServerSet assigned, ServerSet servers) {
+    List<Integer> order = new ArrayList<>(assigned.numbers());
     order.retainAll(servers.numbers());
     List<Integer> others = new ArrayList<>(servers.numbers());
-    others.removeAll(listed.numbers());
-    order.addAll(Placement.orderServers(folderId, listed.numbers().hashCode(), others));
+    others.removeAll(assigned.numbers());
+    order.addAll(Placement.orderServers(folderId, assigned.numbers().hashCode(), others));
     return order;
   }
 }

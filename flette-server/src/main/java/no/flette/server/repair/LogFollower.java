@@ -27,7 +27,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Reads one peer's log and imports its checkpoints and the commits that this server should hold.
+ * Reads one peer's log and imports its checkpoints, its assignments and the commits that this
+ * server should hold.
  *
  * <p>The cursor is stored on this server's disk and advances only past durable commits, so a wipe
  * or a rollback rewinds it exactly as far as needed. When a server stops being available or becomes
@@ -53,6 +54,7 @@ final class LogFollower {
   private final RepairProgress progress;
   private final CommitImporter importer;
   private final CheckpointImporter checkpointImporter;
+  private final HolderSetImporter setImporter;
   private final Recovery recovery;
   private final int peer;
   private PeerCursorRow state;
@@ -67,6 +69,7 @@ final class LogFollower {
       RepairProgress progress,
       CommitImporter importer,
       CheckpointImporter checkpointImporter,
+      HolderSetImporter setImporter,
       Recovery recovery,
       int peer) {
     this.scheduler = scheduler;
@@ -74,6 +77,7 @@ final class LogFollower {
     this.progress = progress;
     this.importer = importer;
     this.checkpointImporter = checkpointImporter;
+    this.setImporter = setImporter;
     this.recovery = recovery;
     this.peer = peer;
     this.state = progress.getPeerCursor(peer);
@@ -87,6 +91,11 @@ final class LogFollower {
   /** Returns whether some entries were not yet filtered with the servers that are available now. */
   boolean isRescanning() {
     return state.hasRescanCursor() || !isFilteredWith(peers.getAvailability());
+  }
+
+  /** Returns whether some holder set remains to be listed on the peer. */
+  boolean isListing() {
+    return progress.findFirstListing(peer) != null;
   }
 
   boolean wasIntact() {
@@ -123,6 +132,18 @@ final class LogFollower {
       boolean isRescan = !isBehind;
       isBehind = false;
       readPage(isRescan, availability);
+      return;
+    }
+    RepairProgress.SetListing listing = progress.findFirstListing(peer);
+    if (listing != null) {
+      isRunning = true;
+      scheduler.observeFuture(
+          setImporter.importPage(listing, availability),
+          _ -> {
+            lacksSpace = false;
+            finishStep();
+          },
+          this::retryLater);
     }
   }
 
@@ -193,7 +214,16 @@ final class LogFollower {
       return CompletableFuture.failedFuture(e);
     }
     peers.setDiskState(peer, page.getDiskState());
+    peers.setSpace(peer, page.getSpace());
     return importCheckpoints(page)
+        .thenCompose(_ ->
+            setImporter.importAssignments(
+                peer, state.getAssignmentCursor(), page.getAssignmentHead()))
+        .thenAccept(cursor -> {
+          if (!cursor.equals(state.getAssignmentCursor())) {
+            saveState(state.toBuilder().setAssignmentCursor(cursor).build());
+          }
+        })
         .thenCompose(_ -> importer.importEntries(peer, page.getEntriesList(), availability))
         .thenApply(_ -> imported);
   }
@@ -212,7 +242,7 @@ final class LogFollower {
   }
 
   private void finishPage(boolean isRescan, ImportedPage imported, Availability availability) {
-    lacksSpace = false;
+    lacksSpace = lacksSpace && isListing();
     LogPage page = imported.page();
     PeerCursorRow.Builder next = state.toBuilder();
     if (!isRescan) {

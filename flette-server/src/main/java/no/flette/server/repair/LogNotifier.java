@@ -58,7 +58,7 @@ public final class LogNotifier {
     }
   }
 
-  void reportChange() {
+  public void reportChange() {
     if (!isScheduled) {
       isScheduled = true;
       scheduler.scheduleTask(DELAY, this::notifyPeers);

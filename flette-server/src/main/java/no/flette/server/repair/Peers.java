@@ -13,6 +13,7 @@ import no.flette.grid.proto.DiskState;
 import no.flette.grid.proto.Notification;
 import no.flette.grid.proto.Request;
 import no.flette.grid.proto.Response;
+import no.flette.grid.proto.SpaceReport;
 import no.flette.grid.rpc.RpcChannel;
 import no.flette.grid.rpc.ServerLink;
 import no.flette.grid.trust.Membership;
@@ -170,6 +171,19 @@ public final class Peers {
     applyReachability();
   }
 
+  /** Returns the space that a peer last reported, or an empty report. */
+  public SpaceReport getSpace(int number) {
+    Peer peer = peers.get(number);
+    return peer == null ? SpaceReport.getDefaultInstance() : peer.space;
+  }
+
+  public void setSpace(int number, SpaceReport space) {
+    Peer peer = peers.get(number);
+    if (peer != null) {
+      peer.space = space;
+    }
+  }
+
   public CompletableFuture<Response> sendRequest(int number, Request.Builder request) {
     Peer peer = peers.get(number);
     if (peer == null) {
@@ -223,6 +237,7 @@ public final class Peers {
     private final ServerLink link;
     private Scheduler.@Nullable Timer timer;
     private DiskState diskState = DiskState.WRITABLE;
+    private SpaceReport space = SpaceReport.getDefaultInstance();
     private boolean isMissing;
     private boolean isIncompatible;
 

@@ -17,7 +17,6 @@ import no.flette.grid.format.WireTypes;
 import no.flette.grid.placement.Placement;
 import no.flette.grid.proto.GetShares;
 import no.flette.grid.proto.Request;
-import no.flette.grid.proto.Response;
 import no.flette.grid.proto.Shares;
 import no.flette.platform.Futures;
 import no.flette.platform.Lane;
@@ -58,8 +57,10 @@ public final class Rebuilder {
   private final Scheduler scheduler;
   private final Peers peers;
   private final ShareStore store;
+  private final SaveActivity sourceSaves;
 
-  Rebuilder(Scheduler scheduler, Peers peers, ShareStore store) {
+  Rebuilder(Scheduler scheduler, Peers peers, ShareStore store, SaveActivity sourceSaves) {
+    this.sourceSaves = sourceSaves;
     this.scheduler = scheduler;
     this.peers = peers;
     this.store = store;
@@ -172,7 +173,12 @@ public final class Rebuilder {
   private CompletableFuture<Shares> readShares(int source, Request.Builder request) {
     return peers
         .sendRequest(source, request)
-        .thenApply(Response::getShares)
+        .thenApply(response -> {
+          if (response.getIsServingSaves()) {
+            sourceSaves.recordSave();
+          }
+          return response.getShares();
+        })
         .exceptionally(error -> {
           LOGGER.debug("Reading from server {} failed", source, Futures.requireIoException(error));
           return Shares.getDefaultInstance();

@@ -17,6 +17,7 @@ import no.flette.platform.Lane;
 import no.flette.platform.Scheduler;
 import no.flette.server.store.DiskFullException;
 import no.flette.server.store.Pin;
+import no.flette.server.store.RepairQueue;
 import no.flette.server.store.RepairQueue.Task;
 import no.flette.server.store.ShareStore;
 import no.flette.server.store.WriteOrigin;
@@ -30,8 +31,7 @@ import org.slf4j.LoggerFactory;
  */
 final class RepairBatch {
   private static final Logger LOGGER = LoggerFactory.getLogger(RepairBatch.class);
-  private static final int PARALLEL_TRANSFER_COUNT = 16;
-  private static final int MAX_TRANSFER_BYTES = 1 << 20;
+
   private static final int MAX_TRANSFER_RANGE_COUNT = 256;
 
   /** No task joins a batch of this size, so that a more urgent one runs soon. */
@@ -44,30 +44,32 @@ final class RepairBatch {
   private final Scheduler scheduler;
   private final ShareStore store;
   private final Rebuilder rebuilder;
-  private final RateLimiter rateLimiter;
+  private final TransferPacer pacer;
   private final Consumer<FolderId> onPagesRefused;
   private final List<Task> tasks = new ArrayList<>();
   private final Deque<Transfer> transfers = new ArrayDeque<>();
   private final CompletableFuture<List<Task>> result = new CompletableFuture<>();
   private int runningCount;
+  private boolean isMove;
 
   /** {@code onPagesRefused} receives each folder whose checkpoint pages do not fit on the disk. */
   RepairBatch(
       Scheduler scheduler,
       ShareStore store,
       Rebuilder rebuilder,
-      RateLimiter rateLimiter,
+      TransferPacer pacer,
       Consumer<FolderId> onPagesRefused) {
     this.onPagesRefused = onPagesRefused;
     this.scheduler = scheduler;
     this.store = store;
     this.rebuilder = rebuilder;
-    this.rateLimiter = rateLimiter;
+    this.pacer = pacer;
   }
 
   /** Attempts the first of {@code candidates}, at least one, and returns those. Call once. */
   CompletableFuture<List<Task>> rebuildTasks(List<Task> candidates) {
-    int transferBytes = (int) Math.min(MAX_TRANSFER_BYTES, rateLimiter.getBytesPerSecond());
+    isMove = candidates.getFirst().rank() == RepairQueue.MOVE;
+    int transferBytes = pacer.getTransferBytes(isMove);
     selectTasks(candidates)
         .forEach((source, ranges) ->
             PackRanges.partitionRanges(
@@ -94,7 +96,11 @@ final class RepairBatch {
                 : WritePurpose.DATA.raiseFor(missing);
         rangesBySource
             .computeIfAbsent(
-                new Source(task.key().folderId(), purpose, pin.holders()), _ -> new ArrayList<>())
+                new Source(
+                    task.key().folderId(),
+                    purpose,
+                    store.getAssignments().getHolders(pin.getSet())),
+                _ -> new ArrayList<>())
             .addAll(missing);
         batchBytes += PackRanges.sumLengths(missing);
       }
@@ -107,7 +113,7 @@ final class RepairBatch {
     if (tasks.stream().allMatch(task -> store.getPins().findPin(task.key()) == null)) {
       transfers.clear();
     }
-    while (runningCount < PARALLEL_TRANSFER_COUNT && !transfers.isEmpty()) {
+    while (runningCount < pacer.getParallelCount(isMove) && !transfers.isEmpty()) {
       startTransfer(transfers.remove());
     }
     if (runningCount == 0) {
@@ -119,9 +125,10 @@ final class RepairBatch {
     Source source = transfer.source();
     runningCount++;
     scheduler.observeFuture(
-        rateLimiter
-            .acquireBytes(PackRanges.sumLengths(transfer.ranges()))
-            .thenCompose(_ ->
+        pacer.runTransfer(
+            isMove,
+            PackRanges.sumLengths(transfer.ranges()),
+            () ->
                 rebuilder.rebuildRanges(
                     Lane.BULK,
                     WriteOrigin.ofServer(source.purpose()),

@@ -8,10 +8,14 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import no.flette.core.ServerSet;
 import no.flette.grid.format.SignedCommit;
 import no.flette.grid.format.WireTypes;
+import no.flette.grid.placement.HolderSet;
 import no.flette.grid.placement.Placement;
+import no.flette.grid.proto.Assignments;
 import no.flette.grid.proto.DiskState;
 import no.flette.grid.proto.SegmentKey;
 import no.flette.platform.Clock;
@@ -21,9 +25,7 @@ import no.flette.server.config.ServerConfig;
 import no.flette.server.feed.CheckpointLog;
 import no.flette.server.feed.CommitLog;
 import no.flette.server.store.Availability;
-import no.flette.server.store.CommitKey;
 import no.flette.server.store.Pin;
-import no.flette.server.store.PinKey;
 import no.flette.server.store.RepairQueue;
 import no.flette.server.store.ShareStore;
 import no.flette.server.store.StoredCheckpoint;
@@ -47,6 +49,8 @@ public final class RepairServices {
   private final WriteOffs writeOffs;
   private final CommitImporter importer;
   private final CheckpointImporter checkpointImporter;
+  private final HolderSetImporter setImporter;
+  private final TransferPacer pacer;
   private final Rebuilder rebuilder;
   private final SegmentRepairer segmentRepairer;
   private final DamageRepairer damageRepairer;
@@ -56,6 +60,7 @@ public final class RepairServices {
   private final Scrubber scrubber;
   private final FailureMonitor failureMonitor;
   private final List<Runnable> peerListeners = new ArrayList<>();
+  private final List<Runnable> peerLogListeners = new ArrayList<>();
   private final Map<Integer, LogFollower> followers = new TreeMap<>();
 
   public RepairServices(
@@ -77,28 +82,30 @@ public final class RepairServices {
     checkpointImporter =
         new CheckpointImporter(
             new CheckpointPolls(scheduler, peers, checkpointLog), store.getCheckpoints(), recovery);
-    rebuilder = new Rebuilder(scheduler, peers, store);
-    RateLimiter repairLimiter =
-        new RateLimiter(scheduler, clock, config.backgroundBytesPerSecond());
+    setImporter = new HolderSetImporter(peers, store, importer);
+    pacer = new TransferPacer(scheduler, clock, config.backgroundBytesPerSecond());
+    rebuilder = new Rebuilder(scheduler, peers, store, pacer.getSourceSaves());
     RateLimiter scrubLimiter = new RateLimiter(scheduler, clock, config.backgroundBytesPerSecond());
-    segmentRepairer = new SegmentRepairer(scheduler, peers, store, rebuilder, repairLimiter);
-    damageRepairer = new DamageRepairer(store, rebuilder, repairLimiter);
+    segmentRepairer = new SegmentRepairer(scheduler, peers, store, rebuilder, pacer);
+    damageRepairer = new DamageRepairer(store, rebuilder, pacer.getRateLimiter());
     damageSweep =
         new TableSweep(
             scheduler,
             Table.DAMAGED_EXTENT,
             fromKey -> !store.getExtents().listExtents(Table.DAMAGED_EXTENT, fromKey, 1).isEmpty(),
             damageRepairer::repairExtents);
-    trimmer = new Trimmer(peers, store.getPins(), this::hasAppliedAvailability);
+    trimmer = new Trimmer(peers, store, this::hasAppliedAvailability);
     trimSweep =
         new TableSweep(
             scheduler,
-            Table.SUBSTITUTE,
-            fromKey -> !store.getPins().listSubstitutes(fromKey, 1).isEmpty(),
-            trimmer::trimSegments);
+            Table.SET_MEMBER,
+            fromKey -> trimmer.findCandidate(fromKey).isPresent(),
+            trimmer::trimPins);
     scrubber = new Scrubber(scheduler, clock, store, scrubLimiter, config.scrubInterval());
     failureMonitor = new FailureMonitor(scheduler, peers, store, this::handleFailurePoll);
     commitLog.addListener(this::handleCommit);
+    store.getAssignments().addListener(notifier::reportChange);
+    store.getAssignments().addListener(trimSweep::requestPass);
     checkpointLog.addListener(_ -> notifier.reportChange());
     checkpointLog.addListener(_ -> segmentRepairer.resumeRepairs());
   }
@@ -121,6 +128,7 @@ public final class RepairServices {
           @Override
           public void onLogChange(int number) {
             getFollower(number).markBehind();
+            peerLogListeners.forEach(Runnable::run);
           }
 
           @Override
@@ -183,6 +191,45 @@ public final class RepairServices {
     peerListeners.add(listener);
   }
 
+  public TransferPacer getPacer() {
+    return pacer;
+  }
+
+  /** Runs {@code listener} when a peer reports a change of its log or its space. */
+  public void addPeerLogListener(Runnable listener) {
+    peerLogListeners.add(listener);
+  }
+
+  /** Adopts the assignments with which {@code donor} has answered a request for a move. */
+  public CompletableFuture<Void> acceptMove(int donor, Assignments assignments) {
+    return setImporter.mergeAssignments(donor, assignments).thenRun(getFollower(donor)::markBehind);
+  }
+
+  /**
+   * Returns whether this server has nothing to repair. Work that assignments bring then counts as a
+   * move.
+   */
+  public boolean trySettle() {
+    boolean isComplete = !recovery.isRecovering() && countPendingRepairs() == 0;
+    if (isComplete) {
+      segmentRepairer.markSettled();
+    }
+    return isComplete;
+  }
+
+  public boolean isReceivingMove() {
+    return segmentRepairer.hasMoves() || isApplyingAssignments();
+  }
+
+  /**
+   * Returns whether this server has pins that it releases once their assigned holders confirm them.
+   */
+  public boolean isReleasingMove() {
+    return store.getHolderSets().listSets().stream()
+        .anyMatch(
+            set -> trimmer.isCandidate(set) && store.getAssignments().getAssignment(set).isMoved());
+  }
+
   /** Resumes repair and trimming after pins were added or dropped. */
   public void handlePinChange() {
     segmentRepairer.expediteRetry();
@@ -196,7 +243,7 @@ public final class RepairServices {
    */
   public int countPendingRepairs() {
     long pinCount =
-        store.getRepairQueue().listTasks(RepairQueue.UNRANKED, MAX_REPORTED_REPAIR_COUNT).stream()
+        segmentRepairer.listRepairs(MAX_REPORTED_REPAIR_COUNT).stream()
             .filter(task -> !store.getCheckpoints().isPageKeyAboveBase(task.key()))
             .count();
     // Until its groups are pinned, nothing shows what a server lacks of a base that it did not
@@ -207,7 +254,8 @@ public final class RepairServices {
         damageRepairer.countRepairs(MAX_REPORTED_REPAIR_COUNT)
             + store.getVerifier().countChangedVolumes();
     // Until the rescan ends, nothing shows what a server must take over from a removed one.
-    int rescanCount = isRescanning() ? 1 : 0;
+    int rescanCount =
+        isRescanning() || (!segmentRepairer.isSettled() && isApplyingAssignments()) ? 1 : 0;
     long knownCount = pinCount + baseCount + extentCount + rescanCount;
     // A server that cannot copy commits does not know which shares it lacks.
     int minCount = getDiskState() == DiskState.STALLED ? 1 : 0;
@@ -283,12 +331,28 @@ public final class RepairServices {
     return pin != null
         && (task.key().kind() == SegmentKey.Kind.PAGES
             ? !store.getCheckpoints().isPageKeyAboveBase(task.key())
-            : pin.holders().numbers().contains(peers.getSelfNumber()));
+            : store
+                .getAssignments()
+                .getHolders(pin.getSet())
+                .numbers()
+                .contains(peers.getSelfNumber()));
   }
 
   private boolean isRescanning() {
     return getDiskState() == DiskState.WRITABLE
         && peers.listReachable().stream().anyMatch(peer -> getFollower(peer).isRescanning());
+  }
+
+  private boolean isApplyingAssignments() {
+    return store.getAssignments().getHead().getSequence() > 0
+        && (peers.listReachable().stream().anyMatch(peer -> getFollower(peer).isListing())
+            || streamBases()
+                .anyMatch(base -> !store.getGroups().isPinnedFor(base, store.getAssignments())));
+  }
+
+  private Stream<StoredCheckpoint> streamBases() {
+    return store.getCheckpoints().listFolders().stream()
+        .flatMap(folderId -> store.getCheckpoints().listCurrentBases(folderId).stream());
   }
 
   private boolean hasAppliedAvailability() {
@@ -300,8 +364,7 @@ public final class RepairServices {
 
   private List<StoredCheckpoint> listUnpinnedBases() {
     Availability availability = peers.getAvailability();
-    return store.getCheckpoints().listFolders().stream()
-        .flatMap(folderId -> store.getCheckpoints().listCurrentBases(folderId).stream())
+    return streamBases()
         .filter(base -> !store.getGroups().isPinnedFor(base, availability))
         .toList();
   }
@@ -310,8 +373,7 @@ public final class RepairServices {
     notifier.reportCommit();
     segmentRepairer.resumeRepairs();
     if (store.getCommits().isPinned(commit)
-        && trimmer.isCandidate(
-            new Pin(PinKey.of(CommitKey.of(commit)), commit.segmentId(), commit.holders()))) {
+        && trimmer.isCandidate(new HolderSet(commit.folder(), commit.holders()))) {
       trimSweep.requestPass();
     }
   }
@@ -338,6 +400,7 @@ public final class RepairServices {
                 store.getRepairProgress(),
                 importer,
                 checkpointImporter,
+                setImporter,
                 recovery,
                 peer));
   }

@@ -48,7 +48,8 @@ final class BaseApplier implements BackgroundJob.Step {
     }
     CheckpointIndex checkpoints = store.getCheckpoints();
     for (StoredCheckpoint base : checkpoints.listCurrentBases(folderId)) {
-      if (!store.getGroups().isPinnedFor(base, peers.getAvailability())) {
+      if (!store.getGroups().isPinnedFor(base, peers.getAvailability())
+          || !store.getGroups().isPinnedFor(base, store.getAssignments())) {
         return pinGroups(base);
       }
       BasePinsRow progress = Objects.requireNonNull(store.getGroups().findProgress(base));

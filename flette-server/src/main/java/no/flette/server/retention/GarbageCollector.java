@@ -60,6 +60,13 @@ public final class GarbageCollector {
     commitLog.addListener(commit -> getJobs(commit.folder()).wakePurge());
     checkpointLog.addListener(folderId -> getJobs(folderId).wakeCheckpointJobs());
     repairServices.addPeerListener(this::wakeAllJobs);
+    store
+        .getAssignments()
+        .addListener(() ->
+            store
+                .getCheckpoints()
+                .listFolders()
+                .forEach(folderId -> getJobs(folderId).application.requestRun()));
   }
 
   /** Extends the grace period of the folder's orphans, because a device is still uploading. */

@@ -2,38 +2,51 @@ package no.flette.server.retention;
 
 import java.util.ArrayDeque;
 import java.util.List;
+import java.util.Objects;
 import java.util.Queue;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
+import no.flette.core.PackRange;
 import no.flette.grid.FolderId;
 import no.flette.grid.format.PackRanges;
 import no.flette.grid.format.PageCodec;
 import no.flette.grid.format.WireTypes;
 import no.flette.grid.inspect.ReferenceReader;
+import no.flette.grid.placement.HolderSet;
 import no.flette.grid.placement.Placement;
 import no.flette.platform.Scheduler;
 import no.flette.server.proto.BasePinsRow;
 import no.flette.server.repair.Holders;
 import no.flette.server.repair.Peers;
+import no.flette.server.store.AssignmentLog;
 import no.flette.server.store.Availability;
 import no.flette.server.store.PinKey;
 import no.flette.server.store.RepairQueue;
 import no.flette.server.store.ShareStore;
 import no.flette.server.store.StoredCheckpoint;
+import org.jspecify.annotations.Nullable;
 
 /**
- * One pass over the reference pages of a base, which pins the groups that this server must keep.
+ * One pass over the reference pages of a base, which pins the groups that this server must keep. If
+ * only assignments have changed since the last pass, it examines only the holder sets that they may
+ * have brought here.
  */
 final class GroupPinner {
   // Groups are split equally on all servers. The parts bound a loop task and a repair task.
   private static final int PART_BYTES = 256 << 20;
   private static final int PART_RANGE_COUNT = 256;
 
+  private record Part(long number, PageCodec.ReferenceGroup group) {}
+
   private final Scheduler scheduler;
   private final Peers peers;
   private final ShareStore store;
   private final StoredCheckpoint base;
   private final Availability availability;
-  private final Queue<PageCodec.ReferenceGroup> parts = new ArrayDeque<>();
+  private final long assignmentCount;
+  private final @Nullable Set<HolderSet> gainedSets;
+  private final Queue<Part> parts = new ArrayDeque<>();
   private int pageIndex;
   private long partNumber;
 
@@ -43,6 +56,8 @@ final class GroupPinner {
     this.store = store;
     this.base = base;
     this.availability = peers.getAvailability();
+    this.assignmentCount = store.getAssignments().getHead().getSequence();
+    this.gainedSets = store.getGroups().isPinnedFor(base, availability) ? listGainedSets() : null;
   }
 
   boolean isCurrent(StoredCheckpoint currentBase) {
@@ -53,13 +68,15 @@ final class GroupPinner {
   CompletableFuture<Boolean> runStep() {
     if (!parts.isEmpty()) {
       for (int rangeCount = 0; rangeCount < PART_RANGE_COUNT && !parts.isEmpty(); ) {
-        rangeCount += parts.element().ranges().size();
-        pinPart(parts.remove(), partNumber++);
+        Part part = parts.remove();
+        rangeCount += part.group().ranges().size();
+        pinPart(part.group(), part.number());
       }
       store.getIndex().commitWrites();
       return CompletableFuture.completedFuture(false);
     }
-    if (pageIndex < base.parsed().referencePages().size()) {
+    if (pageIndex < base.parsed().referencePages().size()
+        && (gainedSets == null || !gainedSets.isEmpty())) {
       return readPage().thenApply(_ -> false);
     }
     BasePinsRow previous = store.getGroups().findProgress(base);
@@ -71,10 +88,27 @@ final class GroupPinner {
                 .setAvailableServers(WireTypes.toProto(availability.available()))
                 .setFullServers(WireTypes.toProto(availability.full()))
                 .setSiteIds(availability.sites().ids())
+                .setAssignmentCount(assignmentCount)
                 .setIsTruncated(previous != null && previous.getIsTruncated())
                 .build());
     store.getIndex().commitWrites();
     return CompletableFuture.completedFuture(true);
+  }
+
+  private Set<HolderSet> listGainedSets() {
+    AssignmentLog assignments = store.getAssignments();
+    long pinnedCount =
+        Objects.requireNonNull(store.getGroups().findProgress(base)).getAssignmentCount();
+    return assignments.listChangedSets(pinnedCount).stream()
+        .filter(set ->
+            set.folderId().equals(base.getFolderId())
+                && assignments.wasExcluded(set)
+                && shouldHold(set))
+        .collect(Collectors.toSet());
+  }
+
+  private boolean shouldHold(HolderSet set) {
+    return Holders.shouldHold(peers.getSelfNumber(), set, store.getAssignments(), availability);
   }
 
   private CompletableFuture<Void> readPage() {
@@ -84,18 +118,28 @@ final class GroupPinner {
         .readPage(base.parsed().referencePages().get(pageIndex))
         .thenAccept(groups -> {
           pageIndex++;
-          for (PageCodec.ReferenceGroup group : groups) {
-            PackRanges.partitionRanges(group.ranges(), PART_BYTES, PART_RANGE_COUNT)
-                .forEach(
-                    ranges -> parts.add(new PageCodec.ReferenceGroup(group.holders(), ranges)));
-          }
+          groups.forEach(this::addParts);
         });
+  }
+
+  /** A skipped part keeps its number, by which peers confirm it. */
+  private void addParts(PageCodec.ReferenceGroup group) {
+    boolean isExamined =
+        gainedSets == null
+            || gainedSets.contains(new HolderSet(base.getFolderId(), group.holders()));
+    for (List<PackRange> ranges :
+        PackRanges.partitionRanges(group.ranges(), PART_BYTES, PART_RANGE_COUNT)) {
+      if (isExamined) {
+        parts.add(new Part(partNumber, new PageCodec.ReferenceGroup(group.holders(), ranges)));
+      }
+      partNumber++;
+    }
   }
 
   /** A surplus copy may be the tenth, so it is pinned too, until trimming confirms 10 others. */
   private void pinPart(PageCodec.ReferenceGroup part, long number) {
     FolderId folderId = base.getFolderId();
-    if (Holders.shouldHold(peers.getSelfNumber(), folderId, part.holders(), availability)) {
+    if (shouldHold(new HolderSet(folderId, part.holders()))) {
       PinKey key = store.getGroups().pinGroup(base, number, part);
       if (!store.getExtents().findMissingRanges(folderId, part.ranges()).isEmpty()) {
         store.getRepairQueue().addTask(new RepairQueue.Task(RepairQueue.UNRANKED, key));

@@ -13,6 +13,7 @@ import no.flette.core.ServerSet;
 import no.flette.grid.FolderId;
 import no.flette.grid.format.FormatException;
 import no.flette.grid.format.WireTypes;
+import no.flette.grid.placement.HolderSet;
 import no.flette.grid.placement.Sites;
 import no.flette.grid.proto.CheckSegments;
 import no.flette.grid.proto.GetSegments;
@@ -28,6 +29,8 @@ import no.flette.grid.proto.Segments;
 import no.flette.platform.Lane;
 import no.flette.server.proto.LogRow;
 import no.flette.server.repair.Holders;
+import no.flette.server.store.Assignment;
+import no.flette.server.store.AssignmentLog;
 import no.flette.server.store.Availability;
 import no.flette.server.store.CommitIndex;
 import no.flette.server.store.CommitKey;
@@ -45,9 +48,11 @@ final class InventoryService {
 
   private final ServerContext context;
   private final CommitIndex commits;
+  private final AssignmentLog assignments;
 
   InventoryService(ServerContext context) {
     this.context = context;
+    this.assignments = context.store().getAssignments();
     this.commits = context.store().getCommits();
   }
 
@@ -66,7 +71,8 @@ final class InventoryService {
       DotSet baseVector = context.store().getCheckpoints().getBaseVector(key.folderId());
       if (!baseVector.containsDot(key.getLastDot())
           && (request.getIsUnfiltered()
-              || Holders.shouldHold(peerNumber, key.folderId(), listed, availability))) {
+              || Holders.shouldHold(
+                  peerNumber, new HolderSet(key.folderId(), listed), assignments, availability))) {
         page.addEntries(
             LogPage.Entry.newBuilder().setKey(key.toProto()).setHolders(row.getHolders()));
       }
@@ -78,6 +84,8 @@ final class InventoryService {
     return page.setCursor(createCursor(isComplete ? commits.getHead() : rows.getLast()))
         .setIsComplete(isComplete)
         .setHead(createCursor(commits.getHead()))
+        .setAssignmentHead(assignments.getHead())
+        .setSpace(context.rebalancer().getPublisher().getReport())
         .setWrittenOffServers(context.repairServices().encodeWriteOffs())
         .setDiskState(context.repairServices().getDiskState())
         .setCheckpointDigest(context.store().getCheckpoints().getDigest())
@@ -126,11 +134,28 @@ final class InventoryService {
       keys.add(PinKey.of(key));
       volumeIds.addAll(context.store().getPins().locateRanges(keys.getLast()).volumeIds());
     }
+    Assignment expected =
+        request.hasAssignment() ? Assignment.fromProto(request.getAssignment()) : null;
+    // A group's pin and an assignment are only in the index, and must outlast a power loss.
+    boolean needsSync =
+        expected != null
+            && expected.isMoved()
+            && keys.stream().anyMatch(key -> key.kind() == SegmentKey.Kind.GROUP);
     return context
         .store()
         .getVerifier()
         .checkVolumes(Lane.BULK, volumeIds)
-        .thenApply(_ -> createChecksResponse(keys));
+        .thenApply(_ ->
+            createChecksResponse(
+                expected == null || expected.equals(assignments.getAssignment(expected.set()))
+                    ? keys
+                    : List.of()))
+        .thenCompose(response ->
+            needsSync
+                    && !response.getSegmentChecks().getSegmentIdsList().stream()
+                        .allMatch(ByteString::isEmpty)
+                ? context.store().makeIndexDurable().thenApply(_ -> response)
+                : CompletableFuture.completedFuture(response));
   }
 
   private Response createChecksResponse(List<PinKey> keys) {

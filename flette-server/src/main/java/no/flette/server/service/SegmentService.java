@@ -148,6 +148,9 @@ final class SegmentService {
                 ? store.getCommits().getHeader(stored.getKey())
                 : getPreparedHeader(commit));
     header.checkCommit(commit);
+    if (!commit.isImport()) {
+      context.repairServices().getPacer().getOwnSaves().recordSave();
+    }
     requireReferences(commit, header);
     long lossCount = store.getExtents().getLossCount();
     return admitCommit(commit, header)

@@ -11,6 +11,7 @@ import no.flette.platform.Clock;
 import no.flette.platform.Errors;
 import no.flette.platform.Futures;
 import no.flette.platform.Scheduler;
+import no.flette.server.balance.Rebalancer;
 import no.flette.server.feed.CheckpointLog;
 import no.flette.server.feed.CommitLog;
 import no.flette.server.repair.RepairServices;
@@ -28,6 +29,7 @@ public record ServerContext(
     CheckpointLog checkpointLog,
     RepairServices repairServices,
     GarbageCollector collector,
+    Rebalancer rebalancer,
     NoticeRelay notices,
     ContactService contacts) {
   /**
@@ -74,6 +76,7 @@ public record ServerContext(
         .addAllUnreadServers(repairServices.listUnreadServers())
         .setIsRemoved(repairServices.isRemoved())
         .setFailure(failure)
+        .setSpace(rebalancer.describeSpace())
         .setUsableBytes(usableBytes)
         .setIsFull(store.getSpaceMonitor().isRefusingWrites())
         .build();

@@ -28,6 +28,7 @@ import no.flette.grid.trust.Membership;
 import no.flette.grid.trust.ServerInfo;
 import no.flette.platform.Futures;
 import no.flette.platform.Lane;
+import no.flette.server.balance.SpacePublisher;
 import no.flette.server.feed.AnnouncerRule;
 import no.flette.server.feed.KnownDots;
 import no.flette.server.feed.Subscription;
@@ -54,6 +55,7 @@ public final class Session implements RpcChannel.Handler {
   private final SegmentService segments;
   private final InventoryService inventory;
   private final CheckpointService checkpoints;
+  private final BalanceService balance;
   private final Map<FolderId, Subscription> subscriptions = new LinkedHashMap<>();
   private final Runnable membershipListener = this::closeForbiddenFeeds;
 
@@ -70,6 +72,7 @@ public final class Session implements RpcChannel.Handler {
     this.segments = new SegmentService(context, peer);
     this.checkpoints = new CheckpointService(context, peer);
     this.inventory = new InventoryService(context);
+    this.balance = new BalanceService(context, peer);
     context.membership().addListener(membershipListener);
     context.notices().addChannel(channel, subscriptions::containsKey);
     context.repairServices().getRecovery().addListener(recoveryListener);
@@ -120,6 +123,7 @@ public final class Session implements RpcChannel.Handler {
     }
     context.membership().removeListener(membershipListener);
     context.notices().removeChannel(channel);
+    context.rebalancer().getPublisher().removeSubscriber(channel);
     if (peer instanceof DeviceInfo device) {
       context.contacts().recordDisconnect(device.name(), channel);
     }
@@ -163,6 +167,7 @@ public final class Session implements RpcChannel.Handler {
               BARRIER,
               GET_COMMITS,
               FIND_COMMITS,
+              FIND_HOLDERS,
               LIST_CHECKPOINTS,
               GET_CHECKPOINT_HEADER,
               LIST_SEGMENTS ->
@@ -193,6 +198,8 @@ public final class Session implements RpcChannel.Handler {
       case BARRIER -> awaitBarrier(folderId, request.getBarrier().getIsPartial());
       case FIND_COMMITS -> CommitSearch.findCommits(context, folderId, request.getFindCommits());
       case GET_STATUS -> inventory.getStatus();
+      case GET_SPACE -> disk.runRead(balance::getSpace);
+      case REQUEST_MOVE -> balance.grantMove(request.getRequestMove());
       case CHECK_SEGMENTS -> {
         disk.requireReadable();
         yield disk.limitDuration(inventory.checkSegments(request.getCheckSegments()));
@@ -216,6 +223,9 @@ public final class Session implements RpcChannel.Handler {
       case GET_SEGMENTS -> inventory.getSegments(request.getGetSegments());
       case LIST_SEGMENTS -> inventory.listSegments(folderId, request.getListSegments());
 
+      case LIST_ASSIGNMENTS -> balance.listAssignments(request.getListAssignments());
+      case LIST_HOLDER_SET -> balance.listHolderSet(folderId, request.getListHolderSet());
+      case FIND_HOLDERS -> balance.findHolders(folderId, request.getFindHolders());
       default -> throw new FormatException("request type " + request.getBodyCase() + " is unknown");
     };
   }
@@ -244,7 +254,9 @@ public final class Session implements RpcChannel.Handler {
     }
     context.checkpointLog().announceCheckpoints(folderId, subscription);
     subscription.addCredit(request.getCredit(), request.getIsBacklogPaused());
-    return Response.getDefaultInstance();
+    SpacePublisher publisher = context.rebalancer().getPublisher();
+    publisher.addSubscriber(channel);
+    return Response.newBuilder().setSpace(publisher.getReport()).build();
   }
 
   private CompletableFuture<Response> awaitBarrier(FolderId folderId, boolean isPartial) {

@@ -110,12 +110,15 @@ final class ShareService {
         .build();
   }
 
-  private static Response createSharesResponse(List<PackRange> ranges, List<ByteString> data) {
+  private Response createSharesResponse(List<PackRange> ranges, List<ByteString> data) {
     Shares.Builder shares = Shares.newBuilder();
     for (int index = 0; index < ranges.size(); index++) {
       shares.addShares(ShareMessages.createShare(ranges.get(index), data.get(index)));
     }
-    return Response.newBuilder().setShares(shares).build();
+    return Response.newBuilder()
+        .setShares(shares)
+        .setIsServingSaves(context.repairServices().getPacer().getOwnSaves().isActive())
+        .build();
   }
 
   private static List<PackRange> parseRanges(List<RangeProto> ranges) throws FormatException {

@@ -9,14 +9,15 @@ import no.flette.grid.placement.Sites;
  * The servers from which the holders of a segment are selected.
  *
  * @param available those that are neither missing nor draining
- * @param full those that keep the shares for which they are listed, and take no others
+ * @param full those that keep the shares that are assigned to them, and take no others
  */
 public record Availability(ServerSet available, ServerSet full, Sites sites) {
-  /** Returns the servers that can hold a segment whose listed holders are {@code listed}. */
-  public ServerSet getCandidates(ServerSet listed) {
+  /** Returns the servers that can hold a segment whose assigned holders are {@code assigned}. */
+  public ServerSet getCandidates(ServerSet assigned) {
     return new ServerSet(
         available.numbers().stream()
-            .filter(number -> listed.numbers().contains(number) || !full.numbers().contains(number))
+            .filter(
+                number -> assigned.numbers().contains(number) || !full.numbers().contains(number))
             .toList());
   }
 

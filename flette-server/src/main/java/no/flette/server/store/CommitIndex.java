@@ -13,6 +13,7 @@ import no.flette.grid.format.FormatException;
 import no.flette.grid.format.ParsedHeader;
 import no.flette.grid.format.SignedCommit;
 import no.flette.grid.format.WireTypes;
+import no.flette.grid.placement.HolderSet;
 import no.flette.grid.proto.Commit;
 import no.flette.grid.trust.Commits;
 import no.flette.platform.store.KeyValueStore.Row;
@@ -33,9 +34,19 @@ public final class CommitIndex {
   private final VolumeIndex volumes;
   private final ReferenceIndex references;
   private final PreparedIndex prepared;
+  private final HolderSetIndex holderSets;
   private LogRow head = LogRow.getDefaultInstance();
 
-  CommitIndex(Index index, int serverNumber, VolumeIndex volumes, ReferenceIndex references) {
+  /** Spares a server that never released a moved segment a lookup per commit. */
+  private boolean hasMovedCommits;
+
+  CommitIndex(
+      Index index,
+      int serverNumber,
+      VolumeIndex volumes,
+      ReferenceIndex references,
+      HolderSetIndex holderSets) {
+    this.holderSets = holderSets;
     this.serverNumber = serverNumber;
     this.index = index;
     this.volumes = volumes;
@@ -43,7 +54,9 @@ public final class CommitIndex {
     this.prepared = new PreparedIndex(index, volumes);
   }
 
-  void loadHead() {
+  void loadCachedRows() {
+    hasMovedCommits =
+        !index.scanPrefix(Table.MOVED.encodeKey(), Table.MOVED.encodeKey(), 1).isEmpty();
     LogRow storedHead = index.getMessage(Table.LOG_HEAD.encodeKey(), LogRow.parser());
     head = storedHead == null ? LogRow.getDefaultInstance() : storedHead;
   }
@@ -158,24 +171,35 @@ public final class CommitIndex {
     return commits;
   }
 
-  /** Returns whether this server is a listed holder of {@code commit}, or a substitute for one. */
+  /**
+   * Returns whether this server keeps the references of {@code commit}, or will once it is stored.
+   */
   public boolean isPinned(SignedCommit commit) {
-    return commit.holders().numbers().contains(serverNumber) || isSubstitute(CommitKey.of(commit));
+    CommitKey key = CommitKey.of(commit);
+    return isListedIn(commit) ? !isMoved(key) : isSubstitute(key);
   }
 
   /** The same as {@link #isPinned(SignedCommit)}, for a result of {@link #listCommitsAfter}. */
   public boolean isPinned(CommitKey key, Commit commit) {
-    return isListedIn(commit.getHolders()) || isSubstitute(key);
+    return isListedIn(commit.getHolders()) ? !isMoved(key) : isSubstitute(key);
   }
 
   /** Answers without parsing the commit, because each of the other holders asks about it. */
   public boolean isStoredAsHolder(CommitKey key, ByteString holders) {
-    return isListedIn(holders) && containsCommit(key);
+    return isListedIn(holders) && containsCommit(key) && !isMoved(key);
   }
 
   /** Returns whether a stored commit ends at the dot of {@code key}. */
   public boolean containsCommit(CommitKey key) {
     return index.containsKey(key.encodeKey(Table.COMMIT));
+  }
+
+  private boolean isMoved(CommitKey key) {
+    return hasMovedCommits && index.containsKey(key.encodeKey(Table.MOVED));
+  }
+
+  private boolean isListedIn(SignedCommit commit) {
+    return commit.holders().numbers().contains(serverNumber);
   }
 
   private boolean isListedIn(ByteString holders) {
@@ -191,9 +215,21 @@ public final class CommitIndex {
     return index.containsKey(PinKey.of(key).encodeKey(Table.SUBSTITUTE));
   }
 
-  void releaseSubstitute(CommitKey key) {
-    releaseReferences(getCommit(key).commit());
-    index.deleteKey(PinKey.of(key).encodeKey(Table.SUBSTITUTE));
+  /** Ends the pin of a pinned commit. The commit stays, because barriers rely on it. */
+  void releasePin(CommitKey key) {
+    StoredCommit stored = getCommit(key);
+    removePinRows(stored);
+    if (isListedIn(stored.commit())) {
+      index.putKey(key.encodeKey(Table.MOVED));
+      hasMovedCommits = true;
+    }
+  }
+
+  private void removePinRows(StoredCommit stored) {
+    releaseReferences(stored.commit());
+    index.deleteKey(PinKey.of(stored.getKey()).encodeKey(Table.SUBSTITUTE));
+    holderSets.removeSegment(
+        new HolderSet(stored.commit().folder(), stored.commit().holders()), stored.sequence());
   }
 
   /** Removes a commit that a base checkpoint covers. The caller commits the index. */
@@ -201,7 +237,9 @@ public final class CommitIndex {
     CommitKey key = stored.getKey();
     long folder = key.folderId().value();
     if (isPinned(stored.commit())) {
-      releaseSubstitute(key);
+      removePinRows(stored);
+    } else {
+      index.deleteKey(key.encodeKey(Table.MOVED));
     }
     volumes.removeLocation(getRow(key).getLocation());
     index.deleteKey(key.encodeKey(Table.COMMIT));
@@ -264,12 +302,20 @@ public final class CommitIndex {
     } else if (record.getIsSubstitute() || !isSubstitute(key)) {
       moveCommit(key, location);
     }
-    if (record.getIsSubstitute()) {
+    if (record.getIsSubstitute() && isListedIn(commit)) {
+      index.deleteKey(key.encodeKey(Table.MOVED));
+    } else if (record.getIsSubstitute()) {
       index.putKey(PinKey.of(key).encodeKey(Table.SUBSTITUTE));
     }
     if (!isPinned(commit)) {
       releasePrepared(key.folderId(), header);
-    } else if (!prepared.removeRecord(key.folderId(), commit.segmentId())) {
+      return true;
+    }
+    holderSets.addSegment(
+        new HolderSet(commit.folder(), commit.holders()),
+        existing == null ? head.getSequence() : existing.sequence(),
+        key);
+    if (!prepared.removeRecord(key.folderId(), commit.segmentId())) {
       references.addRanges(
           ReferenceIndex.Owner.ofSegment(key.folderId(), commit.segmentId()), header.references());
     }

@@ -1,10 +1,12 @@
 package no.flette.server.store;
 
 import java.util.List;
+import java.util.Objects;
 import no.flette.core.PackRange;
 import no.flette.grid.format.FormatException;
 import no.flette.grid.format.PageCodec;
 import no.flette.grid.format.WireTypes;
+import no.flette.grid.placement.HolderSet;
 import no.flette.grid.proto.SegmentKey;
 import no.flette.platform.store.KeyValueStore.Row;
 import no.flette.server.proto.BasePinsRow;
@@ -20,12 +22,12 @@ public final class GroupIndex {
   private static final int BATCH_RANGE_COUNT = 256;
 
   private final Index index;
-  private final int serverNumber;
+  private final HolderSetIndex holderSets;
   private final ReferenceIndex references;
 
-  GroupIndex(Index index, int serverNumber, ReferenceIndex references) {
+  GroupIndex(Index index, ReferenceIndex references, HolderSetIndex holderSets) {
     this.index = index;
-    this.serverNumber = serverNumber;
+    this.holderSets = holderSets;
     this.references = references;
   }
 
@@ -40,6 +42,12 @@ public final class GroupIndex {
     return progress != null
         && availability.equalsEncoded(
             progress.getAvailableServers(), progress.getFullServers(), progress.getSiteIds());
+  }
+
+  /** Returns whether the groups of {@code base} were selected with all of {@code assignments}. */
+  public boolean isPinnedFor(StoredCheckpoint base, AssignmentLog assignments) {
+    BasePinsRow progress = findProgress(base);
+    return progress != null && progress.getAssignmentCount() == assignments.getHead().getSequence();
   }
 
   public void saveProgress(StoredCheckpoint base, BasePinsRow progress) {
@@ -61,9 +69,7 @@ public final class GroupIndex {
               .addAllRanges(WireTypes.toRangeProtos(group.ranges()))
               .build());
       references.addRanges(ReferenceIndex.Owner.of(key), group.ranges());
-      if (!group.holders().numbers().contains(serverNumber)) {
-        index.putKey(key.encodeKey(Table.SUBSTITUTE));
-      }
+      holderSets.addGroup(new HolderSet(key.folderId(), group.holders()), key);
     }
     return key;
   }
@@ -86,9 +92,9 @@ public final class GroupIndex {
   }
 
   void releaseGroup(PinKey key) {
+    holderSets.removeGroup(Objects.requireNonNull(findPin(key)).getSet(), key);
     references.releaseRanges(ReferenceIndex.Owner.of(key), getRanges(key));
     index.deleteKey(key.encodeKey(Table.GROUP));
-    index.deleteKey(key.encodeKey(Table.SUBSTITUTE));
   }
 
   @Nullable Pin findPin(PinKey key) {

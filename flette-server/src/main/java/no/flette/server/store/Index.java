@@ -1,5 +1,6 @@
 package no.flette.server.store;
 
+import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.MessageLite;
 import com.google.protobuf.Parser;
@@ -13,6 +14,9 @@ import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import no.flette.core.ServerSet;
+import no.flette.grid.format.FormatException;
+import no.flette.grid.format.WireTypes;
 import no.flette.platform.Errors;
 import no.flette.platform.store.KeyValueStore;
 import no.flette.platform.store.KeyValueStore.Row;
@@ -143,6 +147,15 @@ public final class Index {
       return parser.parseFrom(row.value(), 0, verifyRow(row));
     } catch (InvalidProtocolBufferException e) {
       throw invalidateIndex(row.key());
+    }
+  }
+
+  /** Parses a field of the row {@code key}. */
+  ServerSet parseServers(byte[] key, ByteString field) {
+    try {
+      return WireTypes.toServerSet(field);
+    } catch (FormatException _) {
+      throw invalidateIndex(key);
     }
   }
 

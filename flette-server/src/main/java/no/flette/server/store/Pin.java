@@ -2,6 +2,7 @@ package no.flette.server.store;
 
 import no.flette.core.Hash;
 import no.flette.core.ServerSet;
+import no.flette.grid.placement.HolderSet;
 
 /**
  * Something whose ranges this server must keep: a segment, the pages of a checkpoint, or a
@@ -10,4 +11,8 @@ import no.flette.core.ServerSet;
  * @param id the segment ID or the checkpoint ID
  * @param holders the servers that the writer listed
  */
-public record Pin(PinKey key, Hash id, ServerSet holders) {}
+public record Pin(PinKey key, Hash id, ServerSet holders) {
+  public HolderSet getSet() {
+    return new HolderSet(key.folderId(), holders);
+  }
+}

@@ -2,7 +2,6 @@ package no.flette.server.store;
 
 import java.util.List;
 import java.util.Objects;
-import java.util.Set;
 import no.flette.core.PackRange;
 import no.flette.grid.proto.SegmentKey;
 import org.jspecify.annotations.Nullable;
@@ -56,35 +55,31 @@ public final class Pins {
 
   /** Applies {@link ExtentIndex#locateRanges} to the pinned ranges. */
   public ExtentIndex.Lookup locateRanges(PinKey key) {
+    return extents.locateRanges(key.folderId(), listRanges(key));
+  }
+
+  /** Returns the pinned ranges; none without a pin. */
+  public List<PackRange> listRanges(PinKey key) {
     if (findPin(key) == null) {
-      return new ExtentIndex.Lookup(List.of(), Set.of());
+      return List.of();
     }
-    return extents.locateRanges(
-        key.folderId(),
-        switch (key.kind()) {
-          case GROUP -> groups.getRanges(key);
-          case PAGES ->
-              Objects.requireNonNull(checkpoints.findCheckpoint(key)).parsed().listPageRanges();
-          default -> commits.getReferences(key.toCommitKey());
-        });
+    return switch (key.kind()) {
+      case GROUP -> groups.getRanges(key);
+      case PAGES ->
+          Objects.requireNonNull(checkpoints.findCheckpoint(key)).parsed().listPageRanges();
+      default -> commits.getReferences(key.toCommitKey());
+    };
   }
 
-  /** Returns keys of {@link Table#SUBSTITUTE} from {@code fromKey}. */
-  public List<PinKey> listSubstitutes(byte[] fromKey, int limit) {
-    return index.scanPrefix(Table.SUBSTITUTE.encodeKey(), fromKey, limit).stream()
-        .map(row -> PinKey.decodeKey(row.key(), 0))
-        .toList();
-  }
-
-  /** Ends this server's substitution. A commit stays, and an index rebuild may restore its pin. */
-  public void releaseSubstitute(PinKey key) {
+  /** Releases a segment or a group. A commit stays, and an index rebuild may restore its pin. */
+  public void releasePin(PinKey key) {
     if (findPin(key) == null) {
       return;
     }
     if (key.kind() == SegmentKey.Kind.GROUP) {
       groups.releaseGroup(key);
     } else {
-      commits.releaseSubstitute(key.toCommitKey());
+      commits.releasePin(key.toCommitKey());
     }
     index.commitWrites();
   }

@@ -82,6 +82,11 @@ public final class ReferenceIndex {
     return key != null;
   }
 
+  /** Returns whether some released bytes may not be freed yet. */
+  public boolean hasReleasedPacks(FolderId folderId) {
+    return releasedPacks.findFirstKey(folderId) != null;
+  }
+
   void addOrphan(FolderId folderId, PackId packId) {
     orphans.addKey(
         folderId,

@@ -7,10 +7,16 @@ public final class RepairQueue {
   /** The rank of a pin whose shares have not been counted. */
   public static final long UNRANKED = 0;
 
+  /** The rank of a pin that rebalancing brings here, and that has 10 shares elsewhere. */
+  public static final long MOVE = 500;
+
   /** The rank of a pin whose last repair failed. */
   public static final long DEFERRED = 1000;
 
-  /** A pin to repair. Between the two named ranks, the rank is its share count plus 1. */
+  /**
+   * A pin to repair. Between {@link #UNRANKED} and {@link #MOVE}, the rank is its share count plus
+   * 1.
+   */
   public record Task(long rank, PinKey key) {}
 
   private final Index index;

@@ -124,7 +124,8 @@ public final class ShareStore implements Closeable {
     index.addFailureListener(() -> diskProblemListener.run());
     this.quota =
         new SpaceQuota(index, environment.clock(), indexer.getTables().extents(), reservedBytes);
-    this.spaceMonitor = new SpaceMonitor(scheduler, fileSystem, reservedBytes);
+    this.spaceMonitor =
+        new SpaceMonitor(scheduler, fileSystem, indexer.getTables().volumes(), reservedBytes);
     this.diskMonitor = new DiskMonitor(scheduler, environment.clock());
     this.compactor = new VolumeCompactor(scheduler, fileSystem, this, indexer, reservedBytes);
     this.verifier = new VolumeVerifier(scheduler, fileSystem, this, indexer);
@@ -168,6 +169,14 @@ public final class ShareStore implements Closeable {
 
   public Pins getPins() {
     return indexer.getTables().pins();
+  }
+
+  public HolderSetIndex getHolderSets() {
+    return indexer.getTables().holderSets();
+  }
+
+  public AssignmentLog getAssignments() {
+    return indexer.getTables().assignments();
   }
 
   public RepairProgress getRepairProgress() {
@@ -301,18 +310,23 @@ public final class ShareStore implements Closeable {
 
   /** Starts making the index durable. A failure costs only a longer replay. */
   public void syncIndex() {
+    scheduler.observeFuture(
+        makeIndexDurable(),
+        _ -> {},
+        failure -> LOGGER.warn("Syncing the index failed: {}", failure.toString()));
+  }
+
+  /** Completes when the index's committed transactions are durable. */
+  public CompletableFuture<?> makeIndexDurable() {
     unsyncedBytes = 0;
     unsyncedRecordCount = 0;
     KeyValueStore keyValueStore = index.getStore();
-    scheduler.observeFuture(
-        scheduler.offloadWork(
-            Lane.BULK,
-            () -> {
-              keyValueStore.syncCommits();
-              return true;
-            }),
-        _ -> {},
-        failure -> LOGGER.warn("Syncing the index failed: {}", failure.toString()));
+    return scheduler.offloadWork(
+        Lane.BULK,
+        () -> {
+          keyValueStore.syncCommits();
+          return true;
+        });
   }
 
   /** Unfinished operations never complete, as after a crash. */

@@ -7,7 +7,10 @@ import no.flette.platform.Lane;
 import no.flette.platform.Scheduler;
 import no.flette.platform.fs.FileSystem;
 
-/** Tracks whether the disk is full. It learns that from refused writes, and then polls. */
+/**
+ * Tracks the capacity, and whether the disk is full. It learns the latter from refused writes, and
+ * then polls.
+ */
 public final class SpaceMonitor {
   private static final Duration POLL_INTERVAL = Duration.ofSeconds(5);
 
@@ -18,17 +21,21 @@ public final class SpaceMonitor {
 
   private final Scheduler scheduler;
   private final FileSystem fileSystem;
+  private final VolumeIndex volumes;
   private final long reservedBytes;
+  private long capacityBytes;
   private Runnable listener = () -> {};
   private long resumeBytes;
   private long refusedBytes;
   private boolean isPollScheduled;
 
-  SpaceMonitor(Scheduler scheduler, FileSystem fileSystem, long reservedBytes) throws IOException {
+  SpaceMonitor(Scheduler scheduler, FileSystem fileSystem, VolumeIndex volumes, long reservedBytes)
+      throws IOException {
     this.scheduler = scheduler;
     this.fileSystem = fileSystem;
     this.reservedBytes = reservedBytes;
-    checkFit(fileSystem.getUsableBytes(), 1);
+    this.volumes = volumes;
+    recordUsableBytes(fileSystem.getUsableBytes());
   }
 
   /** Runs {@code newListener} now, when the disk becomes full, and after each poll. */
@@ -47,6 +54,18 @@ public final class SpaceMonitor {
     return isFull() || refusedBytes > 0;
   }
 
+  /**
+   * Returns the size of the volumes plus the free space above the reserve, when that was last read.
+   */
+  public long getCapacityBytes() {
+    return Math.max(1, Math.max(capacityBytes, getUsedBytes()));
+  }
+
+  /** Returns the size of the live records. */
+  public long getUsedBytes() {
+    return volumes.getTotalLiveBytes();
+  }
+
   /** Brings the state up to date, and returns the free space. */
   public CompletableFuture<Long> readUsableBytes() {
     return scheduler
@@ -54,7 +73,7 @@ public final class SpaceMonitor {
         .thenApply(usableBytes -> {
           resumeBytes = usableBytes < resumeBytes ? resumeBytes : 0;
           refusedBytes = usableBytes < refusedBytes ? refusedBytes : 0;
-          checkFit(usableBytes, 1);
+          recordUsableBytes(usableBytes);
           return usableBytes;
         });
   }
@@ -62,6 +81,11 @@ public final class SpaceMonitor {
   void recordRefusal(DiskFullException refusal, long writeBytes) {
     refusedBytes = refusal.getRequiredBytes();
     checkFit(refusal.getUsableBytes(), writeBytes);
+  }
+
+  private void recordUsableBytes(long usableBytes) {
+    capacityBytes = volumes.getTotalBytes() + usableBytes - reservedBytes;
+    checkFit(usableBytes, 1);
   }
 
   private void checkFit(long usableBytes, long writeBytes) {

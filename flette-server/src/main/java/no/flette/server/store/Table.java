@@ -18,8 +18,22 @@ public enum Table {
   COMMIT('C'),
   /** As {@link #COMMIT}: the segment header. */
   HEADER('H'),
-  /** A {@link PinKey}: what this server keeps without being a listed holder. */
+  /** A {@link PinKey}: the segments that this server pins without being a listed holder. */
   SUBSTITUTE('S'),
+  /**
+   * As {@link #COMMIT}: the segments that list this server, and that it has released after a move.
+   */
+  MOVED('m'),
+  /** Folder, first word of the hash of the listed holders: the holder sets with a pin. */
+  HOLDER_SET('h'),
+  /** As {@link #HOLDER_SET}, kind, then a sequence number, or a checkpoint and a group number. */
+  SET_MEMBER('s'),
+  /** Sequence number: the log of assignments. */
+  ASSIGNMENT('a'),
+  /** As {@link #HOLDER_SET}: those that list this server, and that some assignment took from it. */
+  EXCLUSION('e'),
+  /** Peer, then as {@link #HOLDER_SET}: the holder sets to list on that peer. */
+  SET_LISTING('l'),
   /** Rank, then a {@link PinKey}: pins that may lack a range. */
   REPAIR_QUEUE('Q'),
   /** Folder, replica: the highest counter. */

@@ -36,6 +36,8 @@ public final class VolumeIndex {
   private final Index index;
   private final NavigableMap<Long, Usage> usages = new TreeMap<>();
   private Runnable listener = () -> {};
+  private long totalBytes;
+  private long totalLiveBytes;
 
   VolumeIndex(Index index) {
     this.index = index;
@@ -43,12 +45,13 @@ public final class VolumeIndex {
 
   void loadUsages() {
     usages.clear();
+    totalBytes = 0;
+    totalLiveBytes = 0;
     byte[] prefix = Table.VOLUME.encodeKey();
     for (Row row : index.scanPrefix(prefix, prefix, Integer.MAX_VALUE)) {
       VolumeRow volume = index.parseRow(row, VolumeRow.parser());
       long volumeId = Table.readWord(row.key(), 0);
-      usages.put(
-          volumeId,
+      cacheUsage(
           new Usage(
               volumeId,
               new VolumeStamp(volume.getSize(), volume.getModifiedNanos()),
@@ -58,6 +61,14 @@ public final class VolumeIndex {
 
   void setListener(Runnable newListener) {
     listener = newListener;
+  }
+
+  long getTotalBytes() {
+    return totalBytes;
+  }
+
+  long getTotalLiveBytes() {
+    return totalLiveBytes;
   }
 
   List<Usage> listUsages() {
@@ -97,6 +108,7 @@ public final class VolumeIndex {
   }
 
   void removeVolume(long volumeId) {
+    cacheUsage(new Usage(volumeId, VolumeStamp.ABSENT, 0));
     usages.remove(volumeId);
     index.deleteKey(Table.VOLUME.encodeKey(volumeId));
   }
@@ -110,8 +122,15 @@ public final class VolumeIndex {
     return usages.getOrDefault(volumeId, new Usage(volumeId, VolumeStamp.ABSENT, 0));
   }
 
-  private void putUsage(Usage usage) {
+  private void cacheUsage(Usage usage) {
+    Usage previous = getUsage(usage.volumeId());
+    totalBytes += usage.size() - previous.size();
+    totalLiveBytes += usage.liveBytes() - previous.liveBytes();
     usages.put(usage.volumeId(), usage);
+  }
+
+  private void putUsage(Usage usage) {
+    cacheUsage(usage);
     index.putMessage(
         Table.VOLUME.encodeKey(usage.volumeId()),
         VolumeRow.newBuilder()

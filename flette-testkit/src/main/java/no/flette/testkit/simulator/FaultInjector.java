@@ -26,6 +26,9 @@ import no.flette.simulation.SimulatedNode;
 final class FaultInjector {
   static final int MAX_DAMAGED_SERVER_COUNT = 7;
 
+  private static final long MIN_RESIZED_FREE_BYTES = 8 << 10;
+  private static final long LARGE_DISK_BYTES = 1L << 40;
+
   /** The faults that change no outcome, and do not end a device's isolation. */
   private static final List<String> DELAYING_FAULT_NAMES =
       List.of(
@@ -93,6 +96,47 @@ final class FaultInjector {
 
   void injectDelayingFault() throws IOException {
     injectFault(context.chooseElement(DELAYING_FAULT_NAMES));
+  }
+
+  /** Gives the servers disks that are 10% to 80% full, or very large, until {@link #healAll}. */
+  void resizeDisks() {
+    context.world.traceMessage("the disks change their sizes");
+    double smallShare = drawShare();
+    for (SimulatedServer server : context.cluster.getServers()) {
+      double freeBytes =
+          server.getVolumeBytes() * StrictMath.pow(36, context.random.nextDouble()) / 4;
+      server
+          .getDisk()
+          .setUsableBytes(
+              context.drawChance(smallShare)
+                  ? Simulation.RESERVED_BYTES + MIN_RESIZED_FREE_BYTES + (long) freeBytes
+                  : LARGE_DISK_BYTES);
+      recoveries.add(new Recovery(() -> server.getDisk().setUsableBytes(LARGE_DISK_BYTES)));
+    }
+  }
+
+  /** Every running server learns of the new one, and {@code approve} refuses if too few run. */
+  void addServer() throws IOException {
+    List<SimulatedServer> servers = context.cluster.getServers();
+    List<SimulatedServer> running = servers.stream().filter(SimulatedServer::isRunning).toList();
+    if (running.size() < Placement.HOLDER_COUNT) {
+      return;
+    }
+    SimulatedServer added = context.cluster.enrollServer();
+    context.world.traceMessage(added + " is added");
+    for (SimulatedServer host : running) {
+      Scheduler scheduler = host.getEnvironment().scheduler();
+      scheduler.execute(() ->
+          RunContext.runAction(() ->
+              scheduler.observeFuture(
+                  host.getMembershipStore()
+                      .mergeStatements(context.cluster.getLatestMembership().listStatements()),
+                  _ -> {},
+                  _ -> {})));
+    }
+    added.setConfig(servers.getFirst().getConfig());
+    serverSupervisors.add(new Supervisor(context, added));
+    serverSupervisors.getLast().setHeld(false);
   }
 
   /** Ends every temporary fault. Stalled connections, clock offsets and damage remain. */

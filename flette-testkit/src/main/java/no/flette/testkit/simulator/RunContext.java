@@ -43,9 +43,14 @@ final class RunContext {
 
   int acknowledgedCount;
   int faultCount;
+  int releasedShareCount;
 
   RunContext(long seed) {
-    scenario = Scenario.generateScenario(new SplittableRandom(~seed));
+    this(seed, /* forcesRebalancing= */ false);
+  }
+
+  RunContext(long seed, boolean forcesRebalancing) {
+    scenario = Scenario.generateScenario(new SplittableRandom(~seed), forcesRebalancing);
     cluster =
         new SimulatedCluster(
             seed,

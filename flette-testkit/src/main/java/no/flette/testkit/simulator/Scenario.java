@@ -14,6 +14,7 @@ import no.flette.simulation.FileSystemProfile;
  * @param duration of the phase with faults
  * @param paths the files that users create
  * @param retention a short one makes checkpoints and truncation race with everything else
+ * @param hasRebalancing whether disks change their sizes and servers are added, in a longer run
  */
 record Scenario(
     int serverCount,
@@ -27,18 +28,20 @@ record Scenario(
     boolean hasAudit,
     Duration retention,
     Script script,
-    int siteCount) {
+    int siteCount,
+    boolean hasRebalancing) {
   private static final List<String> ALL_PATHS =
       List.of("a.dwg", "b.txt", "p", "p/x.txt", "d/a.dwg", "d/e/c.txt", "d/e", "Mål 1/plan ø.dwg");
   private static final int[] SERVER_COUNTS = {10, 10, 11, 11, 11, 12, 12, 12, 13, 13, 14, 17, 20};
   private static final int FULL_GRID_SERVER_COUNT = 30;
+  private static final int REBALANCING_SECONDS = 90;
 
   /** Returns whether versions expire within a run. */
   boolean hasShortRetention() {
     return !retention.equals(SimulatedCluster.DEFAULT_RETENTION);
   }
 
-  static Scenario generateScenario(RandomGenerator random) {
+  static Scenario generateScenario(RandomGenerator random, boolean hasRebalancing) {
     int serverCount =
         random.nextInt(40) == 0
             ? FULL_GRID_SERVER_COUNT
@@ -57,7 +60,7 @@ record Scenario(
     return new Scenario(
         serverCount,
         profiles,
-        Duration.ofSeconds(random.nextInt(2, 40)),
+        Duration.ofSeconds(random.nextInt(2, 40) + (hasRebalancing ? REBALANCING_SECONDS : 0)),
         random.nextInt(5, 60),
         random.nextInt(10) == 0 ? 0 : random.nextInt(1, 30),
         paths,
@@ -68,6 +71,7 @@ record Scenario(
             ? SimulatedCluster.DEFAULT_RETENTION
             : Duration.ofSeconds(1L << random.nextInt(1, 9)),
         Script.drawScript(random),
-        serverCount == FULL_GRID_SERVER_COUNT && random.nextInt(4) > 0 ? 3 : 0);
+        serverCount == FULL_GRID_SERVER_COUNT && random.nextInt(4) > 0 ? 3 : 0,
+        hasRebalancing);
   }
 }

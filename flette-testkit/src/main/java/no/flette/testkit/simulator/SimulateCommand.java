@@ -34,6 +34,9 @@ public final class SimulateCommand implements Callable<Integer> {
   @Option(names = "--trace", description = "Print every step and stack trace; implies one job.")
   private boolean isTracing;
 
+  @Option(names = "--rebalancing", description = "Resize disks and add servers in every run.")
+  private boolean forcesRebalancing;
+
   @Option(names = "--help", usageHelp = true, description = "Show this help.")
   boolean isHelpRequested;
 
@@ -43,6 +46,7 @@ public final class SimulateCommand implements Callable<Integer> {
   private long writeCount;
   private long acknowledgedCount;
   private long faultCount;
+  private long releasedShareCount;
   private long digest;
   private Duration maxConvergenceTime = Duration.ZERO;
 
@@ -71,7 +75,9 @@ public final class SimulateCommand implements Callable<Integer> {
 
   private void runSeeds() {
     for (long index; (index = nextIndex.getAndIncrement()) < seedCount; ) {
-      addResult(Simulation.runSeed(firstSeed + index, isTracing ? System.out::println : null));
+      addResult(
+          Simulation.runSeed(
+              firstSeed + index, forcesRebalancing, isTracing ? System.out::println : null));
     }
   }
 
@@ -80,6 +86,7 @@ public final class SimulateCommand implements Callable<Integer> {
     writeCount += result.writeCount();
     acknowledgedCount += result.acknowledgedCount();
     faultCount += result.faultCount();
+    releasedShareCount += result.releasedShareCount();
     digest += result.traceDigest();
     if (result.convergenceTime().compareTo(maxConvergenceTime) > 0) {
       maxConvergenceTime = result.convergenceTime();
@@ -90,7 +97,8 @@ public final class SimulateCommand implements Callable<Integer> {
         failure.printStackTrace(System.out);
       }
       System.out.println("seed " + result.seed() + " failed: " + failure.getMessage());
-      System.out.println("  replay: " + result.getReplayCommand());
+      System.out.println(
+          "  replay: " + result.getReplayCommand() + (forcesRebalancing ? " --rebalancing" : ""));
       if (++failureCount >= maxFailureCount) {
         nextIndex.set(seedCount);
       }
@@ -104,13 +112,14 @@ public final class SimulateCommand implements Callable<Integer> {
     Duration cpuTime = ProcessHandle.current().info().totalCpuDuration().orElse(Duration.ZERO);
     System.out.printf(
         Locale.ROOT,
-        "%d seeds, %d failed; %d writes, %d acknowledged, %d faults; longest convergence %.1f s;"
-            + " digest %016x; %.3f CPU s per seed%n",
+        "%d seeds, %d failed; %d writes, %d acknowledged, %d faults, %d checked releases;"
+            + " longest convergence %.1f s; digest %016x; %.3f CPU s per seed%n",
         completedCount,
         failureCount,
         writeCount,
         acknowledgedCount,
         faultCount,
+        releasedShareCount,
         maxConvergenceTime.toMillis() / 1e3,
         digest,
         cpuTime.toMillis() / 1e3 / completedCount);

@@ -133,14 +133,19 @@ public final class SimulatedCluster {
 
   /** Adds a stopped server that is in the membership once {@code host} has spread the change. */
   public SimulatedServer addServer(SimulatedHost<?> host) throws IOException {
-    int number = servers.size();
-    SimulatedServer server = new SimulatedServer(this, ClusterKeys.getServerName(number));
-    servers.add(server);
-    host.awaitResult(() ->
-        changeMembership(host, edit -> ClusterKeys.addServer(edit, number)).thenApply(_ -> true));
-    server.awaitResult(
-        () -> server.getMembershipStore().mergeStatements(latestMembership.listStatements()));
+    SimulatedServer server = enrollServer();
+    host.awaitResult(
+        () -> host.getMembershipStore().mergeStatements(latestMembership.listStatements()));
+
     return server;
+  }
+
+  /** Adds a stopped server to the administrator's membership only. */
+  SimulatedServer enrollServer() throws IOException {
+    int number = servers.size();
+    signChange(edit -> ClusterKeys.addServer(edit, number));
+    servers.add(new SimulatedServer(this, ClusterKeys.getServerName(number)));
+    return servers.getLast();
   }
 
   /** Adds a stopped machine with the identity, working copy and index of {@code original}. */

@@ -6,6 +6,7 @@ import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import no.flette.grid.inspect.GridInspector;
 import no.flette.grid.trust.Identity;
+import no.flette.grid.trust.Membership;
 import no.flette.grid.trust.MembershipStore;
 import no.flette.platform.Environment;
 import no.flette.platform.net.Network;
@@ -34,6 +35,10 @@ public abstract class SimulatedHost<T> {
 
   abstract T createProgram() throws IOException;
 
+  Membership getEnrolledMembership() {
+    return cluster.getInitialMembership();
+  }
+
   /** Returns the machine, for crashes, power losses, pauses, snapshots and hooks. */
   public SimulatedNode getNode() {
     return node;
@@ -55,7 +60,7 @@ public abstract class SimulatedHost<T> {
   public MembershipStore getMembershipStore() throws IOException {
     if (membership == null) {
       if (node.getDisk(HOME_DISK).statPath(MembershipStore.FILE_NAME) == null) {
-        MembershipStore.createStore(node.getDisk(HOME_DISK), cluster.getInitialMembership());
+        MembershipStore.createStore(node.getDisk(HOME_DISK), getEnrolledMembership());
       }
       membership =
           MembershipStore.openStore(

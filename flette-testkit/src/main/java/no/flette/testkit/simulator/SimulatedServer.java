@@ -1,6 +1,7 @@
 package no.flette.testkit.simulator;
 
 import java.io.IOException;
+import no.flette.grid.trust.Membership;
 import no.flette.platform.fs.FileStat;
 import no.flette.server.StorageServer;
 import no.flette.server.config.ServerConfig;
@@ -10,15 +11,21 @@ import no.flette.simulation.SimulatedDisk;
 public final class SimulatedServer extends SimulatedHost<StorageServer> {
   private static final String DATA_DISK = "data";
 
+  private final Membership enrolledMembership;
   private ServerConfig config = ServerConfig.DEFAULT;
 
   SimulatedServer(SimulatedCluster cluster, String name) {
     super(cluster, name, ClusterKeys.getIdentity(name));
+    enrolledMembership = cluster.getLatestMembership();
   }
 
   /** Takes effect at the next start. */
   public void setConfig(ServerConfig config) {
     this.config = config;
+  }
+
+  ServerConfig getConfig() {
+    return config;
   }
 
   public long getVolumeBytes() {
@@ -35,6 +42,11 @@ public final class SimulatedServer extends SimulatedHost<StorageServer> {
   /** Returns whether the server is running and has caught up with its peers. */
   public boolean isReady() {
     return isRunning() && !getProgram().isRecovering();
+  }
+
+  @Override
+  Membership getEnrolledMembership() {
+    return enrolledMembership;
   }
 
   @Override

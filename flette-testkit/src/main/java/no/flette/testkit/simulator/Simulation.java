@@ -25,6 +25,8 @@ public final class Simulation {
 
   private static final Duration REPAIR_TIMEOUT = Duration.ofMinutes(5);
   private static final Duration COLLECTION_TIME = Duration.ofSeconds(10);
+  private static final int RESIZE_COUNT = 8;
+  private static final int MAX_ADDED_SERVER_COUNT = 3;
 
   /**
    * The outcome of a run.
@@ -38,6 +40,7 @@ public final class Simulation {
       int writeCount,
       int acknowledgedCount,
       int faultCount,
+      int releasedShareCount,
       Duration convergenceTime,
       @Nullable Throwable failure) {
     public String getReplayCommand() {
@@ -61,7 +64,12 @@ public final class Simulation {
 
   /** Runs {@code seed}, and sends a readable trace to {@code traceSink} unless that is null. */
   public static Result runSeed(long seed, @Nullable Consumer<String> traceSink) {
-    RunContext context = new RunContext(seed);
+    return runSeed(seed, /* forcesRebalancing= */ false, traceSink);
+  }
+
+  static Result runSeed(
+      long seed, boolean forcesRebalancing, @Nullable Consumer<String> traceSink) {
+    RunContext context = new RunContext(seed, forcesRebalancing);
     if (traceSink != null) {
       context.world.setTraceSink(traceSink);
       FrameTracer.attachToWorld(context.world);
@@ -80,6 +88,7 @@ public final class Simulation {
         context.history.getWrites().size(),
         context.acknowledgedCount,
         context.faultCount,
+        context.releasedShareCount,
         simulation.convergenceTime,
         failure);
   }
@@ -108,6 +117,7 @@ public final class Simulation {
     awaitRepair();
     int site = context.random.nextInt(scenario.siteCount());
     world.traceMessage("audit without site " + site);
+    faults.damagedServers.addAll(context.listSiteServers(site));
     for (Supervisor supervisor : faults.serverSupervisors) {
       if (context.listSiteServers(site).stream().anyMatch(supervisor.host::equals)) {
         supervisor.setHeld(true);
@@ -172,7 +182,10 @@ public final class Simulation {
 
   private void startNodes() throws IOException {
     // A small reserve makes volumes small, so that compaction runs on a few kilobytes of garbage.
-    ServerConfig config = ServerConfig.DEFAULT.withReservedBytes(RESERVED_BYTES);
+    ServerConfig config =
+        ServerConfig.DEFAULT
+            .withReservedBytes(RESERVED_BYTES)
+            .withRebalancing(scenario.hasRebalancing());
     if (scenario.hasFastRepair() || scenario.siteCount() > 0) {
       config =
           config
@@ -205,6 +218,13 @@ public final class Simulation {
     }
     scheduleRandomly(scenario.actionCount(), () -> performAction(context.chooseElement(kinds)));
     scheduleRandomly(scenario.faultCount(), faults::injectFault);
+    if (scenario.hasRebalancing()) {
+      scheduleRandomly(RESIZE_COUNT, faults::resizeDisks);
+      scheduleRandomly(context.random.nextInt(MAX_ADDED_SERVER_COUNT + 1), faults::addServer);
+      if (!scenario.hasShortRetention()) {
+        new ShareOracle(context, faults.damagedServers).startChecks();
+      }
+    }
     scheduleRandomly(scenario.actionCount() / 2, () -> chooseStation().checks.checkSafety());
     world.runFor(scenario.duration().multipliedBy(2).dividedBy(3));
     // An audit is most severe immediately after an acknowledgement.
@@ -262,6 +282,9 @@ public final class Simulation {
       workstation.losePower();
     }
     boolean isWiped = context.drawChance(0.5);
+    if (isWiped) {
+      faults.damagedServers.addAll(lost);
+    }
     for (Supervisor supervisor : faults.serverSupervisors) {
       supervisor.host.getNode().losePower();
       boolean isLost = lost.stream().anyMatch(supervisor.host::equals);

@@ -100,6 +100,11 @@ final class WireMonitor implements SimulatedNetwork.FrameObserver {
         .orElse(0);
   }
 
+  /** Returns the servers that confirmed the commit of a segment to a device. */
+  Set<String> getHolders(ByteString segmentId) {
+    return getSegment(segmentId).holders;
+  }
+
   /** Returns the servers that confirmed the newest commit. */
   Set<String> getLatestHolders() {
     return published.isEmpty() ? Set.of() : published.getLast().holders;

@@ -1,0 +1,218 @@
+package no.flette.server;
+
+import static no.flette.server.TestGrid.CONFIG;
+import static no.flette.server.TestGrid.listRange;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import no.flette.grid.inspect.GridStatus;
+import no.flette.grid.inspect.GridStatus.Rebalancing.Phase;
+import no.flette.server.config.ServerConfig;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class RebalanceTest {
+  private static final int SEGMENT_COUNT = 60;
+  private static final long CAPACITY_BYTES = 1_600_000;
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void addedServersTakeTheirPartAndLittleMore(boolean isTruncated) throws IOException {
+    MovingGrid moving = createGrid();
+    if (isTruncated) {
+      truncateLog(moving);
+    }
+
+    addServers(moving, 5);
+    List<GridStatus> statuses = moving.runUntilSettled();
+
+    long necessaryBytes = 10L * SEGMENT_COUNT * MovingGrid.SHARE_BYTES * 5 / 20;
+    assertThat(statuses.getFirst().rebalancing().remainingBytes())
+        .isBetween(necessaryBytes * 9 / 10, necessaryBytes * 11 / 10);
+    assertThat(statuses).allMatch(status -> status.minShareCount() == 10);
+    assertThat(moving.getReleasedBytes())
+        .isBetween(necessaryBytes * 8 / 10, necessaryBytes * 12 / 10);
+    moving.assertLevel(statuses.getLast());
+    moving.assertTenCorrectShares();
+  }
+
+  @Test
+  void unequalDisksBecomeEquallyFull() throws IOException {
+    MovingGrid moving = new MovingGrid(1, 20, CONFIG);
+    moving.writeSets(SEGMENT_COUNT, 1);
+    moving.listServers().forEach(number -> moving.setCapacity(number, 900_000L * (1 + number % 4)));
+
+    moving.assertLevel(moving.runUntilSettled().getLast());
+
+    moving.assertTenCorrectShares();
+  }
+
+  @Test
+  void holderSetThatWouldOnlyExchangeTheLevelsStays() throws IOException {
+    MovingGrid moving = new MovingGrid(1, 10, CONFIG);
+    moving.writeSets(1, 30);
+
+    addServers(moving, 2);
+
+    assertThat(moving.runUntilSettled().getLast().rebalancing().phase()).isEqualTo(Phase.EXHAUSTED);
+    assertThat(moving.getReleasedBytes()).isZero();
+  }
+
+  @Test
+  void noMoveStartsWhileAServerIsUnreachable() throws IOException {
+    MovingGrid moving = createGrid();
+    addServers(moving, 2);
+    moving.grid.crashServers(List.of(3));
+    moving.stoppedServers.add(3);
+
+    moving.runForSeconds(40);
+
+    assertThat(moving.grid.readStatus().rebalancing().phase()).isEqualTo(Phase.PAUSED);
+    assertThat(moving.getReleasedBytes()).isZero();
+  }
+
+  @Test
+  void movesKeepThreeSharesOutsideEachSite() throws IOException {
+    MovingGrid moving = new MovingGrid(1, 12, CONFIG);
+    moving.writeSets(12, 1);
+    moving.addServers(10);
+    listRange(0, 12).forEach(number -> moving.setCapacity(number, 400_000));
+    moving.grid.changeMembership(edit -> {
+      for (int number : listRange(12, 22)) {
+        edit.setServerSite(number, "new");
+      }
+    });
+
+    moving.runUntilSettled();
+
+    moving.assertTenCorrectShares();
+    assertThat(moving.listSegments())
+        .extracting(
+            segment -> moving.listHolders(segment).stream().filter(number -> number >= 12).count())
+        .allMatch(count -> count <= 7)
+        .contains(7L);
+  }
+
+  @Test
+  void wipedServersAndLostIndexesGetBackOnlyWhatIsAssignedToThem() throws IOException {
+    MovingGrid moving = createGrid();
+    addServers(moving, 3);
+    moving.runUntilSettled();
+    List<List<Integer>> expected = moving.listSegments().stream().map(moving::listHolders).toList();
+
+    moving.damagedServers.addAll(List.of(0, 15));
+    for (int number : moving.damagedServers) {
+      moving.grid.getNode(number).wipeDisks();
+      moving.setCapacity(number, CAPACITY_BYTES);
+    }
+    List.of(1, 16).forEach(number -> moving.grid.getNode(number).wipeStores());
+    moving.grid.startServers(List.of(0, 1, 15, 16));
+    moving.runUntilSettled();
+
+    assertThat(moving.listSegments()).extracting(moving::listHolders).isEqualTo(expected);
+    assertThat(moving.grid.getVolumeBytes(0))
+        .isLessThan(moving.grid.readStatus().servers().getFirst().shareBytes() * 11 / 10);
+  }
+
+  @Test
+  void sharesReturnToTheListedHoldersIfEveryIndexIsLost() throws IOException {
+    MovingGrid moving = createGrid();
+    addServers(moving, 3);
+    moving.runUntilSettled();
+
+    for (int number : moving.listServers()) {
+      moving.grid.getNode(number).wipeStores();
+      moving.setCapacity(number, 1L << 40);
+    }
+    moving.grid.startServers(moving.listServers());
+    moving.runForSeconds(40);
+
+    assertThat(moving.listSegments())
+        .allMatch(segment -> moving.listHolders(segment).equals(segment.getHolders()));
+  }
+
+  @Test
+  void laterCommitOnTheListedHoldersFollowsItsHolderSet() throws IOException {
+    MovingGrid moving = createGrid();
+    addServers(moving, 3);
+    moving.runUntilSettled();
+    TestSegment moved =
+        moving.listSegments().stream()
+            .filter(segment -> moving.listHolders(segment).contains(15))
+            .findFirst()
+            .orElseThrow();
+
+    moving.writeSegment(1000, moved.getHolders());
+    moving.runForSeconds(30);
+
+    assertThat(moving.listHolders(moving.listSegments().getLast()))
+        .isEqualTo(moving.listHolders(moved))
+        .contains(15);
+  }
+
+  @Test
+  void verificationDuringMovesFindsNoProblem() throws IOException {
+    MovingGrid moving = createGrid();
+    addServers(moving, 5);
+    moving.grid.world.getNetwork().limitDownlink(moving.grid.reader.node, 500_000);
+    moving.runForSeconds(8);
+
+    assertThat(moving.grid.verifyShares().problems()).isEmpty();
+
+    moving.runForSeconds(1);
+    assertThat(moving.getReleasedBytes()).isPositive();
+  }
+
+  /** A server cannot tell which parts of a base's groups belong to one version. */
+  @Test
+  void donorKeepsEveryGroupOfAHolderSetUntilTheRecipientHasAll() throws IOException {
+    MovingGrid moving =
+        new MovingGrid(
+            1,
+            10,
+            new ServerConfig(
+                Duration.ofHours(1),
+                Duration.ofDays(7),
+                5000,
+                CONFIG.reservedBytes(),
+                /* isRebalancing= */ true));
+    moving.writeSets(1, 8);
+    truncateLog(moving);
+    moving.addServers(1);
+    moving.setCapacity(0, 200_000);
+
+    for (int second = 0; second < 70; second++) {
+      moving.runForSeconds(1);
+      List<Integer> completeServers = new ArrayList<>(moving.listServers());
+      moving
+          .listSegments()
+          .forEach(segment -> completeServers.retainAll(moving.listHolders(segment)));
+      assertThat(completeServers).hasSizeGreaterThanOrEqualTo(10);
+    }
+
+    assertThat(moving.getReleasedBytes()).isEqualTo(8L * MovingGrid.SHARE_BYTES);
+  }
+
+  private static void truncateLog(MovingGrid moving) throws IOException {
+    moving.writeCheckpoint(0);
+    moving.runForSeconds(5);
+    moving.expireCheckpoints();
+    moving.runForSeconds(15);
+    assertThat(moving.grid.readStatus().servers()).allMatch(server -> server.commitCount() == 0);
+  }
+
+  private static MovingGrid createGrid() throws IOException {
+    MovingGrid moving = new MovingGrid(1, 15, CONFIG);
+    moving.writeSets(SEGMENT_COUNT / 2, 2);
+    return moving;
+  }
+
+  private static void addServers(MovingGrid moving, int count) throws IOException {
+    moving.addServers(count);
+    moving.listServers().forEach(number -> moving.setCapacity(number, CAPACITY_BYTES));
+  }
+}
