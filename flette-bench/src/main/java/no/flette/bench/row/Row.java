@@ -22,8 +22,7 @@ public enum Row {
   S3,
   S4,
   S5,
-  S5R,
-  S6,
+  S5R, S5P, S5D, S5F, S6,
   S7,
   S7L,
   M3,
@@ -60,6 +59,7 @@ public enum Row {
     return switch (this) {
       case S1F, S1P -> 17;
       case S1S, S1R -> 13;
+case S5D -> 11;
       default -> 10;
     };
   }
@@ -67,7 +67,7 @@ public enum Row {
   /** Returns whether a system without servers can run this row. */
   public boolean supportsPeer() {
     return switch (this) {
-      case S1F, S1P, S1S, S1R, S1G, S2H, M3F, C1, C2, ROOFLINE -> false;
+      case S1F, S1P, S1S, S1R, S1G, S2H, S5P, S5D, M3F, C1, C2, ROOFLINE -> false;
       default -> true;
     };
   }
@@ -97,7 +97,10 @@ public enum Row {
       case S3 -> TransferRows.measureImport(trial, options);
       case S4 -> TransferRows.measureLargeFile(trial, options);
       case S5 -> TransferRows.measureSmallChanges(trial, options);
-      case S5R -> TransferRows.measureRename(trial, options);
+      case S5R -> RenameRows.measureTreeRename(trial, options);
+case S5P -> RenameRows.measureWithManyPlacements(trial, options);
+case S5D -> RenameRows.measureWithServerDown(trial, options);
+case S5F -> RenameRows.measureFlatDirectory(trial, options);
       case S6 -> RestartRows.measureRestart(trial, options);
       case S7 -> RestartRows.measureReturn(trial, options);
       case S7L -> RestartRows.measureFirstListing(trial, options);

@@ -25,7 +25,7 @@ final class TransferRows {
   private static final String LARGE_FILE_NAME = "large.bin";
 
   /** Changes the writer's folder and waits for the readers. */
-  private interface Change {
+  interface Change {
     /** Returns the seconds from the end of the write to the last arrival. */
     double applyChange() throws IOException;
   }
@@ -71,13 +71,6 @@ final class TransferRows {
     return figures;
   }
 
-  static Figures measureRename(Trial trial, Options options) throws IOException {
-    StagedTree tree =
-        trial.populateFolder(MAIN_FOLDER, options.scaleCount(TestFiles.IMPORT_FILE_COUNT));
-    Figures figures = new Figures();
-    measureChange(trial, figures, "rename", () -> renameTree(trial, tree));
-    return figures;
-  }
 
   private static StagedTree stageLargeFile(Trial trial, Options options) throws IOException {
     return trial.stageFile(
@@ -114,7 +107,7 @@ final class TransferRows {
   }
 
   /** The traffic includes metadata, framing and TLS, so it is an upper bound on the content. */
-  private static void measureChange(Trial trial, Figures figures, String name, Change change)
+  static void measureChange(Trial trial, Figures figures, String name, Change change)
       throws IOException {
     trial.waitUntilIdle(trial.listDevices());
     long startByteCount = getSentByteCount(trial);
@@ -153,18 +146,6 @@ final class TransferRows {
     return save.timeArrival();
   }
 
-  private static double renameTree(Trial trial, StagedTree tree) throws IOException {
-    List<FileStamp> files = trial.expectRename(MAIN_FOLDER, tree, "renamed");
-    Path root = trial.getSystem().getRoot(Trial.WRITER, MAIN_FOLDER);
-    Stopwatch stopwatch = new Stopwatch();
-    Files.move(root.resolve(tree.name()), root.resolve("renamed"));
-    trial.waitForFiles(trial.listReaders(), MAIN_FOLDER, files);
-    for (int reader : trial.listReaders()) {
-      Path oldPath = trial.getSystem().getRoot(reader, MAIN_FOLDER).resolve(tree.name());
-      trial.waitUntil(() -> "the removal of " + oldPath, () -> Files.notExists(oldPath));
-    }
-    return stopwatch.getSeconds();
-  }
 
   private static SingleSave createLargeSave(Trial trial) {
     return new SingleSave(trial, Trial.WRITER, trial.listReaders(), MAIN_FOLDER, LARGE_FILE_NAME);
