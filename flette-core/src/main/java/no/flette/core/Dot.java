@@ -1,5 +1,6 @@
 package no.flette.core;
 
+import org.jspecify.annotations.Nullable;
 import java.util.HexFormat;
 
 /** The name of one record: the replica that wrote it and its position in that log, from 1. */
@@ -33,4 +34,14 @@ public record Dot(long replicaId, long counter) implements Comparable<Dot> {
   public String toString() {
     return HexFormat.of().toHexDigits(replicaId) + "-" + counter;
   }
+
+@Override
+public boolean equals(@Nullable Object other) {
+return other instanceof Dot dot && counter == dot.counter && replicaId == dot.replicaId;
+}
+
+@Override
+public int hashCode() {
+return 31 * Long.hashCode(replicaId) + Long.hashCode(counter);
+}
 }

@@ -1,5 +1,7 @@
 package no.flette.core;
 
+import static no.flette.core.SmallLists.mapList;
+import static no.flette.core.SmallLists.filterList;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
@@ -20,7 +22,9 @@ public final class DotSet {
   /** The counters {@code first} to {@code last}, inclusive, of one replica. */
   public record Interval(long replicaId, long first, long last) {}
 
-  private final DotNode root;
+  private static final Comparator<Interval> INTERVAL_ORDER = Comparator.comparingLong(Interval::replicaId).thenComparingLong(Interval::first);
+
+private final DotNode root;
 
   private DotSet(DotNode root) {
     this.root = root;
@@ -30,7 +34,7 @@ public final class DotSet {
     return ofRange(dot.replicaId(), dot.counter(), dot.counter());
   }
 
-  public static DotSet ofDots(Collection<Dot> dots) {
+  public static DotSet ofDots(Collection<Dot> dots) { if (dots.size() <= 1) { return dots.isEmpty() ? EMPTY : of(dots.iterator().next()); }
     return ofIntervals(
         dots.stream()
             .map(dot -> new Interval(dot.replicaId(), dot.counter(), dot.counter()))
@@ -46,10 +50,7 @@ public final class DotSet {
   /** Returns the union of {@code intervals}, which may overlap and have any order. */
   public static DotSet ofIntervals(Collection<Interval> intervals) {
     DotLeaf.Builder builder = new DotLeaf.Builder(intervals.size());
-    intervals.stream()
-        .sorted(Comparator.comparingLong(Interval::replicaId).thenComparingLong(Interval::first))
-        .forEachOrdered(interval ->
-            builder.appendInterval(interval.replicaId(), interval.first(), interval.last()));
+    List<Interval> sorted = new ArrayList<>(intervals); sorted.sort(INTERVAL_ORDER); for (Interval interval : sorted) { builder.appendInterval(interval.replicaId(), interval.first(), interval.last()); }
     return wrapNode(DotBranch.splitLeaf(builder.buildLeaf(), 0));
   }
 
@@ -67,7 +68,7 @@ public final class DotSet {
   }
 
   public boolean containsDot(Dot dot) {
-    return findLeaf(dot.replicaId()).findIntervalIndex(dot) >= 0;
+    return !isEmpty() && findLeaf(dot.replicaId()).findIntervalIndex(dot) >= 0;
   }
 
   /** Returns the index in {@link #listIntervals} of the interval with {@code dot}, or -1. */
@@ -110,7 +111,7 @@ public final class DotSet {
 
   /** Returns the dots that are not in {@code other}. */
   public DotSet computeDifference(DotSet other) {
-    return other.isEmpty() ? this : wrapNode(root.computeDifference(other.root, 0));
+    return isEmpty() || other.isEmpty() ? this : wrapNode(root.computeDifference(other.root, 0));
   }
 
   public DotSet intersect(DotSet other) {
@@ -134,11 +135,11 @@ public final class DotSet {
 
   /** Returns this set with {@code mapping} applied to each provisional dot. */
   public DotSet mapProvisionalDots(UnaryOperator<Dot> mapping) {
-    List<Dot> provisional = restrictTo(0).listDots().stream().filter(Dot::isProvisional).toList();
+    List<Dot> provisional = isEmpty() ? List.of() : filterList(restrictTo(0).listDots(), Dot::isProvisional);
     return provisional.isEmpty()
         ? this
         : computeDifference(ofDots(provisional))
-            .computeUnion(ofDots(provisional.stream().map(mapping).toList()));
+            .computeUnion(ofDots(mapList(provisional, mapping)));
   }
 
   /** Returns the maximal intervals, ordered by replica ID and counter. */

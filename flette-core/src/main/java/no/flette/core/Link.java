@@ -1,5 +1,6 @@
 package no.flette.core;
 
+import org.jspecify.annotations.Nullable;
 import java.util.Comparator;
 import java.util.List;
 
@@ -69,4 +70,14 @@ public record Link(
   Link applyDisplacement() {
     return new Link(node, name, moveCount + 1, moveId, modes, sources);
   }
+
+@Override
+public boolean equals(@Nullable Object other) {
+return this == other || (other instanceof Link link && moveCount == link.moveCount && moveId == link.moveId && node.equals(link.node) && name.equals(link.name) && modes.equals(link.modes) && sources.equals(link.sources));
+}
+
+@Override
+public int hashCode() {
+return 31 * node.hashCode() + Long.hashCode(moveId);
+}
 }

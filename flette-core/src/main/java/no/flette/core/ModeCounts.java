@@ -1,5 +1,7 @@
 package no.flette.core;
 
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 import java.util.Comparator;
 
 /** The number of changes of each permission of a node. An odd count means that the flag is set. */
@@ -43,4 +45,14 @@ public record ModeCounts(long executableCount, long ownerOnlyCount, long readOnl
   private static boolean isOdd(long count) {
     return (count & 1) != 0;
   }
+
+@Override
+public boolean equals(@Nullable Object other) {
+return other instanceof ModeCounts counts && executableCount == counts.executableCount && ownerOnlyCount == counts.ownerOnlyCount && readOnlyCount == counts.readOnlyCount;
+}
+
+@Override
+public int hashCode() {
+return Objects.hash(executableCount, ownerOnlyCount, readOnlyCount);
+}
 }

@@ -1,5 +1,7 @@
 package no.flette.core;
 
+import static no.flette.core.SmallLists.hasMatch;
+import static no.flette.core.SmallLists.mapList;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -45,7 +47,7 @@ public record NodeState(
   }
 
   public DotSet getDots() {
-    return DotSet.ofDots(records.stream().map(LiveRecord::dot).toList());
+    return DotSet.ofDots(mapList(records, LiveRecord::dot));
   }
 
   /** Returns whether {@code record} is a SAVE, or a KEEP whose guard is empty or has a dead dot. */
@@ -53,12 +55,12 @@ public record NodeState(
     return record.change() instanceof Change.Save
         || (record.change() instanceof Change.Keep keep
             && (keep.guard().isEmpty()
-                || keep.guard().stream().anyMatch(guard -> deadDots.containsDot(guard.dot()))));
+                || hasMatch(keep.guard(), guard -> deadDots.containsDot(guard.dot()))));
   }
 
   /** Returns false if the node has no path, unless its descendants imply it. */
   public boolean hasEnabledRecord() {
-    return records.stream().anyMatch(this::isEnabled);
+    return hasMatch(records, this::isEnabled);
   }
 
   /** Returns whether no record has a file or a symbolic link. */
@@ -99,7 +101,7 @@ public record NodeState(
 
   /** {@code isOwnerOnly} evaluates {@link #isOwnerOnly} for a source, also for a hidden one. */
   public NodeState resolveSources(Predicate<FileId> isOwnerOnly) {
-    return new NodeState(id, records, deadDots, listSources().stream().anyMatch(isOwnerOnly));
+    return new NodeState(id, records, deadDots, hasMatch(listSources(), isOwnerOnly));
   }
 
   /** Returns whether the node's own records restrict it, whatever its sources and peers are. */

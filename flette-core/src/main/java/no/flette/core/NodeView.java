@@ -1,5 +1,8 @@
 package no.flette.core;
 
+import static no.flette.core.SmallLists.hasMatch;
+import static no.flette.core.SmallLists.mapList;
+import static no.flette.core.SmallLists.filterList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -57,7 +60,7 @@ public record NodeView(
   }
 
   DotSet selectDots(Predicate<BaseRecord> isSelected) {
-    return DotSet.ofDots(records.stream().filter(isSelected).map(BaseRecord::dot).toList());
+    return DotSet.ofDots(mapList(filterList(records, isSelected), BaseRecord::dot));
   }
 
   /** Returns whether the link and all versions are owner-only. A row's versions may lag. */
@@ -68,7 +71,7 @@ public record NodeView(
 
   /** Returns false if only a KEEP shows {@code version}. */
   boolean hasSaveOf(Version version) {
-    return records.stream().anyMatch(record -> record.dot().equals(version.dot()));
+    return hasMatch(records, record -> record.dot().equals(version.dot()));
   }
 
   /** Returns the rivals that the applied KEEPs of {@code versionDots} list. */

@@ -1,5 +1,6 @@
 package no.flette.core;
 
+import static no.flette.core.SmallLists.mapList;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -33,9 +34,9 @@ public final class PathProjector {
       }
     }
     List<NodeView> views = new ArrayList<>(nodes.size());
-    for (List<PlacedNode> peers : List.of(directories, files)) {
+    for (List<PlacedNode> peers : List.of(directories, files)) { if (peers.isEmpty()) { continue; }
       Permissions permissions =
-          Link.combinePermissions(peers.stream().map(PlacedNode::link).toList());
+          Link.combinePermissions(mapList(peers, PlacedNode::link));
       List<KeptVersion> keeps = listKeptVersions(peers);
       for (PlacedNode node : peers) {
         NodeState state = node.state();

@@ -1,5 +1,6 @@
 package no.flette.core;
 
+import static no.flette.core.SmallLists.hasMatch;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -14,7 +15,7 @@ public record PathState(List<LiveRecord> live, DotSet pending) {
   public static final PathState EMPTY = new PathState(List.of(), DotSet.EMPTY);
 
   public boolean isLive(Dot dot) {
-    return live.stream().anyMatch(record -> record.dot().equals(dot));
+    return hasMatch(live, record -> record.dot().equals(dot));
   }
 
   /**

@@ -1,5 +1,9 @@
 package no.flette.core;
 
+import static no.flette.core.SmallLists.concatLists;
+import static no.flette.core.SmallLists.hasMatch;
+import static no.flette.core.SmallLists.mapList;
+import static no.flette.core.SmallLists.filterList;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -32,16 +36,16 @@ public record PathView(List<NodeView> nodes) {
   }
 
   public @Nullable NodeView findNode(FileId id) {
-    return nodes.stream().filter(node -> node.getId().equals(id)).findAny().orElse(null);
+    for (int index = 0; index < nodes.size(); index++) { if (nodes.get(index).getId().equals(id)) { return nodes.get(index); } } return null;
   }
 
   public List<NodeView> listDirectories() {
-    return nodes.stream().filter(NodeView::isDirectory).toList();
+    return filterList(nodes, NodeView::isDirectory);
   }
 
   /** Returns the regular files and symbolic links. */
   public List<NodeView> listFiles() {
-    return nodes.stream().filter(node -> !node.isDirectory()).toList();
+    return filterList(nodes, node -> !node.isDirectory());
   }
 
   /** Returns the shown versions in dot order, which {@link Projection} assigns to file names. */
@@ -60,7 +64,7 @@ public record PathView(List<NodeView> nodes) {
 
   /** Returns the permissions of a view that has only directories or only files. */
   public Permissions getPermissions() {
-    return Link.combinePermissions(nodes.stream().map(NodeView::link).toList());
+    return Link.combinePermissions(mapList(nodes, NodeView::link));
   }
 
   /** Returns the part of this view that the local directory applies. */
@@ -74,16 +78,17 @@ public record PathView(List<NodeView> nodes) {
    * no version.
    */
   public PathView selectVersions(DotSet versionDots) {
-    DotSet otherDots = getVersionDots().computeDifference(versionDots);
+    if (!hasMatch(listVersions(), shown -> !versionDots.containsDot(shown.dot()))) { return new PathView(listFiles()); }
+DotSet otherDots = getVersionDots().computeDifference(versionDots);
     List<NodeView> selected = new ArrayList<>(1);
     for (NodeView node : listFiles()) {
       List<Version> versions =
-          node.versions().stream().filter(shown -> versionDots.containsDot(shown.dot())).toList();
+          filterList(node.versions(), shown -> versionDots.containsDot(shown.dot()));
       if (!versions.isEmpty() || node.versions().isEmpty()) {
         selected.add(
             node.withContents(
                 versions,
-                node.records().stream().filter(record -> !record.belongsTo(otherDots)).toList()));
+                filterList(node.records(), record -> !record.belongsTo(otherDots))));
       }
     }
     return new PathView(selected);
@@ -110,7 +115,7 @@ public record PathView(List<NodeView> nodes) {
       NodeView shown = target.findNode(node.getId());
       if (shown != null) {
         List<BaseRecord> applied =
-            shown.records().stream().filter(record -> !record.belongsTo(unseenDots)).toList();
+            filterList(shown.records(), record -> !record.belongsTo(unseenDots));
         moved.add(shown.withContents(node.versions(), concatLists(applied, node.records())));
       }
     }
@@ -123,10 +128,8 @@ public record PathView(List<NodeView> nodes) {
     for (NodeView node : nodes) {
       mapped.add(
           node.withContents(
-              node.versions().stream()
-                  .map(version -> version.withDot(mapping.apply(version.dot())))
-                  .toList(),
-              node.records().stream().map(record -> record.mapDots(mapping)).toList()));
+              mapList(node.versions(), version -> version.withDot(mapping.apply(version.dot()))),
+              mapList(node.records(), record -> record.mapDots(mapping))));
     }
     return new PathView(mapped);
   }
@@ -137,7 +140,7 @@ public record PathView(List<NodeView> nodes) {
   }
 
   public PathView withoutNode(FileId id) {
-    return new PathView(nodes.stream().filter(node -> !node.getId().equals(id)).toList());
+    return new PathView(filterList(nodes, node -> !node.getId().equals(id)));
   }
 
   private static NodeView mergeNodes(NodeView first, NodeView second) {
@@ -151,7 +154,4 @@ public record PathView(List<NodeView> nodes) {
         concatLists(first.records(), second.records()));
   }
 
-  private static <T> List<T> concatLists(List<T> first, List<T> second) {
-    return Stream.concat(first.stream(), second.stream()).toList();
-  }
 }

@@ -1,5 +1,7 @@
 package no.flette.core;
 
+import static no.flette.core.SmallLists.mapList;
+import static no.flette.core.SmallLists.filterList;
 import java.util.List;
 import java.util.stream.Stream;
 
@@ -66,6 +68,6 @@ public final class RecordSealer {
 
   private static DotSet collectMergedDots(List<LiveRecord> records) {
     return DotSet.ofDots(
-        records.stream().map(LiveRecord::dot).filter(dot -> !dot.isProvisional()).toList());
+        filterList(mapList(records, LiveRecord::dot), dot -> !dot.isProvisional()));
   }
 }

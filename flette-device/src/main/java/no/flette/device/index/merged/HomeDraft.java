@@ -98,8 +98,7 @@ public final class HomeDraft {
 
   /** Returns whether a merged record or a queued operation has replaced {@code dot}. */
   boolean isDead(Dot dot, DotSet knowledge) {
-    return published.isDead(dot, knowledge)
-        || nodes.values().stream().anyMatch(node -> node.queued().replacedDots().containsDot(dot));
+    for (StoredNode node : nodes.values()) { if (node.queued().replacedDots().containsDot(dot)) { return true; } } return published.isDead(dot, knowledge);
   }
 
   /** Returns each old and new node with its current records and its previous position. */

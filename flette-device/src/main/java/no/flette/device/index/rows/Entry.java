@@ -1,5 +1,7 @@
 package no.flette.device.index.rows;
 
+import static no.flette.core.SmallLists.hasMatch;
+import static no.flette.core.SmallLists.filterList;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Predicate;
@@ -54,7 +56,7 @@ public record Entry(
 
   /** Returns the nodes of {@link #view}. */
   public List<StoredNode> listNodes() {
-    return nodes.stream().filter(node -> view.findNode(node.id()) != null).toList();
+    return filterList(nodes, node -> view.findNode(node.id()) != null);
   }
 
   /** Returns whether the path has live descendants and no version of a directory. */
@@ -191,7 +193,7 @@ public record Entry(
             placed,
             departed,
             keep ->
-                nodes.stream().noneMatch(node -> node.unappliedKeeps().containsDot(keep.dot())));
+                !hasMatch(nodes, node -> node.unappliedKeeps().containsDot(keep.dot())));
   }
 
   private PathView selectMainView() {

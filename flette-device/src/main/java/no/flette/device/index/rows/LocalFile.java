@@ -1,5 +1,6 @@
 package no.flette.device.index.rows;
 
+import static no.flette.core.SmallLists.mapList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -141,7 +142,7 @@ public record LocalFile(
   }
 
   public List<FileId> listNodes() {
-    return view.nodes().stream().map(NodeView::getId).toList();
+    return mapList(view.nodes(), NodeView::getId);
   }
 
   /** Returns a file that is withheld, or a directory that exists only for its children. */
@@ -233,10 +234,8 @@ public record LocalFile(
         Permissions.of(version.item().permissions().bits() & ~Permissions.OWNER_ONLY);
     UnaryOperator<Version> update = shown -> shown.withPermissions(permissions);
     List<NodeView> nodes =
-        view.nodes().stream()
-            .map(node ->
-                node.withContents(node.versions().stream().map(update).toList(), node.records()))
-            .toList();
+        mapList(view.nodes(), node ->
+                node.withContents(mapList(node.versions(), update), node.records()));
     return withView(new PathView(nodes), update.apply(version));
   }
 
@@ -326,7 +325,7 @@ public record LocalFile(
         node == null
             ? view
             : view.withNode(
-                node.withContents(node.versions().stream().map(update).toList(), node.records())),
+                node.withContents(mapList(node.versions(), update), node.records())),
         version == null ? null : update.apply(version));
   }
 

@@ -1,5 +1,6 @@
 package no.flette.device.index.rows;
 
+import static no.flette.core.SmallLists.filterList;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -56,9 +57,7 @@ public record StoredNode(
     List<LiveRecord> records = new ArrayList<>(published);
     records.addAll(queued.records());
     records.sort(Comparator.comparing(LiveRecord::dot));
-    return LegacyRecords.translateLive(records).stream()
-        .filter(record -> !queued.replacedDots().containsDot(record.dot()))
-        .toList();
+    return filterList(LegacyRecords.translateLive(records), record -> !queued.replacedDots().containsDot(record.dot()));
   }
 
   public FileId id() {

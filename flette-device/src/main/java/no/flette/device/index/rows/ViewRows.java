@@ -1,5 +1,6 @@
 package no.flette.device.index.rows;
 
+import static no.flette.core.SmallLists.mapList;
 import java.io.IOException;
 import java.util.List;
 import no.flette.core.BaseRecord;
@@ -80,6 +81,6 @@ public final class ViewRows {
   }
 
   private static List<BaseRecord> listSaves(List<Version> versions) {
-    return versions.stream().map(version -> BaseRecord.ofSave(version.dot())).toList();
+    return mapList(versions, version -> BaseRecord.ofSave(version.dot()));
   }
 }
