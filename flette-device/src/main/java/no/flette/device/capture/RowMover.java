@@ -79,7 +79,10 @@ public final class RowMover {
   /** The moved rows of the running rename whose nodes have their parent outside the directory. */
   private final List<String> foreignPaths = new ArrayList<>();
 
-  private boolean isBusy;
+  /** They are scanned at the end, when their children have no rows to compare. */
+private final List<String> vacatedDirectories = new ArrayList<>();
+
+private boolean isBusy;
 
   public RowMover(
       FolderContext context,
@@ -188,7 +191,7 @@ public final class RowMover {
     List<String> movedPaths = new ArrayList<>();
     for (Entry entry : entries) {
       if (tryMoveEntry(index.getEntry(entry.path()), request, action.getTree())) {
-        movedPaths.add(request.mapPath(entry.path()));
+        movedPaths.add(request.mapPath(entry.path())); if (entry.isSettled() && !entry.isLocalDirectory()) { action.addSettledPath(movedPaths.getLast()); }
       }
     }
     movedPaths.forEach(path -> action.getCapture().keepDescendant(move, move.targetPath(), path));
@@ -199,7 +202,7 @@ public final class RowMover {
       commitAction(action, Lane.BULK, request);
       context
           .getScheduler()
-          .executeDeferred(() -> moveDescendants(request, move, entries.getLast().path(), onDone));
+          .executeDeferred(() -> index.batchWrites(() -> moveDescendants(request, move, entries.getLast().path(), onDone)));
       return;
     }
     action.getCapture().finishDirectoryMove(move, move.targetPath());
@@ -215,7 +218,7 @@ public final class RowMover {
       captureOwnMove(
           PathKeys.replacePrefix(path, move.targetPath(), move.sourcePath()), path, request);
     }
-    foreignPaths.clear();
+    foreignPaths.clear(); vacatedDirectories.forEach(path -> scans.scanMissingTree(path, request.generation())); vacatedDirectories.clear();
     index.getMoves().rowMoves().removeMove(request.move());
     isBusy = false;
     onDone.run();
@@ -286,7 +289,7 @@ public final class RowMover {
       return; // The scan reports the new path as blocked.
     }
     if (row.isDirectory()) {
-      scans.scanMissingTree(path, request.generation());
+      vacatedDirectories.add(path);
     }
     LocalFile.Copy copy = row.copy();
     if (copy == null) {

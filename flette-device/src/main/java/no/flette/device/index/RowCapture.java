@@ -1,5 +1,7 @@
 package no.flette.device.index;
 
+import java.util.HashSet;
+import java.util.Set;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -30,6 +32,7 @@ public final class RowCapture {
   private final RowTree tree;
   private final Capture capture;
   private final Map<FileId, Long> removalMillisByDirectory = new HashMap<>();
+private final Set<String> settledPaths = new HashSet<>();
 
   /** The rows of the paths that the user changed. They override those that the views imply. */
   private final Map<String, @Nullable LocalFile> ownRowsByPath = new LinkedHashMap<>();
@@ -41,7 +44,12 @@ public final class RowCapture {
     this.capture = capture;
   }
 
-  public RowTree getTree() {
+  /** Reports that the file at {@code path} differs from the projection only by the running rename. */
+public void addSettledPath(String path) { settledPaths.add(path); }
+
+public boolean isSettled(String path) { return settledPaths.contains(path); }
+
+public RowTree getTree() {
     return tree;
   }
 

@@ -76,12 +76,10 @@ public final class RowTree implements WorkingTree {
   @Override
   public PathView getView(String path) {
     PathView override = vacatedPaths.contains(path) ? PathView.EMPTY : overridesByPath.get(path);
-    return override != null
-        ? override
-        : listRows(path).values().stream()
-            .map(LocalFile::view)
-            .reduce(PathView::mergeView)
-            .orElse(PathView.EMPTY);
+    if (override != null) { return override; }
+PathView view = PathView.EMPTY;
+for (LocalFile row : listRows(path).values()) { view = view.isEmpty() ? row.view() : view.mergeView(row.view()); }
+return view;
   }
 
   @Override
@@ -216,7 +214,8 @@ public final class RowTree implements WorkingTree {
     if (main != null && (main.isDirectory() || isShown(path, main))) {
       rowsByPath.put(path, main);
     }
-    for (String copyPath : entry.copyPaths()) {
+    if (entry.copyPaths().isEmpty()) { return rowsByPath; }
+for (String copyPath : entry.copyPaths()) {
       LocalFile copy = Objects.requireNonNull(index.getEntry(copyPath).local());
       if (copy.isConflictCopy()
           && isShown(copyPath, copy)
@@ -249,6 +248,6 @@ public final class RowTree implements WorkingTree {
   }
 
   private boolean isShown(String path, LocalFile row) {
-    return isActedOn.test(path) || !(row.isRemoved() || RowCapture.isDuplicate(index, path, row));
+    return !(row.isRemoved() || RowCapture.isDuplicate(index, path, row)) || isActedOn.test(path);
   }
 }

@@ -178,7 +178,7 @@ public final class PathTable {
    * for a retry keeps its timer.
    */
   public PathTask requestPrerequisite(String path, PathTask dependent) {
-    PathTask task = requireTask(path, dependent.lane);
+    PathTask task = requireTask(path, getInheritedLane(path, dependent));
     boolean isOlder = dependent.installGeneration < task.installGeneration;
     task.installGeneration = Math.min(task.installGeneration, dependent.installGeneration);
     if (task.change != null && dependent.change != null) {
@@ -194,7 +194,12 @@ public final class PathTable {
     return task;
   }
 
-  public void setOwner(PathTask task, @Nullable String ownerPath) {
+  /** The removal of a directory is urgent for its children only if a file waits for its name. */
+private Lane getInheritedLane(String path, PathTask dependent) {
+return dependent.lane == Lane.INTERACTIVE && dependent.change == null && PathKeys.getParent(path).equals(dependent.path) && !index.getEntry(dependent.path).hasLiveFile() ? Lane.BULK : dependent.lane;
+}
+
+public void setOwner(PathTask task, @Nullable String ownerPath) {
     if (task.install.ownerPath != null) {
       copiesByOwner.removeTask(task.install.ownerPath, task);
     }

@@ -77,9 +77,9 @@ public final class EntryWriter {
     List<String> shownPaths = new ArrayList<>(nodesByPath.keySet());
     shownPaths.remove(homePath);
     home.listStoredNodes().forEach(node -> nodesByPath.putIfAbsent(node.path(), List.of()));
-    nodesByPath.forEach((path, nodes) -> {
-      if (replaceNodes(path, homePath, nodes, onChange) || home.isMerged()) {
-        onChange.accept(path);
+    nodesByPath.forEach((path, nodes) -> { if (replaceNodes(path, homePath, nodes, onChange) || home.isReported()) { onChange.accept(path);
+// A file has no task while the rename of its directory is being captured.
+entries.getEntry(homePath).home().localPaths().forEach(onChange);
       }
     });
     Entry entry = entries.getEntry(homePath);
@@ -148,16 +148,14 @@ public final class EntryWriter {
     if (after.isLive() != before.isLive() && !PathKeys.getParent(path).isEmpty()) {
       Entry parent = entries.getEntry(PathKeys.getParent(path));
       int childCount = parent.childCount() + (after.isLive() ? 1 : -1);
-      putEntry(parent, parent.withChildCount(childCount), onAncestorChange);
-      if (childCount == 0 || parent.childCount() == 0) {
-        onAncestorChange.accept(parent.path());
-      }
+      if (childCount == 0 || parent.childCount() == 0) { putEntry(parent, parent.withChildCount(childCount), onAncestorChange); onAncestorChange.accept(parent.path()); } else {
+entries.putEntry(parent.withChildCount(childCount)); // Nothing derives from the count.
+}
     }
   }
 
   /**
-   * Gives {@code path} exactly {@code homeNodes} from {@code homePath}. Returns whether that
-   * changes it.
+   * Gives {@code path} exactly {@code homeNodes} from {@code homePath}. Returns whether that changes its view or its number of nodes, which a new guarded KEEP does not.
    */
   private boolean replaceNodes(
       String path, String homePath, List<StoredNode> homeNodes, Consumer<String> onChange) {
@@ -166,11 +164,9 @@ public final class EntryWriter {
     nodes.removeIf(node -> node.id().homePath().equals(homePath));
     nodes.addAll(homeNodes);
     nodes.sort(Comparator.comparing(StoredNode::id));
-    boolean isChanged = !nodes.equals(entry.nodes());
-    if (isChanged) {
-      putEntry(entry, entry.withNodes(List.copyOf(nodes)), onChange);
-    }
-    return isChanged;
+    if (nodes.equals(entry.nodes())) { return false; }
+Entry changed = entry.withNodes(List.copyOf(nodes)); putEntry(entry, changed, onChange);
+return nodes.size() != entry.nodes().size() || !changed.view().equals(entry.view());
   }
 
   private void setDepartedDots(Entry entry, DotSet departed, Consumer<String> onChange) {

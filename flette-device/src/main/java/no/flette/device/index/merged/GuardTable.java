@@ -1,5 +1,6 @@
 package no.flette.device.index.merged;
 
+import no.flette.device.index.rows.StoredNode;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -33,7 +34,8 @@ public final class GuardTable {
    *
    * @param moveCount that of the directory's link; -1 if it has no enabled record
    */
-  record Status(boolean isDead, long moveCount, long moveId) {}
+  record Status(boolean isDead, long moveCount, long moveId) {
+boolean hasHigherLink(Status other) { return moveCount != other.moveCount ? moveCount > other.moveCount : moveId > other.moveId; } }
 
   /** {@code status} is the one with which the KEEPs were evaluated, or will be by a cursor. */
   private record Guard(RecordId id, Status status, long keepCount) {}
@@ -45,6 +47,7 @@ public final class GuardTable {
   private final Set<String> homePaths = new HashSet<>();
 
   private final Map<RecordId, Map<String, Long>> deltasByGuard = new LinkedHashMap<>();
+private final Map<Dot, Long> unappliedDeltas = new LinkedHashMap<>();
 
   public GuardTable(KeyValueStore store, EntryTable entries) {
     this.store = store;
@@ -59,8 +62,8 @@ public final class GuardTable {
   /**
    * Counts the guards of {@code record} {@code delta} times, from the next {@link #flushCounts}.
    */
-  void addRecord(LiveRecord record, long delta) {
-    for (RecordId id : record.getGuard()) {
+  void addRecord(LiveRecord record, boolean isUnapplied, long delta) { for (RecordId id : record.getGuard()) {
+if (isUnapplied) { unappliedDeltas.merge(id.dot(), delta, Long::sum); }
       deltasByGuard
           .computeIfAbsent(id, _ -> new LinkedHashMap<>())
           .merge(PathKeys.getParent(record.getNode().homePath()), delta, Long::sum);
@@ -81,15 +84,19 @@ public final class GuardTable {
       }
     });
     deltasByGuard.clear();
-  }
+unappliedDeltas.forEach((dot, delta) -> { var _ = Table.addToCount(store, Table.UNAPPLIED_KEEPS.getKey(dot, ""), delta); });
+unappliedDeltas.clear(); }
+
+/** Returns whether {@code dot} guards one of the {@link StoredNode#unappliedKeeps} of any node. */
+boolean hasUnappliedKeeps(Dot dot) { return store.getValue(Table.UNAPPLIED_KEEPS.getKey(dot, "")) != null; }
 
   /**
    * Stores the status of each guard at {@code homePath}.
    *
-   * @param onChange receives the dot of each changed guard, and whether {@code isDead} has changed
+   * @param onChange receives the dot of each changed guard, and the cursor that it needs
    */
   void updateStatuses(
-      String homePath, Function<RecordId, Status> getStatus, BiConsumer<Dot, Boolean> onChange) {
+      String homePath, Function<RecordId, Status> getStatus, BiConsumer<Dot, ProjectionCursors.Kind> onChange) {
     if (!homePaths.contains(homePath)) {
       return;
     }
@@ -99,7 +106,7 @@ public final class GuardTable {
       if (!status.equals(guard.status())) {
         guards.put(guard.id(), new Guard(guard.id(), status, guard.keepCount()));
         writeGuards(homePath, guards.values());
-        onChange.accept(guard.id().dot(), status.isDead() != guard.status().isDead());
+        onChange.accept(guard.id().dot(), status.isDead() != guard.status().isDead() ? ProjectionCursors.Kind.GUARD_LIVENESS : status.hasHigherLink(guard.status()) ? ProjectionCursors.Kind.HIGHER_LINK : ProjectionCursors.Kind.LOWER_LINK);
       }
     }
   }

@@ -25,7 +25,7 @@ public final class HomeDraft {
   private final List<StoredNode> storedNodes;
   private final Map<FileId, StoredNode> nodes = new TreeMap<>();
   private PathState published;
-  private boolean isMerged;
+  private boolean isMerged; private boolean isReported;
 
   HomeDraft(Entry home, List<StoredNode> storedNodes) {
     this.path = home.path();
@@ -127,4 +127,9 @@ public final class HomeDraft {
     }
     return recordsByNode;
   }
+
+/** Makes the update report the paths of the nodes, even if their views do not change. */
+void markReported() { isReported = true; }
+
+boolean isReported() { return isReported; }
 }

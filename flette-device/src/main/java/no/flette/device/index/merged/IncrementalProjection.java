@@ -1,5 +1,6 @@
 package no.flette.device.index.merged;
 
+import static no.flette.core.SmallLists.hasMatch;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -32,7 +33,7 @@ import org.jspecify.annotations.Nullable;
  * Keeps the entries equal to the {@link TreeProjection} of the merged state and the queue, with
  * work in proportion to each change. See journal/incremental-projection.md.
  *
- * <p>An update opens some home paths, changes their records, and calls {@link #projectHomes}. The
+ * <p>An update opens some home paths, changes their records, and calls {@link #evaluateHomes} and {@link #projectHomes}. The
  * position of a node is then final, but a descendant of a moved directory keeps its old entry until
  * one of the {@link ProjectionCursors} reaches it.
  */
@@ -50,7 +51,7 @@ public final class IncrementalProjection {
   private Consumer<List<MovedDirectory>> moveObserver = _ -> {};
 
   // The running update.
-  private final Map<String, HomeDraft> homes = new LinkedHashMap<>();
+  private Map<String, HomeDraft> homes = new LinkedHashMap<>();
   private final Queue<HomeDraft> unevaluatedHomes = new ArrayDeque<>();
   private final Queue<HomeDraft> unplacedHomes = new ArrayDeque<>();
   private final SequencedSet<FileId> impliedCandidates = new LinkedHashSet<>();
@@ -111,8 +112,8 @@ public final class IncrementalProjection {
         : new ParentResolver(this::findPosition).resolveChain(id);
   }
 
-  /** Ends the running update. {@code onChange} receives each path whose view may have changed. */
-  void projectHomes(Consumer<String> onChange) {
+  /** Derives the positions from the records. An update that only follows a move needs no call. */
+void evaluateHomes() {
     unevaluatedHomes.addAll(homes.values());
     while (!unevaluatedHomes.isEmpty()) {
       evaluateRecords(unevaluatedHomes.remove());
@@ -120,7 +121,11 @@ public final class IncrementalProjection {
     while (!impliedCandidates.isEmpty()) {
       evaluateVotes(impliedCandidates.removeFirst());
     }
-    if (hasDirectoryChange || directoryPaths.size() > MAX_CACHED_DIRECTORY_COUNT) {
+    }
+
+/** Ends the running update. {@code onChange} receives each path whose view may have changed. */
+void projectHomes(Consumer<String> onChange) {
+if (hasDirectoryChange || directoryPaths.size() > MAX_CACHED_DIRECTORY_COUNT) {
       clearCache();
     }
     if (hasDirectoryChange) {
@@ -134,8 +139,8 @@ public final class IncrementalProjection {
     }
     followMoves();
     for (HomeDraft home : homes.values()) {
-      home.listStoredNodes().forEach(node -> countRecords(node, -1));
-      home.listNodes().forEach(node -> countRecords(node, 1));
+      List<StoredNode> before = home.listStoredNodes(); List<StoredNode> after = home.listNodes();
+countRecords(before, after, -1); countRecords(after, before, 1);
       writer.putHome(home, onChange);
     }
     guards.flushCounts(this::getGuardStatus);
@@ -143,7 +148,8 @@ public final class IncrementalProjection {
         .keySet()
         .forEach(
             path -> guards.updateStatuses(path, this::getGuardStatus, cursors::addGuardChange));
-    homes.clear();
+    homes = new LinkedHashMap<>(); // The cost of clear() is that of the largest update.
+
   }
 
   public void clearCache() {
@@ -289,12 +295,13 @@ public final class IncrementalProjection {
     }
   }
 
-  private void countRecords(StoredNode node, int delta) {
-    node.published().forEach(record -> directories.addReferences(record.chain().parent(), delta));
-    node.queued()
-        .records()
-        .forEach(record -> directories.addReferences(record.chain().parent(), delta));
-    node.state().records().forEach(record -> guards.addRecord(record, delta));
+/** A record that {@code otherNodes} also have keeps its reference. */
+private void countRecords(List<StoredNode> nodes, List<StoredNode> otherNodes, int delta) {
+for (StoredNode node : nodes) {
+for (LiveRecord record : node.listStoredRecords()) {
+if (!hasMatch(otherNodes, other -> other.storesInstance(record))) { directories.addReferences(record.chain().parent(), delta); } }
+for (LiveRecord record : node.state().records()) { guards.addRecord(record, node.unappliedKeeps().containsDot(record.dot()), delta); }
+}
   }
 
   private DotSet findUnappliedKeeps(NodeState node) {

@@ -1,5 +1,6 @@
 package no.flette.device.index.merged;
 
+import no.flette.core.Change;
 import java.util.Comparator;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -26,6 +27,9 @@ import org.jspecify.annotations.Nullable;
 /** Applies segments, checkpoints and queued operations to the entries, and runs the cursors. */
 public final class MergedState {
   public static final int SLICE_ROW_COUNT = 256;
+
+/** The installs of a move follow at about this rate, and so find their entries in the cache. */
+private static final int DEFERRED_ROW_COUNT = 32;
 
   private final Scheduler scheduler;
   private final Transactions transactions;
@@ -89,8 +93,8 @@ public final class MergedState {
     } finally {
       isUpdating = false;
     }
-    projection.projectHomes(changedPaths::add);
-    // A small directory moves at once, so that no task sees it half moved.
+    projection.evaluateHomes(); projection.projectHomes(changedPaths::add);
+// A small directory moves at once, so that no task sees it half moved.
     int remainingCount = cursors.getStartCount() == cursorCount ? 0 : SLICE_ROW_COUNT;
     advanceCursors(remainingCount);
     DotSet arrived = arrivedDots;
@@ -114,6 +118,7 @@ public final class MergedState {
       LogRecord record = records.get(index);
       HomeDraft home = projection.openHome(record.getHomePath());
       home.setPublished(merge.applyRecord(index, home.getPublished()));
+if (!(record.change() instanceof Change.Keep keep) || keep.guard().isEmpty()) { home.markReported(); }
       DotSet departed = merge.getDepartedDots(index);
       if (!departed.isEmpty()) {
         writer.addDepartedDots(record.getWrittenPath(), departed, changedPaths::add);
@@ -130,7 +135,7 @@ public final class MergedState {
         Causality.mergeStates(local, knowledgeTable.getKnowledge(), remote.state(), vector);
     // The vector alone can reveal that the version of a KEEP is dead.
     if (!merged.equals(local) || home.hasKeep()) {
-      projection.openHome(remote.path()).setPublished(merged);
+      HomeDraft opened = projection.openHome(remote.path()); opened.setPublished(merged); opened.markReported();
     }
     writer.addDepartedDots(remote.path(), remote.departed(), changedPaths::add);
   }
@@ -178,9 +183,7 @@ public final class MergedState {
           1
               + cursors.runSlice(
                   remainingCount,
-                  homePaths -> {
-                    homePaths.forEach(projection::openHome);
-                    projection.projectHomes(changedPaths::add);
+                  (homePaths, needsEvaluation) -> { homePaths.forEach(projection::openHome); if (needsEvaluation) { projection.evaluateHomes(); } projection.projectHomes(changedPaths::add);
                   });
     }
   }
@@ -204,7 +207,7 @@ public final class MergedState {
     if (isClosed) {
       return;
     }
-    advanceCursors(SLICE_ROW_COUNT);
+    advanceCursors(DEFERRED_ROW_COUNT);
     reportChanges(sliceObserver);
     if (cursors.isStable()) {
       CompletableFuture<Void> finished = stabilized;

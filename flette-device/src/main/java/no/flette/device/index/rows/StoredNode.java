@@ -1,5 +1,7 @@
 package no.flette.device.index.rows;
 
+import static no.flette.core.SmallLists.concatLists;
+import static no.flette.core.SmallLists.hasMatch;
 import static no.flette.core.SmallLists.filterList;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -69,7 +71,12 @@ public record StoredNode(
     return position == null || isHidden ? null : PlacedNode.of(state, position, parent);
   }
 
-  public boolean isImplied() {
+  public List<LiveRecord> listStoredRecords() { return concatLists(published, queued.records()); }
+
+@SuppressWarnings("ReferenceEquality")
+public boolean storesInstance(LiveRecord record) { return hasMatch(published, own -> own == record) || hasMatch(queued.records(), own -> own == record); }
+
+public boolean isImplied() {
     return position != null && position.isImplied();
   }
 
