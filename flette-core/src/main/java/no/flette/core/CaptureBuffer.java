@@ -1,5 +1,6 @@
 package no.flette.core;
 
+import static no.flette.core.SmallLists.hasMatch;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -153,7 +154,7 @@ final class CaptureBuffer {
     saveCycleMembers(parent);
     List<NodeView> nodes = getView(parent).listDirectories();
     boolean hasLegacyVersion =
-        nodes.stream().anyMatch(node -> !node.isDerived() && node.getId().hasCreationDot());
+        hasMatch(nodes, node -> !node.isDerived() && node.getId().hasCreationDot());
     for (NodeView node : nodes) {
       // The children of a directory that was moved in log format 2 name it by another, fixed link.
       boolean isAlias =

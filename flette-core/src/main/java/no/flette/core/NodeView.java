@@ -1,5 +1,6 @@
 package no.flette.core;
 
+import java.util.Objects;
 import static no.flette.core.SmallLists.hasMatch;
 import static no.flette.core.SmallLists.mapList;
 import static no.flette.core.SmallLists.filterList;
@@ -91,4 +92,14 @@ public record NodeView(
     elements.forEach(element -> sorted.putIfAbsent(getDot.apply(element), element));
     return List.copyOf(sorted.values());
   }
+
+@Override
+public boolean equals(@Nullable Object other) {
+return this == other || (other instanceof NodeView view && records.size() == view.records.size() && isDirectory == view.isDirectory && isDerived == view.isDerived && link.equals(view.link) && Objects.equals(parent, view.parent) && records.equals(view.records) && versions.equals(view.versions));
+}
+
+@Override
+public int hashCode() {
+return 31 * link.hashCode() + records.hashCode();
+}
 }

@@ -49,7 +49,7 @@ public record PathView(List<NodeView> nodes) {
   }
 
   /** Returns the shown versions in dot order, which {@link Projection} assigns to file names. */
-  public List<Version> listVersions() {
+  public List<Version> listVersions() { if (nodes.isEmpty()) { return List.of(); }
     return nodes.size() == 1
         ? nodes.getFirst().versions()
         : nodes.stream()
@@ -154,4 +154,14 @@ DotSet otherDots = getVersionDots().computeDifference(versionDots);
         concatLists(first.records(), second.records()));
   }
 
+
+@Override
+public boolean equals(@Nullable Object other) {
+return this == other || (other instanceof PathView view && nodes.size() == view.nodes.size() && nodes.equals(view.nodes));
+}
+
+@Override
+public int hashCode() {
+return nodes.hashCode();
+}
 }

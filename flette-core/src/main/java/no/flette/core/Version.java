@@ -1,5 +1,6 @@
 package no.flette.core;
 
+import static no.flette.core.SmallLists.mapList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -42,9 +43,7 @@ public record Version(
   }
 
   public static DotSet collectDots(List<Version> versions) {
-    return versions.size() == 1
-        ? DotSet.of(versions.getFirst().dot)
-        : DotSet.ofDots(versions.stream().map(Version::dot).toList());
+    return DotSet.ofDots(mapList(versions, Version::dot));
   }
 
   /** Returns the device that wrote the SAVE, and so had this version under the file's name. */

@@ -93,7 +93,8 @@ public record RecreatedDirectories(FolderContext context) {
   }
 
   private boolean hasLostFile(String directory) {
-    return getFormerFiles().getSample(directory).keySet().stream()
+    Map<String, Snapshot> sample = getFormerFiles().getSample(directory);
+return !sample.isEmpty() && sample.keySet().stream()
         .map(path -> context.index().getEntry(path).getMain())
         .anyMatch(file -> file != null && file.isRemoved());
   }

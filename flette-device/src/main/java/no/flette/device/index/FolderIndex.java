@@ -1,5 +1,8 @@
 package no.flette.device.index;
 
+import static no.flette.core.SmallLists.hasMatch;
+import static no.flette.core.SmallLists.mapList;
+import static no.flette.core.SmallLists.filterList;
 import java.io.Closeable;
 import java.io.IOException;
 import java.util.List;
@@ -277,10 +280,7 @@ public final class FolderIndex implements FolderState, Closeable {
 
   @Override
   public List<NodeState> listNodes(String path) {
-    return getEntry(path).nodes().stream()
-        .filter(node -> !node.isHidden())
-        .map(StoredNode::state)
-        .toList();
+    return mapList(filterList(getEntry(path).nodes(), node -> !node.isHidden()), StoredNode::state);
   }
 
   /** Returns null if {@code id} has no live record and no queued operation, and is not implied. */
@@ -311,8 +311,7 @@ public final class FolderIndex implements FolderState, Closeable {
 
   /** Implements {@link WorkingTree#isHomeOfAbsentNode}. */
   public boolean isHomeOfAbsentNode(String path) {
-    return listHomeNodes(path).stream()
-        .anyMatch(node ->
+    return hasMatch(listHomeNodes(path), node ->
             !node.state().records().isEmpty() && (node.isHidden() || !node.path().equals(path)));
   }
 
@@ -392,7 +391,10 @@ public final class FolderIndex implements FolderState, Closeable {
     return entries.listChildren(directory, "", Integer.MAX_VALUE);
   }
 
-  /** Pages through all entries, parents first. The first page follows the empty path. */
+  /** Returns the children that have a local file. Reads no entry if there is none. */
+public List<Entry> listLocalChildren(String directory) { return getDirectoryDigest(directory) == 0 ? List.of() : filterList(listChildren(directory), child -> child.local() != null); }
+
+/** Pages through all entries, parents first. The first page follows the empty path. */
   public List<Entry> listEntriesAfter(String path, int limit) {
     return entries.listAfter(path, limit);
   }

@@ -1,5 +1,7 @@
 package no.flette.device.index;
 
+import static no.flette.core.SmallLists.mapList;
+import static no.flette.core.SmallLists.filterList;
 import java.util.HashSet;
 import java.util.Set;
 import java.util.HashMap;
@@ -80,12 +82,7 @@ public RowTree getTree() {
   /** Returns the dot of the action's new version of a file, or an empty set if it has none. */
   public DotSet getSavedDots() {
     return DotSet.ofDots(
-        capture.listOperations().stream()
-            .filter(operation ->
-                operation.change() instanceof Change.Save save
-                    && !(save.item() instanceof Item.Directory))
-            .map(NodeOperation::getProvisionalDot)
-            .toList());
+        mapList(filterList(capture.listOperations(), operation -> operation.change() instanceof Change.Save save && !(save.item() instanceof Item.Directory)), NodeOperation::getProvisionalDot));
   }
 
   /** Returns, by path, the rows to store together with the operations; null deletes a row. */

@@ -1,5 +1,6 @@
 package no.flette.device.install;
 
+import no.flette.core.NodeView;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -275,7 +276,7 @@ public final class InstallView {
   private Children getChildren() {
     boolean isEmpty = true;
     List<String> pendingPaths = new ArrayList<>();
-    for (Entry child : index.listChildren(task.path)) {
+    for (Entry child : index.listLocalChildren(task.path)) {
       LocalFile file = child.local();
       if (file != null) {
         isEmpty = false;
@@ -367,12 +368,10 @@ public final class InstallView {
 
   /** Returns the copies of the other paths at which the working copy shows the owner's nodes. */
   private List<String> listFormerCopyPaths() {
-    return owner.view().listFiles().stream()
-        .flatMap(node -> index.listLocalPaths(node.getId()).stream())
-        .map(path -> Objects.requireNonNull(index.getEntry(path).local()).getOwnerPath(path))
-        .filter(path -> !path.equals(owner.path()))
-        .flatMap(path -> index.getEntry(path).copyPaths().stream())
-        .toList();
+    List<String> copyPaths = new ArrayList<>(0);
+for (NodeView node : owner.view().listFiles()) { for (String path : index.listLocalPaths(node.getId())) {
+String ownerPath = Objects.requireNonNull(index.getEntry(path).local()).getOwnerPath(path);
+if (!ownerPath.equals(owner.path())) { copyPaths.addAll(index.getEntry(ownerPath).copyPaths()); } } } return copyPaths;
   }
 
   private Operation getOperation() {

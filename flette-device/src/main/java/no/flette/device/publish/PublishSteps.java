@@ -1,5 +1,7 @@
 package no.flette.device.publish;
 
+import no.flette.device.work.Slices;
+import java.util.concurrent.Executor;
 import java.io.IOException;
 import java.nio.file.FileSystemException;
 import java.time.Duration;
@@ -78,6 +80,9 @@ public final class PublishSteps {
   private final PathTable table;
   private final Spool spool;
 
+/** The captures of one batch would otherwise delay every save by 40 ms. */
+private final Executor importExecutor;
+
   /** The running upload of each task. The result of any other is dropped. */
   private final Map<PathTask, Attempt> attemptsByTask = new HashMap<>();
 
@@ -97,7 +102,7 @@ public final class PublishSteps {
     this.context = context;
     this.index = context.index();
     this.table = table;
-    this.spool = queue.getSpool();
+    this.spool = queue.getSpool(); this.importExecutor = Slices.createExecutor(context.environment());
   }
 
   public void addUpload(PathTask task) {
@@ -173,11 +178,11 @@ public final class PublishSteps {
                 ? SyncIsolation.uploadFiles(context, priority, sources, pathsToSync)
                 : UploadBatch.uploadFiles(context, priority, sources, pathsToSync, isRetry))
             .iterator();
-    for (Attempt attempt : attempts) {
-      attempt.result = results.next();
+    Executor executor = priority == Priority.IMPORT ? importExecutor : Runnable::run;
+for (Attempt attempt : attempts) { attempt.result = results.next();
       futures.add(
           FolderContext.recoverFromFailure(
-              attempt.result.thenAccept(stored -> recordUpload(attempt, stored)),
+              attempt.result.thenAcceptAsync(stored -> recordUpload(attempt, stored), executor),
               error -> recordFailure(attempt, error)));
     }
     return Futures.awaitAll(futures);

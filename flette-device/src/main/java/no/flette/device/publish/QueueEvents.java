@@ -1,5 +1,6 @@
 package no.flette.device.publish;
 
+import org.jspecify.annotations.Nullable;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
@@ -55,10 +56,9 @@ public record QueueEvents(
   }
 
   private void wakeTasks(String path) {
-    Stream.concat(Stream.ofNullable(table.findTask(path)), table.listCopyTasks(path).stream())
-        .filter(task -> task.isWaitingFor(WaitCondition.ACKNOWLEDGEMENT))
-        .forEach(table::wakeTask);
-  }
+    wakeIfAwaiting(table.findTask(path)); table.listCopyTasks(path).forEach(this::wakeIfAwaiting); }
+
+private void wakeIfAwaiting(@Nullable PathTask task) { if (task != null && task.isWaitingFor(WaitCondition.ACKNOWLEDGEMENT)) { table.wakeTask(task); } }
 
   @Override
   public CompletableFuture<Void> republishFiles(DotSet dots) {

@@ -1,5 +1,7 @@
 package no.flette.device.queue;
 
+import static no.flette.core.SmallLists.hasMatch;
+import static no.flette.core.SmallLists.filterList;
 import java.util.List;
 import no.flette.core.Item;
 import no.flette.device.filter.PathFilter;
@@ -25,12 +27,10 @@ final class CreationFilter {
   /** Returns whether {@code unit} may proceed. Otherwise it is deferred, or loses operations. */
   boolean confirmUnit(Unit unit) {
     List<QueueEntry> creations =
-        unit.entries.stream()
-            .filter(entry ->
+        filterList(unit.entries, entry ->
                 Operations.isCreation(entry.getOperation())
                     && !entry.path.equals(PathFilter.IGNORE_FILE_PATH)
-                    && (entry.row.spooled() == null || !entry.row.spooled().isDisplaced()))
-            .toList();
+                    && (entry.row.spooled() == null || !entry.row.spooled().isDisplaced()));
     PathFilter filter = context.filter();
     if (creations.isEmpty()) {
       return true;
@@ -41,8 +41,7 @@ final class CreationFilter {
       filter.getProblem().ifPresent(problem -> states.blockUnit(unit, problem));
       return false;
     } else if (!isFirstScanDone
-        && creations.stream()
-            .anyMatch(
+        && hasMatch(creations, 
                 entry -> filter.classifyPath(entry.path, false) == PathFilter.Verdict.UNSELECTED)) {
       // Only until its seal is the absence of such a file a delete.
       states.deferUnit(unit, null);
@@ -51,7 +50,7 @@ final class CreationFilter {
       return true;
     }
     List<QueueEntry> ignored =
-        creations.stream().filter(entry -> isIgnored(filter, entry)).toList();
+        filterList(creations, entry -> isIgnored(filter, entry));
     if (ignored.isEmpty()) {
       unit.checkedFilter = filter;
     } else {

@@ -70,9 +70,7 @@ final class DependencyGraph {
       addUnitsOf(entry.getOperation().listDependencies(), prerequisites);
       addUnitsOf(entry.row.dependencies(), prerequisites);
     }
-    changedKeys.stream()
-        .filter(key -> key instanceof PathKey || key instanceof NameKey)
-        .forEach(awaitedKeys::add);
+    for (Key key : changedKeys) { if (key instanceof PathKey || key instanceof NameKey) { awaitedKeys.add(key); } }
     for (Key key : awaitedKeys) {
       Set<Unit> units = unitsByKey.get(key);
       if (units != null) {

@@ -1,5 +1,7 @@
 package no.flette.device.queue;
 
+import static no.flette.core.SmallLists.mapList;
+import static no.flette.core.SmallLists.hasMatch;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -31,7 +33,7 @@ final class GuardedKeeps {
 
   void addEntry(QueueEntry entry) {
     entry.guardNodes =
-        Operations.getGuard(entry.getOperation()).stream().map(RecordId::node).toList();
+        mapList(Operations.getGuard(entry.getOperation()), RecordId::node);
     entry.guardNodes.forEach(node ->
         sequencesByDirectory.computeIfAbsent(node, _ -> new TreeSet<>()).add(entry.getSequence()));
   }
@@ -53,7 +55,7 @@ final class GuardedKeeps {
 
   /** Returns how long {@code unit} may still wait for earlier KEEPs; null if it does not wait. */
   @Nullable Duration findRemainingWait(Unit unit) {
-    if (sequencesByDirectory.isEmpty() || unit.entries.stream().noneMatch(this::hasEarlierKeep)) {
+    if (sequencesByDirectory.isEmpty() || !hasMatch(unit.entries, this::hasEarlierKeep)) {
       return null;
     }
     long startNanos =

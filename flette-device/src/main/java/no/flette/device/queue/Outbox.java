@@ -1,5 +1,6 @@
 package no.flette.device.queue;
 
+import java.util.SequencedMap;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.LinkedHashMap;
@@ -36,16 +37,16 @@ final class Outbox {
   private final QueueTable table;
   private final Listener listener;
   private final RecentSaves recentSaves = new RecentSaves();
-  private final Map<Long, OutboxCommit> commitsBySequence = new LinkedHashMap<>();
+  private final SequencedMap<Long, OutboxCommit> commitsBySequence = new LinkedHashMap<>();
   private final List<Runnable> unsent = new ArrayList<>();
-  private long nextSequence;
+  private final long firstSequence; private long nextSequence;
 
   Outbox(FolderContext context, Listener listener) {
     this.context = context;
     this.generations = context.generations();
     this.table = context.index().getJournal().getQueueTable();
     this.listener = listener;
-    table.listCommits().forEach(commit -> unsent.add(registerCommit(commit)));
+    table.listCommits().forEach(commit -> unsent.add(registerCommit(commit))); this.firstSequence = nextSequence;
   }
 
   /** Sends the commits of earlier runs. */
@@ -58,7 +59,10 @@ final class Outbox {
     return commitsBySequence.values();
   }
 
-  RecentSaves getRecentSaves() {
+  /** Returns whether a commit of an earlier run remains. */
+boolean hasEarlierCommits() { return !commitsBySequence.isEmpty() && commitsBySequence.firstEntry().getKey() < firstSequence; }
+
+RecentSaves getRecentSaves() {
     return recentSaves;
   }
 

@@ -1,5 +1,7 @@
 package no.flette.device.queue;
 
+import static no.flette.core.SmallLists.hasMatch;
+import static no.flette.core.SmallLists.mapList;
 import java.io.IOException;
 import java.nio.file.FileSystemException;
 import java.time.Duration;
@@ -247,9 +249,7 @@ final class UnitScheduler implements SegmentLane.Listener, Outbox.Listener {
 
   @Override
   public boolean confirmUnit(Unit unit) {
-    if (unit.entries.stream()
-            .map(QueueEntry::getOperation)
-            .anyMatch(operation ->
+    if (hasMatch(mapList(unit.entries, QueueEntry::getOperation), operation ->
                 LegacyMoves.deletesOldNode(operation) || LegacyEdits.renamesOldFile(operation))
         && getListener().isMergingReachableLogs()) {
       states.deferUnit(unit, null);
@@ -383,7 +383,7 @@ final class UnitScheduler implements SegmentLane.Listener, Outbox.Listener {
   }
 
   private void storeContents(Unit unit) {
-    if (unit.entries.stream().allMatch(entry -> entry.upload != null)) {
+    if (!hasMatch(unit.entries, entry -> entry.upload == null)) {
       addToLane(unit);
       return;
     }

@@ -1,5 +1,6 @@
 package no.flette.device.reconcile;
 
+import static no.flette.core.SmallLists.hasMatch;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
@@ -75,7 +76,7 @@ public final class Planner {
     return new Plan(
         keepNewestCopy(entry, operations),
         false,
-        unheld.stream().anyMatch(Operation::removesDirectory));
+        hasMatch(unheld, Operation::removesDirectory));
   }
 
   /**

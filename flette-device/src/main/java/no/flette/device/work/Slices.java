@@ -1,5 +1,7 @@
 package no.flette.device.work;
 
+import java.util.ArrayDeque;
+import java.util.concurrent.Executor;
 import java.time.Duration;
 import java.util.Queue;
 import java.util.function.Consumer;
@@ -38,4 +40,13 @@ public final class Slices {
       environment.scheduler().executeDeferred(nextSlice);
     }
   }
+
+/** Returns an executor that runs its tasks in order, in slices of the bulk lane. */
+public static Executor createExecutor(Environment environment) {
+return new Executor() {
+private final Queue<Runnable> tasks = new ArrayDeque<>();
+private boolean isRunning;
+
+@Override public void execute(Runnable task) { tasks.add(task);
+if (!isRunning) { isRunning = true; environment.scheduler().executeDeferred(() -> runLoop(environment, Lane.BULK, tasks, Runnable::run, () -> isRunning = false)); } } }; }
 }

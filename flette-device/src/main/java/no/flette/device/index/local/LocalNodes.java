@@ -56,10 +56,7 @@ public record LocalNodes(EntryTable entries, EntryWriter writer) {
   }
 
   public @Nullable String findSource(Entry target) {
-    return listSourcePaths(target).stream()
-        .filter(path -> target.path().equals(findTarget(path)))
-        .findFirst()
-        .orElse(null);
+    for (String path : listSourcePaths(target)) { if (target.path().equals(findTarget(path))) { return path; } } return null;
   }
 
   /** A file with several nodes follows that of its version, and stays while any of them does. */
@@ -85,12 +82,8 @@ public record LocalNodes(EntryTable entries, EntryWriter writer) {
 
   public DotSet getShownDots(String path) {
     Entry entry = entries.getEntry(path);
-    Stream<LocalFile> copies =
-        entry.copyPaths().stream()
-            .map(copy -> Objects.requireNonNull(entries.getEntry(copy).local()));
-    return Stream.concat(Stream.ofNullable(entry.getMain()), copies)
-        .map(LocalFile::base)
-        .reduce(DotSet.EMPTY, DotSet::computeUnion);
+    LocalFile main = entry.getMain(); DotSet dots = main == null ? DotSet.EMPTY : main.base();
+for (String copyPath : entry.copyPaths()) { dots = dots.computeUnion(Objects.requireNonNull(entries.getEntry(copyPath).local()).base()); } return dots;
   }
 
   private void setPointer(String homePath, String localPath, boolean isPresent) {

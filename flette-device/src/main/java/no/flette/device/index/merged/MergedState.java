@@ -1,5 +1,6 @@
 package no.flette.device.index.merged;
 
+import static no.flette.core.SmallLists.filterList;
 import no.flette.core.Change;
 import java.util.Comparator;
 import java.util.LinkedHashSet;
@@ -156,7 +157,7 @@ if (!(record.change() instanceof Change.Keep keep) || keep.guard().isEmpty()) { 
 
   public void setQueuedState(FileId node, List<LiveRecord> records, DotSet replacedDots) {
     List<LiveRecord> remaining =
-        records.stream().filter(record -> !replacedDots.containsDot(record.dot())).toList();
+        filterList(records, record -> !replacedDots.containsDot(record.dot()));
     projection.openHome(node.homePath()).setQueued(node, new QueuedState(remaining, replacedDots));
   }
 

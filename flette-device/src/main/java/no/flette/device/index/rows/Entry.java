@@ -51,7 +51,7 @@ public record Entry(
 
   /** Returns the shown versions, in dot order. */
   public List<Version> getLive() {
-    return view.isEmpty() ? List.of() : view.listVersions();
+    return view.listVersions();
   }
 
   /** Returns the nodes of {@link #view}. */
@@ -84,7 +84,7 @@ public record Entry(
 
   /** Returns whether the path shows a version or has a descendant that does. */
   public boolean isLive() {
-    return hasLiveFile() || showsDirectory();
+    return childCount > 0 || !getLive().isEmpty();
   }
 
   /** Returns the local file, unless it is a copy that belongs to another path. */
@@ -98,8 +98,7 @@ public record Entry(
 
   public boolean isConflict() {
     // The device name decides only which sibling gets the file name.
-    return hasLiveFile()
-        && (childCount > 0 || getLive().size() > 1)
+    return (childCount > 0 || getLive().size() > 1) && hasLiveFile()
         && Projection.projectVersions(getLive(), "", childCount > 0).isConflict();
   }
 
@@ -154,7 +153,8 @@ public record Entry(
   }
 
   public Entry withNodes(List<StoredNode> newNodes) {
-    PathView newView = projectNodes(newNodes, departed);
+    PathView projected = projectNodes(newNodes, departed);
+PathView newView = local != null && local.view().equals(projected) ? local.view() : projected;
     return new Entry(path, newNodes, newView, departed, childCount, home, local, copyPaths);
   }
 
@@ -172,7 +172,9 @@ public record Entry(
   }
 
   public Entry withLocal(@Nullable LocalFile newLocal) {
-    return new Entry(path, nodes, view, departed, childCount, home, newLocal, copyPaths);
+// One instance of a settled view needs less memory, and no further comparison.
+LocalFile shared = newLocal != null && newLocal.view().equals(view) ? newLocal.withView(view, newLocal.version()) : newLocal;
+return new Entry(path, nodes, view, departed, childCount, home, shared, copyPaths);
   }
 
   public Entry withCopyPaths(List<String> newCopyPaths) {

@@ -20,7 +20,7 @@ public final class RowWriter {
 
   private final String rowPath;
   private final List<Object> sharedValues = new ArrayList<>();
-  private ByteBuffer buffer = ByteBuffer.allocate(256);
+  private byte[] buffer = new byte[384]; private int length;
 
   public RowWriter() {
     this("");
@@ -35,9 +35,9 @@ public final class RowWriter {
     reserveBytes(MAX_NUMBER_BYTES);
     long remaining = value;
     for (; (remaining & ~0x7fL) != 0; remaining >>>= 7) {
-      buffer.put((byte) (remaining | 0x80));
+      buffer[length++] = (byte) (remaining | 0x80);
     }
-    buffer.put((byte) remaining);
+    buffer[length++] = (byte) remaining;
   }
 
   public void writeSignedNumber(long value) {
@@ -46,18 +46,17 @@ public final class RowWriter {
 
   public void writeLong(long value) {
     reserveBytes(Long.BYTES);
-    buffer.putLong(value);
+    for (int shift = Long.SIZE - Byte.SIZE; shift >= 0; shift -= Byte.SIZE) { buffer[length++] = (byte) (value >> shift); }
   }
 
   public void writeHash(Hash hash) {
-    reserveBytes(Hash.BYTES);
-    buffer.putLong(hash.word0()).putLong(hash.word1()).putLong(hash.word2()).putLong(hash.word3());
+    writeLong(hash.word0()); writeLong(hash.word1()); writeLong(hash.word2()); writeLong(hash.word3());
   }
 
   public void writeBytes(byte[] bytes) {
     writeNumber(bytes.length);
     reserveBytes(bytes.length);
-    buffer.put(bytes);
+    System.arraycopy(bytes, 0, buffer, length, bytes.length); length += bytes.length;
   }
 
   public void writeText(String text) {
@@ -65,12 +64,11 @@ public final class RowWriter {
   }
 
   public byte[] toBytes() {
-    return Arrays.copyOf(buffer.array(), buffer.position());
+    return Arrays.copyOf(buffer, length);
   }
 
   private void reserveBytes(int byteCount) {
-    if (buffer.remaining() < byteCount) {
-      buffer = ByteBuffer.allocate(2 * buffer.capacity() + byteCount).put(buffer.flip());
+    if (buffer.length - length < byteCount) { buffer = Arrays.copyOf(buffer, 2 * buffer.length + byteCount);
     }
   }
 
