@@ -1,6 +1,7 @@
 package no.flette.core;
 
 import static no.flette.core.SmallLists.hasMatch;
+
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;

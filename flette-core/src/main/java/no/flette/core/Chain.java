@@ -1,7 +1,7 @@
 package no.flette.core;
 
-import java.util.Objects;
 import java.util.Comparator;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -79,14 +79,20 @@ public record Chain(@Nullable Chain parent, Link link) {
     return order != 0 ? order : compareChains(left.parent, right.parent);
   }
 
-/** A chain and its components have explicit comparisons. The generated ones use method handles, which exceed the device's inlining limits: journal/tree-model-cost.md. */
-@Override
-public boolean equals(@Nullable Object other) {
-return this == other || (other instanceof Chain chain && link.equals(chain.link) && Objects.equals(parent, chain.parent));
-}
+  /**
+   * A chain and its components have explicit comparisons. The generated ones use method handles,
+   * which exceed the device's inlining limits: journal/tree-model-cost.md.
+   */
+  @Override
+  public boolean equals(@Nullable Object other) {
+    return this == other
+        || (other instanceof Chain chain
+            && link.equals(chain.link)
+            && Objects.equals(parent, chain.parent));
+  }
 
-@Override
-public int hashCode() {
-return 31 * Objects.hashCode(parent) + link.hashCode();
-}
+  @Override
+  public int hashCode() {
+    return 31 * Objects.hashCode(parent) + link.hashCode();
+  }
 }

@@ -1,7 +1,7 @@
 package no.flette.core;
 
-import org.jspecify.annotations.Nullable;
 import java.util.HexFormat;
+import org.jspecify.annotations.Nullable;
 
 /** The name of one record: the replica that wrote it and its position in that log, from 1. */
 public record Dot(long replicaId, long counter) implements Comparable<Dot> {
@@ -35,13 +35,13 @@ public record Dot(long replicaId, long counter) implements Comparable<Dot> {
     return HexFormat.of().toHexDigits(replicaId) + "-" + counter;
   }
 
-@Override
-public boolean equals(@Nullable Object other) {
-return other instanceof Dot dot && counter == dot.counter && replicaId == dot.replicaId;
-}
+  @Override
+  public boolean equals(@Nullable Object other) {
+    return other instanceof Dot dot && counter == dot.counter && replicaId == dot.replicaId;
+  }
 
-@Override
-public int hashCode() {
-return 31 * Long.hashCode(replicaId) + Long.hashCode(counter);
-}
+  @Override
+  public int hashCode() {
+    return 31 * Long.hashCode(replicaId) + Long.hashCode(counter);
+  }
 }

@@ -1,7 +1,8 @@
 package no.flette.core;
 
-import static no.flette.core.SmallLists.mapList;
 import static no.flette.core.SmallLists.filterList;
+import static no.flette.core.SmallLists.mapList;
+
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
@@ -22,9 +23,10 @@ public final class DotSet {
   /** The counters {@code first} to {@code last}, inclusive, of one replica. */
   public record Interval(long replicaId, long first, long last) {}
 
-  private static final Comparator<Interval> INTERVAL_ORDER = Comparator.comparingLong(Interval::replicaId).thenComparingLong(Interval::first);
+  private static final Comparator<Interval> INTERVAL_ORDER =
+      Comparator.comparingLong(Interval::replicaId).thenComparingLong(Interval::first);
 
-private final DotNode root;
+  private final DotNode root;
 
   private DotSet(DotNode root) {
     this.root = root;
@@ -34,7 +36,10 @@ private final DotNode root;
     return ofRange(dot.replicaId(), dot.counter(), dot.counter());
   }
 
-  public static DotSet ofDots(Collection<Dot> dots) { if (dots.size() <= 1) { return dots.isEmpty() ? EMPTY : of(dots.iterator().next()); }
+  public static DotSet ofDots(Collection<Dot> dots) {
+    if (dots.size() <= 1) {
+      return dots.isEmpty() ? EMPTY : of(dots.iterator().next());
+    }
     return ofIntervals(
         dots.stream()
             .map(dot -> new Interval(dot.replicaId(), dot.counter(), dot.counter()))
@@ -50,7 +55,11 @@ private final DotNode root;
   /** Returns the union of {@code intervals}, which may overlap and have any order. */
   public static DotSet ofIntervals(Collection<Interval> intervals) {
     DotLeaf.Builder builder = new DotLeaf.Builder(intervals.size());
-    List<Interval> sorted = new ArrayList<>(intervals); sorted.sort(INTERVAL_ORDER); for (Interval interval : sorted) { builder.appendInterval(interval.replicaId(), interval.first(), interval.last()); }
+    List<Interval> sorted = new ArrayList<>(intervals);
+    sorted.sort(INTERVAL_ORDER);
+    for (Interval interval : sorted) {
+      builder.appendInterval(interval.replicaId(), interval.first(), interval.last());
+    }
     return wrapNode(DotBranch.splitLeaf(builder.buildLeaf(), 0));
   }
 
@@ -135,7 +144,8 @@ private final DotNode root;
 
   /** Returns this set with {@code mapping} applied to each provisional dot. */
   public DotSet mapProvisionalDots(UnaryOperator<Dot> mapping) {
-    List<Dot> provisional = isEmpty() ? List.of() : filterList(restrictTo(0).listDots(), Dot::isProvisional);
+    List<Dot> provisional =
+        isEmpty() ? List.of() : filterList(restrictTo(0).listDots(), Dot::isProvisional);
     return provisional.isEmpty()
         ? this
         : computeDifference(ofDots(provisional))

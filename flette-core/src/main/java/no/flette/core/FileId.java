@@ -1,6 +1,7 @@
 package no.flette.core;
 
 import org.jspecify.annotations.Nullable;
+
 /**
  * The identity of a node: a file, directory or symbolic link. Edits and moves preserve it.
  *
@@ -35,13 +36,14 @@ public record FileId(String homePath, Dot nonce) implements Comparable<FileId> {
     return order != 0 ? order : homePath.compareTo(other.homePath);
   }
 
-@Override
-public boolean equals(@Nullable Object other) {
-return this == other || (other instanceof FileId id && nonce.equals(id.nonce) && homePath.equals(id.homePath));
-}
+  @Override
+  public boolean equals(@Nullable Object other) {
+    return this == other
+        || (other instanceof FileId id && nonce.equals(id.nonce) && homePath.equals(id.homePath));
+  }
 
-@Override
-public int hashCode() {
-return 31 * homePath.hashCode() + nonce.hashCode();
-}
+  @Override
+  public int hashCode() {
+    return 31 * homePath.hashCode() + nonce.hashCode();
+  }
 }

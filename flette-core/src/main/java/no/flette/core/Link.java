@@ -1,8 +1,8 @@
 package no.flette.core;
 
-import org.jspecify.annotations.Nullable;
 import java.util.Comparator;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The name and permissions of a node. Its parent is the preceding link of a {@link Chain}.
@@ -71,13 +71,20 @@ public record Link(
     return new Link(node, name, moveCount + 1, moveId, modes, sources);
   }
 
-@Override
-public boolean equals(@Nullable Object other) {
-return this == other || (other instanceof Link link && moveCount == link.moveCount && moveId == link.moveId && node.equals(link.node) && name.equals(link.name) && modes.equals(link.modes) && sources.equals(link.sources));
-}
+  @Override
+  public boolean equals(@Nullable Object other) {
+    return this == other
+        || (other instanceof Link link
+            && moveCount == link.moveCount
+            && moveId == link.moveId
+            && node.equals(link.node)
+            && name.equals(link.name)
+            && modes.equals(link.modes)
+            && sources.equals(link.sources));
+  }
 
-@Override
-public int hashCode() {
-return 31 * node.hashCode() + Long.hashCode(moveId);
-}
+  @Override
+  public int hashCode() {
+    return 31 * node.hashCode() + Long.hashCode(moveId);
+  }
 }

@@ -1,8 +1,8 @@
 package no.flette.core;
 
+import java.util.Comparator;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
-import java.util.Comparator;
 
 /** The number of changes of each permission of a node. An odd count means that the flag is set. */
 public record ModeCounts(long executableCount, long ownerOnlyCount, long readOnlyCount) {
@@ -46,13 +46,16 @@ public record ModeCounts(long executableCount, long ownerOnlyCount, long readOnl
     return (count & 1) != 0;
   }
 
-@Override
-public boolean equals(@Nullable Object other) {
-return other instanceof ModeCounts counts && executableCount == counts.executableCount && ownerOnlyCount == counts.ownerOnlyCount && readOnlyCount == counts.readOnlyCount;
-}
+  @Override
+  public boolean equals(@Nullable Object other) {
+    return other instanceof ModeCounts counts
+        && executableCount == counts.executableCount
+        && ownerOnlyCount == counts.ownerOnlyCount
+        && readOnlyCount == counts.readOnlyCount;
+  }
 
-@Override
-public int hashCode() {
-return Objects.hash(executableCount, ownerOnlyCount, readOnlyCount);
-}
+  @Override
+  public int hashCode() {
+    return Objects.hash(executableCount, ownerOnlyCount, readOnlyCount);
+  }
 }

@@ -2,6 +2,7 @@ package no.flette.core;
 
 import static no.flette.core.SmallLists.hasMatch;
 import static no.flette.core.SmallLists.mapList;
+
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;

@@ -1,11 +1,12 @@
 package no.flette.core;
 
-import java.util.Objects;
+import static no.flette.core.SmallLists.filterList;
 import static no.flette.core.SmallLists.hasMatch;
 import static no.flette.core.SmallLists.mapList;
-import static no.flette.core.SmallLists.filterList;
+
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.function.Predicate;
@@ -93,13 +94,21 @@ public record NodeView(
     return List.copyOf(sorted.values());
   }
 
-@Override
-public boolean equals(@Nullable Object other) {
-return this == other || (other instanceof NodeView view && records.size() == view.records.size() && isDirectory == view.isDirectory && isDerived == view.isDerived && link.equals(view.link) && Objects.equals(parent, view.parent) && records.equals(view.records) && versions.equals(view.versions));
-}
+  @Override
+  public boolean equals(@Nullable Object other) {
+    return this == other
+        || (other instanceof NodeView view
+            && records.size() == view.records.size()
+            && isDirectory == view.isDirectory
+            && isDerived == view.isDerived
+            && link.equals(view.link)
+            && Objects.equals(parent, view.parent)
+            && records.equals(view.records)
+            && versions.equals(view.versions));
+  }
 
-@Override
-public int hashCode() {
-return 31 * link.hashCode() + records.hashCode();
-}
+  @Override
+  public int hashCode() {
+    return 31 * link.hashCode() + records.hashCode();
+  }
 }

@@ -1,6 +1,7 @@
 package no.flette.core;
 
 import static no.flette.core.SmallLists.mapList;
+
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -34,9 +35,11 @@ public final class PathProjector {
       }
     }
     List<NodeView> views = new ArrayList<>(nodes.size());
-    for (List<PlacedNode> peers : List.of(directories, files)) { if (peers.isEmpty()) { continue; }
-      Permissions permissions =
-          Link.combinePermissions(mapList(peers, PlacedNode::link));
+    for (List<PlacedNode> peers : List.of(directories, files)) {
+      if (peers.isEmpty()) {
+        continue;
+      }
+      Permissions permissions = Link.combinePermissions(mapList(peers, PlacedNode::link));
       List<KeptVersion> keeps = listKeptVersions(peers);
       for (PlacedNode node : peers) {
         NodeState state = node.state();

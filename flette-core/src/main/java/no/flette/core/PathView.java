@@ -1,14 +1,14 @@
 package no.flette.core;
 
 import static no.flette.core.SmallLists.concatLists;
+import static no.flette.core.SmallLists.filterList;
 import static no.flette.core.SmallLists.hasMatch;
 import static no.flette.core.SmallLists.mapList;
-import static no.flette.core.SmallLists.filterList;
+
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.function.UnaryOperator;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -36,7 +36,12 @@ public record PathView(List<NodeView> nodes) {
   }
 
   public @Nullable NodeView findNode(FileId id) {
-    for (int index = 0; index < nodes.size(); index++) { if (nodes.get(index).getId().equals(id)) { return nodes.get(index); } } return null;
+    for (int index = 0; index < nodes.size(); index++) {
+      if (nodes.get(index).getId().equals(id)) {
+        return nodes.get(index);
+      }
+    }
+    return null;
   }
 
   public List<NodeView> listDirectories() {
@@ -49,7 +54,10 @@ public record PathView(List<NodeView> nodes) {
   }
 
   /** Returns the shown versions in dot order, which {@link Projection} assigns to file names. */
-  public List<Version> listVersions() { if (nodes.isEmpty()) { return List.of(); }
+  public List<Version> listVersions() {
+    if (nodes.isEmpty()) {
+      return List.of();
+    }
     return nodes.size() == 1
         ? nodes.getFirst().versions()
         : nodes.stream()
@@ -78,8 +86,10 @@ public record PathView(List<NodeView> nodes) {
    * no version.
    */
   public PathView selectVersions(DotSet versionDots) {
-    if (!hasMatch(listVersions(), shown -> !versionDots.containsDot(shown.dot()))) { return new PathView(listFiles()); }
-DotSet otherDots = getVersionDots().computeDifference(versionDots);
+    if (!hasMatch(listVersions(), shown -> !versionDots.containsDot(shown.dot()))) {
+      return new PathView(listFiles());
+    }
+    DotSet otherDots = getVersionDots().computeDifference(versionDots);
     List<NodeView> selected = new ArrayList<>(1);
     for (NodeView node : listFiles()) {
       List<Version> versions =
@@ -87,8 +97,7 @@ DotSet otherDots = getVersionDots().computeDifference(versionDots);
       if (!versions.isEmpty() || node.versions().isEmpty()) {
         selected.add(
             node.withContents(
-                versions,
-                filterList(node.records(), record -> !record.belongsTo(otherDots))));
+                versions, filterList(node.records(), record -> !record.belongsTo(otherDots))));
       }
     }
     return new PathView(selected);
@@ -154,14 +163,16 @@ DotSet otherDots = getVersionDots().computeDifference(versionDots);
         concatLists(first.records(), second.records()));
   }
 
+  @Override
+  public boolean equals(@Nullable Object other) {
+    return this == other
+        || (other instanceof PathView view
+            && nodes.size() == view.nodes.size()
+            && nodes.equals(view.nodes));
+  }
 
-@Override
-public boolean equals(@Nullable Object other) {
-return this == other || (other instanceof PathView view && nodes.size() == view.nodes.size() && nodes.equals(view.nodes));
-}
-
-@Override
-public int hashCode() {
-return nodes.hashCode();
-}
+  @Override
+  public int hashCode() {
+    return nodes.hashCode();
+  }
 }

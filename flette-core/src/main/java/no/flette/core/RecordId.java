@@ -1,6 +1,7 @@
 package no.flette.core;
 
 import static no.flette.core.SmallLists.mapList;
+
 import java.util.List;
 import java.util.function.UnaryOperator;
 

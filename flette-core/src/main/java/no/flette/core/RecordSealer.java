@@ -1,7 +1,8 @@
 package no.flette.core;
 
-import static no.flette.core.SmallLists.mapList;
 import static no.flette.core.SmallLists.filterList;
+import static no.flette.core.SmallLists.mapList;
+
 import java.util.List;
 import java.util.stream.Stream;
 

@@ -21,7 +21,7 @@ final class RenameRows {
   private static final int PLACEMENT_COUNT = 25;
   private static final int FLAT_FILE_COUNT = 100_000;
   private static final int FLAT_FILE_BYTES = 64;
-private static final int FLAT_RENAME_COUNT = 20_000;
+  private static final int FLAT_RENAME_COUNT = 20_000;
 
   private RenameRows() {}
 
@@ -43,8 +43,18 @@ private static final int FLAT_RENAME_COUNT = 20_000;
   /** Renames a random fifth of the files of one directory, and then deletes all. */
   static Figures measureFlatDirectory(Trial trial, Options options) throws IOException {
     StagedTree tree =
-        trial.stageTree(MAIN_FOLDER, "flat", directory -> { Files.createDirectory(directory);
-for (int index = 0; index < options.scaleCount(FLAT_FILE_COUNT); index++) { TestFiles.writeRandomFile(directory.resolve(index + ".bin"), FLAT_FILE_BYTES, trial.getRandom().nextLong()); } });
+        trial.stageTree(
+            MAIN_FOLDER,
+            "flat",
+            directory -> {
+              Files.createDirectory(directory);
+              for (int index = 0; index < options.scaleCount(FLAT_FILE_COUNT); index++) {
+                TestFiles.writeRandomFile(
+                    directory.resolve(index + ".bin"),
+                    FLAT_FILE_BYTES,
+                    trial.getRandom().nextLong());
+              }
+            });
     trial.importTree(MAIN_FOLDER, tree);
     List<FileStamp> files = new ArrayList<>(tree.files());
     Collections.shuffle(files, trial.getRandom());

@@ -22,7 +22,11 @@ public enum Row {
   S3,
   S4,
   S5,
-  S5R, S5P, S5D, S5F, S6,
+  S5R,
+  S5P,
+  S5D,
+  S5F,
+  S6,
   S7,
   S7L,
   M3,
@@ -59,7 +63,7 @@ public enum Row {
     return switch (this) {
       case S1F, S1P -> 17;
       case S1S, S1R -> 13;
-case S5D -> 11;
+      case S5D -> 11;
       default -> 10;
     };
   }
@@ -98,9 +102,9 @@ case S5D -> 11;
       case S4 -> TransferRows.measureLargeFile(trial, options);
       case S5 -> TransferRows.measureSmallChanges(trial, options);
       case S5R -> RenameRows.measureTreeRename(trial, options);
-case S5P -> RenameRows.measureWithManyPlacements(trial, options);
-case S5D -> RenameRows.measureWithServerDown(trial, options);
-case S5F -> RenameRows.measureFlatDirectory(trial, options);
+      case S5P -> RenameRows.measureWithManyPlacements(trial, options);
+      case S5D -> RenameRows.measureWithServerDown(trial, options);
+      case S5F -> RenameRows.measureFlatDirectory(trial, options);
       case S6 -> RestartRows.measureRestart(trial, options);
       case S7 -> RestartRows.measureReturn(trial, options);
       case S7L -> RestartRows.measureFirstListing(trial, options);

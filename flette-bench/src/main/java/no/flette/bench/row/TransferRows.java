@@ -8,12 +8,10 @@ import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
-import java.util.List;
 import java.util.Objects;
 import no.flette.bench.system.FletteSystem;
 import no.flette.bench.system.Link;
 import no.flette.bench.system.Topology;
-import no.flette.bench.workload.FileStamp;
 import no.flette.bench.workload.SingleSave;
 import no.flette.bench.workload.StagedTree;
 import no.flette.bench.workload.Trial;
@@ -70,7 +68,6 @@ final class TransferRows {
     measureChange(trial, figures, "insert", () -> insertBytes(trial));
     return figures;
   }
-
 
   private static StagedTree stageLargeFile(Trial trial, Options options) throws IOException {
     return trial.stageFile(
@@ -145,7 +142,6 @@ final class TransferRows {
     Files.move(staged, file, StandardCopyOption.ATOMIC_MOVE);
     return save.timeArrival();
   }
-
 
   private static SingleSave createLargeSave(Trial trial) {
     return new SingleSave(trial, Trial.WRITER, trial.listReaders(), MAIN_FOLDER, LARGE_FILE_NAME);

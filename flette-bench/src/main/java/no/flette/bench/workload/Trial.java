@@ -156,13 +156,14 @@ public final class Trial {
     return expectFile(device, folder, path);
   }
 
-  public void renameFile(int device, String folder, String path, String newPath) throws IOException {
-Path root = system.getRoot(device, folder);
-Files.move(root.resolve(path), root.resolve(newPath));
-getDescriptions(folder).put(newPath, getDescriptions(folder).remove(path));
-}
+  public void renameFile(int device, String folder, String path, String newPath)
+      throws IOException {
+    Path root = system.getRoot(device, folder);
+    Files.move(root.resolve(path), root.resolve(newPath));
+    getDescriptions(folder).put(newPath, getDescriptions(folder).remove(path));
+  }
 
-public void deleteFile(int device, String folder, String path) throws IOException {
+  public void deleteFile(int device, String folder, String path) throws IOException {
     Files.delete(system.getRoot(device, folder).resolve(path));
     getDescriptions(folder).remove(path);
   }

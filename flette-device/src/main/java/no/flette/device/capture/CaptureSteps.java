@@ -263,7 +263,11 @@ public record CaptureSteps(
     if (!operations.isEmpty()) {
       queue.addAction(queued);
     }
-    for (String path : rowsByPath.keySet()) { if (!action.isSettled(path)) { requestIfUnsettled(path, lane); } }
+    for (String path : rowsByPath.keySet()) {
+      if (!action.isSettled(path)) {
+        requestIfUnsettled(path, lane);
+      }
+    }
   }
 
   private void storeRow(String path, @Nullable LocalFile row, Lane lane, long generation) {

@@ -94,9 +94,10 @@ public record RecreatedDirectories(FolderContext context) {
 
   private boolean hasLostFile(String directory) {
     Map<String, Snapshot> sample = getFormerFiles().getSample(directory);
-return !sample.isEmpty() && sample.keySet().stream()
-        .map(path -> context.index().getEntry(path).getMain())
-        .anyMatch(file -> file != null && file.isRemoved());
+    return !sample.isEmpty()
+        && sample.keySet().stream()
+            .map(path -> context.index().getEntry(path).getMain())
+            .anyMatch(file -> file != null && file.isRemoved());
   }
 
   /** Returns the outermost such directory above {@code path}. */

@@ -175,7 +175,10 @@ public final class RenameCandidates {
   }
 
   /** Returns the operations that have saved a former file of {@code entry} under another name. */
-  List<Long> listCapturedTargets(Entry entry) { if (findFormerStat(entry) == null && !sourceKeysByPath.containsKey(entry.path())) { return List.of(); }
+  List<Long> listCapturedTargets(Entry entry) {
+    if (findFormerStat(entry) == null && !sourceKeysByPath.containsKey(entry.path())) {
+      return List.of();
+    }
     return Stream.concat(Stream.ofNullable(findFormerStat(entry)), streamSourceStats(entry.path()))
         .flatMap(stat ->
             Stream.ofNullable(capturedTargets.get(Key.of(stat, "")))

@@ -80,9 +80,9 @@ public final class RowMover {
   private final List<String> foreignPaths = new ArrayList<>();
 
   /** They are scanned at the end, when their children have no rows to compare. */
-private final List<String> vacatedDirectories = new ArrayList<>();
+  private final List<String> vacatedDirectories = new ArrayList<>();
 
-private boolean isBusy;
+  private boolean isBusy;
 
   public RowMover(
       FolderContext context,
@@ -191,7 +191,10 @@ private boolean isBusy;
     List<String> movedPaths = new ArrayList<>();
     for (Entry entry : entries) {
       if (tryMoveEntry(index.getEntry(entry.path()), request, action.getTree())) {
-        movedPaths.add(request.mapPath(entry.path())); if (entry.isSettled() && !entry.isLocalDirectory()) { action.addSettledPath(movedPaths.getLast()); }
+        movedPaths.add(request.mapPath(entry.path()));
+        if (entry.isSettled() && !entry.isLocalDirectory()) {
+          action.addSettledPath(movedPaths.getLast());
+        }
       }
     }
     movedPaths.forEach(path -> action.getCapture().keepDescendant(move, move.targetPath(), path));
@@ -202,7 +205,9 @@ private boolean isBusy;
       commitAction(action, Lane.BULK, request);
       context
           .getScheduler()
-          .executeDeferred(() -> index.batchWrites(() -> moveDescendants(request, move, entries.getLast().path(), onDone)));
+          .executeDeferred(() ->
+              index.batchWrites(
+                  () -> moveDescendants(request, move, entries.getLast().path(), onDone)));
       return;
     }
     action.getCapture().finishDirectoryMove(move, move.targetPath());
@@ -218,7 +223,9 @@ private boolean isBusy;
       captureOwnMove(
           PathKeys.replacePrefix(path, move.targetPath(), move.sourcePath()), path, request);
     }
-    foreignPaths.clear(); vacatedDirectories.forEach(path -> scans.scanMissingTree(path, request.generation())); vacatedDirectories.clear();
+    foreignPaths.clear();
+    vacatedDirectories.forEach(path -> scans.scanMissingTree(path, request.generation()));
+    vacatedDirectories.clear();
     index.getMoves().rowMoves().removeMove(request.move());
     isBusy = false;
     onDone.run();

@@ -1,8 +1,9 @@
 package no.flette.device.index;
 
+import static no.flette.core.SmallLists.filterList;
 import static no.flette.core.SmallLists.hasMatch;
 import static no.flette.core.SmallLists.mapList;
-import static no.flette.core.SmallLists.filterList;
+
 import java.io.Closeable;
 import java.io.IOException;
 import java.util.List;
@@ -311,7 +312,9 @@ public final class FolderIndex implements FolderState, Closeable {
 
   /** Implements {@link WorkingTree#isHomeOfAbsentNode}. */
   public boolean isHomeOfAbsentNode(String path) {
-    return hasMatch(listHomeNodes(path), node ->
+    return hasMatch(
+        listHomeNodes(path),
+        node ->
             !node.state().records().isEmpty() && (node.isHidden() || !node.path().equals(path)));
   }
 
@@ -392,9 +395,13 @@ public final class FolderIndex implements FolderState, Closeable {
   }
 
   /** Returns the children that have a local file. Reads no entry if there is none. */
-public List<Entry> listLocalChildren(String directory) { return getDirectoryDigest(directory) == 0 ? List.of() : filterList(listChildren(directory), child -> child.local() != null); }
+  public List<Entry> listLocalChildren(String directory) {
+    return getDirectoryDigest(directory) == 0
+        ? List.of()
+        : filterList(listChildren(directory), child -> child.local() != null);
+  }
 
-/** Pages through all entries, parents first. The first page follows the empty path. */
+  /** Pages through all entries, parents first. The first page follows the empty path. */
   public List<Entry> listEntriesAfter(String path, int limit) {
     return entries.listAfter(path, limit);
   }

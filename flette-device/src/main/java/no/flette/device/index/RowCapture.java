@@ -1,14 +1,15 @@
 package no.flette.device.index;
 
-import static no.flette.core.SmallLists.mapList;
 import static no.flette.core.SmallLists.filterList;
-import java.util.HashSet;
-import java.util.Set;
+import static no.flette.core.SmallLists.mapList;
+
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import no.flette.core.Capture;
 import no.flette.core.Change;
 import no.flette.core.DotSet;
@@ -34,7 +35,7 @@ public final class RowCapture {
   private final RowTree tree;
   private final Capture capture;
   private final Map<FileId, Long> removalMillisByDirectory = new HashMap<>();
-private final Set<String> settledPaths = new HashSet<>();
+  private final Set<String> settledPaths = new HashSet<>();
 
   /** The rows of the paths that the user changed. They override those that the views imply. */
   private final Map<String, @Nullable LocalFile> ownRowsByPath = new LinkedHashMap<>();
@@ -46,12 +47,18 @@ private final Set<String> settledPaths = new HashSet<>();
     this.capture = capture;
   }
 
-  /** Reports that the file at {@code path} differs from the projection only by the running rename. */
-public void addSettledPath(String path) { settledPaths.add(path); }
+  /**
+   * Reports that the file at {@code path} differs from the projection only by the running rename.
+   */
+  public void addSettledPath(String path) {
+    settledPaths.add(path);
+  }
 
-public boolean isSettled(String path) { return settledPaths.contains(path); }
+  public boolean isSettled(String path) {
+    return settledPaths.contains(path);
+  }
 
-public RowTree getTree() {
+  public RowTree getTree() {
     return tree;
   }
 
@@ -82,7 +89,13 @@ public RowTree getTree() {
   /** Returns the dot of the action's new version of a file, or an empty set if it has none. */
   public DotSet getSavedDots() {
     return DotSet.ofDots(
-        mapList(filterList(capture.listOperations(), operation -> operation.change() instanceof Change.Save save && !(save.item() instanceof Item.Directory)), NodeOperation::getProvisionalDot));
+        mapList(
+            filterList(
+                capture.listOperations(),
+                operation ->
+                    operation.change() instanceof Change.Save save
+                        && !(save.item() instanceof Item.Directory)),
+            NodeOperation::getProvisionalDot));
   }
 
   /** Returns, by path, the rows to store together with the operations; null deletes a row. */

@@ -76,10 +76,14 @@ public final class RowTree implements WorkingTree {
   @Override
   public PathView getView(String path) {
     PathView override = vacatedPaths.contains(path) ? PathView.EMPTY : overridesByPath.get(path);
-    if (override != null) { return override; }
-PathView view = PathView.EMPTY;
-for (LocalFile row : listRows(path).values()) { view = view.isEmpty() ? row.view() : view.mergeView(row.view()); }
-return view;
+    if (override != null) {
+      return override;
+    }
+    PathView view = PathView.EMPTY;
+    for (LocalFile row : listRows(path).values()) {
+      view = view.isEmpty() ? row.view() : view.mergeView(row.view());
+    }
+    return view;
   }
 
   @Override
@@ -214,8 +218,10 @@ return view;
     if (main != null && (main.isDirectory() || isShown(path, main))) {
       rowsByPath.put(path, main);
     }
-    if (entry.copyPaths().isEmpty()) { return rowsByPath; }
-for (String copyPath : entry.copyPaths()) {
+    if (entry.copyPaths().isEmpty()) {
+      return rowsByPath;
+    }
+    for (String copyPath : entry.copyPaths()) {
       LocalFile copy = Objects.requireNonNull(index.getEntry(copyPath).local());
       if (copy.isConflictCopy()
           && isShown(copyPath, copy)

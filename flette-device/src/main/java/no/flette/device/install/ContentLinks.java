@@ -4,7 +4,6 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import no.flette.core.Change;
 import no.flette.core.DotSet;
 import no.flette.core.Hash;
@@ -13,7 +12,6 @@ import no.flette.core.LogRecord;
 import no.flette.core.PathKeys;
 import no.flette.core.Segment;
 import no.flette.device.index.FolderIndex;
-import no.flette.device.index.rows.Entry;
 import no.flette.device.index.rows.LocalFile;
 import no.flette.device.reconcile.HeuristicDelay;
 import no.flette.device.reconcile.InstallFacts;
@@ -101,14 +99,7 @@ public final class ContentLinks {
             && file.snapshot().hasContentOf(operation.getVersion().item()))) {
       return new InstallFacts.Move.None();
     }
-    boolean hasDeparted = hasDeparted(task.path);
-    if (hasDeparted && context.log().isLoadingAny(index.getEntry(task.path).departed())) {
-      // Only a segment that may never arrive needs the timeout.
-      task.install.backlogNanos = context.getMonotonicNanos();
-    }
-    if (context.hasElapsed(
-        Objects.requireNonNullElse(task.install.backlogNanos, task.createdNanos),
-        HeuristicDelay.MAX_DELAY)) {
+    if (context.hasElapsed(task.createdNanos, HeuristicDelay.MAX_DELAY)) {
       return new InstallFacts.Move.None();
     }
     String ownerPath = file.copy() == null ? task.path : file.copy().ownerPath();
@@ -116,25 +107,12 @@ public final class ContentLinks {
     if (target != null && !target.path.equals(ownerPath) && canAwait(task, target, file)) {
       return new InstallFacts.Move.AwaitingNewName(List.of(target.path));
     }
-    if (hasDeparted) {
-      return new InstallFacts.Move.AwaitingNewName(List.of());
-    }
+
     PathTask owner = table.findTask(ownerPath);
     return owner == null
             || removeArrivedDots(owner.install.missingDots).computeDifference(overdueDots).isEmpty()
         ? new InstallFacts.Move.None()
         : new InstallFacts.Move.AwaitingNewName(List.of());
-  }
-
-  /** Returns whether the move or delete of the file at {@code path} is in a missing segment. */
-  private boolean hasDeparted(String path) {
-    Entry entry = index.getEntry(path);
-    LocalFile main = entry.getMain();
-    return main != null
-        && !entry.departed().isEmpty()
-        && index.listNodes(path).stream()
-            .anyMatch(node ->
-                main.view().findNode(node.id()) != null && node.hasDeparted(entry.departed()));
   }
 
   private boolean canAwait(PathTask task, PathTask target, LocalFile file) {

@@ -1,6 +1,5 @@
 package no.flette.device.install;
 
-import no.flette.core.NodeView;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -8,6 +7,7 @@ import java.util.Optional;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import no.flette.core.IgnoreRules;
+import no.flette.core.NodeView;
 import no.flette.core.PathKeys;
 import no.flette.device.filter.PathFilter;
 import no.flette.device.index.FolderIndex;
@@ -109,6 +109,7 @@ public final class InstallView {
                 progress.failure, progress.failureCount, progress.isFailureFresh),
         isOptional(localState) && isRequired(),
         index.isProjecting(task.path),
+        entry.hasDepartedFile(),
         readDirectoryMove());
   }
 
@@ -239,7 +240,8 @@ public final class InstallView {
   }
 
   private Optional<String> findChangingOwner() {
-    return Optional.of(owner.path()).filter(_ -> isCopyOperation() && plans.isChanging(owner));
+    return Optional.of(owner.path())
+        .filter(_ -> isCopyOperation() && (plans.isChanging(owner) || owner.hasDepartedFile()));
   }
 
   private boolean isAwaitingIgnoreRules() {
@@ -369,9 +371,15 @@ public final class InstallView {
   /** Returns the copies of the other paths at which the working copy shows the owner's nodes. */
   private List<String> listFormerCopyPaths() {
     List<String> copyPaths = new ArrayList<>(0);
-for (NodeView node : owner.view().listFiles()) { for (String path : index.listLocalPaths(node.getId())) {
-String ownerPath = Objects.requireNonNull(index.getEntry(path).local()).getOwnerPath(path);
-if (!ownerPath.equals(owner.path())) { copyPaths.addAll(index.getEntry(ownerPath).copyPaths()); } } } return copyPaths;
+    for (NodeView node : owner.view().listFiles()) {
+      for (String path : index.listLocalPaths(node.getId())) {
+        String ownerPath = Objects.requireNonNull(index.getEntry(path).local()).getOwnerPath(path);
+        if (!ownerPath.equals(owner.path())) {
+          copyPaths.addAll(index.getEntry(ownerPath).copyPaths());
+        }
+      }
+    }
+    return copyPaths;
   }
 
   private Operation getOperation() {

@@ -183,7 +183,8 @@ public final class SwapRecorder {
    * scan reaches their rows once the parent is gone.
    */
   private void forgetUnpublishedDirectories(String directory) {
-    for (Entry child : index.listLocalChildren(directory)) { if (child.local() != null && child.isLocalDirectory() && child.local().hasUnknownBase()) {
+    for (Entry child : index.listLocalChildren(directory)) {
+      if (child.local() != null && child.isLocalDirectory() && child.local().hasUnknownBase()) {
         forgetUnpublishedDirectories(child.path());
         table.setRow(child.path(), null);
       }

@@ -37,13 +37,14 @@ public final class RecoveryJournal {
   private static final Duration IDLE_DELAY = Duration.ofSeconds(30);
 
   private static final double MAX_IDLE_GROWTH_FACTOR = 1.25;
+
   /** Growth by this much per {@link #BURST_INTERVAL} postpones a compaction. */
-private static final long MIN_BURST_BYTES = 1 << 20;
+  private static final long MIN_BURST_BYTES = 1 << 20;
 
-private static final Duration BURST_INTERVAL = Duration.ofSeconds(2);
-private static final long MAX_BURST_BYTES = 128 << 20;
+  private static final Duration BURST_INTERVAL = Duration.ofSeconds(2);
+  private static final long MAX_BURST_BYTES = 128 << 20;
 
-private static final long MIN_BACKPRESSURE_BYTES = 16 << 20;
+  private static final long MIN_BACKPRESSURE_BYTES = 16 << 20;
   private static final Duration BACKPRESSURE_PAUSE = Duration.ofMillis(100);
 
   private final Scheduler scheduler;
@@ -147,15 +148,26 @@ private static final long MIN_BACKPRESSURE_BYTES = 16 << 20;
   private void rewriteAboveSize(long maxSize) {
     if (workingCopy != null && !isRewriting && (!file.isCurrent() || file.getSize() > maxSize)) {
       isRewriting = true;
-      rewriteAfterBurst(Backoff.getDelay(failureCount), maxSize + MAX_BURST_BYTES); } }
+      rewriteAfterBurst(Backoff.getDelay(failureCount), maxSize + MAX_BURST_BYTES);
+    }
+  }
 
-/** An import would otherwise read the whole index again each time that it has grown by a third. */
-private void rewriteAfterBurst(Duration delay, long maxSize) {
-long previousSize = file.getSize();
-boolean mayBeBurst = previousSize > MIN_BURST_BYTES && previousSize < maxSize;
-scheduler.scheduleTask(mayBeBurst ? delay.plus(BURST_INTERVAL) : delay, () -> {
-if (mayBeBurst && file.getSize() > previousSize + MIN_BURST_BYTES) { rewriteAfterBurst(Duration.ZERO, maxSize); }
-else { scheduler.observeFuture(rewriteFile(), _ -> scheduleRewrite()); } }); }
+  /**
+   * An import would otherwise read the whole index again each time that it has grown by a third.
+   */
+  private void rewriteAfterBurst(Duration delay, long maxSize) {
+    long previousSize = file.getSize();
+    boolean mayBeBurst = previousSize > MIN_BURST_BYTES && previousSize < maxSize;
+    scheduler.scheduleTask(
+        mayBeBurst ? delay.plus(BURST_INTERVAL) : delay,
+        () -> {
+          if (mayBeBurst && file.getSize() > previousSize + MIN_BURST_BYTES) {
+            rewriteAfterBurst(Duration.ZERO, maxSize);
+          } else {
+            scheduler.observeFuture(rewriteFile(), _ -> scheduleRewrite());
+          }
+        });
+  }
 
   private CompletableFuture<Void> rewriteFile() {
     isRewriting = true;

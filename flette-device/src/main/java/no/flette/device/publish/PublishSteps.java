@@ -1,7 +1,5 @@
 package no.flette.device.publish;
 
-import no.flette.device.work.Slices;
-import java.util.concurrent.Executor;
 import java.io.IOException;
 import java.nio.file.FileSystemException;
 import java.time.Duration;
@@ -15,6 +13,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import no.flette.core.Content;
 import no.flette.core.Item;
 import no.flette.core.PathKeys;
@@ -45,6 +44,7 @@ import no.flette.device.transfer.FileChangedException;
 import no.flette.device.work.Backoff;
 import no.flette.device.work.FolderContext;
 import no.flette.device.work.SaveTrace;
+import no.flette.device.work.Slices;
 import no.flette.grid.Priority;
 import no.flette.platform.Errors;
 import no.flette.platform.Futures;
@@ -80,8 +80,8 @@ public final class PublishSteps {
   private final PathTable table;
   private final Spool spool;
 
-/** The captures of one batch would otherwise delay every save by 40 ms. */
-private final Executor importExecutor;
+  /** The captures of one batch would otherwise delay every save by 40 ms. */
+  private final Executor importExecutor;
 
   /** The running upload of each task. The result of any other is dropped. */
   private final Map<PathTask, Attempt> attemptsByTask = new HashMap<>();
@@ -102,7 +102,8 @@ private final Executor importExecutor;
     this.context = context;
     this.index = context.index();
     this.table = table;
-    this.spool = queue.getSpool(); this.importExecutor = Slices.createExecutor(context.environment());
+    this.spool = queue.getSpool();
+    this.importExecutor = Slices.createExecutor(context.environment());
   }
 
   public void addUpload(PathTask task) {
@@ -179,7 +180,8 @@ private final Executor importExecutor;
                 : UploadBatch.uploadFiles(context, priority, sources, pathsToSync, isRetry))
             .iterator();
     Executor executor = priority == Priority.IMPORT ? importExecutor : Runnable::run;
-for (Attempt attempt : attempts) { attempt.result = results.next();
+    for (Attempt attempt : attempts) {
+      attempt.result = results.next();
       futures.add(
           FolderContext.recoverFromFailure(
               attempt.result.thenAcceptAsync(stored -> recordUpload(attempt, stored), executor),

@@ -1,9 +1,7 @@
 package no.flette.device.publish;
 
-import org.jspecify.annotations.Nullable;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.UnaryOperator;
-import java.util.stream.Stream;
 import no.flette.core.Dot;
 import no.flette.core.DotSet;
 import no.flette.core.FileId;
@@ -19,6 +17,7 @@ import no.flette.device.task.PathTable;
 import no.flette.device.task.PathTask;
 import no.flette.device.work.FolderContext;
 import no.flette.platform.Lane;
+import org.jspecify.annotations.Nullable;
 
 /** Turns the events of the queue into tasks. */
 public record QueueEvents(
@@ -56,9 +55,15 @@ public record QueueEvents(
   }
 
   private void wakeTasks(String path) {
-    wakeIfAwaiting(table.findTask(path)); table.listCopyTasks(path).forEach(this::wakeIfAwaiting); }
+    wakeIfAwaiting(table.findTask(path));
+    table.listCopyTasks(path).forEach(this::wakeIfAwaiting);
+  }
 
-private void wakeIfAwaiting(@Nullable PathTask task) { if (task != null && task.isWaitingFor(WaitCondition.ACKNOWLEDGEMENT)) { table.wakeTask(task); } }
+  private void wakeIfAwaiting(@Nullable PathTask task) {
+    if (task != null && task.isWaitingFor(WaitCondition.ACKNOWLEDGEMENT)) {
+      table.wakeTask(task);
+    }
+  }
 
   @Override
   public CompletableFuture<Void> republishFiles(DotSet dots) {

@@ -1,7 +1,8 @@
 package no.flette.device.queue;
 
-import static no.flette.core.SmallLists.hasMatch;
 import static no.flette.core.SmallLists.filterList;
+import static no.flette.core.SmallLists.hasMatch;
+
 import java.util.List;
 import no.flette.core.Item;
 import no.flette.device.filter.PathFilter;
@@ -27,7 +28,9 @@ final class CreationFilter {
   /** Returns whether {@code unit} may proceed. Otherwise it is deferred, or loses operations. */
   boolean confirmUnit(Unit unit) {
     List<QueueEntry> creations =
-        filterList(unit.entries, entry ->
+        filterList(
+            unit.entries,
+            entry ->
                 Operations.isCreation(entry.getOperation())
                     && !entry.path.equals(PathFilter.IGNORE_FILE_PATH)
                     && (entry.row.spooled() == null || !entry.row.spooled().isDisplaced()));
@@ -41,16 +44,16 @@ final class CreationFilter {
       filter.getProblem().ifPresent(problem -> states.blockUnit(unit, problem));
       return false;
     } else if (!isFirstScanDone
-        && hasMatch(creations, 
-                entry -> filter.classifyPath(entry.path, false) == PathFilter.Verdict.UNSELECTED)) {
+        && hasMatch(
+            creations,
+            entry -> filter.classifyPath(entry.path, false) == PathFilter.Verdict.UNSELECTED)) {
       // Only until its seal is the absence of such a file a delete.
       states.deferUnit(unit, null);
       return false;
     } else if (filter.equals(unit.checkedFilter)) {
       return true;
     }
-    List<QueueEntry> ignored =
-        filterList(creations, entry -> isIgnored(filter, entry));
+    List<QueueEntry> ignored = filterList(creations, entry -> isIgnored(filter, entry));
     if (ignored.isEmpty()) {
       unit.checkedFilter = filter;
     } else {

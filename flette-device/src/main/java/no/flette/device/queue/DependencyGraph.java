@@ -70,7 +70,11 @@ final class DependencyGraph {
       addUnitsOf(entry.getOperation().listDependencies(), prerequisites);
       addUnitsOf(entry.row.dependencies(), prerequisites);
     }
-    for (Key key : changedKeys) { if (key instanceof PathKey || key instanceof NameKey) { awaitedKeys.add(key); } }
+    for (Key key : changedKeys) {
+      if (key instanceof PathKey || key instanceof NameKey) {
+        awaitedKeys.add(key);
+      }
+    }
     for (Key key : awaitedKeys) {
       Set<Unit> units = unitsByKey.get(key);
       if (units != null) {

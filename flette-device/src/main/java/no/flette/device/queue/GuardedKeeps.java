@@ -1,7 +1,8 @@
 package no.flette.device.queue;
 
-import static no.flette.core.SmallLists.mapList;
 import static no.flette.core.SmallLists.hasMatch;
+import static no.flette.core.SmallLists.mapList;
+
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -32,8 +33,7 @@ final class GuardedKeeps {
   }
 
   void addEntry(QueueEntry entry) {
-    entry.guardNodes =
-        mapList(Operations.getGuard(entry.getOperation()), RecordId::node);
+    entry.guardNodes = mapList(Operations.getGuard(entry.getOperation()), RecordId::node);
     entry.guardNodes.forEach(node ->
         sequencesByDirectory.computeIfAbsent(node, _ -> new TreeSet<>()).add(entry.getSequence()));
   }

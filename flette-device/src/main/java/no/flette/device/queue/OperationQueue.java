@@ -155,7 +155,8 @@ public final class OperationQueue {
     // A commit of an earlier release or of a rebuilt index has no operations.
     return row.version() != null
         && row.version().author().equals(context.deviceName())
-        && scheduler.getOutbox().hasEarlierCommits() && getStatus().streamUntrackedCommits().findAny().isPresent();
+        && scheduler.getOutbox().hasEarlierCommits()
+        && getStatus().streamUntrackedCommits().findAny().isPresent();
   }
 
   /** Returns whether an unsealed operation uses the resumable upload of {@code path}. */

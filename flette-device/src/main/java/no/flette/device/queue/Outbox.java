@@ -1,11 +1,10 @@
 package no.flette.device.queue;
 
-import java.util.SequencedMap;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
+import java.util.SequencedMap;
 import java.util.concurrent.CompletableFuture;
 import no.flette.core.DotSet;
 import no.flette.core.Segment;
@@ -39,14 +38,16 @@ final class Outbox {
   private final RecentSaves recentSaves = new RecentSaves();
   private final SequencedMap<Long, OutboxCommit> commitsBySequence = new LinkedHashMap<>();
   private final List<Runnable> unsent = new ArrayList<>();
-  private final long firstSequence; private long nextSequence;
+  private final long firstSequence;
+  private long nextSequence;
 
   Outbox(FolderContext context, Listener listener) {
     this.context = context;
     this.generations = context.generations();
     this.table = context.index().getJournal().getQueueTable();
     this.listener = listener;
-    table.listCommits().forEach(commit -> unsent.add(registerCommit(commit))); this.firstSequence = nextSequence;
+    table.listCommits().forEach(commit -> unsent.add(registerCommit(commit)));
+    this.firstSequence = nextSequence;
   }
 
   /** Sends the commits of earlier runs. */
@@ -60,9 +61,11 @@ final class Outbox {
   }
 
   /** Returns whether a commit of an earlier run remains. */
-boolean hasEarlierCommits() { return !commitsBySequence.isEmpty() && commitsBySequence.firstEntry().getKey() < firstSequence; }
+  boolean hasEarlierCommits() {
+    return !commitsBySequence.isEmpty() && commitsBySequence.firstEntry().getKey() < firstSequence;
+  }
 
-RecentSaves getRecentSaves() {
+  RecentSaves getRecentSaves() {
     return recentSaves;
   }
 

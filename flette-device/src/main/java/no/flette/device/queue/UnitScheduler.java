@@ -2,6 +2,7 @@ package no.flette.device.queue;
 
 import static no.flette.core.SmallLists.hasMatch;
 import static no.flette.core.SmallLists.mapList;
+
 import java.io.IOException;
 import java.nio.file.FileSystemException;
 import java.time.Duration;
@@ -249,7 +250,9 @@ final class UnitScheduler implements SegmentLane.Listener, Outbox.Listener {
 
   @Override
   public boolean confirmUnit(Unit unit) {
-    if (hasMatch(mapList(unit.entries, QueueEntry::getOperation), operation ->
+    if (hasMatch(
+            mapList(unit.entries, QueueEntry::getOperation),
+            operation ->
                 LegacyMoves.deletesOldNode(operation) || LegacyEdits.renamesOldFile(operation))
         && getListener().isMergingReachableLogs()) {
       states.deferUnit(unit, null);

@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
  *     unmatched file, an unscanned name that is taken, and an implied directory.
  * @param isProjecting whether the index is still moving the descendants of a directory to or from
  *     the path
+ * @param hasDepartedFile whether the local file was renamed or deleted in a segment that is missing
  * @param directoryMove set only if the directory stays while it loses a node
  */
 public record InstallFacts(
@@ -27,6 +28,7 @@ public record InstallFacts(
     @Nullable Failure failure,
     boolean isRequired,
     boolean isProjecting,
+    boolean hasDepartedFile,
     DirectoryMove directoryMove) {
   /**
    * The last of {@code count} consecutive failures.

@@ -45,6 +45,9 @@ public final class InstallRules {
       "the file is outside the selection, and stays for %d hours after its last save, because it may still be open"
           .formatted(LOCKLESS_EVICTION_DELAY.toHours());
 
+  private static final String DEPARTED_REASON =
+      "another file has this name now; this one stays until its rename or delete arrives";
+
   private static final Duration SPOOL_POLL_INTERVAL = Duration.ofSeconds(1);
 
   private InstallRules() {}
@@ -70,6 +73,13 @@ public final class InstallRules {
     if (operation == null && facts.localState() instanceof LocalState.Withheld) {
       return new Step.Wait(WaitCondition.USER_DECISION)
           .withBlockage(facts.path(), BlockedPath.WITHHELD_REASON, BlockedPath.Kind.WITHHELD);
+    }
+    if (operation == null && facts.hasDepartedFile() && !facts.plan().isComplete()) {
+      Duration timeout = OWNER_CHANGE_TIMEOUT.minus(facts.age());
+      return timeout.isPositive()
+          ? new Step.Wait(WaitCondition.NEW_NAME, timeout)
+          : new Step.Wait(WaitCondition.MISSING_RENAME)
+              .withBlockage(facts.path(), DEPARTED_REASON, BlockedPath.Kind.NOTICE);
     }
     if (operation == null) {
       return facts.plan().isComplete() ? new Step.Done() : new Step.Wait(WaitCondition.COPIES);

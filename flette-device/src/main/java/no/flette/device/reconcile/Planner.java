@@ -1,6 +1,7 @@
 package no.flette.device.reconcile;
 
 import static no.flette.core.SmallLists.hasMatch;
+
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
@@ -74,9 +75,7 @@ public final class Planner {
             && operation.target().copy() != null
             && operation.getVersion().dot().isProvisional());
     return new Plan(
-        keepNewestCopy(entry, operations),
-        false,
-        hasMatch(unheld, Operation::removesDirectory));
+        keepNewestCopy(entry, operations), false, hasMatch(unheld, Operation::removesDirectory));
   }
 
   /**

@@ -23,6 +23,8 @@ public enum WaitCondition {
   SERIES_END(EXAMINATION, PUBLICATION, INSTALLATION),
   /** The other name of the file that this path no longer has. */
   NEW_NAME(PUBLICATION, INSTALLATION),
+  /** The segment that has renamed or deleted the file, whose name another file has taken. */
+  MISSING_RENAME,
   READ_RETRY(EXAMINATION, PUBLICATION, INSTALLATION),
   UPLOAD_RETRY(PUBLICATION),
   /** Enough servers, and the permission to write. */
@@ -72,6 +74,7 @@ public enum WaitCondition {
   public boolean isIndefinite() {
     return switch (this) {
       case WRITABLE_FOLDER,
+          MISSING_RENAME,
           UPLOAD_RETRY,
           HISTORY_SEARCH,
           USER_DECISION,

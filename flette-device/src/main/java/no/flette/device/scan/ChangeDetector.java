@@ -87,7 +87,9 @@ public final class ChangeDetector {
   void compareMissingTree(Request request) {
     forgetDirectory(request.path());
     classifier.addTree(request.path(), context.getMonotonicNanos());
-    for (Entry child : index.listLocalChildren(request.path())) { compareAbsent(child, scans.classifyPath(child.path()), request); }
+    for (Entry child : index.listLocalChildren(request.path())) {
+      compareAbsent(child, scans.classifyPath(child.path()), request);
+    }
     compareUnindexedChanges(request, _ -> true);
   }
 

@@ -45,8 +45,13 @@ public final class SideFileState {
   }
 
   void updateDirectory(PathFilter filter, String directory, List<DirectoryEntry> entries) {
-    if (entries.isEmpty() && lockNames.listKnownNames(directory).isEmpty() && !openPathsByDirectory.containsKey(directory) && !worksharingDirectories.contains(directory)) { return; }
-Predicate<String> isLock = name -> filter.isLockFile(PathKeys.joinPath(directory, name));
+    if (entries.isEmpty()
+        && lockNames.listKnownNames(directory).isEmpty()
+        && !openPathsByDirectory.containsKey(directory)
+        && !worksharingDirectories.contains(directory)) {
+      return;
+    }
+    Predicate<String> isLock = name -> filter.isLockFile(PathKeys.joinPath(directory, name));
     List<DirectoryEntry> locks =
         entries.stream().filter(entry -> isLock.test(entry.name())).toList();
     lockNames.setNames(directory, locks.stream().map(DirectoryEntry::name).toList());

@@ -58,9 +58,6 @@ public final class InstallProgress {
   /** What the writers of this path's segments had merged, and this device had not. */
   public DotSet missingDots = DotSet.EMPTY;
 
-  /** When the backlog that may have the move of the path's file was last found loading. */
-  public @Nullable Long backlogNanos;
-
   /** Whether the file of a merged move could not be renamed to this path, and must be copied. */
   public boolean hasMoveFailed;
 

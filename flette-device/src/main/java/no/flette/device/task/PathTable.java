@@ -195,11 +195,16 @@ public final class PathTable {
   }
 
   /** The removal of a directory is urgent for its children only if a file waits for its name. */
-private Lane getInheritedLane(String path, PathTask dependent) {
-return dependent.lane == Lane.INTERACTIVE && dependent.change == null && PathKeys.getParent(path).equals(dependent.path) && !index.getEntry(dependent.path).hasLiveFile() ? Lane.BULK : dependent.lane;
-}
+  private Lane getInheritedLane(String path, PathTask dependent) {
+    return dependent.lane == Lane.INTERACTIVE
+            && dependent.change == null
+            && PathKeys.getParent(path).equals(dependent.path)
+            && !index.getEntry(dependent.path).hasLiveFile()
+        ? Lane.BULK
+        : dependent.lane;
+  }
 
-public void setOwner(PathTask task, @Nullable String ownerPath) {
+  public void setOwner(PathTask task, @Nullable String ownerPath) {
     if (task.install.ownerPath != null) {
       copiesByOwner.removeTask(task.install.ownerPath, task);
     }

@@ -1,9 +1,9 @@
 package no.flette.device.work;
 
-import java.util.ArrayDeque;
-import java.util.concurrent.Executor;
 import java.time.Duration;
+import java.util.ArrayDeque;
 import java.util.Queue;
+import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import no.flette.platform.Environment;
 import no.flette.platform.Lane;
@@ -41,12 +41,23 @@ public final class Slices {
     }
   }
 
-/** Returns an executor that runs its tasks in order, in slices of the bulk lane. */
-public static Executor createExecutor(Environment environment) {
-return new Executor() {
-private final Queue<Runnable> tasks = new ArrayDeque<>();
-private boolean isRunning;
+  /** Returns an executor that runs its tasks in order, in slices of the bulk lane. */
+  public static Executor createExecutor(Environment environment) {
+    return new Executor() {
+      private final Queue<Runnable> tasks = new ArrayDeque<>();
+      private boolean isRunning;
 
-@Override public void execute(Runnable task) { tasks.add(task);
-if (!isRunning) { isRunning = true; environment.scheduler().executeDeferred(() -> runLoop(environment, Lane.BULK, tasks, Runnable::run, () -> isRunning = false)); } } }; }
+      @Override
+      public void execute(Runnable task) {
+        tasks.add(task);
+        if (!isRunning) {
+          isRunning = true;
+          environment
+              .scheduler()
+              .executeDeferred(() ->
+                  runLoop(environment, Lane.BULK, tasks, Runnable::run, () -> isRunning = false));
+        }
+      }
+    };
+  }
 }

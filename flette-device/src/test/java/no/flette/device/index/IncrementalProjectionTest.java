@@ -129,6 +129,22 @@ class IncrementalProjectionTest {
   }
 
   @Test
+  void pathsThatASingleMoveHasPassedAreFinal() throws IOException {
+    CheckedIndex device = openDevice(1);
+    FolderIndex index = device.getIndex();
+    LiveRecord first = createDirectory(device, "A").getFirst();
+    LiveRecord second = createDirectory(device, "B").getFirst();
+
+    enqueueKeep(device, first, renameRoot(first, "C"), List.of());
+
+    assertThat(List.of("A/0", "C/0", "C")).noneMatch(index::isProjecting);
+    assertThat(List.of("A/99", "C/99", "A")).allMatch(index::isProjecting);
+    enqueueKeep(device, second, renameRoot(second, "C"), List.of());
+    assertThat(index.isProjecting("C/0")).isTrue();
+    verifyDevice(device);
+  }
+
+  @Test
   void deleteOfALargeRenamedDirectoryEnablesItsKeepsInSlices() throws IOException {
     CheckedIndex renamer = openDevice(1);
     CheckedIndex deleter = openDevice(2);

@@ -61,6 +61,7 @@ final class FakeInstallFacts {
             failure == null ? null : new InstallFacts.Failure(failure, failureCount, isFresh),
             isRequired,
             isProjecting,
+            false,
             isMovedDirectory ? directoryMove : DirectoryMove.NONE);
     Step step = InstallRules.decidePlanStep(facts);
     return step != null

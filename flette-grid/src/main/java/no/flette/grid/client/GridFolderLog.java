@@ -261,11 +261,6 @@ final class GridFolderLog implements FolderLog, ServerPool.Listener {
   }
 
   @Override
-  public boolean isLoadingAny(DotSet dots) {
-    return reader != null && reader.inbox().isLoadingAny(dots);
-  }
-
-  @Override
   public CompletableFuture<Void> awaitPartialBarrier() {
     return getReader().barriers().startBarrier(true);
   }

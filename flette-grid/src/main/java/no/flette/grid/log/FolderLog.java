@@ -147,11 +147,6 @@ public interface FolderLog {
   long getUnmergedRecordCount();
 
   /**
-   * Returns whether an unmerged segment with one of {@code dots} is in its first attempt to load.
-   */
-  boolean isLoadingAny(DotSet dots);
-
-  /**
    * Completes when all that the reachable servers can serve has been merged, if one is reachable.
    */
   CompletableFuture<Void> awaitPartialBarrier();

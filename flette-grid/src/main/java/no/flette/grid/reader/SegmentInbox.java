@@ -158,13 +158,6 @@ public final class SegmentInbox implements SegmentLoader.Listener {
         .sum();
   }
 
-  /** Implements {@link FolderLog#isLoadingAny}. */
-  public boolean isLoadingAny(DotSet dots) {
-    DotSet awaited = dots.computeDifference(getKnowledge()).computeDifference(failedDots);
-    return entries.values().stream()
-        .anyMatch(entry -> awaited.containsDot(entry.segment().getCommit().firstDot()));
-  }
-
   /** Reports that the listener has merged a checkpoint with {@code vector}. */
   void acceptCheckpoint(DotSet vector) {
     failedDots = failedDots.computeDifference(vector);

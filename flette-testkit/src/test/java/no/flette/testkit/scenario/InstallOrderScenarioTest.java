@@ -14,7 +14,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** The states of a working copy between the installs of one remote change. */
-class InstallOrderScenarioTest extends BaseScenarioTest {
+class InstallOrderScenarioTest extends BaseHistoryScenarioTest {
   private static final String PATH = "plan.dwg";
   private static final Duration OBSERVATION_PERIOD = Duration.ofSeconds(20);
 
@@ -86,6 +86,35 @@ class InstallOrderScenarioTest extends BaseScenarioTest {
         .as("the renamed version is missing")
         .isFalse();
     waitUntil(() -> containsText(gamma, "new file"));
+  }
+
+  @Test
+  void renamedFileAndItsSuccessorAreVisibleWhileTheRenameIsUnreadable() throws IOException {
+    startCluster(1, 23, FileSystemProfile.LINUX);
+    writeAndSync(alpha, PATH, "original");
+    runFor(5);
+    gamma.getNode().crashNode();
+    alpha.getDisk().renamePath(PATH, "final.dwg");
+    alpha.awaitAcknowledged();
+    for (int number : listVersions(alpha, "final.dwg").getFirst().servers()) {
+      cluster.getServer(number).getNode().crashNode();
+    }
+    runFor(5);
+    alpha.writeText(PATH, "new file");
+    alpha.awaitAcknowledged();
+
+    gamma.startProcess();
+
+    assertThat(
+            cluster
+                .getWorld()
+                .runUntil(() -> !containsText(gamma, "original"), Duration.ofSeconds(60)))
+        .as("the renamed version is missing")
+        .isFalse();
+    assertThat(findPath(gamma, "new file")).contains("incoming");
+    assertThat(gamma.listConflicts()).isEmpty();
+    cluster.startServers();
+    assertEverywhere(Map.of(PATH, "new file", "final.dwg", "original"));
   }
 
   private void assertDeletedVersionAvoidsOldName() throws IOException {

@@ -113,8 +113,14 @@ class RenameLossScenarioTest extends BaseSpoolScenarioTest {
     for (int second = 0; second < 120; second++) {
       runFor(1);
       assertThat(containsText(gamma, "original")).as("renamed version after %d s", second).isTrue();
+      assertThat(second < 59 || containsText(gamma, "new file"))
+          .as("new file within 60 s")
+          .isTrue();
     }
-    cluster.getWorld().runUntil(() -> containsText(gamma, "new file"), Duration.ofMinutes(10));
+    cluster
+        .getWorld()
+        .runUntil(() -> gamma.listEntries().containsKey("renamed.dwg"), Duration.ofMinutes(10));
+    runFor(SETTLE_SECONDS);
     assertThat(gamma.readText("plan.dwg")).isEqualTo("new file");
     assertThat(findPath(gamma, "original")).isEqualTo("renamed.dwg");
   }

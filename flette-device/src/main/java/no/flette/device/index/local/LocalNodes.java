@@ -5,7 +5,6 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
-import java.util.stream.Stream;
 import no.flette.core.DotSet;
 import no.flette.core.FileId;
 import no.flette.core.NodeView;
@@ -56,7 +55,12 @@ public record LocalNodes(EntryTable entries, EntryWriter writer) {
   }
 
   public @Nullable String findSource(Entry target) {
-    for (String path : listSourcePaths(target)) { if (target.path().equals(findTarget(path))) { return path; } } return null;
+    for (String path : listSourcePaths(target)) {
+      if (target.path().equals(findTarget(path))) {
+        return path;
+      }
+    }
+    return null;
   }
 
   /** A file with several nodes follows that of its version, and stays while any of them does. */
@@ -82,8 +86,12 @@ public record LocalNodes(EntryTable entries, EntryWriter writer) {
 
   public DotSet getShownDots(String path) {
     Entry entry = entries.getEntry(path);
-    LocalFile main = entry.getMain(); DotSet dots = main == null ? DotSet.EMPTY : main.base();
-for (String copyPath : entry.copyPaths()) { dots = dots.computeUnion(Objects.requireNonNull(entries.getEntry(copyPath).local()).base()); } return dots;
+    LocalFile main = entry.getMain();
+    DotSet dots = main == null ? DotSet.EMPTY : main.base();
+    for (String copyPath : entry.copyPaths()) {
+      dots = dots.computeUnion(Objects.requireNonNull(entries.getEntry(copyPath).local()).base());
+    }
+    return dots;
   }
 
   private void setPointer(String homePath, String localPath, boolean isPresent) {

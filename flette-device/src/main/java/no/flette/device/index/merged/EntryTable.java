@@ -111,7 +111,9 @@ public final class EntryTable {
     flushEntries();
     List<Entry> entries = new ArrayList<>();
     for (KeyValueStore.Row row : store.scanRows(fromKey, toKey, limit)) {
-      String path = readPath(row.key()); Entry cached = cache.get(path); entries.add(cached != null ? cached : decodeEntry(path, row.value()));
+      String path = readPath(row.key());
+      Entry cached = cache.get(path);
+      entries.add(cached != null ? cached : decodeEntry(path, row.value()));
     }
     return entries;
   }

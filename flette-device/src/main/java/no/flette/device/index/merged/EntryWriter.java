@@ -77,9 +77,11 @@ public final class EntryWriter {
     List<String> shownPaths = new ArrayList<>(nodesByPath.keySet());
     shownPaths.remove(homePath);
     home.listStoredNodes().forEach(node -> nodesByPath.putIfAbsent(node.path(), List.of()));
-    nodesByPath.forEach((path, nodes) -> { if (replaceNodes(path, homePath, nodes, onChange) || home.isReported()) { onChange.accept(path);
-// A file has no task while the rename of its directory is being captured.
-entries.getEntry(homePath).home().localPaths().forEach(onChange);
+    nodesByPath.forEach((path, nodes) -> {
+      if (replaceNodes(path, homePath, nodes, onChange) || home.isReported()) {
+        onChange.accept(path);
+        // A file has no task while the rename of its directory is being captured.
+        entries.getEntry(homePath).home().localPaths().forEach(onChange);
       }
     });
     Entry entry = entries.getEntry(homePath);
@@ -148,14 +150,18 @@ entries.getEntry(homePath).home().localPaths().forEach(onChange);
     if (after.isLive() != before.isLive() && !PathKeys.getParent(path).isEmpty()) {
       Entry parent = entries.getEntry(PathKeys.getParent(path));
       int childCount = parent.childCount() + (after.isLive() ? 1 : -1);
-      if (childCount == 0 || parent.childCount() == 0) { putEntry(parent, parent.withChildCount(childCount), onAncestorChange); onAncestorChange.accept(parent.path()); } else {
-entries.putEntry(parent.withChildCount(childCount)); // Nothing derives from the count.
-}
+      if (childCount == 0 || parent.childCount() == 0) {
+        putEntry(parent, parent.withChildCount(childCount), onAncestorChange);
+        onAncestorChange.accept(parent.path());
+      } else {
+        entries.putEntry(parent.withChildCount(childCount)); // Nothing derives from the count.
+      }
     }
   }
 
   /**
-   * Gives {@code path} exactly {@code homeNodes} from {@code homePath}. Returns whether that changes its view or its number of nodes, which a new guarded KEEP does not.
+   * Gives {@code path} exactly {@code homeNodes} from {@code homePath}. Returns whether that
+   * changes its view or its number of nodes, which a new guarded KEEP does not.
    */
   private boolean replaceNodes(
       String path, String homePath, List<StoredNode> homeNodes, Consumer<String> onChange) {
@@ -164,9 +170,12 @@ entries.putEntry(parent.withChildCount(childCount)); // Nothing derives from the
     nodes.removeIf(node -> node.id().homePath().equals(homePath));
     nodes.addAll(homeNodes);
     nodes.sort(Comparator.comparing(StoredNode::id));
-    if (nodes.equals(entry.nodes())) { return false; }
-Entry changed = entry.withNodes(List.copyOf(nodes)); putEntry(entry, changed, onChange);
-return nodes.size() != entry.nodes().size() || !changed.view().equals(entry.view());
+    if (nodes.equals(entry.nodes())) {
+      return false;
+    }
+    Entry changed = entry.withNodes(List.copyOf(nodes));
+    putEntry(entry, changed, onChange);
+    return nodes.size() != entry.nodes().size() || !changed.view().equals(entry.view());
   }
 
   private void setDepartedDots(Entry entry, DotSet departed, Consumer<String> onChange) {

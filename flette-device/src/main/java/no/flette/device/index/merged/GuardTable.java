@@ -1,6 +1,5 @@
 package no.flette.device.index.merged;
 
-import no.flette.device.index.rows.StoredNode;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -18,6 +17,7 @@ import no.flette.core.RecordId;
 import no.flette.device.index.rows.Entry;
 import no.flette.device.index.rows.RecordRows;
 import no.flette.device.index.rows.RowCodec;
+import no.flette.device.index.rows.StoredNode;
 import no.flette.device.index.store.RowReader;
 import no.flette.device.index.store.RowWriter;
 import no.flette.device.index.store.Table;
@@ -35,7 +35,10 @@ public final class GuardTable {
    * @param moveCount that of the directory's link; -1 if it has no enabled record
    */
   record Status(boolean isDead, long moveCount, long moveId) {
-boolean hasHigherLink(Status other) { return moveCount != other.moveCount ? moveCount > other.moveCount : moveId > other.moveId; } }
+    boolean hasHigherLink(Status other) {
+      return moveCount != other.moveCount ? moveCount > other.moveCount : moveId > other.moveId;
+    }
+  }
 
   /** {@code status} is the one with which the KEEPs were evaluated, or will be by a cursor. */
   private record Guard(RecordId id, Status status, long keepCount) {}
@@ -47,7 +50,7 @@ boolean hasHigherLink(Status other) { return moveCount != other.moveCount ? move
   private final Set<String> homePaths = new HashSet<>();
 
   private final Map<RecordId, Map<String, Long>> deltasByGuard = new LinkedHashMap<>();
-private final Map<Dot, Long> unappliedDeltas = new LinkedHashMap<>();
+  private final Map<Dot, Long> unappliedDeltas = new LinkedHashMap<>();
 
   public GuardTable(KeyValueStore store, EntryTable entries) {
     this.store = store;
@@ -62,8 +65,11 @@ private final Map<Dot, Long> unappliedDeltas = new LinkedHashMap<>();
   /**
    * Counts the guards of {@code record} {@code delta} times, from the next {@link #flushCounts}.
    */
-  void addRecord(LiveRecord record, boolean isUnapplied, long delta) { for (RecordId id : record.getGuard()) {
-if (isUnapplied) { unappliedDeltas.merge(id.dot(), delta, Long::sum); }
+  void addRecord(LiveRecord record, boolean isUnapplied, long delta) {
+    for (RecordId id : record.getGuard()) {
+      if (isUnapplied) {
+        unappliedDeltas.merge(id.dot(), delta, Long::sum);
+      }
       deltasByGuard
           .computeIfAbsent(id, _ -> new LinkedHashMap<>())
           .merge(PathKeys.getParent(record.getNode().homePath()), delta, Long::sum);
@@ -84,11 +90,18 @@ if (isUnapplied) { unappliedDeltas.merge(id.dot(), delta, Long::sum); }
       }
     });
     deltasByGuard.clear();
-unappliedDeltas.forEach((dot, delta) -> { var _ = Table.addToCount(store, Table.UNAPPLIED_KEEPS.getKey(dot, ""), delta); });
-unappliedDeltas.clear(); }
+    unappliedDeltas.forEach((dot, delta) -> {
+      var _ = Table.addToCount(store, Table.UNAPPLIED_KEEPS.getKey(dot, ""), delta);
+    });
+    unappliedDeltas.clear();
+  }
 
-/** Returns whether {@code dot} guards one of the {@link StoredNode#unappliedKeeps} of any node. */
-boolean hasUnappliedKeeps(Dot dot) { return store.getValue(Table.UNAPPLIED_KEEPS.getKey(dot, "")) != null; }
+  /**
+   * Returns whether {@code dot} guards one of the {@link StoredNode#unappliedKeeps} of any node.
+   */
+  boolean hasUnappliedKeeps(Dot dot) {
+    return store.getValue(Table.UNAPPLIED_KEEPS.getKey(dot, "")) != null;
+  }
 
   /**
    * Stores the status of each guard at {@code homePath}.
@@ -96,7 +109,9 @@ boolean hasUnappliedKeeps(Dot dot) { return store.getValue(Table.UNAPPLIED_KEEPS
    * @param onChange receives the dot of each changed guard, and the cursor that it needs
    */
   void updateStatuses(
-      String homePath, Function<RecordId, Status> getStatus, BiConsumer<Dot, ProjectionCursors.Kind> onChange) {
+      String homePath,
+      Function<RecordId, Status> getStatus,
+      BiConsumer<Dot, ProjectionCursors.Kind> onChange) {
     if (!homePaths.contains(homePath)) {
       return;
     }
@@ -106,7 +121,13 @@ boolean hasUnappliedKeeps(Dot dot) { return store.getValue(Table.UNAPPLIED_KEEPS
       if (!status.equals(guard.status())) {
         guards.put(guard.id(), new Guard(guard.id(), status, guard.keepCount()));
         writeGuards(homePath, guards.values());
-        onChange.accept(guard.id().dot(), status.isDead() != guard.status().isDead() ? ProjectionCursors.Kind.GUARD_LIVENESS : status.hasHigherLink(guard.status()) ? ProjectionCursors.Kind.HIGHER_LINK : ProjectionCursors.Kind.LOWER_LINK);
+        onChange.accept(
+            guard.id().dot(),
+            status.isDead() != guard.status().isDead()
+                ? ProjectionCursors.Kind.GUARD_LIVENESS
+                : status.hasHigherLink(guard.status())
+                    ? ProjectionCursors.Kind.HIGHER_LINK
+                    : ProjectionCursors.Kind.LOWER_LINK);
       }
     }
   }

@@ -25,7 +25,8 @@ public final class HomeDraft {
   private final List<StoredNode> storedNodes;
   private final Map<FileId, StoredNode> nodes = new TreeMap<>();
   private PathState published;
-  private boolean isMerged; private boolean isReported;
+  private boolean isMerged;
+  private boolean isReported;
 
   HomeDraft(Entry home, List<StoredNode> storedNodes) {
     this.path = home.path();
@@ -98,7 +99,12 @@ public final class HomeDraft {
 
   /** Returns whether a merged record or a queued operation has replaced {@code dot}. */
   boolean isDead(Dot dot, DotSet knowledge) {
-    for (StoredNode node : nodes.values()) { if (node.queued().replacedDots().containsDot(dot)) { return true; } } return published.isDead(dot, knowledge);
+    for (StoredNode node : nodes.values()) {
+      if (node.queued().replacedDots().containsDot(dot)) {
+        return true;
+      }
+    }
+    return published.isDead(dot, knowledge);
   }
 
   /** Returns each old and new node with its current records and its previous position. */
@@ -128,8 +134,12 @@ public final class HomeDraft {
     return recordsByNode;
   }
 
-/** Makes the update report the paths of the nodes, even if their views do not change. */
-void markReported() { isReported = true; }
+  /** Makes the update report the paths of the nodes, even if their views do not change. */
+  void markReported() {
+    isReported = true;
+  }
 
-boolean isReported() { return isReported; }
+  boolean isReported() {
+    return isReported;
+  }
 }

@@ -1,6 +1,7 @@
 package no.flette.device.index.merged;
 
 import static no.flette.core.SmallLists.hasMatch;
+
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -33,9 +34,9 @@ import org.jspecify.annotations.Nullable;
  * Keeps the entries equal to the {@link TreeProjection} of the merged state and the queue, with
  * work in proportion to each change. See journal/incremental-projection.md.
  *
- * <p>An update opens some home paths, changes their records, and calls {@link #evaluateHomes} and {@link #projectHomes}. The
- * position of a node is then final, but a descendant of a moved directory keeps its old entry until
- * one of the {@link ProjectionCursors} reaches it.
+ * <p>An update opens some home paths, changes their records, and calls {@link #evaluateHomes} and
+ * {@link #projectHomes}. The position of a node is then final, but a descendant of a moved
+ * directory keeps its old entry until one of the {@link ProjectionCursors} reaches it.
  */
 public final class IncrementalProjection {
   private static final int MAX_CACHED_DIRECTORY_COUNT = 1024;
@@ -113,7 +114,7 @@ public final class IncrementalProjection {
   }
 
   /** Derives the positions from the records. An update that only follows a move needs no call. */
-void evaluateHomes() {
+  void evaluateHomes() {
     unevaluatedHomes.addAll(homes.values());
     while (!unevaluatedHomes.isEmpty()) {
       evaluateRecords(unevaluatedHomes.remove());
@@ -121,11 +122,11 @@ void evaluateHomes() {
     while (!impliedCandidates.isEmpty()) {
       evaluateVotes(impliedCandidates.removeFirst());
     }
-    }
+  }
 
-/** Ends the running update. {@code onChange} receives each path whose view may have changed. */
-void projectHomes(Consumer<String> onChange) {
-if (hasDirectoryChange || directoryPaths.size() > MAX_CACHED_DIRECTORY_COUNT) {
+  /** Ends the running update. {@code onChange} receives each path whose view may have changed. */
+  void projectHomes(Consumer<String> onChange) {
+    if (hasDirectoryChange || directoryPaths.size() > MAX_CACHED_DIRECTORY_COUNT) {
       clearCache();
     }
     if (hasDirectoryChange) {
@@ -139,8 +140,10 @@ if (hasDirectoryChange || directoryPaths.size() > MAX_CACHED_DIRECTORY_COUNT) {
     }
     followMoves();
     for (HomeDraft home : homes.values()) {
-      List<StoredNode> before = home.listStoredNodes(); List<StoredNode> after = home.listNodes();
-countRecords(before, after, -1); countRecords(after, before, 1);
+      List<StoredNode> before = home.listStoredNodes();
+      List<StoredNode> after = home.listNodes();
+      countRecords(before, after, -1);
+      countRecords(after, before, 1);
       writer.putHome(home, onChange);
     }
     guards.flushCounts(this::getGuardStatus);
@@ -149,7 +152,6 @@ countRecords(before, after, -1); countRecords(after, before, 1);
         .forEach(
             path -> guards.updateStatuses(path, this::getGuardStatus, cursors::addGuardChange));
     homes = new LinkedHashMap<>(); // The cost of clear() is that of the largest update.
-
   }
 
   public void clearCache() {
@@ -295,13 +297,18 @@ countRecords(before, after, -1); countRecords(after, before, 1);
     }
   }
 
-/** A record that {@code otherNodes} also have keeps its reference. */
-private void countRecords(List<StoredNode> nodes, List<StoredNode> otherNodes, int delta) {
-for (StoredNode node : nodes) {
-for (LiveRecord record : node.listStoredRecords()) {
-if (!hasMatch(otherNodes, other -> other.storesInstance(record))) { directories.addReferences(record.chain().parent(), delta); } }
-for (LiveRecord record : node.state().records()) { guards.addRecord(record, node.unappliedKeeps().containsDot(record.dot()), delta); }
-}
+  /** A record that {@code otherNodes} also have keeps its reference. */
+  private void countRecords(List<StoredNode> nodes, List<StoredNode> otherNodes, int delta) {
+    for (StoredNode node : nodes) {
+      for (LiveRecord record : node.listStoredRecords()) {
+        if (!hasMatch(otherNodes, other -> other.storesInstance(record))) {
+          directories.addReferences(record.chain().parent(), delta);
+        }
+      }
+      for (LiveRecord record : node.state().records()) {
+        guards.addRecord(record, node.unappliedKeeps().containsDot(record.dot()), delta);
+      }
+    }
   }
 
   private DotSet findUnappliedKeeps(NodeState node) {

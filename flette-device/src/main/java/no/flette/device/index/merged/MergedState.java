@@ -1,7 +1,7 @@
 package no.flette.device.index.merged;
 
 import static no.flette.core.SmallLists.filterList;
-import no.flette.core.Change;
+
 import java.util.Comparator;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -11,6 +11,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import no.flette.core.Causality;
+import no.flette.core.Change;
 import no.flette.core.CheckpointEntry;
 import no.flette.core.CommittedSegment;
 import no.flette.core.DotSet;
@@ -29,8 +30,8 @@ import org.jspecify.annotations.Nullable;
 public final class MergedState {
   public static final int SLICE_ROW_COUNT = 256;
 
-/** The installs of a move follow at about this rate, and so find their entries in the cache. */
-private static final int DEFERRED_ROW_COUNT = 32;
+  /** The installs of a move follow at about this rate, and so find their entries in the cache. */
+  private static final int DEFERRED_ROW_COUNT = 32;
 
   private final Scheduler scheduler;
   private final Transactions transactions;
@@ -94,8 +95,9 @@ private static final int DEFERRED_ROW_COUNT = 32;
     } finally {
       isUpdating = false;
     }
-    projection.evaluateHomes(); projection.projectHomes(changedPaths::add);
-// A small directory moves at once, so that no task sees it half moved.
+    projection.evaluateHomes();
+    projection.projectHomes(changedPaths::add);
+    // A small directory moves at once, so that no task sees it half moved.
     int remainingCount = cursors.getStartCount() == cursorCount ? 0 : SLICE_ROW_COUNT;
     advanceCursors(remainingCount);
     DotSet arrived = arrivedDots;
@@ -119,7 +121,9 @@ private static final int DEFERRED_ROW_COUNT = 32;
       LogRecord record = records.get(index);
       HomeDraft home = projection.openHome(record.getHomePath());
       home.setPublished(merge.applyRecord(index, home.getPublished()));
-if (!(record.change() instanceof Change.Keep keep) || keep.guard().isEmpty()) { home.markReported(); }
+      if (!(record.change() instanceof Change.Keep keep) || keep.guard().isEmpty()) {
+        home.markReported();
+      }
       DotSet departed = merge.getDepartedDots(index);
       if (!departed.isEmpty()) {
         writer.addDepartedDots(record.getWrittenPath(), departed, changedPaths::add);
@@ -136,7 +140,9 @@ if (!(record.change() instanceof Change.Keep keep) || keep.guard().isEmpty()) { 
         Causality.mergeStates(local, knowledgeTable.getKnowledge(), remote.state(), vector);
     // The vector alone can reveal that the version of a KEEP is dead.
     if (!merged.equals(local) || home.hasKeep()) {
-      HomeDraft opened = projection.openHome(remote.path()); opened.setPublished(merged); opened.markReported();
+      HomeDraft opened = projection.openHome(remote.path());
+      opened.setPublished(merged);
+      opened.markReported();
     }
     writer.addDepartedDots(remote.path(), remote.departed(), changedPaths::add);
   }
@@ -184,7 +190,12 @@ if (!(record.change() instanceof Change.Keep keep) || keep.guard().isEmpty()) { 
           1
               + cursors.runSlice(
                   remainingCount,
-                  (homePaths, needsEvaluation) -> { homePaths.forEach(projection::openHome); if (needsEvaluation) { projection.evaluateHomes(); } projection.projectHomes(changedPaths::add);
+                  (homePaths, needsEvaluation) -> {
+                    homePaths.forEach(projection::openHome);
+                    if (needsEvaluation) {
+                      projection.evaluateHomes();
+                    }
+                    projection.projectHomes(changedPaths::add);
                   });
     }
   }

@@ -1,6 +1,5 @@
 package no.flette.device.index.merged;
 
-import java.util.function.BiConsumer;
 import java.nio.charset.StandardCharsets;
 import java.util.Comparator;
 import java.util.List;
@@ -8,7 +7,7 @@ import java.util.NavigableMap;
 import java.util.NavigableSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
-import java.util.function.Consumer;
+import java.util.function.BiConsumer;
 import java.util.function.Predicate;
 import no.flette.core.Dot;
 import no.flette.core.PathKeys;
@@ -30,12 +29,17 @@ public final class ProjectionCursors {
     /** The KEEPs whose guard has died or, after a discarded delete, is live again. */
     GUARD_LIVENESS,
     /** The KEEPs whose directory has a lower link. That changes neither a path nor a version. */
-LOWER_LINK,
-/** The same for a higher link, which concerns only those that the subtree has not applied. */
-HIGHER_LINK }
+    LOWER_LINK,
+    /** The same for a higher link, which concerns only those that the subtree has not applied. */
+    HIGHER_LINK
+  }
 
-private record Move(String sourcePath, String targetPath) {
-boolean impliesMove(String source, String target) { return PathKeys.isWithin(source, sourcePath) && target.equals(PathKeys.replacePrefix(source, sourcePath, targetPath)); } }
+  private record Move(String sourcePath, String targetPath) {
+    boolean impliesMove(String source, String target) {
+      return PathKeys.isWithin(source, sourcePath)
+          && target.equals(PathKeys.replacePrefix(source, sourcePath, targetPath));
+    }
+  }
 
   /** A subtree has no {@code guardDot}, and the KEEPs of a guard have no {@code root}. */
   private record Range(Kind kind, Dot guardDot, String root) {
@@ -70,9 +74,9 @@ boolean impliesMove(String source, String target) { return PathKeys.isWithin(sou
   private final NavigableSet<String> unstableRoots = new TreeSet<>();
 
   /** Set while all of {@link #unstableRoots} are due to this move, whose paths do not overlap. */
-private @Nullable Move soleMove;
+  private @Nullable Move soleMove;
 
-/** The range of the running slice, unless that slice has restarted it. */
+  /** The range of the running slice, unless that slice has restarted it. */
   private @Nullable Range runningRange;
 
   private long startCount;
@@ -101,30 +105,36 @@ private @Nullable Move soleMove;
   /** Returns whether a later slice may change the versions at {@code path}, or its type. */
   public boolean isUnstable(String path) {
     // '0' is the successor of the separator.
-    return !unstableRoots.isEmpty() && !(soleMove != null && hasMoved(path, soleMove)) && (PathKeys.findAncestor(path, unstableRoots::contains) != null
+    return !unstableRoots.isEmpty()
+        && !(soleMove != null && hasMoved(path, soleMove))
+        && (PathKeys.findAncestor(path, unstableRoots::contains) != null
             || (!unstableRoots.subSet(path + '/', path + '0').isEmpty()
                 && !entries.getEntry(path).hasLiveDirectory()));
   }
 
   /** Returns whether the cursor of {@code move} has left {@code path} in its final state. */
-private boolean hasMoved(String path, Move move) {
-boolean isTarget = PathKeys.isWithin(path, move.targetPath());
-String sourcePath = isTarget ? PathKeys.replacePrefix(path, move.targetPath(), move.sourcePath()) : path;
-String lastPath = lastPaths.getOrDefault(Range.ofSubtree(move.sourcePath()), "");
-return PathKeys.isWithin(sourcePath, move.sourcePath())
-&& PathKeys.compareInIndexOrder(sourcePath, lastPath) <= 0
-&& ((isTarget && entries.getEntry(path).hasLiveDirectory()) || entries.getEntry(sourcePath).childCount() == 0);
-}
+  private boolean hasMoved(String path, Move move) {
+    boolean isTarget = PathKeys.isWithin(path, move.targetPath());
+    String sourcePath =
+        isTarget ? PathKeys.replacePrefix(path, move.targetPath(), move.sourcePath()) : path;
+    String lastPath = lastPaths.getOrDefault(Range.ofSubtree(move.sourcePath()), "");
+    return PathKeys.isWithin(sourcePath, move.sourcePath())
+        && PathKeys.compareInIndexOrder(sourcePath, lastPath) <= 0
+        && ((isTarget && entries.getEntry(path).hasLiveDirectory())
+            || entries.getEntry(sourcePath).childCount() == 0);
+  }
 
-/** Returns how many cursors were started in this run. */
+  /** Returns how many cursors were started in this run. */
   long getStartCount() {
     return startCount;
   }
 
   /** Reports that a directory's node leaves the entry {@code sourcePath} for {@code targetPath}. */
   void addMove(String sourcePath, String targetPath) {
-boolean isFirst = unstableRoots.isEmpty();
-if (soleMove != null && !soleMove.impliesMove(sourcePath, targetPath)) { soleMove = null; }
+    boolean isFirst = unstableRoots.isEmpty();
+    if (soleMove != null && !soleMove.impliesMove(sourcePath, targetPath)) {
+      soleMove = null;
+    }
     if (PathKeys.findAncestor(targetPath, unstableRoots::contains) == null) {
       unstableRoots.add(targetPath);
     }
@@ -137,20 +147,25 @@ if (soleMove != null && !soleMove.impliesMove(sourcePath, targetPath)) { soleMov
     if (PathKeys.findAncestor(sourcePath, coversSource) == null) {
       unstableRoots.add(sourcePath);
       startCursor(Range.ofSubtree(sourcePath));
-boolean isNested = PathKeys.isWithin(sourcePath, targetPath) || PathKeys.isWithin(targetPath, sourcePath);
-soleMove = isFirst && !isNested ? new Move(sourcePath, targetPath) : null;
+      boolean isNested =
+          PathKeys.isWithin(sourcePath, targetPath) || PathKeys.isWithin(targetPath, sourcePath);
+      soleMove = isFirst && !isNested ? new Move(sourcePath, targetPath) : null;
     }
   }
 
-void addGuardChange(Dot guardDot, Kind kind) {
-if (kind == Kind.GUARD_LIVENESS) { unstableRoots.add(""); soleMove = null; }
-startCursor(new Range(kind, guardDot, ""));
+  void addGuardChange(Dot guardDot, Kind kind) {
+    if (kind == Kind.GUARD_LIVENESS) {
+      unstableRoots.add("");
+      soleMove = null;
+    }
+    startCursor(new Range(kind, guardDot, ""));
   }
 
   /**
    * Advances the first cursor by at most {@code limit} entries, and returns their number.
    *
-   * @param projectHomes projects the nodes of some home paths again. Its second argument is whether their records must be evaluated too.
+   * @param projectHomes projects the nodes of some home paths again. Its second argument is whether
+   *     their records must be evaluated too.
    */
   int runSlice(int limit, BiConsumer<List<String>, Boolean> projectHomes) {
     Range range = lastPaths.firstKey();
@@ -159,7 +174,9 @@ startCursor(new Range(kind, guardDot, ""));
     List<Entry> page =
         isSubtree
             ? entries.listDescendants(range.root(), lastPath, limit)
-            : range.kind() == Kind.HIGHER_LINK && !guards.hasUnappliedKeeps(range.guardDot()) ? List.of() : guards.listKeepHomes(range.guardDot(), lastPath, limit);
+            : range.kind() == Kind.HIGHER_LINK && !guards.hasUnappliedKeeps(range.guardDot())
+                ? List.of()
+                : guards.listKeepHomes(range.guardDot(), lastPath, limit);
     page.forEach(entries::addToCache);
     runningRange = range;
     projectHomes.accept(
@@ -168,21 +185,25 @@ startCursor(new Range(kind, guardDot, ""));
                 .flatMap(entry -> entry.nodes().stream())
                 .map(node -> node.id().homePath())
                 .toList()
-            : page.stream().map(Entry::path).toList(), range.kind() == Kind.GUARD_LIVENESS);
+            : page.stream().map(Entry::path).toList(),
+        range.kind() == Kind.GUARD_LIVENESS);
     if (runningRange != null && page.size() == limit) {
       setLastPath(range, page.getLast().path());
     } else if (runningRange != null) {
       lastPaths.remove(range);
       store.deleteKey(range.getKey());
     }
-    if (isStable()) { unstableRoots.clear(); soleMove = null;
+    if (isStable()) {
+      unstableRoots.clear();
+      soleMove = null;
     }
     return page.size();
   }
 
   /** Call after the rows were deleted. */
   void clearCache() {
-    lastPaths.clear(); soleMove = null;
+    lastPaths.clear();
+    soleMove = null;
     unstableRoots.clear();
   }
 

@@ -1,7 +1,8 @@
 package no.flette.device.index.rows;
 
-import static no.flette.core.SmallLists.hasMatch;
 import static no.flette.core.SmallLists.filterList;
+import static no.flette.core.SmallLists.hasMatch;
+
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Predicate;
@@ -82,6 +83,17 @@ public record Entry(
     return !home.pending().isEmpty() || !departed.isEmpty();
   }
 
+  /** Returns whether the move or delete of the main file is in a segment that has not arrived. */
+  public boolean hasDepartedFile() {
+    LocalFile main = getMain();
+    return main != null
+        && !departed.isEmpty()
+        && hasNode(node ->
+            !node.isHidden()
+                && main.view().findNode(node.id()) != null
+                && node.state().hasDeparted(departed));
+  }
+
   /** Returns whether the path shows a version or has a descendant that does. */
   public boolean isLive() {
     return childCount > 0 || !getLive().isEmpty();
@@ -98,7 +110,8 @@ public record Entry(
 
   public boolean isConflict() {
     // The device name decides only which sibling gets the file name.
-    return (childCount > 0 || getLive().size() > 1) && hasLiveFile()
+    return (childCount > 0 || getLive().size() > 1)
+        && hasLiveFile()
         && Projection.projectVersions(getLive(), "", childCount > 0).isConflict();
   }
 
@@ -154,7 +167,7 @@ public record Entry(
 
   public Entry withNodes(List<StoredNode> newNodes) {
     PathView projected = projectNodes(newNodes, departed);
-PathView newView = local != null && local.view().equals(projected) ? local.view() : projected;
+    PathView newView = local != null && local.view().equals(projected) ? local.view() : projected;
     return new Entry(path, newNodes, newView, departed, childCount, home, local, copyPaths);
   }
 
@@ -172,9 +185,12 @@ PathView newView = local != null && local.view().equals(projected) ? local.view(
   }
 
   public Entry withLocal(@Nullable LocalFile newLocal) {
-// One instance of a settled view needs less memory, and no further comparison.
-LocalFile shared = newLocal != null && newLocal.view().equals(view) ? newLocal.withView(view, newLocal.version()) : newLocal;
-return new Entry(path, nodes, view, departed, childCount, home, shared, copyPaths);
+    // One instance of a settled view needs less memory, and no further comparison.
+    LocalFile shared =
+        newLocal != null && newLocal.view().equals(view)
+            ? newLocal.withView(view, newLocal.version())
+            : newLocal;
+    return new Entry(path, nodes, view, departed, childCount, home, shared, copyPaths);
   }
 
   public Entry withCopyPaths(List<String> newCopyPaths) {
@@ -194,8 +210,7 @@ return new Entry(path, nodes, view, departed, childCount, home, shared, copyPath
         : PathProjector.projectPath(
             placed,
             departed,
-            keep ->
-                !hasMatch(nodes, node -> node.unappliedKeeps().containsDot(keep.dot())));
+            keep -> !hasMatch(nodes, node -> node.unappliedKeeps().containsDot(keep.dot())));
   }
 
   private PathView selectMainView() {

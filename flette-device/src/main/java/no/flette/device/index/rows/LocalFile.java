@@ -1,6 +1,7 @@
 package no.flette.device.index.rows;
 
 import static no.flette.core.SmallLists.mapList;
+
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -234,8 +235,9 @@ public record LocalFile(
         Permissions.of(version.item().permissions().bits() & ~Permissions.OWNER_ONLY);
     UnaryOperator<Version> update = shown -> shown.withPermissions(permissions);
     List<NodeView> nodes =
-        mapList(view.nodes(), node ->
-                node.withContents(mapList(node.versions(), update), node.records()));
+        mapList(
+            view.nodes(),
+            node -> node.withContents(mapList(node.versions(), update), node.records()));
     return withView(new PathView(nodes), update.apply(version));
   }
 
@@ -324,8 +326,7 @@ public record LocalFile(
     return withView(
         node == null
             ? view
-            : view.withNode(
-                node.withContents(mapList(node.versions(), update), node.records())),
+            : view.withNode(node.withContents(mapList(node.versions(), update), node.records())),
         version == null ? null : update.apply(version));
   }
 

@@ -1,8 +1,9 @@
 package no.flette.device.index.rows;
 
 import static no.flette.core.SmallLists.concatLists;
-import static no.flette.core.SmallLists.hasMatch;
 import static no.flette.core.SmallLists.filterList;
+import static no.flette.core.SmallLists.hasMatch;
+
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -59,7 +60,9 @@ public record StoredNode(
     List<LiveRecord> records = new ArrayList<>(published);
     records.addAll(queued.records());
     records.sort(Comparator.comparing(LiveRecord::dot));
-    return filterList(LegacyRecords.translateLive(records), record -> !queued.replacedDots().containsDot(record.dot()));
+    return filterList(
+        LegacyRecords.translateLive(records),
+        record -> !queued.replacedDots().containsDot(record.dot()));
   }
 
   public FileId id() {
@@ -71,12 +74,17 @@ public record StoredNode(
     return position == null || isHidden ? null : PlacedNode.of(state, position, parent);
   }
 
-  public List<LiveRecord> listStoredRecords() { return concatLists(published, queued.records()); }
+  public List<LiveRecord> listStoredRecords() {
+    return concatLists(published, queued.records());
+  }
 
-@SuppressWarnings("ReferenceEquality")
-public boolean storesInstance(LiveRecord record) { return hasMatch(published, own -> own == record) || hasMatch(queued.records(), own -> own == record); }
+  @SuppressWarnings("ReferenceEquality")
+  public boolean storesInstance(LiveRecord record) {
+    return hasMatch(published, own -> own == record)
+        || hasMatch(queued.records(), own -> own == record);
+  }
 
-public boolean isImplied() {
+  public boolean isImplied() {
     return position != null && position.isImplied();
   }
 

@@ -1,6 +1,7 @@
 package no.flette.device.index.rows;
 
 import static no.flette.core.SmallLists.mapList;
+
 import java.io.IOException;
 import java.util.List;
 import no.flette.core.BaseRecord;

@@ -2,7 +2,6 @@ package no.flette.device.index.store;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
@@ -20,7 +19,8 @@ public final class RowWriter {
 
   private final String rowPath;
   private final List<Object> sharedValues = new ArrayList<>();
-  private byte[] buffer = new byte[384]; private int length;
+  private byte[] buffer = new byte[384];
+  private int length;
 
   public RowWriter() {
     this("");
@@ -46,17 +46,23 @@ public final class RowWriter {
 
   public void writeLong(long value) {
     reserveBytes(Long.BYTES);
-    for (int shift = Long.SIZE - Byte.SIZE; shift >= 0; shift -= Byte.SIZE) { buffer[length++] = (byte) (value >> shift); }
+    for (int shift = Long.SIZE - Byte.SIZE; shift >= 0; shift -= Byte.SIZE) {
+      buffer[length++] = (byte) (value >> shift);
+    }
   }
 
   public void writeHash(Hash hash) {
-    writeLong(hash.word0()); writeLong(hash.word1()); writeLong(hash.word2()); writeLong(hash.word3());
+    writeLong(hash.word0());
+    writeLong(hash.word1());
+    writeLong(hash.word2());
+    writeLong(hash.word3());
   }
 
   public void writeBytes(byte[] bytes) {
     writeNumber(bytes.length);
     reserveBytes(bytes.length);
-    System.arraycopy(bytes, 0, buffer, length, bytes.length); length += bytes.length;
+    System.arraycopy(bytes, 0, buffer, length, bytes.length);
+    length += bytes.length;
   }
 
   public void writeText(String text) {
@@ -68,7 +74,8 @@ public final class RowWriter {
   }
 
   private void reserveBytes(int byteCount) {
-    if (buffer.length - length < byteCount) { buffer = Arrays.copyOf(buffer, 2 * buffer.length + byteCount);
+    if (buffer.length - length < byteCount) {
+      buffer = Arrays.copyOf(buffer, 2 * buffer.length + byteCount);
     }
   }
 

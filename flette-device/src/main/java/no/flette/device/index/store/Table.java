@@ -22,7 +22,7 @@ public enum Table {
   LEFTOVER_DIRECTORIES('6'),
   DEPENDENTS('7'),
   MIGRATION('8'),
-UNAPPLIED_KEEPS('0'),
+  UNAPPLIED_KEEPS('0'),
   /** The entries of versions 7 to 9, until they are migrated. */
   LEGACY_ENTRIES('e'),
   DIRECTORY_DIGESTS('d'),
