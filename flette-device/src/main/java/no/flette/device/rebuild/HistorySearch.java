@@ -1,5 +1,6 @@
 package no.flette.device.rebuild;
 
+import java.util.Objects;
 import java.io.IOException;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
@@ -46,6 +47,9 @@ public final class HistorySearch {
 
   /** The unmatched paths that files have moved to. A second pass visits their versions there. */
   private final Map<FileId, Set<String>> movedPathsById = new HashMap<>();
+
+  /** Caches the projected path of each visited directory. */
+  private final Map<FileId, String> directoryPathsById = new HashMap<>();
 
   private final CompletableFuture<Long> result = new CompletableFuture<>();
   private long startMillis = Long.MIN_VALUE;
@@ -193,12 +197,26 @@ public final class HistorySearch {
     if (version != null) {
       Version shown = version.withPermissions(Link.combinePermissions(List.of(chain.link())));
       PathView view = PathView.of(NodeView.ofSave(chain.link(), chain.getParentNode(), shown));
-      Stream.concat(
-              Stream.of(chain.getPath()),
-              movedPathsById.getOrDefault(chain.getNode(), Set.of()).stream())
-          .distinct()
-          .forEach(path -> onVersion.accept(path, view));
+      listShownPaths(chain).forEach(path -> onVersion.accept(path, view));
     }
+  }
+
+  /** A save that was concurrent with the rename of an ancestor has no record under the new name. */
+  private Set<String> listShownPaths(Chain chain) {
+    Set<String> paths = new LinkedHashSet<>();
+    Chain parent = chain.parent();
+    if (parent == null) {
+      paths.add(chain.getPath());
+    } else {
+      Set<String> directories = listShownPaths(parent);
+      directories.add(
+          directoryPathsById.computeIfAbsent(
+              parent.getNode(),
+              node -> Objects.requireNonNullElse(index.findChain(node), parent).getPath()));
+      directories.forEach(directory -> paths.add(PathKeys.joinPath(directory, chain.link().name())));
+    }
+    paths.addAll(movedPathsById.getOrDefault(chain.getNode(), Set.of()));
+    return paths;
   }
 
   private boolean mayBeUnmatched(String path) {

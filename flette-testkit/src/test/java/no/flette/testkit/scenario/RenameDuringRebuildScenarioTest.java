@@ -22,6 +22,31 @@ class RenameDuringRebuildScenarioTest extends BaseScenarioTest {
 
   private static final Duration WORK_DELAY = Duration.ofMillis(200);
 
+  @ParameterizedTest
+  @ValueSource(strings = {"E", "F"})
+  void replacedSaveThatFollowedADirectoryRenameIsMatched(String finalName) throws IOException {
+    writeAndSync(alpha, "D/a", "a");
+    runFor(5);
+    setPaused(beta, true);
+    beta.writeText("D/sub/new", "first");
+    alpha.getDisk().renamePath("D", "E");
+    runFor(5);
+    setPaused(beta, false);
+    syncAfterDelay();
+    gamma.wipeIndexAndJournal();
+    alpha.writeText("E/sub/new", "second");
+    runFor(5);
+    if (!finalName.equals("E")) {
+      alpha.getDisk().renamePath("E", finalName);
+    }
+    runFor(5);
+
+    gamma.startProcess();
+
+    syncAfterDelay();
+    assertEverywhere(Map.of(finalName + "/a", "a", finalName + "/sub/new", "second"));
+  }
+
   @Test
   void writerPublishesADirectoryRenameAsAMove() throws IOException {
     createConflict("old/plan.dwg");
