@@ -204,7 +204,7 @@ final class DeviceChecks {
       workstation.acknowledgedSequence = Math.max(workstation.acknowledgedSequence, callSequence);
     }
     if (unreadable.isEmpty()) {
-      workstation.unblockedWaitSequence = Math.max(workstation.unblockedWaitSequence, callSequence);
+      workstation.entryActions.acknowledgeActions(callSequence, context.ignoreActions::mayBeIgnored);
     }
     if (isSynced
         && unreadable.isEmpty()

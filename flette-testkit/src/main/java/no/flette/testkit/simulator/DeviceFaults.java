@@ -365,9 +365,9 @@ final class DeviceFaults {
         if (isWhole) {
           workstation.deleteAllEntries();
         }
-        if (!keepsTimestamps) {
+        if (!keepsTimestamps && !isWhole) {
           // Writing the same bytes to a file is indistinguishable from a touch.
-          for (String path : workstation.device.listEntries().keySet()) {
+          for (String path : files.listFilePaths()) {
             workstation.editor.recordAction(EntryActions.Kind.TOUCH_FILE, path);
           }
         }

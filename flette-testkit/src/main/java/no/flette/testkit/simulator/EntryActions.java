@@ -1,5 +1,7 @@
 package no.flette.testkit.simulator;
 
+import java.util.HashMap;
+import java.util.Map;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Predicate;
@@ -19,6 +21,9 @@ final class EntryActions {
 
   private final List<Action> actions = new ArrayList<>();
 
+  /** When the last wait was called that has covered each action. */
+  private final Map<Action, Long> waitSequencesByAction = new HashMap<>();
+
   void addAction(Kind kind, String path, long sequence) {
     actions.add(new Action(kind, path, sequence));
   }
@@ -27,9 +32,19 @@ final class EntryActions {
     actions.addAll(other.actions);
   }
 
-  EntryActions selectActionsAfter(long sequence) {
+  /** Records that the wait with {@code callSequence} has completed without a blocked path. */
+  void acknowledgeActions(long callSequence, Predicate<String> mayBeIgnored) {
+    actions.stream()
+        .filter(action -> action.sequence < callSequence && !mayBeIgnored.test(action.path))
+        .forEach(action -> waitSequencesByAction.merge(action, callSequence, Math::max));
+  }
+
+  /** Returns the actions that no wait after {@code indexResetSequence} has covered. */
+  EntryActions selectQueuedActions(long indexResetSequence) {
     EntryActions selected = new EntryActions();
-    actions.stream().filter(action -> action.sequence > sequence).forEach(selected.actions::add);
+    actions.stream()
+        .filter(action -> waitSequencesByAction.getOrDefault(action, 0L) <= indexResetSequence)
+        .forEach(selected.actions::add);
     return selected;
   }
 

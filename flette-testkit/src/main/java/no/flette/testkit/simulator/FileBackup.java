@@ -1,5 +1,6 @@
 package no.flette.testkit.simulator;
 
+import java.util.List;
 import java.io.IOException;
 import java.util.HashMap;
 import java.util.Map;
@@ -27,6 +28,10 @@ public final class FileBackup {
         symlinkTargetsByPath.put(entry.getKey(), disk.readSymlink(entry.getKey()));
       }
     }
+  }
+
+  List<String> listFilePaths() {
+    return List.copyOf(contentsByPath.keySet());
   }
 
   /** Writes the backup over the present files, in place. Other files stay. */

@@ -38,7 +38,7 @@ record PublicationOracle(
     }
     List<Write> versions = listWrites(write -> contentIds.contains(write.contentId));
     List<Write> saves = versions.stream().filter(this::isQueued).toList();
-    saves.forEach(this::markPublished);
+    saves.forEach(write -> markPublished(write, path));
     versions.forEach(write -> write.isDuplicated |= followsForgottenRename(write, path));
     if (versions.stream()
         .anyMatch(write -> write.isRepeatable || followsForgottenRename(write, path))) {
@@ -80,7 +80,7 @@ record PublicationOracle(
                 write.sequence > previousSequence || write.isRepeatable || !write.isPublished())) {
       throw createViolation(isRepeated ? "another move" : "a move", path);
     }
-    targets.stream().filter(write -> write.path.equals(path)).forEach(this::markPublished);
+    targets.stream().filter(write -> write.path.equals(path)).forEach(write -> markPublished(write, path));
   }
 
   /**
@@ -115,7 +115,7 @@ record PublicationOracle(
     List<Write> causes =
         listWrites(write -> paths.contains(write.path) && write.replacesFile && isQueued(write));
     requireCause(!causes.isEmpty(), "a choice", path);
-    causes.stream().filter(write -> write.isResolution).forEach(this::markPublished);
+    causes.stream().filter(write -> write.isResolution).forEach(write -> markPublished(write, path));
   }
 
   /** Checks an ATTRIBUTE. A save of unchanged bytes changes the modification time too. */
@@ -194,7 +194,8 @@ record PublicationOracle(
     return null;
   }
 
-  private void markPublished(Write write) {
+  private void markPublished(Write write, String path) {
+ write.hasRecordAtPath |= write.path.equals(path);
     write.publishedSequence = Math.min(write.publishedSequence, history.advanceSequence());
   }
 

@@ -112,6 +112,22 @@ final class RenameRules {
     return other.machine.equals(target.machine)
         && Math.min(other.publishedSequence, other.acknowledgedSequence) > target.sequence
         && (Oracle.areRelated(other.path, rename.source)
-            || Oracle.areRelated(other.path, rename.target));
+            || Oracle.areRelated(other.path, rename.target)
+            || (other.sequence > target.sequence && reusesIndexedName(other, target)));
+  }
+
+  /**
+   * Returns whether {@code write} is at the old name of an unpublished rename that precedes that of
+   * {@code target}. The device sees one rename, from that name.
+   */
+  private static boolean reusesIndexedName(Write write, Write target) {
+    return target.renameSources.stream()
+        .anyMatch(earlier ->
+            earlier.rename != null
+                && earlier.machine.equals(target.machine)
+                && !earlier.hasRecordAtPath
+                && !earlier.isAcknowledged()
+                && (Oracle.areRelated(write.path, earlier.rename.source)
+                    || reusesIndexedName(write, earlier)));
   }
 }

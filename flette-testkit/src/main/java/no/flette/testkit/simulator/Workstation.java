@@ -65,8 +65,7 @@ final class Workstation {
   /** When the last wait was called that has acknowledged all earlier writes. */
   long acknowledgedSequence;
 
-  /** When the last wait was called that has completed without a blocked path. */
-  long unblockedWaitSequence;
+  
 
   boolean isResolving;
   boolean hasWatcherFaults;
@@ -130,8 +129,7 @@ final class Workstation {
 
   /** A restored or cloned device can have any earlier action queued, until a wait completes. */
   EntryActions selectQueuedActions() {
-    return entryActions.selectActionsAfter(
-        unblockedWaitSequence > indexResetSequence ? unblockedWaitSequence : 0);
+    return entryActions.selectQueuedActions(indexResetSequence);
   }
 
   /** Returns whether the present or a recent selection omits {@code path} under any name. */

@@ -71,6 +71,9 @@ final class Write {
    */
   List<Write> recordCandidates = List.of();
 
+  /** Whether a record has had its content at its path, as opposed to a former name. */
+  boolean hasRecordAtPath;
+
   /** Whether the write may never take effect, such as an unacknowledged one on a wiped disk. */
   boolean isOptional;
 

@@ -188,6 +188,32 @@ class PublicationOracleTest {
   }
 
   @Test
+  void waitCoversNoActionAtAnIgnoredPath() {
+    actions.addAction(EntryActions.Kind.TOUCH_FILE, "a.dwg", 1);
+    actions.addAction(EntryActions.Kind.TOUCH_FILE, "ignored.dwg", 2);
+    actions.acknowledgeActions(3, "ignored.dwg"::equals);
+    EntryActions queued = actions.selectQueuedActions(0);
+    assertThat(queued.hasAction(EntryActions.Kind.TOUCH_FILE, "a.dwg"::equals)).isFalse();
+    assertThat(queued.hasAction(EntryActions.Kind.TOUCH_FILE, "ignored.dwg"::equals)).isTrue();
+  }
+
+  @Test
+  void reuseOfTheFirstNameExcusesASecondRenameUntilTheFirstIsPublished() {
+    history.addWrite("x", KEY, List.of());
+    VersionKey intermediate = renameFile().getKey();
+    history.getWrites("b.dwg").forEach(write -> write.publishedSequence = write.sequence);
+    Write delete =
+        history.addWrite("y", new VersionKey("b.dwg", Write.NO_CONTENT), List.of(intermediate));
+    Write target = history.addWrite("y", new VersionKey("c.dwg", 1), List.of());
+    history.pairWrites(history.renames.addRename("b.dwg", "c.dwg", false), delete, target);
+    assertThat(RenameRules.requiresMove(history, target)).isTrue();
+    history.addWrite("y", new VersionKey("a.dwg", 2), List.of());
+    assertThat(RenameRules.requiresMove(history, target)).isFalse();
+    createOracle("y").checkMove("b.dwg", false, 0);
+    assertThat(RenameRules.requiresMove(history, target)).isTrue();
+  }
+
+  @Test
   void ignoredFilesAreLeaks() {
     for (String path : List.of("secret-1-2.xlsx", "a.dwg.tmp", ".~lock.a.dwg#")) {
       assertViolation(Invariant.NO_LEAK, () -> createOracle("x").checkEdit(path, List.of()));
