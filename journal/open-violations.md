@@ -62,8 +62,8 @@ confirmed cause. Scripts are in `regressions/`.
 | A27 | Access | After `chmod 600`, a save or rename, and a delete, a colleague's edit that is concurrent with all three is readable. | `tree-outcomes.txt` | Open: [no record has the restriction](bugs/delete-removes-restriction.md) |
 | A28 | Wrong | One user deletes a directory, a second renames it and a third deletes a file in it, published in that order. The file survives. | `three_device_races.py two_deletes_against_directory_rename` | Open |
 | A29 | Lead | ccf6866 had published a `chmod 600`, and another device had queued a new extension. After the upgrade the file had both names, and the new one was readable. | None; 2 of 36 random histories on ad22ff14 | Open |
-| A30 | Lead | A file stayed readable after three concurrent changes: `chmod 600`, a rename of its directory, and its rename over another file. | None; one random history on 65d648f0 | Open. Not repeated since the fix of A25, which may cover it. |
-| A31 | Access | A file with a new extension stays readable if it arrives while its source's `chmod 600` settles, and the source changes again before its capture or has no change time. | None | Open; the rest of A25 |
+| A30 | Lead | A file stayed readable after three concurrent changes: `chmod 600`, a rename of its directory, and its rename over another file. | `CompoundRenameScenarioTest#restrictionFollowsARenameOverAFile*` | Not reproduced: all 6 orders of publication, with 4 kinds of target. The fix of A25 probably covers it. |
+| A31 | Access | A file with a new extension stays readable if it arrives while its source's `chmod 600` settles, and the source changes again before its capture or has no change time. | `MissedRestrictionScenarioTest#restrictionOfAFileThatChangesAgain*` | Fixed: [the install examines the source](bugs/delayed-chmod-detaches-new-file.md) |
 | B1 | Wrong | A deleted file returns if a colleague renames its directory, and that directory once survived a delete. | `UndoneDeleteScenarioTest#deleteFollowsTheRename*` | Open only while nothing has changed in the directory since. It then has no record that could guard its files. |
 | B2 | Wrong | A file that is renamed over another stays at the old path if a colleague renames its directory and reuses the name. | `tree-outcomes.txt` | Fixed: [tree model](tree-model.md) |
 | B3 | Wrong | A directory that survived a delete vanishes with its last file. | `tree-outcomes.txt` | Fixed: [tree model](tree-model.md) |
@@ -84,9 +84,9 @@ confirmed cause. Scripts are in `regressions/`.
 | E2 | Loss | An application that shows no sign of an open document saves over a colleague's version with no conflict. | `UndecidableCaseScenarioTest#staleSave*`, `#preview*` | Open: [refuted](undecidable-cases.md#review). Track reads for every file type, and use access times where no event reports them. Undecidable after a preview. |
 | E3 | Loss | So does one whose save leaves the name vacant for over 30 s. | `UndecidableCaseScenarioTest#longVacancy*` | [Undecidable](undecidable-cases.md#documents), [upheld](undecidable-cases.md#review) |
 | E4 | Loss | So does, except on Linux, one whose save drops its lock file for over 2 s. | `UndecidableCaseScenarioTest#longGap*` | Open: [refuted](undecidable-cases.md#review). Compare the access time. Undecidable where the volume records none. |
-| E5 | Loss | A rename over a file that a colleague renames replaces it if the source is unpublished or has another extension. | `UndecidableCaseScenarioTest#renameOverAFile*`; `RefutedCaseScenarioTest#renameOfAColleaguesFile*` | Open: [refuted](undecidable-cases.md#review). Take no file that another device wrote for a temporary file. Undecidable for a new source. |
-| E6 | Loss | Without inode numbers and events, a renamed directory that is replaced at once loses files to a concurrent delete. | `UndecidableCaseScenarioTest#recreatedDirectoryEqualsAnEmptied*` | Open: [refuted](undecidable-cases.md#review). Compare the directory's birth time, or its file ID on NTFS. |
-| E7 | Access | Local modes such as 0750 stay with the names if a colleague swaps two directories, or replaces an entry by a rename, within 1 s. | `RenamedAccessScenarioTest#directoryThatReplacesADeletedOne*` | Open |
+| E5 | Loss | A rename over a file that a colleague renames replaces it if the source is unpublished or has another extension. | `UndecidableCaseScenarioTest#renameOverAFile*`; `RefutedCaseScenarioTest#renameOfAColleaguesFile*` | [Fixed](bugs/colleagues-file-taken-for-temporary.md) if another device wrote the source. Otherwise [undecidable](undecidable-cases.md#renames), [upheld](undecidable-cases.md#review). |
+| E6 | Loss | Without inode numbers and events, a renamed directory that is replaced at once loses files to a concurrent delete. | `ReplacedDirectoryScenarioTest#birthTimeReveals*`; `UndecidableCaseScenarioTest#recreatedDirectoryEqualsAnEmptied*` | [Fixed](bugs/replaced-directory-without-inodes.md) if the birth time differs. Otherwise [undecidable](undecidable-cases.md#renames), as the [review](undecidable-cases.md#review) found. |
+| E7 | Access | Local modes such as 0750 stay with the names if a colleague swaps two directories, or replaces an entry by a rename, within 1 s. | `RenamedAccessScenarioTest`: `#directoryThatReplacesADeletedOne*`, `#*ExchangedAtOnce*`, `#fileThatIsRenamedOver*` | Fixed: [the new node names its sources](bugs/overwriting-rename-loses-local-rights.md) |
 | E8 | Access | A file that is deleted, and created again over 30 s later, gets the rights of a new file. | `RenamedAccessScenarioTest#fileThatIsCreatedAgain*`; `recreated_tree_keeps_access.py` | Fixed: [templates without a timeout](bugs/recreated-file-loses-access.md) |
 | E9 | Wrong | A lockless document that was loaded through a hard link outside the folder conflicts with its predecessor. | `read_through_outside_hard_link.py` | [Undecidable](undecidable-cases.md#documents), [upheld](undecidable-cases.md#review) |
 | E10 | Wrong | On Linux, opening a synced file for writing with `O_NONBLOCK` can give `EAGAIN`. | `writer_probe_needs_lease.py` | [Undecidable](undecidable-cases.md#the-writer-probe), [upheld](undecidable-cases.md#review) |
@@ -94,7 +94,7 @@ confirmed cause. Scripts are in `regressions/`.
 | E12 | Access | On macOS, a replaced file loses its inherited ACL entries. Read from the code. | Two in `MacFileSystemOnLinuxTest`; never run on macOS | Fixed: [cause](bugs/macos-inherited-acl.md) |
 | E13 | Stall | At the inotify watch limit, each save rescans every unwatched directory. | `RetryCostScenarioTest#saveAtTheWatchLimit*` | Fixed: [cause](bugs/watch-limit-rescans.md) |
 | E14 | Lead | After `mv E D/T; mv D Q; cp -a Q D` within 1 s, a file got a time from before the move. | `CompoundRenameScenarioTest#copyOfAMovedTree*` | Not reproduced: pauses of 0, 20 and 300 ms, online and offline, on the tree model. |
-| E15 | Loss | One reused file name makes a replaced directory count as a saved bundle. A concurrently renamed directory then loses its files. | `UndecidableCaseScenarioTest#recreatedDirectoryWithAReusedName*` | Open: [refuted](undecidable-cases.md#review). Take a directory that lacks one of its former files for a new one. |
+| E15 | Loss | One reused file name makes a replaced directory count as a saved bundle. A concurrently renamed directory then loses its files. | `ReplacedDirectoryScenarioTest#directoryThatLacks*`; `UndecidableCaseScenarioTest#recreatedDirectoryWithAllFormerNames*` | [Fixed](bugs/reused-name-made-a-bundle.md) if a former name is missing. With all the names it is [undecidable](undecidable-cases.md#renames), awaiting refutation. |
 | E16 | Loss | A conflict copy that is renamed over another file replaces that file although a colleague has renamed it. | `CompoundRenameScenarioTest#copyThatIsRenamedOverARenamed*` | Fixed: [the tree model](tree-model.md) |
 | E17 | Stall | Where handles are hidden, replaced and deleted files fill the disk until a reboot, and downloads stop. Caused by the fix of E1. | `RetainedFileLimitScenarioTest#macKeeps*`; never run on macOS or a network drive | Fixed: [a new listing proves a file closed](bugs/hidden-handle-after-many-installs.md). A local file that another user may have open still waits for a reboot. |
 | E18 | Wrong | Deleted files return if equal files have got each other's inode numbers. | `RenameCandidatesTest` | Fixed: [cause](bugs/reused-inode-counted-as-rename.md) |
@@ -113,7 +113,7 @@ confirmed cause. Scripts are in `regressions/`.
 | G1 | Leak | Ignore rules with an absolute path, an invisible character or another tool's prefix match nothing, and their files are published. | `PathFilterTest` | Fixed: [pasted text](bugs/pasted-rules-and-paths.md) |
 | G2 | Leak | A colleague restores or deletes `.fletteignore`, and then edits it. A device that is absent beyond the retention publishes a file that the earlier rules ignored. | `UncoveredFileScenarioTest#editAfterARestoreReleasesNothingAfterTheRetention` | Fixed: [a collected history proves no edit](bugs/restore-hidden-by-merge-order.md) |
 | G3 | Wrong | Outside the selection, a save conflicts with its predecessor if the file was closed between them. | `UndecidableCaseScenarioTest#secondSave*` | [Undecidable](undecidable-cases.md#documents), [upheld](undecidable-cases.md#review) |
-| G4 | Access | Excluded files stay under a renamed directory's old name if that gets the same file names within 1 s. They lose its owner-only mode. | `UndecidableCaseScenarioTest#renameWithAReusedName*`; `RefutedCaseScenarioTest#excludedFileStaysRestricted*` | Open only if the daemon stops between the scan and the capture. Otherwise [the restriction stays](bugs/replacing-directory-lifts-restriction.md). The path is undecidable. |
+| G4 | Access | Excluded files stay under a renamed directory's old name if that gets the same file names within 1 s. They lose its owner-only mode. | `UndecidableCaseScenarioTest#renameWithAReusedName*`; `RefutedCaseScenarioTest#excludedFileStaysRestricted*` | Fixed: [the restriction stays](bugs/replacing-directory-lifts-restriction.md). The path is [undecidable](undecidable-cases.md#renames), [upheld](undecidable-cases.md#review). |
 | G5 | Wrong | A directory of only excluded files stays at its old name if it is renamed under invalid rules, offline or without inode numbers. | `InvalidRuleRenameScenarioTest#directoryWithOnlyExcludedFilesMoves*` | Fixed: [the delete waits for the new name](bugs/empty-directory-renamed-under-invalid-rules.md) |
 | G6 | Wrong | A published file that was ignored during a rebuild stays outdated if its rule ends during an absence beyond the retention. The sync wait succeeds. It did not on ccf6866. | `ChangeDuringRebuildScenarioTest#publishedFile*`, `#endedRule*` | Fixed: [compared with its record](bugs/published-file-withheld-after-rebuild.md) |
 | H1 | Wrong | A restore skips, as another file, one that an earlier restore brought back after a failed commit, if it was edited since. | `RestoreIdentityScenarioTest#replacesARestoredFile*` | Fixed: [a restore names its version](bugs/restore-skips-uploaded-restoration.md) |
@@ -149,11 +149,11 @@ confirmed cause. Scripts are in `regressions/`.
 | U4 | Lead | Versions that were briefly absent or shown too long, and deleted files that returned, in the promise checker's runs. | [One machine](#promise-checker), [several](#promise-checker-on-several-machines) | Open |
 | U5 | Lead | Late deliveries and acknowledgements in those runs, under load. | The same | Open |
 | U6 | Lead | The independent recorders' untraced reports. | [Other runs](#other-runs) | Open |
-| U7 | Lead | Simulator seed 5389 on 867e405f: a cloned device publishes an ATTRIBUTE without a user's action. | [Simulator](#simulator) | Open |
+| U7 | Lead | Simulator seed 5389 on 867e405f: a cloned device publishes an ATTRIBUTE without a user's action. | `PublicationOracleTest#waitCoversNoAction*` | Fixed: [the oracle's error](bugs/publication-oracle-missed-actions.md) |
 | U8 | Lead | Seed 2548 on 867e405f: a wait completed while both halves of a rename waited for each other. That deadlock is fixed; why the wait omitted them is not traced. | [Simulator](#simulator) | Open |
 | U9 | Lead | Seed 1903 on 867e405f: the delete of a conflict copy published no KEEP, so opposite choices left one version. Probably `RowCapture.isSavedAfter`, which compares a version's time with the wall clock. | [Simulator](#simulator) | Open |
-| U10 | Lead | Seed 1548 on 867e405f: a directory that replaces a moved file publishes that file's delete before its new name. | [Simulator](#simulator) | Open |
-| U11 | Lead | Seeds 617 and 2946 on 867e405f: a file ends under the old name of a renamed directory. In 617 the renamer deleted the directory without having that file; in 2946 the rename was captured as one move per file. | [Simulator](#simulator) | Open |
+| U10 | Lead | Seed 1548 on 867e405f: a directory that replaces a moved file publishes that file's delete before its new name. | `ReplacedDirectoryScenarioTest#directoryAtTheNameOfAMovedFile*` | Fixed: [three missing waits](bugs/delete-overtakes-new-name.md) |
+| U11 | Lead | Seeds 617 and 2946 on 867e405f: a file ends under the old name of a renamed directory. In 617 the renamer deleted the directory without having that file; in 2946 the rename was captured as one move per file. | [Simulator](#simulator) | Fixed: [2946](bugs/replaced-directory-without-inodes.md), [617](bugs/unseen-file-returns-to-old-directory.md) |
 | U12 | Lead | Read from the code: the migration drops a pending republication of an empty directory; a mass-delete notice may outlast a directory's second rename; a restore of over 150,000 paths ignores a conflict's peers on other pages; a lost segment of an earlier release repeats its saves but not its deletes; the queue accepts a chain beyond the path limits, which the codec then refuses. | None | Open |
 | U13 | Lead | `join --dry-run` failed in 1 of 3 runs with "the folder cannot be read completely". | `resolve_destroys_withheld_file.py` | Open |
 | U14 | Lead | A restored home rebuilt its index endlessly, because its journal's snapshot lacked a chain. That journal decodes since the fix, but the restore was not repeated. | None | Open |
@@ -173,10 +173,10 @@ after a lost index beside its journal, so the count is not comparable with the e
 | 2946, 9950 | Race | A new file does not follow its directory's rename (U11). |
 | 617, 6457, 7206, 8544, 8613 | P2 | A deleted version is shown. Only 617 is traced (U11). |
 | 6083, 9656 | P2 | A version is flagged against its successor. Not traced. |
-| 896, 3522 | Rename | A rename is published as a new file. |
+| 896, 3522 | Rename | A rename is published as a new file. 896 follows from the cause of 617; 3522 was [the oracle's error](bugs/publication-oracle-missed-actions.md). |
 | 1548, 6902 | Rename | A delete precedes its new name (U10). |
 | 5389, 6927, 9054 | I10 | An ATTRIBUTE has no user's action (U7). |
-| 9633, 9905 | I10 | A directory, and a file's content, have none. Not traced. |
+| 9633, 9905 | I10 | A directory, and a file's content, have none. [The oracle's error](bugs/publication-oracle-missed-actions.md), and [a fixed bug](bugs/history-search-misses-followed-save.md). |
 
 On ccf6866, 6 of seeds 810,001 to 820,000 fail: 813274, 813841, 814548 and 818319 (I10), 813382 (P2), and 818795 (a delete precedes its new name).
 

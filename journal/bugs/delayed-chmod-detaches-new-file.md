@@ -9,7 +9,8 @@ and published an ATTRIBUTE that ended the inheritance. The model captures each a
 
 **Fix.** A file whose change time is later than that of the restricted file still inherits.
 
-**Limits.** A derived file that the user changes during that delay becomes owner-only too. If the restricted file changes again after the install, or
-has no change time, the derived file counts as seen.
+That missed a restricted file that changed again after the install. So the installer also reads the source's mode, and makes the new file owner-only; such a file inherits whatever the times are.
 
-**Test.** `MissedRestrictionScenarioTest#restrictionOnAPausedDevice*`.
+**Limit.** A derived file that the user changes during that delay becomes owner-only too.
+
+**Test.** `MissedRestrictionScenarioTest#restrictionOnAPausedDevice*`, `#restrictionOfAFileThatChangesAgain*`.

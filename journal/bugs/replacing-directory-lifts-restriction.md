@@ -9,6 +9,6 @@
 **Fix.** The scan records that a readable directory has replaced an owner-only one. If a descendant is not installed, the capture publishes nothing, and the installer
 restricts the new directory. A later `chmod` lifts the restriction as usual.
 
-**Open.** That record is in memory, so a restart between the scan and the capture can lose it. A file system without inode numbers gives no such evidence.
+That record was at first in memory, and a restart before the capture lost it. It is now stored with the inode. FAT has no inode numbers, but no modes either, so it publishes no `chmod`.
 
 **Test.** `RefutedCaseScenarioTest#excludedFileStaysRestricted*`.

@@ -56,6 +56,14 @@ public final class Capture {
     addCreation(path, item, source, DotSet.EMPTY);
   }
 
+  /** Captures a new directory that has the entries of the directories {@code sources}. */
+  public void createDirectory(String path, Permissions permissions, List<FileId> sources) {
+    buffer.saveDerivedAncestors(path);
+    Chain chain = buffer.createNodeChain(path, permissions);
+    Link link = chain.link().withSources(sources.stream().limit(Link.MAX_SOURCE_COUNT).toList());
+    buffer.saveDirectory(path, chain.withLink(link), DotSet.EMPTY, null);
+  }
+
   /** Captures the restore of a version of a deleted file. The history links the two nodes. */
   public void restoreNode(String path, Item item, Dot restoredDot) {
     addCreation(path, item, PathView.EMPTY, DotSet.of(restoredDot));

@@ -133,7 +133,6 @@ final class CaptureBuffer {
     boolean isOwnerOnly = change.canBeLive() && isOwnerOnly(chain.link());
     // The operation also makes an inherited restriction the node's own.
     if (node != null
-        && !node.isDirectory()
         && (isOwnerOnly != isOwnerOnly(node.link())
             || (isOwnerOnly && !node.link().sources().isEmpty()))) {
       detachDependents(node.getId(), isOwnerOnly);

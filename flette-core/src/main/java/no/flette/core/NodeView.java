@@ -66,7 +66,7 @@ public record NodeView(
   }
 
   /** Returns whether the link and all versions are owner-only. A row's versions may lag. */
-  boolean hasInstalledRestriction() {
+  public boolean hasInstalledRestriction() {
     return link.modes().getPermissions().isOwnerOnly()
         && versions.stream().allMatch(version -> version.item().permissions().isOwnerOnly());
   }

@@ -179,7 +179,9 @@ final class InodeTree {
                 : Permissions.of(false, false, inode.permissions.isReadOnly()),
             isOnOtherMount(inode))
         .withGeneration(
-            profile == FileSystemProfile.LINUX ? FileStat.computeGeneration(inode.birthNanos) : 0);
+            profile == FileSystemProfile.LINUX || (!isPosix && inode.isDirectory())
+                ? FileStat.computeGeneration(inode.birthNanos)
+                : 0);
   }
 
   static FileSystemException createDiskFullException(String path) {

@@ -68,6 +68,10 @@ public record CaptureSteps(
     LocalFile row = getRow(task.path);
     LocalFile origin = change.renamedFrom == null ? row : change.renamedFrom.file();
     FileStat stat = present.stat();
+    if (present.isDirectory()) {
+      // A read can overtake the scan.
+      new RecreatedDirectories(context, table).observeDirectory(task.path, stat);
+    }
     Permissions permissions =
         origin == null
             ? stat.permissions()
@@ -144,6 +148,12 @@ public record CaptureSteps(
       rebuild.scope().addIgnoredPath(task.path);
     } else if (file != null) {
       scanIndexedState(task, previous, file.snapshot());
+    }
+    RecreatedDirectories recreations = new RecreatedDirectories(context, table);
+    if (file != null
+        && recreations.isReplacedFile(
+            context.index().getEntry(task.path), file.snapshot().stat())) {
+      recreations.forgetAncestors(task.path);
     }
     table.setRow(task, file);
     if (previous != null
@@ -235,7 +245,7 @@ public record CaptureSteps(
 
   /** Adds the {@link RecreatedDirectories} above {@code path}, whose change has settled. */
   void addRecreations(RowCapture action, String path) {
-    action.addRecreations(new RecreatedDirectories(context).takeAncestors(path));
+    action.addRecreations(new RecreatedDirectories(context, table).takeAncestors(path));
   }
 
   /** Stores the rows and the operations of an action that has no new content. */
@@ -290,24 +300,29 @@ public record CaptureSteps(
     SaveTrace.CAPTURED.recordStage(context, task.path);
     detachIfNameHasMoved(task.path);
     List<Long> dependencies = listNewNames(task);
-    Save save =
-        renameCandidates.describeSave(task, draft.item(), draft.snapshot(), draft.diskName());
     RowCapture action =
         beginAction(
             draft.saveMillis(),
             path -> path.equals(task.path) || (source != null && path.equals(source.path)));
     LocalFile row = getRow(task.path);
-    if ((row == null || row.hasUnknownBase())
+    RecreatedDirectories recreations = new RecreatedDirectories(context, table);
+    boolean isReplacedFile =
+        recreations.isReplacedFile(context.index().getEntry(task.path), draft.snapshot().stat());
+    if ((row == null || row.hasUnknownBase() || isReplacedFile)
         && context.hasElapsed(task.getChange().startNanos, DeleteRules.SETTLE_DELAY)) {
       addRecreations(action, task.path);
     }
+    if (isReplacedFile) {
+      recreations.forgetAncestors(task.path);
+    }
+    Save save =
+        renameCandidates.describeSave(task, draft.item(), draft.snapshot(), draft.diskName());
     action.addSave(save);
     if (source != null) {
       action.addSourceDelete(source.path, save);
     }
     commitAction(action, task.lane, task.getChange().generation, draft.content(), dependencies);
-    if (!action.getSavedDots().isEmpty()
-        && (save.source() != null || task.getChange().mayBeRenamed)) {
+    if (!action.getSavedDots().isEmpty()) {
       renameCandidates.addCapturedTarget(
           task.path, draft.snapshot().stat(), queue.getNextSequence() - 1);
     }

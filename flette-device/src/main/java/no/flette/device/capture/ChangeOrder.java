@@ -24,10 +24,27 @@ public record ChangeOrder(
     RenameCandidates renameCandidates,
     RenamePairs renamePairs) {
 
-  ChangeFacts.Origin readOrigin(PathTask task, Entry entry, DiskState.Present present) {
+  ChangeFacts.Origin readOrigin(
+      PathTask task, Entry entry, DiskState.Present present, boolean hasPassedBarrier) {
     PathTask partner = task.getChange().partner;
+    LocalFile row = entry.local();
+    RecreatedDirectories recreations = new RecreatedDirectories(context, table);
+    // Invalid rules postpone the rename that may have replaced the directory.
+    boolean isReplacedFile =
+        context.filter().getProblem().isEmpty()
+            && recreations.isReplacedFile(entry, present.stat());
+    boolean deletesFile =
+        present.isDirectory()
+            && row != null
+            && row.isUnpublished()
+            && !row.view().listFiles().isEmpty();
     return new ChangeFacts.Origin(
-        task.getChange().isRenamed(present),
+        task.getChange().isRenamed(present)
+            || task.getChange().hasRecreatedAncestor
+            || (isReplacedFile
+                && row != null
+                && present.isUnchanged(row)
+                && recreations.findAncestor(task.path) != null),
         partner == null || renamePairs.findSettledSource(task) != null ? null : partner.path,
         Stream.concat(
                 streamPredecessorTargets(entry), Stream.ofNullable(findReplacingAncestor(task)))
@@ -39,12 +56,14 @@ public record ChangeOrder(
             .map(other -> other.path)
             .findFirst()
             .orElse(null),
-        (entry.local() == null || entry.local().hasUnknownBase())
-            ? new RecreatedDirectories(context).mayHaveAncestor(task.path)
-            : streamPostponedTargets(
-                    task, source -> PathKeys.isWithin(PathKeys.getParent(task.path), source))
-                .findAny()
-                .isPresent());
+        (row == null || row.hasUnknownBase())
+            ? recreations.mayHaveAncestor(task.path)
+            : (isReplacedFile && recreations.mayHaveAncestor(task.path))
+                || streamPostponedTargets(
+                        task, source -> PathKeys.isWithin(PathKeys.getParent(task.path), source))
+                    .findAny()
+                    .isPresent(),
+        (deletesFile || isReplacedFile) && !hasPassedBarrier);
   }
 
   /** Returns the new name of the task's absent entry. */

@@ -135,7 +135,7 @@ public record FactReader(
             ? ChangeFacts.Children.NONE
             : readChildren(task, entry),
         context.filter().getProblem().orElse(null),
-        changeOrder.readOrigin(task, entry, present),
+        changeOrder.readOrigin(task, entry, present, hasPassedBarrier(change)),
         new ChangeFacts.Recovery(
             localRows.getRebuildPhase(task, entry),
             CaptureSteps.postdatesRebuild(context, stat),
@@ -183,6 +183,14 @@ public record FactReader(
     if (task.path.equals(PathFilter.IGNORE_FILE_PATH) && isSearchingRenames()) {
       // A rule that follows a rename would uncover other devices' files if it arrived first.
       return !context.hasElapsed(change.startNanos, MAX_RULE_DELAY);
+    }
+    if (change.directoryStat != null
+        && change.directoryStat.inode() == 0
+        && RenameDetector.isNewDirectory(entry)) {
+      // Its files may show that it is a renamed directory.
+      return isSearchingRenames()
+          && !hasPassedBarrier(change)
+          && !context.hasElapsed(change.startNanos, HeuristicDelay.MAX_DELAY);
     }
     FileStat stat = change.newFileStat;
     return change.mayBeRenamed

@@ -1,32 +1,70 @@
 package no.flette.device.capture;
 
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
 import java.util.stream.Stream;
+import no.flette.core.FileId;
 import no.flette.core.PathKeys;
+import no.flette.device.index.local.DirectoryInodes;
 import no.flette.device.index.local.FormerFiles;
 import no.flette.device.index.rows.Entry;
 import no.flette.device.index.rows.LocalFile;
 import no.flette.device.index.rows.Snapshot;
+import no.flette.device.task.PathTable;
+import no.flette.device.task.PathTask;
+import no.flette.device.task.RenameSource;
 import no.flette.device.work.FolderContext;
+import no.flette.platform.fs.FileStat;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Recognizes a directory that was deleted and created again before its delete settled: it has
- * another inode or a removal event, and none of its former files. With one of them it is a saved
- * bundle.
+ * another inode or birth time, or a removal event. None of its former files has survived, and one
+ * of their names is unused. With all the names it is a saved bundle, unless it is another indexed
+ * directory.
  */
-public record RecreatedDirectories(FolderContext context) {
+public record RecreatedDirectories(FolderContext context, PathTable table) {
   private static final int MAX_LISTED_ENTRY_COUNT = 256;
   private static final int MAX_SAMPLED_FILE_COUNT = 32;
 
   /** Exceeds the heuristic delays of a delete. */
   private static final Duration SAMPLE_RETENTION = Duration.ofMinutes(15);
 
-  /** Call when {@code directory} has another inode, before its entries are scanned. */
-  void sampleFiles(String directory) {
+  /** Call before {@code stat} is recorded for {@code path}, and before its entries are scanned. */
+  void observeDirectory(String path, FileStat stat) {
+    DirectoryInodes inodes = getInodes();
+    if (!inodes.isReplaced(path, stat)) {
+      return;
+    }
+    inodes.recordIfReplaced(path, stat);
+    LocalFile row = context.index().getEntry(path).local();
+    if (row != null
+        && row.snapshot().stat().permissions().isOwnerOnly()
+        && !stat.permissions().isOwnerOnly()) {
+      inodes.addWidenedPath(path);
+    }
+    inodes.setOrigins(path, listOrigins(path, stat));
+    sampleFiles(path);
+  }
+
+  /** Returns the nodes of the directory that was renamed to {@code path}, unless that is a save. */
+  private List<FileId> listOrigins(String path, FileStat stat) {
+    DirectoryInodes.Directory origin = getInodes().findDirectory(stat.inode());
+    if (origin == null || origin.generation() != stat.generation()) {
+      return List.of();
+    }
+    LocalFile row = context.index().getEntry(origin.path()).getMain();
+    return row == null || RenameCandidates.mayBeSave(origin.path(), row, path, context.deviceName())
+        ? List.of()
+        : row.listNodes();
+  }
+
+  private void sampleFiles(String directory) {
     FormerFiles formerFiles = getFormerFiles();
     LocalFile row = context.index().getEntry(directory).getMain();
     if (row == null || !row.isDirectory() || formerFiles.isFull()) {
@@ -35,10 +73,7 @@ public record RecreatedDirectories(FolderContext context) {
     Map<String, Snapshot> snapshotsByPath = new LinkedHashMap<>();
     for (Entry entry : context.index().listDescendants(directory, "", MAX_LISTED_ENTRY_COUNT)) {
       LocalFile file = entry.getMain();
-      if (file != null
-          && !file.isDirectory()
-          && !file.base().isEmpty()
-          && snapshotsByPath.size() < MAX_SAMPLED_FILE_COUNT) {
+      if (file != null && isFormerFile(file) && snapshotsByPath.size() < MAX_SAMPLED_FILE_COUNT) {
         snapshotsByPath.put(entry.path(), file.snapshot());
       }
     }
@@ -82,35 +117,79 @@ public record RecreatedDirectories(FolderContext context) {
         Stream.concat(formerFiles.listSubdirectories(root).stream(), Stream.of(root))
             .filter(this::isPresent)
             .toList();
-    directories.forEach(
-        directory -> formerFiles.removeSample(directory, formerFiles.getSample(directory)));
+    directories.forEach(this::removeSample);
+    directories.forEach(this::addDeletedNodes);
+    for (PathTask task : table.listTreeTasks(root)) {
+      if (task.change != null) {
+        task.change.hasRecreatedAncestor = true;
+      }
+    }
     return directories;
+  }
+
+  /** Call once the ancestors of {@code path} are known to be no such directories. */
+  void forgetAncestors(String path) {
+    listSampledAncestors(path).forEach(this::removeSample);
+  }
+
+  /** Call before the delete of {@code directory} is captured, if it has a successor. */
+  void addDeletedNodes(String directory) {
+    List<FileId> nodes =
+        Objects.requireNonNull(context.index().getEntry(directory).local()).listNodes();
+    Set<FileId> deletedNodes = getFormerFiles().getDeletedDirectories();
+    deletedNodes.addAll(nodes);
+    context
+        .getScheduler()
+        .scheduleTask(SAMPLE_RETENTION, () -> nodes.forEach(deletedNodes::remove));
+  }
+
+  void removeSample(String directory) {
+    getFormerFiles().removeSample(directory, getFormerFiles().getSample(directory));
+  }
+
+  /** Returns whether {@code stat} is another file than the indexed one, in a replaced directory. */
+  boolean isReplacedFile(Entry entry, FileStat stat) {
+    LocalFile row = entry.getMain();
+    return row != null
+        && isFormerFile(row)
+        && !isSurvivor(row, stat)
+        && !listSampledAncestors(entry.path()).isEmpty();
   }
 
   /** Returns whether the next second may show that {@code path} is below such a directory. */
   boolean mayHaveAncestor(String path) {
-    return PathKeys.findAncestor(PathKeys.getParent(path), this::hasLostFile) != null;
-  }
-
-  private boolean hasLostFile(String directory) {
-    Map<String, Snapshot> sample = getFormerFiles().getSample(directory);
-    return !sample.isEmpty()
-        && sample.keySet().stream()
-            .map(path -> context.index().getEntry(path).getMain())
-            .anyMatch(file -> file != null && file.isRemoved());
+    return listSampledAncestors(path).stream()
+        .anyMatch(directory ->
+            hasOrigin(directory) || hasLostSampledFile(directory) || isInconclusive(directory));
   }
 
   /** Returns the outermost such directory above {@code path}. */
-  private @Nullable String findAncestor(String path) {
-    String outermost = null;
+  @Nullable String findAncestor(String path) {
+    return listSampledAncestors(path).reversed().stream()
+        .filter(directory ->
+            isPresent(directory)
+                && (hasOrigin(directory) || (hasNoSurvivor(directory) && hasLostFile(directory))))
+        .findFirst()
+        .orElse(null);
+  }
+
+  private boolean hasLostFile(String directory) {
+    return hasLostSampledFile(directory)
+        || (isInconclusive(directory)
+            && table.listTreeTasks(directory).stream().anyMatch(task -> isLostFile(task.path)));
+  }
+
+  /** Returns the replaced directories above {@code path}, innermost first. */
+  private List<String> listSampledAncestors(String path) {
+    List<String> ancestors = new ArrayList<>(0);
     for (String ancestor = PathKeys.getParent(path);
         !ancestor.isEmpty();
         ancestor = PathKeys.getParent(ancestor)) {
-      if (hasOnlyRemovedFiles(getFormerFiles().getSample(ancestor)) && isPresent(ancestor)) {
-        outermost = ancestor;
+      if (getFormerFiles().hasSample(ancestor)) {
+        ancestors.add(ancestor);
       }
     }
-    return outermost;
+    return ancestors;
   }
 
   private boolean isPresent(String directory) {
@@ -119,20 +198,66 @@ public record RecreatedDirectories(FolderContext context) {
   }
 
   private FormerFiles getFormerFiles() {
-    return context.index().getMoves().inodes().getFormerFiles();
+    return getInodes().getFormerFiles();
+  }
+
+  private DirectoryInodes getInodes() {
+    return context.index().getMoves().inodes();
+  }
+
+  private boolean hasOrigin(String directory) {
+    return !getInodes().listOrigins(directory).isEmpty();
+  }
+
+  /** Returns whether a file that the sample omits may decide. */
+  private boolean isInconclusive(String directory) {
+    return getFormerFiles().getSample(directory).size() == MAX_SAMPLED_FILE_COUNT
+        && hasNoSurvivor(directory);
   }
 
   /** A file without a row is no evidence, because it may have moved with the former directory. */
-  private boolean hasOnlyRemovedFiles(Map<String, Snapshot> snapshotsByPath) {
-    boolean hasRemovedFile = false;
-    for (Map.Entry<String, Snapshot> sampled : snapshotsByPath.entrySet()) {
-      LocalFile file = context.index().getEntry(sampled.getKey()).getMain();
-      if (file != null
-          && !(file.isRemoved() && file.snapshot().stat().equals(sampled.getValue().stat()))) {
+  private boolean hasNoSurvivor(String directory) {
+    boolean hasRow = false;
+    for (Map.Entry<String, Snapshot> sampled : getFormerFiles().getSample(directory).entrySet()) {
+      LocalFile row = context.index().getEntry(sampled.getKey()).getMain();
+      FileStat stat = findScannedStat(sampled.getKey());
+      if (row != null
+          && (!row.snapshot().stat().equals(sampled.getValue().stat())
+              || (stat == null ? !isLostFile(sampled.getKey()) : isSurvivor(row, stat)))) {
         return false;
       }
-      hasRemovedFile |= file != null;
+      hasRow |= row != null;
     }
-    return hasRemovedFile;
+    return hasRow;
+  }
+
+  private boolean hasLostSampledFile(String directory) {
+    return getFormerFiles().getSample(directory).keySet().stream().anyMatch(this::isLostFile);
+  }
+
+  private boolean isLostFile(String path) {
+    LocalFile row = context.index().getEntry(path).getMain();
+    PathTask task = table.findTask(path);
+    return row != null
+        && isFormerFile(row)
+        && findScannedStat(path) == null
+        && (row.isRemoved() || (task != null && task.change != null && task.vanishedStat != null));
+  }
+
+  private @Nullable FileStat findScannedStat(String path) {
+    PathTask task = table.findTask(path);
+    return task == null || task.change == null ? null : task.change.scannedStat;
+  }
+
+  private static boolean isFormerFile(LocalFile row) {
+    return !row.isDirectory() && !row.base().isEmpty();
+  }
+
+  /** A new hard link sets the change time, and a remount can renumber the inodes. */
+  private static boolean isSurvivor(LocalFile row, FileStat stat) {
+    FileStat former = row.snapshot().stat();
+    return row.snapshot().hasSizeAndTimeOf(stat)
+        && !RenameSource.isReusedInode(former, stat)
+        && (stat.inode() == former.inode() || stat.changeNanos() == former.changeNanos());
   }
 }

@@ -20,6 +20,7 @@ import java.util.stream.Stream;
 import no.flette.core.BackupNames;
 import no.flette.core.Item;
 import no.flette.core.PathKeys;
+import no.flette.core.Version;
 import no.flette.device.filter.PathFilter;
 import no.flette.device.index.FolderIndex;
 import no.flette.device.index.RowCapture;
@@ -68,6 +69,7 @@ public final class RenameCandidates {
 
   private final FolderIndex index;
   private final PathTable table;
+  private final String deviceName;
 
   /** A source outlives its task, because a scan may reach the new name after the delete. */
   private final NavigableMap<Key, RenameSource> sources = new TreeMap<>(Key.ORDER);
@@ -86,7 +88,8 @@ public final class RenameCandidates {
 
   private final SequencedMap<String, Long> vanishedDirectories = new LinkedHashMap<>();
 
-  public RenameCandidates(FolderIndex index, PathTable table) {
+  public RenameCandidates(FolderIndex index, PathTable table, String deviceName) {
+    this.deviceName = deviceName;
     this.index = index;
     this.table = table;
   }
@@ -282,17 +285,28 @@ public final class RenameCandidates {
         diskName,
         source == null ? null : source.file(),
         task.getChange().hasSettledDelete
+            || task.getChange().hasRecreatedAncestor
             || (row != null && source != null && isReplacement(source, task.path, row)));
   }
 
   /**
    * Returns whether {@code source} is another file that was renamed over {@code row}, not its save.
    */
-  private static boolean isReplacement(RenameSource source, String path, LocalFile row) {
+  private boolean isReplacement(RenameSource source, String path, LocalFile row) {
     String ownerPath = source.file().getOwnerPath(source.path());
     return !ownerPath.equals(path)
-        && keepsIdentity(ownerPath, path)
+        && !mayBeSave(ownerPath, source.file(), path, deviceName)
         && Collections.disjoint(source.file().listNodes(), row.listNodes());
+  }
+
+  /** An application writes its temporary entry on this device, and under another kind of name. */
+  static boolean mayBeSave(
+      String sourcePath, LocalFile source, String targetPath, String deviceName) {
+    Version version = source.version();
+    return !keepsIdentity(sourcePath, targetPath)
+        && (version == null
+            || version.author().equals(deviceName)
+            || targetPath.equals(PathFilter.IGNORE_FILE_PATH));
   }
 
   private static boolean keepsIdentity(String sourcePath, String targetPath) {

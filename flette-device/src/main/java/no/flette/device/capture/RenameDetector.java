@@ -142,6 +142,7 @@ public final class RenameDetector {
     this.rowMover = rowMover;
     this.recentInodes = new RecentInodes(index);
     this.preexistingFiles = new PreexistingFiles(context);
+
     Scheduler scheduler = context.getScheduler();
     this.probes =
         new BatchQueue<>(scheduler, new Permits(scheduler, 2), MAX_BATCH_SIZE, this::probeBatch);
@@ -153,7 +154,7 @@ public final class RenameDetector {
 
   /** Finishes the row moves and the replacements of directories of the previous run. */
   public void resumeMoves() {
-    new RecreatedDirectories(context).loadSamples();
+    new RecreatedDirectories(context, table).loadSamples();
     for (MoveJournal.Move move : index.getMoves().rowMoves().listMoves()) {
       FileStat stat = Snapshot.ofDirectory(Permissions.DEFAULT).stat();
       RenameProbe.Source source =
@@ -162,6 +163,18 @@ public final class RenameDetector {
       Rename rename = new Rename(move.targetPath(), null, List.of(source), Generations.OLDEST);
 
       awaitIdlePaths(rename, () -> moveRows(rename));
+    }
+  }
+
+  /** Reports a directory above a scanned path, before its own scan. */
+  public void observeAncestor(String path, FileStat stat) {
+    DirectoryInodes inodes = index.getMoves().inodes();
+    inodes.recordIfReplaced(path, stat);
+    if (inodes.isReplaced(path, stat)
+        && inodes.findDirectory(stat.inode()) != null
+        && !suspensions.containsPath(path)
+        && !table.isSwapping(path)) {
+      observeDirectory(path, stat);
     }
   }
 
@@ -174,20 +187,17 @@ public final class RenameDetector {
     DirectoryInodes inodes = index.getMoves().inodes();
     DirectoryInodes.Directory known = inodes.findDirectory(stat.inode());
     if (known != null && !known.path().equals(path)) {
+
       formerDirectoriesByInode.putLast(stat.inode(), known);
       if (formerDirectoriesByInode.size() > MAX_BATCH_SIZE) {
         formerDirectoriesByInode.pollFirstEntry();
       }
     }
-    if ((known == null || !known.isAt(path, stat)) && inodes.isReplaced(path, stat)) {
-      inodes.recordIfReplaced(path, stat);
-      LocalFile row = index.getEntry(path).local();
-      if (row != null
-          && row.snapshot().stat().permissions().isOwnerOnly()
-          && !stat.permissions().isOwnerOnly()) {
-        inodes.addWidenedPath(path);
-      }
-      new RecreatedDirectories(context).sampleFiles(path);
+    if (known == null || !known.isAt(path, stat)) {
+      new RecreatedDirectories(context, table).observeDirectory(path, stat);
+    }
+    if (stat.inode() == 0) {
+      inodes.putGeneration(path, stat.generation());
     }
     if (stat.inode() != 0
         && (known == null || !known.isAt(path, stat) || known.changeNanos() < stat.changeNanos())
@@ -287,7 +297,7 @@ public final class RenameDetector {
     return known != null && !known.path().equals(path) && index.isLocalDirectory(known.path());
   }
 
-  private static boolean isNewDirectory(Entry entry) {
+  static boolean isNewDirectory(Entry entry) {
     return entry.local() != null && entry.local().isDirectory() && entry.local().hasUnknownBase();
   }
 
@@ -302,6 +312,12 @@ public final class RenameDetector {
         task.vanishedStat != null ? candidates.listTargets(entry) : List.of(task)) {
       LocalChange change = target.getChange();
       List<String> sourcePaths = candidates.listMoveSources(target);
+      if (!sourcePaths.isEmpty()
+          && Objects.requireNonNull(change.newFileStat).inode() == 0
+          && sourcePaths.stream()
+              .anyMatch(path -> proposeParentRename(path, target.path, generation))) {
+        continue;
+      }
       if (!change.probedSourcePaths.containsAll(sourcePaths)) {
         if (startRename(
             target.path,
@@ -315,20 +331,53 @@ public final class RenameDetector {
     }
   }
 
+  /**
+   * Without inodes and events, only its moved files reveal the rename of a directory whose name is
+   * used again. Returns whether one is now examined, the outermost first.
+   */
+  private boolean proposeParentRename(String sourcePath, String targetPath, long generation) {
+    String sourceParent = PathKeys.getParent(sourcePath);
+    PathTask parent = table.findTask(PathKeys.getParent(targetPath));
+    if (sourceParent.isEmpty()
+        || !PathKeys.getName(sourcePath).equals(PathKeys.getName(targetPath))
+        || parent == null
+        || parent.change == null
+        || !isNewDirectory(index.getEntry(parent.path))) {
+      return false;
+    }
+    LocalChange change = parent.change;
+    if (proposeParentRename(sourceParent, parent.path, generation)) {
+      return true;
+    } else if (change.probedSourcePaths.contains(sourceParent)
+        || !startRename(
+            parent.path,
+            change.directoryStat,
+            change.diskName,
+            renameCandidates.describeSources(List.of(sourceParent)),
+            Math.min(generation, change.generation))) {
+      return false;
+    }
+    change.probedSourcePaths =
+        Stream.concat(change.probedSourcePaths.stream(), Stream.of(sourceParent)).toList();
+    return true;
+  }
+
   /** Returns true, and scans {@code path} again later, if the directory may be a renamed one. */
   public boolean claimDirectory(
       String path, FileStat stat, @Nullable String diskName, long generation) {
     LocalFile row = index.getEntry(path).local();
-    return (row == null
+    if (!(row == null
             || (row.isDirectory() && row.isRemoved() && row.view().isEmpty())
             || isPostponedTarget(path, stat))
-        && !rejectedDirectories.remove(path)
-        && startRename(
-            path,
-            stat,
-            diskName,
-            renameCandidates.listDirectorySources(path, stat, context.getMonotonicNanos()),
-            generation);
+        || rejectedDirectories.remove(path)) {
+      return false;
+    }
+    List<RenameProbe.Source> sources =
+        renameCandidates.listDirectorySources(path, stat, context.getMonotonicNanos());
+    return (stat.inode() == 0
+            && sources.stream()
+                .anyMatch(source -> proposeParentRename(source.path(), path, generation)))
+        || startRename(path, stat, diskName, sources, generation);
   }
 
   private boolean startRename(

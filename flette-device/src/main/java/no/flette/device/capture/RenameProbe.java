@@ -109,7 +109,7 @@ public final class RenameProbe {
         && (before.generation() == 0 || after.generation() == before.generation());
   }
 
-  private boolean isSameEntry(Source source, String targetDiskPath) throws IOException {
+  boolean isSameEntry(Source source, String targetDiskPath) throws IOException {
     FileStat before = source.stat();
     FileStat after = fileSystem.statPath(targetDiskPath);
     if (after == null || after.type() != before.type()) {
@@ -178,8 +178,15 @@ public final class RenameProbe {
     if (successor == null || hasLateSuccessor(source, target)) {
       return true;
     }
-    for (String name : source.children().keySet()) {
-      if (fileSystem.statPath(PathKeys.joinPath(source.diskPath(), name)) != null) {
+    if (target.inode() == 0
+        && fileSystem.readBirthNanos(targetDiskPath)
+            > fileSystem.readBirthNanos(source.diskPath())) {
+      return false; // The entries were moved into a new directory.
+    }
+    for (Map.Entry<String, Snapshot> child : source.children().entrySet()) {
+      FileStat stat = fileSystem.statPath(PathKeys.joinPath(source.diskPath(), child.getKey()));
+      if (stat != null
+          && (stat.type() == FileStat.Type.DIRECTORY) == child.getValue().isDirectory()) {
         return false;
       }
     }

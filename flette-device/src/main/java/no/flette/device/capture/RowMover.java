@@ -154,7 +154,11 @@ public final class RowMover {
   private void followRename(Request request) {
     String sourcePath = request.move().sourcePath();
     rebuild.matcher().addMove(sourcePath, request.move().targetPath());
-    queue.getDelayedSaves().movePaths(request::mapPath);
+    queue
+        .getDelayedSaves()
+        .movePaths(
+            request::mapPath,
+            request.successor() == null ? Long.MAX_VALUE : request.successor().getBirthMillis());
     retainedFiles.movePaths(sourcePath, request::mapPath);
     context.filterLoader().followRename(sourcePath, request::mapPath);
   }

@@ -45,6 +45,11 @@ final class SuccessorRows {
     return successor.permissions();
   }
 
+  /** Returns the maximum if the file system has no birth times. */
+  long getBirthMillis() {
+    return successor.birthMillis() == 0 ? Long.MAX_VALUE : successor.birthMillis();
+  }
+
   boolean containsPath(String path) {
     return PathKeys.findAncestor(path, rootPaths::contains) != null;
   }

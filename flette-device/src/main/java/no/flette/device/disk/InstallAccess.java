@@ -22,6 +22,7 @@ public final class InstallAccess {
   private final FormerAccess formerAccess;
   private final Map<String, Predecessor> predecessorsByPath;
   private final Map<String, String> modelPathsByPath;
+  private final Map<String, List<Predecessor>> sourcesByPath;
   private final Map<String, Boolean> inheritanceByDirectory = new HashMap<>();
 
   /** The entry that a new one replaces under another name. */
@@ -33,11 +34,14 @@ public final class InstallAccess {
    * @param predecessorsByPath by the path of each new entry
    * @param modelPathsByPath by the old path of a renamed directory, the private one that keeps its
    *     access rights
+   * @param sourcesByPath by the path of each entry, the other entries that it was made from
    */
   public InstallAccess(
       FileSystem fileSystem,
       Map<String, Predecessor> predecessorsByPath,
-      Map<String, String> modelPathsByPath) {
+      Map<String, String> modelPathsByPath,
+      Map<String, List<Predecessor>> sourcesByPath) {
+    this.sourcesByPath = sourcesByPath;
     this.modelPathsByPath = modelPathsByPath;
     this.fileSystem = fileSystem;
     this.predecessorsByPath = predecessorsByPath;
@@ -65,7 +69,8 @@ public final class InstallAccess {
       // A local file that follows a rename keeps its own access rights.
       return;
     }
-    if (tryInheritFromPredecessor(stagedPath, diskPath, next)
+    if (tryInheritFromSource(stagedPath, diskPath, previous, next)
+        || tryInheritFromPredecessor(stagedPath, diskPath, next)
         || (previous == null
             && formerAccess.tryApplyTemplate(
                 stagedPath, diskPath, next.snapshot().stat().type(), getShownPermissions(next)))) {
@@ -101,6 +106,7 @@ public final class InstallAccess {
     }
     if (previous != null
         ? tryInheritFromPredecessor(diskPath, diskPath, next)
+            || tryInheritFromSource(diskPath, diskPath, previous, next)
         : next.version() == null
             && formerAccess.tryApplyTemplate(
                 diskPath, diskPath, stat.type(), Permissions.DEFAULT)) {
@@ -134,6 +140,36 @@ public final class InstallAccess {
     fileSystem.inheritAccess(
         entryPath, predecessor.diskPath(), keepRestrictions(next, predecessor.file()));
     return true;
+  }
+
+  /**
+   * Passes on the local restrictions of an entry that was renamed over another, and a chmod of the
+   * source that is not captured yet. If both entries have one, only owner-only satisfies both.
+   */
+  private boolean tryInheritFromSource(
+      String entryPath, String diskPath, @Nullable LocalFile previous, LocalFile next)
+      throws IOException {
+    for (Predecessor source : sourcesByPath.getOrDefault(diskPath, List.of())) {
+      FileStat stat = fileSystem.statPath(source.diskPath());
+      if (stat == null
+          || stat.type() != next.snapshot().stat().type()
+          || getShownPermissions(source.file()).isOwnerOnly()) {
+        continue;
+      }
+      if (stat.permissions().isOwnerOnly()
+          || (previous != null && fileSystem.hasRestrictedAccess(source.diskPath()))) {
+        Permissions permissions =
+            previous == null ? getShownPermissions(next) : keepRestrictions(next, previous);
+        boolean isOwnerOnly =
+            stat.permissions().isOwnerOnly() || fileSystem.hasRestrictedAccess(diskPath);
+        fileSystem.inheritAccess(
+            entryPath,
+            source.diskPath(),
+            Permissions.of(permissions.bits() | (isOwnerOnly ? Permissions.OWNER_ONLY : 0)));
+        return true;
+      }
+    }
+    return false;
   }
 
   private boolean hasInheritableAccess(String directory) throws IOException {

@@ -66,7 +66,7 @@ final class EngineComponents {
     this.plans = new PathPlans(context, table, rebuild);
     this.queue = new OperationQueue(context, uploadSlots, automaticBackups);
     this.localRows = new LocalRows(context, table, scans, queue, rebuild);
-    this.renameCandidates = new RenameCandidates(context.index(), table);
+    this.renameCandidates = new RenameCandidates(context.index(), table, context.deviceName());
     this.renamePairs = new RenamePairs(table, context.index(), renameCandidates);
     this.suspensions = new Suspensions(scans);
     this.catchUp = new CatchUp(context);

@@ -309,7 +309,7 @@ public final class FolderEngine {
 
   /** Reports a directory above a scanned path. Its own scan may be still to come. */
   public void observeAncestor(String path, FileStat stat) {
-    index.getMoves().inodes().recordIfReplaced(path, stat);
+    renames.observeAncestor(path, stat);
   }
 
   /** Reports a directory that is not part of a rename. */
@@ -371,7 +371,7 @@ public final class FolderEngine {
     if (isFull() && file != null && !file.isRemoved() && !table.isSwapping(entry.path())) {
       recordRemoval(file);
     }
-    new RecreatedDirectories(context).observeRemoval(entry);
+    new RecreatedDirectories(context, table).observeRemoval(entry);
     addRenameSource(entry, context.getGeneration());
   }
 

@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.stream.Stream;
 import no.flette.core.Capture;
 import no.flette.core.Change;
 import no.flette.core.DotSet;
@@ -22,6 +23,7 @@ import no.flette.core.PathKeys;
 import no.flette.core.PathView;
 import no.flette.core.Permissions;
 import no.flette.core.Version;
+import no.flette.device.index.local.DirectoryInodes;
 import no.flette.device.index.rows.Entry;
 import no.flette.device.index.rows.LocalFile;
 import org.jspecify.annotations.Nullable;
@@ -168,11 +170,29 @@ public final class RowCapture {
    * Adds the deletes of {@code directories}, children first, and the creation of their successors.
    */
   public void addRecreations(List<String> directories) {
-    directories.forEach(this::removeDirectory);
-    for (String path : directories.reversed()) {
-      capture.createNode(
-          path, new Item.Directory(tree.getDirectoryPermissions(path)), PathView.EMPTY);
+    Map<String, List<FileId>> sourcesByPath = new HashMap<>();
+    for (String path : directories) {
+      sourcesByPath.put(path, takeSources(path));
+      removeDirectory(path);
     }
+    for (String path : directories.reversed()) {
+      capture.createDirectory(
+          path,
+          tree.getDirectoryPermissions(path),
+          Objects.requireNonNull(sourcesByPath.get(path)));
+    }
+  }
+
+  /** Like a file, a directory that was renamed over another is made from both. */
+  private List<FileId> takeSources(String path) {
+    DirectoryInodes inodes = index.getMoves().inodes();
+    List<FileId> origins = inodes.listOrigins(path);
+    inodes.setOrigins(path, List.of());
+    Stream<FileId> replaced =
+        getView(path).listDirectories().stream()
+            .filter(node -> !node.hasInstalledRestriction())
+            .map(NodeView::getId);
+    return origins.isEmpty() ? origins : Stream.concat(origins.stream(), replaced).toList();
   }
 
   /** Adds the rename of a file. Its copies keep their names until the installer replaces them. */
@@ -198,6 +218,7 @@ public final class RowCapture {
     return !row.isUnpublished()
         && !row.view().isEmpty()
         && row.snapshot().hasContentOf(save.snapshot())
+        && !(save.isReplacement() && !row.isDirectory())
         && (save.source() == null || row.copy() != null);
   }
 

@@ -14,6 +14,7 @@ import no.flette.core.Dot;
 import no.flette.core.FileId;
 import no.flette.core.LiveRecord;
 import no.flette.core.NodeState;
+import no.flette.core.NodeView;
 import no.flette.core.PathKeys;
 import no.flette.core.PathView;
 import no.flette.core.Permissions;
@@ -66,8 +67,9 @@ public final class RowTree implements WorkingTree {
   }
 
   /**
-   * Omits from {@link #listDependents} the files whose change time is after {@code changeNanos}.
-   * They were installed after the user's chmod, so they inherit it as a concurrent one.
+   * Omits from {@link #listDependents} the files whose change time is after {@code changeNanos}, or
+   * that the installer has made owner-only. They were installed after the user's chmod, so they
+   * inherit it as a concurrent one.
    */
   void setRestrictionTime(long changeNanos) {
     restrictionNanos = changeNanos;
@@ -83,7 +85,18 @@ public final class RowTree implements WorkingTree {
     for (LocalFile row : listRows(path).values()) {
       view = view.isEmpty() ? row.view() : view.mergeView(row.view());
     }
-    return view;
+    return view.nodes().size() < 2 || isActedOn.test(path) ? view : omitDeletedDirectories(view);
+  }
+
+  /** An action in the successor of such a directory would save it again, and could name it. */
+  private PathView omitDeletedDirectories(PathView view) {
+
+    Set<FileId> deleted = index.getMoves().inodes().getFormerFiles().getDeletedDirectories();
+    List<NodeView> nodes =
+        view.nodes().stream()
+            .filter(node -> !node.isDerived() || !deleted.contains(node.getId()))
+            .toList();
+    return nodes.stream().anyMatch(NodeView::isDirectory) ? new PathView(nodes) : view;
   }
 
   @Override
@@ -164,7 +177,10 @@ public final class RowTree implements WorkingTree {
   private boolean predatesRestriction(FileId node) {
     return index.listLocalPaths(node).stream()
         .map(path -> Objects.requireNonNull(index.getEntry(path).local()))
-        .anyMatch(row -> row.snapshot().stat().changeNanos() <= restrictionNanos);
+        .map(row -> row.snapshot().stat())
+        .anyMatch(stat ->
+            restrictionNanos == Long.MAX_VALUE
+                || (stat.changeNanos() <= restrictionNanos && !stat.permissions().isOwnerOnly()));
   }
 
   FolderIndex getIndex() {

@@ -136,6 +136,7 @@ public final class SwapRecorder {
     if (result.outcome().kind() == Outcome.Kind.APPLIED) {
       rebuild.hashing().countInstall();
       scans.reportInstall(task.path);
+      task.vanishedStat = null; // The watcher reports the replaced file as removed.
       if (index.isLocalDirectory(task.path) && (next == null || !next.isDirectory())) {
         forgetUnpublishedDirectories(task.path);
       }

@@ -8,6 +8,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+import no.flette.core.FileId;
 import no.flette.core.Permissions;
 import no.flette.device.disk.InstallAccess;
 import no.flette.device.disk.PrivateArea;
@@ -145,8 +147,10 @@ public final class SwapSteps {
     Map<String, InstallAccess.Predecessor> predecessors = new HashMap<>();
     Map<String, String> modelPaths = new HashMap<>();
     Map<String, SwapExecutor.Owner> owners = new HashMap<>();
+    Map<String, List<InstallAccess.Predecessor>> sources = new HashMap<>();
     for (Swap swap : swaps) {
       owners.compute(swap.intent().path(), (_, _) -> recorder.findOwner(swap.intent()));
+      sources.put(swap.intent().diskPath(), listNewSources(swap.intent()));
       predecessors.compute(swap.intent().diskPath(), (_, _) -> findPredecessor(swap));
       modelPaths.compute(
           swap.intent().diskPath(), (_, _) -> replacedDirectories.reserveModel(swap.intent()));
@@ -162,7 +166,8 @@ public final class SwapSteps {
                           context.workingCopy(),
                           filter,
                           context.lockNames(),
-                          new InstallAccess(context.getFileSystem(), predecessors, modelPaths))
+                          new InstallAccess(
+                              context.getFileSystem(), predecessors, modelPaths, sources))
                       .executeIntents(intents, conflictCopies, owners, attempt + retryCount > 0);
                 })
         .thenCompose(results -> recordResults(lane, swaps, results, attempt));
@@ -188,6 +193,28 @@ public final class SwapSteps {
     return next.snapshot().isFile()
         ? removedFiles.findFile(intent.path())
         : replacedDirectories.findModel(intent);
+  }
+
+  /**
+   * Returns the entries that the intent's version was made from. In an exchange, such an entry may
+   * already be replaced by another of its dependents.
+   */
+  private List<InstallAccess.Predecessor> listNewSources(Intent intent) {
+    return listSourceNodes(intent.next()).stream()
+        .filter(source -> !listSourceNodes(intent.previous()).contains(source))
+        .flatMap(source -> Stream.concat(Stream.of(source), index.listDependents(source).stream()))
+        .flatMap(node -> index.listLocalPaths(node).stream())
+        .filter(path -> !path.equals(intent.path()))
+        .map(path ->
+            new InstallAccess.Predecessor(
+                index.getDiskPath(path), Objects.requireNonNull(index.getEntry(path).local())))
+        .toList();
+  }
+
+  private static List<FileId> listSourceNodes(@Nullable LocalFile row) {
+    return row == null
+        ? List.of()
+        : row.view().nodes().stream().flatMap(node -> node.link().sources().stream()).toList();
   }
 
   /** A rename preserves the time, and so tells a renamed file from another with equal content. */

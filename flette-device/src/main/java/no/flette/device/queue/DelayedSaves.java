@@ -5,6 +5,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.TimeUnit;
 import java.util.function.UnaryOperator;
 import no.flette.device.index.local.QueueTable;
 import no.flette.device.index.rows.Snapshot;
@@ -92,14 +93,21 @@ public final class DelayedSaves {
     }
   }
 
-  /** Gives the saves their paths after a rename. {@code mapPath} returns other paths unchanged. */
-  public void movePaths(UnaryOperator<String> mapPath) {
+  /**
+   * Gives the saves their paths after a rename. {@code mapPath} returns other paths unchanged.
+   *
+   * @param reuseMillis when the old name was used again. Later saves belong to its new entry.
+   */
+  public void movePaths(UnaryOperator<String> mapPath, long reuseMillis) {
     List<SpooledFile> moved =
         listPaths().stream()
             .filter(path -> !mapPath.apply(path).equals(path))
             .flatMap(path -> removeSaves(path).stream())
             .toList();
-    moved.forEach(file -> addSave(file.withPath(mapPath.apply(file.path()))));
+    for (SpooledFile file : moved) {
+      long saveMillis = TimeUnit.NANOSECONDS.toMillis(file.snapshot().stat().getLastChangeNanos());
+      addSave(saveMillis < reuseMillis ? file.withPath(mapPath.apply(file.path())) : file);
+    }
   }
 
   private List<SpooledFile> removeSaves(String path) {

@@ -90,12 +90,14 @@ public final class OperationQueue {
         Math.min(action.generation(), context.generations().getOldest(Generations.Kind.DETECTION));
     List<Unit> units = new ArrayList<>();
     Set<FileId> nodes = new LinkedHashSet<>();
+    UserAction remainder = action;
     for (List<NodeOperation> operations : action.splitIntoUnits()) {
       Unit unit = new Unit(operations.getFirst().sequence(), action.lane(), generation);
       for (NodeOperation operation : operations) {
-        addOperation(unit, store.resolveOperation(operation), action);
+        addOperation(unit, store.resolveOperation(operation), remainder);
         nodes.add(operation.getNode());
       }
+      remainder = remainder.awaitSave(operations);
       if (!unit.entries.isEmpty()) {
         units.add(unit);
       }

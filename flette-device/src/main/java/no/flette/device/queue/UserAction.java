@@ -40,6 +40,17 @@ public record UserAction(
     return new UserAction(operations, lane, generation, content, List.copyOf(sequences));
   }
 
+  /** Returns the action for the units after {@code unit}, whose SAVE may be their new name. */
+  UserAction awaitSave(List<NodeOperation> unit) {
+    return unit.size() == operations.size()
+        ? this
+        : withDependencies(
+            Stream.concat(
+                    dependencies.stream(),
+                    unit.stream().filter(Operations::isFileSave).map(NodeOperation::sequence))
+                .toList());
+  }
+
   /**
    * Returns the runs of operations that are each sealed in one segment. An operation cannot name a
    * dot of its own segment, and a KEEP belongs on the servers that hold its content.

@@ -1,11 +1,11 @@
 package no.flette.device.rebuild;
 
-import java.util.Objects;
 import java.io.IOException;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
@@ -213,7 +213,8 @@ public final class HistorySearch {
           directoryPathsById.computeIfAbsent(
               parent.getNode(),
               node -> Objects.requireNonNullElse(index.findChain(node), parent).getPath()));
-      directories.forEach(directory -> paths.add(PathKeys.joinPath(directory, chain.link().name())));
+      directories.forEach(
+          directory -> paths.add(PathKeys.joinPath(directory, chain.link().name())));
     }
     paths.addAll(movedPathsById.getOrDefault(chain.getNode(), Set.of()));
     return paths;

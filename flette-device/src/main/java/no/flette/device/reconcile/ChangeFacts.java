@@ -96,18 +96,20 @@ public sealed interface ChangeFacts {
   /**
    * How a present entry relates to the changes of other paths.
    *
-   * @param isRenamed whether it is the unchanged file that another path had
-   * @param unsettledSourcePath that path, while its absence has not settled
+   * @param isOtherFile whether it came from another path, or with a recreated directory
+   * @param unsettledSourcePath its former path, while its absence has not settled
    * @param precedingPath a path whose change must be captured first: the new name of the replaced
    *     file, or an ancestor that replaces a file
    * @param mayHaveNewParent whether it is new, and an ancestor may have been deleted and created
    *     again; or whether it has a row, and invalid ignore rules postpone the rename of an ancestor
+   * @param awaitsScans whether it replaces an entry, and the scans may yet show what became of that
    */
   record Origin(
-      boolean isRenamed,
+      boolean isOtherFile,
       @Nullable String unsettledSourcePath,
       @Nullable String precedingPath,
-      boolean mayHaveNewParent) {}
+      boolean mayHaveNewParent,
+      boolean awaitsScans) {}
 
   /**
    * What a rebuild of the index or the restore of a backup implies for a present entry.

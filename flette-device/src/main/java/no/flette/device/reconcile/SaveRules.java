@@ -24,6 +24,11 @@ final class SaveRules {
           : copyBefore(children, facts, present);
     } else if (facts.verdict() == PathFilter.Verdict.IGNORED) {
       return new Step.UpdateRow(file == null ? null : getIgnoredRow(file, present));
+    } else if (present.origin().awaitsScans()
+        && present.age().compareTo(HeuristicDelay.MAX_DELAY) < 0) {
+      return copyIfOld(new Step.Wait(WaitCondition.DETECTION_BARRIER, COPY_DELAY), facts, present);
+    } else if (file != null && file.isPublished() && awaitsParent(present)) {
+      return copyIfOld(new Step.Wait(WaitCondition.SETTLING, COPY_DELAY), facts, present);
     } else if (file != null && content.isUnchanged(file) && !isReplacedByEqual(file, present)) {
       return content.changesCopyRestriction(file)
           ? new Step.CaptureSave(content)
@@ -38,7 +43,7 @@ final class SaveRules {
 
   /** The source is deleted, so a concurrent delete of {@code file} would remove the last copy. */
   private static boolean isReplacedByEqual(LocalFile file, ChangeFacts.Present present) {
-    return present.origin().isRenamed()
+    return present.origin().isOtherFile()
         && file.isPublished()
         && file.copy() == null
         && !file.snapshot().isSameFile(present.content().stat());
@@ -98,12 +103,17 @@ final class SaveRules {
     if (origin.precedingPath() != null && present.age().compareTo(HeuristicDelay.MAX_DELAY) < 0) {
       return copyIfOld(
           DeleteRules.pollPath(WaitCondition.NEW_NAME, origin.precedingPath()), facts, present);
-    } else if (origin.mayHaveNewParent() && present.age().compareTo(DeleteRules.SETTLE_DELAY) < 0) {
+    } else if (awaitsParent(present)) {
       return copyIfOld(new Step.Wait(WaitCondition.SETTLING, COPY_DELAY), facts, present);
     } else if (origin.unsettledSourcePath() != null) {
       return new Step.Wait(WaitCondition.RENAME_PARTNER, List.of(origin.unsettledSourcePath()));
     }
     return present.hasNewBytes() ? new Step.Upload() : new Step.CaptureSave(present.content());
+  }
+
+  private static boolean awaitsParent(ChangeFacts.Present present) {
+    return present.origin().mayHaveNewParent()
+        && present.age().compareTo(DeleteRules.SETTLE_DELAY) < 0;
   }
 
   private static Step copyIfOld(Step wait, PathFacts facts, ChangeFacts.Present present) {

@@ -57,6 +57,9 @@ public final class LocalChange {
   /** Whether the delete of the indexed file has settled, and waits only for the rebuild. */
   public boolean hasSettledDelete;
 
+  /** Whether the indexed file was deleted with a directory whose successor is captured. */
+  public boolean hasRecreatedAncestor;
+
   /** The other half of a rename. */
   public @Nullable PathTask partner;
 

@@ -83,6 +83,8 @@ class ReconcilerTest {
           edited preceding-path                                 | Upload
           no-row edited young new-parent                        | Wait SETTLING
           no-row edited new-parent                              | Upload
+          same young new-parent                                 | Wait SETTLING
+          edited young awaits-scans                             | Wait DETECTION_BARRIER
           no-row same renamed unsettled-source                  | Wait RENAME_PARTNER
           no-row same renamed                                   | CaptureSave
           edited invalid-rules                                  | Upload
@@ -277,7 +279,8 @@ class ReconcilerTest {
               hasName("renamed"),
               selectIf("unsettled-source", "source"),
               selectIf("preceding-path", "backup"),
-              hasName("new-parent")),
+              hasName("new-parent"),
+              hasName("awaits-scans")),
           new ChangeFacts.Recovery(
               selectConstant(RebuildPhase.DONE, ""),
               false,

@@ -56,7 +56,8 @@ final class WindowsStat {
       // The times of creation, access, write and change, and the attributes.
       MemorySegment times = queryHandle(handle, FILE_BASIC_INFO, arena.allocate(JAVA_LONG, 5));
       long changeTicks = times.getAtIndex(JAVA_LONG, 3);
-      // FAT has no change time, and its file ID does not survive a rename.
+      // FAT has no change time, and its file ID does not survive a rename. Only the creation
+      // time then reveals a replaced directory.
       return new FileStat(
           type,
           joinWords(information, 8),
@@ -69,7 +70,9 @@ final class WindowsStat {
               type == FileStat.Type.FILE && (attributes & FILE_ATTRIBUTE_READONLY) != 0),
           false,
           information.getAtIndex(JAVA_INT, 10),
-          0);
+          changeTicks == 0 && type == FileStat.Type.DIRECTORY
+              ? FileStat.computeGeneration(toUnixNanos(times.getAtIndex(JAVA_LONG, 0)))
+              : 0);
     }
   }
 

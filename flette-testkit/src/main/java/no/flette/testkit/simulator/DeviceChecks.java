@@ -204,7 +204,8 @@ final class DeviceChecks {
       workstation.acknowledgedSequence = Math.max(workstation.acknowledgedSequence, callSequence);
     }
     if (unreadable.isEmpty()) {
-      workstation.entryActions.acknowledgeActions(callSequence, context.ignoreActions::mayBeIgnored);
+      workstation.entryActions.acknowledgeActions(
+          callSequence, context.ignoreActions::mayBeIgnored);
     }
     if (isSynced
         && unreadable.isEmpty()

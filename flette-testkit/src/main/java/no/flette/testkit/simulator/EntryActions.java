@@ -1,9 +1,9 @@
 package no.flette.testkit.simulator;
 
-import java.util.HashMap;
-import java.util.Map;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Predicate;
 
 /** One user's actions that change no content, and so are no {@link Write} of the history. */

@@ -1,8 +1,8 @@
 package no.flette.testkit.simulator;
 
-import java.util.List;
 import java.io.IOException;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.SortedMap;

@@ -80,7 +80,9 @@ record PublicationOracle(
                 write.sequence > previousSequence || write.isRepeatable || !write.isPublished())) {
       throw createViolation(isRepeated ? "another move" : "a move", path);
     }
-    targets.stream().filter(write -> write.path.equals(path)).forEach(write -> markPublished(write, path));
+    targets.stream()
+        .filter(write -> write.path.equals(path))
+        .forEach(write -> markPublished(write, path));
   }
 
   /**
@@ -97,7 +99,7 @@ record PublicationOracle(
         listWrites(write ->
             paths.contains(write.path)
                 && isQueued(write)
-                && (write.isDelete() || write.isPublished()));
+                && (write.isDelete() || write.isPublished() || isOverwrittenResolution(write)));
     if (causes.isEmpty()) {
       throw createViolation("a delete", path);
     }
@@ -109,13 +111,21 @@ record PublicationOracle(
     }
   }
 
+  /** The kept bytes may exist nowhere any more, but the other versions stay rejected. */
+  private boolean isOverwrittenResolution(Write write) {
+    return write.isResolution
+        && write.possibleChildren.stream().anyMatch(child -> child.machine.equals(machine));
+  }
+
   /** Checks a KEEP without a move. Its user must have removed another version of a conflict. */
   void checkChoice(String path) {
     Set<String> paths = listConnectedPaths(path);
     List<Write> causes =
         listWrites(write -> paths.contains(write.path) && write.replacesFile && isQueued(write));
     requireCause(!causes.isEmpty(), "a choice", path);
-    causes.stream().filter(write -> write.isResolution).forEach(write -> markPublished(write, path));
+    causes.stream()
+        .filter(write -> write.isResolution)
+        .forEach(write -> markPublished(write, path));
   }
 
   /** Checks an ATTRIBUTE. A save of unchanged bytes changes the modification time too. */
@@ -195,7 +205,7 @@ record PublicationOracle(
   }
 
   private void markPublished(Write write, String path) {
- write.hasRecordAtPath |= write.path.equals(path);
+    write.hasRecordAtPath |= write.path.equals(path);
     write.publishedSequence = Math.min(write.publishedSequence, history.advanceSequence());
   }
 

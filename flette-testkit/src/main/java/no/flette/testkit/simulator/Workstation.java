@@ -65,8 +65,6 @@ final class Workstation {
   /** When the last wait was called that has acknowledged all earlier writes. */
   long acknowledgedSequence;
 
-  
-
   boolean isResolving;
   boolean hasWatcherFaults;
   boolean hasCoarseTimestamps;

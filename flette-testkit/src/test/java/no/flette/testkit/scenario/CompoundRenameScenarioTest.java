@@ -4,16 +4,21 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
 import java.time.Duration;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import no.flette.core.CopyNames;
 import no.flette.core.Permissions;
 import no.flette.platform.fs.FileHandle;
 import no.flette.platform.fs.FileSystem.OpenMode;
+import no.flette.simulation.DelayRange;
+import no.flette.simulation.FileSystemProfile;
 import no.flette.testkit.simulator.SimulatedDevice;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Renames that replace an entry, reuse a name or are published in several segments. */
 class CompoundRenameScenarioTest extends BaseHistoryScenarioTest {
@@ -67,6 +72,93 @@ class CompoundRenameScenarioTest extends BaseHistoryScenarioTest {
         .containsValue("from beta")
         .doesNotContainKeys("draft.dwg", "plan.dwg")
         .doesNotContainValue("site");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"012", "021", "102", "120", "201", "210"})
+  void restrictionFollowsARenameOverAFileInARenamedDirectory(String order) throws IOException {
+    List<String> targets = List.of("0/b.txt", "1/b.md", "b.txt", "b.md");
+    for (int index = 0; index < targets.size(); index++) {
+      writeFiles(beta, Map.of(index + "/a.txt", "secret " + index, targets.get(index), "other"));
+    }
+    runFor(5);
+    for (SimulatedDevice device : cluster.getDevices()) {
+      setPaused(device, true);
+    }
+    for (int index = 0; index < targets.size(); index++) {
+      alpha.getDisk().setPermissions(index + "/a.txt", OWNER_ONLY);
+      beta.getDisk().renameReplacing(index + "/a.txt", targets.get(index));
+      gamma.getDisk().renamePath("" + index, "renamed " + index);
+    }
+    runFor(5);
+    for (int index = 0; index < order.length(); index++) {
+      SimulatedDevice device = cluster.getDevice(order.charAt(index) - '0');
+      setPaused(device, false);
+      device.awaitAcknowledged();
+    }
+    syncAfterDelay();
+
+    for (SimulatedDevice device : cluster.getDevices()) {
+      assertThat(device.readAllTexts().keySet())
+          .hasSize(targets.size())
+          .allMatch(path -> device.listEntries().get(path).permissions().isOwnerOnly());
+    }
+  }
+
+  /** The KEEPs of the other versions are on different servers, so the action has several units. */
+  @Test
+  void copyThatIsRenamedOutOfALargeConflictAlwaysHasAName() throws IOException {
+    for (int seed = 1; seed <= 3; seed++) {
+      startCluster(seed, 20, FileSystemProfile.LINUX);
+      for (SimulatedDevice device : cluster.getDevices()) {
+        setPaused(device, true);
+        device.writeText("plan.dwg", "from " + device);
+      }
+      resumeDevices();
+      String copyPath =
+          beta.readAllTexts().keySet().stream()
+              .filter(CopyNames::hasMarker)
+              .findFirst()
+              .orElseThrow();
+      String text = beta.readAllTexts().get(copyPath);
+      setPaused(beta, true);
+      for (int index = 0; index < 3; index++) {
+        beta.writeText("site.dwg", "prerequisite " + index);
+        runFor(3);
+      }
+      beta.getDisk().deleteFile("site.dwg");
+      runFor(3);
+      beta.getDisk().renamePath(copyPath, "site.dwg");
+      runFor(3);
+      setPaused(beta, false);
+
+      assertThat(
+              cluster.getWorld().runUntil(() -> !containsText(gamma, text), Duration.ofSeconds(10)))
+          .as("the version has no name with seed %d", seed)
+          .isFalse();
+      assertThat(gamma.readAllTexts()).containsEntry("site.dwg", text).hasSize(3);
+    }
+  }
+
+  /** The first install looks like a removal to the watcher, and its task outlives it. */
+  @Test
+  void renameBetweenTwoInstallsIsAMove() throws IOException {
+    startCluster(1, SERVER_COUNT, FileSystemProfile.MACOS);
+    writeAndSync(alpha, "plan.dwg", "first");
+    runFor(5);
+    beta.getNode().setWorkDelay(DelayRange.of(Duration.ofMillis(100), Duration.ofMillis(101)));
+    cluster.getWorld().getNetwork().limitDownlink(beta.getNode(), 50_000);
+    alpha.writeText("plan.dwg", "second");
+    cluster.getWorld().runFor(Duration.ofMillis(300));
+    String text = HexFormat.of().formatHex(createRandomBytes(200_000, 1));
+    alpha.writeText("plan.dwg", text);
+    runFor(2);
+
+    beta.getDisk().renamePath("plan.dwg", "final.dwg");
+
+    syncAfterDelay();
+    assertThat(gamma.listEntries()).containsOnlyKeys("final.dwg");
+    assertThat(containsText(gamma, text)).isTrue();
   }
 
   @Test

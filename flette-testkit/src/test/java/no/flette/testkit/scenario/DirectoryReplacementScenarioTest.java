@@ -107,10 +107,11 @@ class DirectoryReplacementScenarioTest extends BaseSpoolScenarioTest {
   void savedBundleFollowsTheRename(Schedule schedule) throws IOException {
     renameAndDelete(schedule);
     alpha.writeText("Draft/plan", "saved");
+    alpha.writeText("Draft/sub/site", "saved site");
     runFor(SETTLE_SECONDS);
     reconnectDevices(schedule);
 
-    assertEverywhere(Map.of("Final/plan", "saved"));
+    assertEverywhere(Map.of("Final/plan", "saved", "Final/sub/site", "saved site"));
   }
 
   @ParameterizedTest

@@ -8,6 +8,8 @@ import java.util.List;
 import java.util.Map;
 import no.flette.core.CopyNames;
 import no.flette.core.Permissions;
+import no.flette.platform.fs.FileHandle;
+import no.flette.platform.fs.FileSystem;
 import no.flette.simulation.DelayRange;
 import no.flette.testkit.simulator.SimulatedDevice;
 import org.junit.jupiter.api.Test;
@@ -218,6 +220,23 @@ class MissedRestrictionScenarioTest extends BaseSpoolScenarioTest {
     assertEverywhere(Map.of("plan.md", "first", concurrentPath, expectedText));
     assertOwnerOnlyEverywhere("plan.md");
     assertOwnerOnlyEverywhere(concurrentPath);
+  }
+
+  @Test
+  void restrictionOfAFileThatChangesAgainAppliesToANewExtension() throws IOException {
+    writeAndSync(alpha, "plan.txt", "first");
+    runFor(SETTLE_SECONDS);
+    try (FileHandle file = gamma.getDisk().openFile("plan.txt", FileSystem.OpenMode.READ_WRITE)) {
+      gamma.getDisk().setPermissions("plan.txt", OWNER_ONLY);
+      beta.getDisk().renamePath("plan.txt", "plan.md");
+      waitUntil(() -> gamma.listEntries().containsKey("plan.md"));
+      runFor(1);
+      file.truncateFile(3);
+    }
+    syncAfterDelay();
+
+    assertEverywhere(Map.of("plan.md", "first", "plan.txt", "fir"));
+    assertOwnerOnlyEverywhere("plan.md");
   }
 
   @Test

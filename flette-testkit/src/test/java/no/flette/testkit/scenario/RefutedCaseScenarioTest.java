@@ -3,6 +3,7 @@ package no.flette.testkit.scenario;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import no.flette.core.Permissions;
@@ -43,7 +44,6 @@ class RefutedCaseScenarioTest extends BaseHistoryScenarioTest {
   }
 
   @Test
-  @ExpectedFailure(messagePart = "files on d000")
   void renameOfAColleaguesFileOverAnotherExtensionIsNoSave() throws IOException {
     writeFiles(alpha, Map.of("survey.jpeg", "survey", "site.jpg", "site"));
     runFor(3600);
@@ -55,6 +55,29 @@ class RefutedCaseScenarioTest extends BaseHistoryScenarioTest {
     runFor(10);
     setPaused(alpha, false);
     assertEverywhere(Map.of("site.jpg", "survey", "archive.jpg", "site"));
+  }
+
+  @Test
+  void excludedFileStaysRestrictedIfTheDaemonStopsBeforeTheCapture() throws IOException {
+    writeFiles(alpha, Map.of("D/plan", "plan", "D/Scans/a", "scan"));
+    alpha.getDisk().setPermissions("D", Permissions.of(Permissions.OWNER_ONLY));
+    restartWithSelection(beta, List.of(), List.of("D/Scans"));
+    syncAfterDelay();
+    beta.getNode().crashNode();
+    beta.getDisk().renamePath("D", "Old");
+    beta.writeText("D/plan", "template");
+    runFor(5);
+
+    beta.startProcess();
+    cluster.getWorld().runFor(Duration.ofMillis(20));
+    // The install makes the index durable, with the inode of the new directory.
+    alpha.writeText("other", "other");
+    waitUntil(() -> beta.listEntries().containsKey("other"));
+    beta.restartProcess();
+
+    syncAfterDelay();
+    assertThat(gamma.readAllTexts()).containsKey("D/Scans/a");
+    assertThat(gamma.listEntries().get("D").permissions().isOwnerOnly()).isTrue();
   }
 
   @Test

@@ -10,9 +10,9 @@ import java.util.Objects;
 import no.flette.core.PathKeys;
 import no.flette.simulation.DelayRange;
 import no.flette.simulation.FileSystemProfile;
-import no.flette.testkit.ExpectedFailure;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Local access rights, here those of a umask on {@code gamma}, follow a colleague's renames. */
@@ -66,18 +66,76 @@ class RenamedAccessScenarioTest extends BaseScenarioTest {
     assertThat(isOwnerOnly("Old")).isFalse();
   }
 
-  @Test
-  @ExpectedFailure(messagePart = "Public is owner-only")
-  void directoryThatReplacesADeletedOneKeepsItsOwnRights() throws IOException {
-    writeRestricted("Payroll/salaries", "salaries");
-    writeAndSync(alpha, "Public/menu", "menu");
+  @ParameterizedTest
+  @CsvSource({"menu, false", "menu, true", "salaries, false", "salaries, true"})
+  void directoryThatReplacesADeletedOneKeepsItsOwnRights(String name, boolean isStopped)
+      throws IOException {
+    writeRestricted("Payroll/2027/salaries", "salaries");
+    writeAndSync(alpha, "Public/2027/" + name, "menu");
     runFor(3);
-    alpha.getDisk().deleteRecursively("Public");
-    alpha.getDisk().renamePath("Payroll", "Public");
+    if (isStopped) {
+      beta.getNode().crashNode();
+    }
+    beta.getDisk().deleteRecursively("Public");
+    beta.getDisk().renamePath("Payroll", "Public");
+    cluster.startAll();
     syncAfterDelay();
 
-    assertEverywhere(Map.of("Public/salaries", "salaries"));
-    assertThat(isOwnerOnly("Public")).as("Public is owner-only").isTrue();
+    assertEverywhere(Map.of("Public/2027/salaries", "salaries"));
+    assertThat(gamma.listEntries()).hasSize(3);
+    assertThat(gamma.listEntries().keySet()).allMatch(this::isOwnerOnly);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "menu, Public>Old Payroll>Public Old>Payroll",
+    "salaries, Public>Old Payroll>Public Old>Payroll",
+    "menu, Public>Old Payroll>Public Third>Payroll Old>Third",
+    "salaries, Payroll>Old Public>Payroll Third>Public Old>Third"
+  })
+  void directoriesThatAreExchangedAtOnceLoseNoRestriction(String name, String renames)
+      throws IOException {
+    writeRestricted("Payroll/salaries", "salaries");
+    writeFiles(alpha, Map.of("Public/" + name, "menu", "Third/" + name, "third"));
+    runFor(3);
+    for (String rename : renames.split(" ", -1)) {
+      String[] paths = rename.split(">", -1);
+      alpha.getDisk().renamePath(paths[0], paths[1]);
+    }
+    Map<String, String> expected = alpha.readAllTexts();
+    syncAfterDelay();
+
+    assertEverywhere(expected);
+    assertThat(isParentOwnerOnly("salaries")).isTrue();
+    assertThat(isOwnerOnly(findPath(gamma, "salaries"))).isTrue();
+    assertThat(beta.listEntries().values()).noneMatch(stat -> stat.permissions().isOwnerOnly());
+  }
+
+  @ParameterizedTest
+  @CsvSource({"salaries.txt, menu.txt", "menu.txt, salaries.txt"})
+  void fileThatIsRenamedOverAnotherKeepsTheRestrictionOfEither(String source, String target)
+      throws IOException {
+    writeRestricted("salaries.txt", "salaries");
+    writeAndSync(alpha, "menu.txt", "menu");
+    runFor(3);
+    alpha.getDisk().renameReplacing(source, target);
+    syncAfterDelay();
+
+    assertThat(gamma.listEntries()).containsOnlyKeys(target);
+    assertThat(isOwnerOnly(target)).isTrue();
+  }
+
+  @Test
+  void filesThatAreExchangedAtOnceLoseNoRestriction() throws IOException {
+    writeRestricted("salaries.txt", "salaries");
+    writeAndSync(alpha, "menu.txt", "menu");
+    runFor(3);
+    alpha.getDisk().renamePath("menu.txt", "old.txt");
+    alpha.getDisk().renamePath("salaries.txt", "menu.txt");
+    alpha.getDisk().renamePath("old.txt", "salaries.txt");
+
+    assertEverywhere(Map.of("menu.txt", "salaries", "salaries.txt", "menu"));
+    assertThat(isOwnerOnly("menu.txt")).isTrue();
   }
 
   @Test

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -149,23 +150,28 @@ class UndecidableCaseScenarioTest extends BaseHistoryScenarioTest {
   }
 
   @Test
-  void recreatedDirectoryWithAReusedNameEqualsTheSaveOfABundle() throws IOException {
+  void recreatedDirectoryWithAllFormerNamesEqualsTheSaveOfABundle() throws IOException {
     Action recreate =
         () -> {
           beta.getDisk().deleteRecursively("D");
           saveBuffer("D/a");
+          saveBuffer("D/b");
         };
     compareHistories(
         this::renameDirectoryOffline,
-        new UserHistory(recreate, "E/a=third"),
-        new UserHistory(recreate, "D/a=third", "E/a=first", "E/b=second"));
+        new UserHistory(recreate, "E/a=third", "E/b=third"),
+        new UserHistory(recreate, "D/a=third", "D/b=third", "E/a=first", "E/b=second"));
   }
 
   @Test
-  void recreatedDirectoryEqualsAnEmptiedOneWithoutInodesAndEvents() throws IOException {
+  void recreatedDirectoryEqualsAnEmptiedOneWithoutInodesEventsAndBirthTimes() throws IOException {
     profile = FileSystemProfile.WINDOWS;
     compareHistories(
-        this::renameDirectoryOffline,
+        () -> {
+          // Both directories get one birth time, as when Windows passes it to a reused name.
+          beta.getDisk().setTimestampTick(Duration.ofHours(1));
+          renameDirectoryOffline();
+        },
         new UserHistory(() -> replaceWhileStopped(List.of("D/a", "D/b")), "E/c=third"),
         new UserHistory(
             () -> replaceWhileStopped(List.of("D")), "D/c=third", "E/a=first", "E/b=second"));

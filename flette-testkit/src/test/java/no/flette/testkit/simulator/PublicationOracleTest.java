@@ -214,6 +214,14 @@ class PublicationOracleTest {
   }
 
   @Test
+  void unpublishedResolutionExplainsADeleteOnlyOnceItsUserHasOverwrittenIt() {
+    history.addWrite("x", KEY, List.of()).isResolution = true;
+    assertUnexplained(() -> createOracle("x").checkDelete("a.dwg", false));
+    history.addWrite("x", new VersionKey("a.dwg", 2), List.of(KEY));
+    createOracle("x").checkDelete("a.dwg", false);
+  }
+
+  @Test
   void ignoredFilesAreLeaks() {
     for (String path : List.of("secret-1-2.xlsx", "a.dwg.tmp", ".~lock.a.dwg#")) {
       assertViolation(Invariant.NO_LEAK, () -> createOracle("x").checkEdit(path, List.of()));

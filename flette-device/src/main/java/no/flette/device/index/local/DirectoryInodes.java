@@ -2,13 +2,14 @@ package no.flette.device.index.local;
 
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
+import java.util.stream.Stream;
+import no.flette.core.FileId;
 import no.flette.core.PathKeys;
 import no.flette.device.index.rows.RowCodec;
+import no.flette.device.index.rows.VersionRows;
 import no.flette.device.index.store.RowReader;
 import no.flette.device.index.store.RowWriter;
 import no.flette.device.index.store.Table;
@@ -29,10 +30,21 @@ public final class DirectoryInodes {
     }
   }
 
+  /**
+   * What is stored by path.
+   *
+   * @param generation that of a directory without an inode number
+   * @param isWidened see {@link #addWidenedPath}
+   * @param origins the nodes of the directory that was renamed over this one, until that is
+   *     captured
+   */
+  private record PathRow(
+      long inode, long previousInode, int generation, boolean isWidened, List<FileId> origins) {}
+
   private final KeyValueStore store;
   private final Transactions transactions;
   private final Map<String, Long> replacementNanosByPath = new HashMap<>();
-  private final Set<String> widenedPaths = new HashSet<>();
+
   private final FormerFiles formerFiles;
 
   DirectoryInodes(KeyValueStore store, Transactions transactions) {
@@ -60,12 +72,27 @@ public final class DirectoryInodes {
     pathRow.writeLong(directory.changeNanos());
     pathRow.writeNumber(directory.generation());
     store.putValue(Table.DIRECTORY_PATHS.getKey(inode), pathRow.toBytes());
-    RowWriter inodeRow = new RowWriter();
-    inodeRow.writeNumber(inode);
-    inodeRow.writeNumber(previous.isEmpty() ? 0 : previous.getFirst());
-    store.putValue(getKey(directory.path()), inodeRow.toBytes());
-    transactions.markDirty();
+    PathRow row = getRow(directory.path());
+    putRow(
+        directory.path(),
+        new PathRow(
+            inode,
+            previous.isEmpty() ? 0 : previous.getFirst(),
+            0,
+            row.isWidened(),
+            row.origins()));
     return !isKnown && !previous.isEmpty();
+  }
+
+  /** Records the {@code generation} of a directory that has no inode number. */
+  public void putGeneration(String path, int generation) {
+    PathRow row = getRow(path);
+    if (generation != 0 && generation != row.generation()) {
+      putRow(
+          path,
+          new PathRow(
+              row.inode(), row.previousInode(), generation, row.isWidened(), row.origins()));
+    }
   }
 
   public FormerFiles getFormerFiles() {
@@ -74,8 +101,12 @@ public final class DirectoryInodes {
 
   /** Returns whether {@code path} is recorded with another directory than that of {@code stat}. */
   public boolean isReplaced(String path, FileStat stat) {
+    if (stat.inode() == 0) {
+      int generation = getRow(path).generation();
+      return generation != 0 && stat.generation() != 0 && generation != stat.generation();
+    }
     Directory known = findDirectory(stat.inode());
-    return stat.inode() != 0 && (known == null || !known.isAt(path, stat)) && containsPath(path);
+    return (known == null || !known.isAt(path, stat)) && getRow(path).inode() != 0;
   }
 
   /** Remembers for this run if {@code path} had another directory than that of {@code stat}. */
@@ -96,12 +127,38 @@ public final class DirectoryInodes {
 
   /** Records that a readable directory has replaced the owner-only one at {@code path}. */
   public void addWidenedPath(String path) {
-    widenedPaths.add(path);
+    setWidened(path, true);
   }
 
   /** Returns whether {@link #addWidenedPath} has recorded {@code path} since the last call. */
   public boolean removeWidenedPath(String path) {
-    return widenedPaths.remove(path);
+    return setWidened(path, false);
+  }
+
+  /** Returns the previous value. */
+  private boolean setWidened(String path, boolean isWidened) {
+    PathRow row = getRow(path);
+    if (row.isWidened() != isWidened) {
+      putRow(
+          path,
+          new PathRow(
+              row.inode(), row.previousInode(), row.generation(), isWidened, row.origins()));
+    }
+    return row.isWidened();
+  }
+
+  public List<FileId> listOrigins(String path) {
+    return getRow(path).origins();
+  }
+
+  public void setOrigins(String path, List<FileId> origins) {
+    PathRow row = getRow(path);
+    if (!row.origins().equals(origins)) {
+      putRow(
+          path,
+          new PathRow(
+              row.inode(), row.previousInode(), row.generation(), row.isWidened(), origins));
+    }
   }
 
   public boolean containsPath(String path) {
@@ -121,22 +178,51 @@ public final class DirectoryInodes {
   }
 
   public void removePath(String path) {
-    widenedPaths.remove(path);
+
     listInodes(path).forEach(this::removeInode);
     store.deleteKey(getKey(path));
   }
 
   /** Returns the inodes that refer to {@code path}, newest first. */
   private List<Long> listInodes(String path) {
-    byte[] value = store.getValue(getKey(path));
-    if (value == null) {
-      return List.of();
-    }
-    RowReader row = new RowReader(value);
-    return RowCodec.parseRow(() -> List.of(row.readNumber(), row.readNumber())).stream()
+    PathRow row = getRow(path);
+    return Stream.of(row.inode(), row.previousInode())
+        .filter(inode -> inode != 0)
         .filter(inode ->
             findDirectory(inode) instanceof Directory(String other, _, _) && other.equals(path))
         .toList();
+  }
+
+  private PathRow getRow(String path) {
+    byte[] value = store.getValue(getKey(path));
+    if (value == null) {
+      return new PathRow(0, 0, 0, false, List.of());
+    }
+    RowReader row = new RowReader(value, path);
+    return RowCodec.parseRow(() -> {
+      long inode = row.readNumber();
+      long previousInode = row.readNumber();
+      int generation = row.hasRemaining() ? row.readInt() : 0;
+      boolean isWidened = row.hasRemaining() && row.readNumber() != 0;
+      List<FileId> origins = new ArrayList<>(0);
+      while (row.hasRemaining()) {
+        origins.add(VersionRows.readNode(row));
+      }
+      return new PathRow(inode, previousInode, generation, isWidened, origins);
+    });
+  }
+
+  private void putRow(String path, PathRow row) {
+    RowWriter writer = new RowWriter(path);
+    writer.writeNumber(row.inode());
+    writer.writeNumber(row.previousInode());
+    if (row.generation() != 0 || row.isWidened() || !row.origins().isEmpty()) {
+      writer.writeNumber(row.generation());
+      writer.writeNumber(row.isWidened() ? 1 : 0);
+      row.origins().forEach(node -> VersionRows.writeNode(writer, node));
+    }
+    store.putValue(getKey(path), writer.toBytes());
+    transactions.markDirty();
   }
 
   /** A scan visits these keys in order, which the store serves much faster than random ones. */

@@ -1,10 +1,13 @@
 package no.flette.device.index.local;
 
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Set;
 import java.util.TreeMap;
+import no.flette.core.FileId;
 import no.flette.device.index.rows.LocalFileRows;
 import no.flette.device.index.rows.RowCodec;
 import no.flette.device.index.rows.Snapshot;
@@ -21,6 +24,8 @@ public final class FormerFiles {
   private final KeyValueStore store;
   private final Transactions transactions;
   private final NavigableMap<String, Map<String, Snapshot>> samplesByDirectory = new TreeMap<>();
+
+  private final Set<FileId> deletedDirectories = new HashSet<>();
 
   FormerFiles(KeyValueStore store, Transactions transactions) {
     this.store = store;
@@ -43,6 +48,17 @@ public final class FormerFiles {
           }));
     }
     return List.copyOf(samplesByDirectory.keySet());
+  }
+
+  /**
+   * Returns the nodes of replaced directories. Their files imply them until they are deleted too.
+   */
+  public Set<FileId> getDeletedDirectories() {
+    return deletedDirectories;
+  }
+
+  public boolean hasSample(String directory) {
+    return samplesByDirectory.containsKey(directory);
   }
 
   public boolean isFull() {

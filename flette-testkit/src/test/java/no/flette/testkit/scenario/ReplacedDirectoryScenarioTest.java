@@ -1,0 +1,190 @@
+package no.flette.testkit.scenario;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.time.Duration;
+import java.util.Map;
+import java.util.TreeMap;
+import no.flette.core.PathKeys;
+import no.flette.platform.fs.FileStat;
+import no.flette.simulation.FileSystemProfile;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/**
+ * The name of a deleted or renamed directory is used again before the device has seen it unused.
+ */
+class ReplacedDirectoryScenarioTest extends BaseHistoryScenarioTest {
+  @ParameterizedTest
+  @CsvSource({"third, false", "third, true", "first, false", "first, true"})
+  void directoryThatLacksAFormerFileIsNew(String text, boolean isStopped) throws IOException {
+    renameDirectoryOffline(Map.of("D/a", "first", "D/sub/b", "second"));
+    if (isStopped) {
+      beta.getNode().crashNode();
+    }
+    beta.getDisk().deleteRecursively("D");
+    beta.writeText("D/a", text);
+    beta.getDisk().createDirectory("D/sub");
+
+    resumeDevices();
+    assertEverywhere(Map.of("D/a", text, "E/a", "first", "E/sub/b", "second"));
+  }
+
+  @Test
+  void directoryThatLacksOnlyTheLastOfManyFilesIsNew() throws IOException {
+    Map<String, String> files = new TreeMap<>(Map.of("D/last", "last"));
+    for (int index = 0; index < 40; index++) {
+      files.put("D/" + index, "old " + index);
+    }
+    renameDirectoryOffline(files);
+    beta.getDisk().deleteRecursively("D");
+    for (int index = 0; index < 40; index++) {
+      beta.writeText("D/" + index, "new");
+    }
+
+    resumeDevices();
+    assertThat(gamma.readAllTexts())
+        .hasSize(81)
+        .containsEntry("E/last", "last")
+        .containsEntry("E/0", "old 0")
+        .containsEntry("D/0", "new");
+  }
+
+  @Test
+  void laterDeleteInASavedBundleIsNoRecreation() throws IOException {
+    renameDirectoryOffline(Map.of("D/a", "first", "D/b", "second"));
+    beta.getDisk().deleteRecursively("D");
+    beta.writeText("D/a", "third");
+    beta.writeText("D/b", "fourth");
+    runFor(5);
+    beta.getDisk().deleteFile("D/b");
+
+    resumeDevices();
+    assertEverywhere(Map.of("E/a", "third"));
+  }
+
+  @Test
+  void birthTimeRevealsARecreationWithoutInodesAndEvents() throws IOException {
+    startCluster(1, SERVER_COUNT, FileSystemProfile.WINDOWS);
+    renameDirectoryOffline(Map.of("D/a", "first", "D/b", "second"));
+    beta.getNode().crashNode();
+    beta.getDisk().deleteRecursively("D");
+    beta.writeText("D/c", "third");
+
+    resumeDevices();
+    assertEverywhere(Map.of("D/c", "third", "E/a", "first", "E/b", "second"));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"a, F", "a, A", "sub/a, F", "a, X/Y/F"})
+  void renameWithAReusedNameIsFoundWithoutInodesAndEvents(String file, String target)
+      throws IOException {
+    stopWindowsDeviceAfterWriting("D/" + file);
+    beta.getDisk().createDirectories(PathKeys.getParent(target));
+    beta.getDisk().renamePath("D", target);
+    beta.writeText("D/m", "reuse");
+    alpha.writeText("D/n", "concurrent");
+
+    resumeDevices();
+    assertEverywhere(
+        Map.of("D/m", "reuse", target + "/" + file, "first", target + "/n", "concurrent"));
+  }
+
+  @Test
+  void moveOfAllFilesIsNoRenameWithoutInodesAndEvents() throws IOException {
+    stopWindowsDeviceAfterWriting("D/a");
+    beta.getDisk().createDirectory("F");
+    beta.getDisk().renamePath("D/a", "F/a");
+    alpha.writeText("D/n", "concurrent");
+
+    resumeDevices();
+    assertEverywhere(Map.of("F/a", "first", "D/n", "concurrent"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void directoryAtTheNameOfAMovedFileWaitsForItsNewName(boolean isBundle) throws IOException {
+    writeFiles(alpha, Map.of("d/a", "other", "d/e", "moved"));
+    runFor(5);
+    alpha.getDisk().renamePath("d", "r");
+    alpha.writeText("d/e/c", "new");
+    if (isBundle) {
+      alpha.writeText("d/a", "saved");
+    }
+
+    assertThat(
+            cluster
+                .getWorld()
+                .runUntil(() -> !containsText(gamma, "moved"), Duration.ofSeconds(10)))
+        .as("the moved file has no name")
+        .isFalse();
+    assertEverywhere(alpha.readAllTexts());
+  }
+
+  @Test
+  void newLinkThatIsRenamedOverADirectoryPrecedesItsDelete() throws IOException {
+    writeAndSync(alpha, "d/c", "first");
+    runFor(5);
+    beta.getDisk().createSymlink("link", "target");
+    waitUntil(() -> alpha.listEntries().containsKey("link"));
+    cluster.getWorld().runFor(Duration.ofMillis(100));
+    setPaused(alpha, true);
+    alpha.getDisk().deleteRecursively("d");
+    alpha.getDisk().renamePath("link", "d");
+    runFor(5);
+    setPaused(alpha, false);
+
+    assertThat(cluster.getWorld().runUntil(() -> !hasLink(), Duration.ofSeconds(10)))
+        .as("the link has no name")
+        .isFalse();
+    assertThat(gamma.listEntries()).containsOnlyKeys("d");
+  }
+
+  @Test
+  void delayedSaveAtTheOldNameDoesNotFollowTheRename() throws IOException {
+    writeAndSync(alpha, "D/a", "first");
+    runFor(5);
+    alpha.writeText(".fletteignore", "Payroll\\*\n");
+    runFor(5);
+    alpha.getDisk().renamePath("D", "E");
+    runFor(3);
+    alpha.writeText("D/a", "second");
+    cluster.getWorld().runFor(Duration.ofMillis(700));
+    alpha.writeText(".fletteignore", "Payroll");
+
+    resumeDevices();
+    assertEverywhere(Map.of("E/a", "first", "D/a", "second", ".fletteignore", "Payroll"));
+    assertThat(listVersions(gamma, "E/a"))
+        .noneMatch(version -> version.size() == "second".length());
+  }
+
+  private boolean hasLink() {
+    return gamma.listEntries().values().stream()
+        .anyMatch(stat -> stat.type() == FileStat.Type.SYMLINK);
+  }
+
+  private void stopWindowsDeviceAfterWriting(String path) throws IOException {
+    startCluster(1, SERVER_COUNT, FileSystemProfile.WINDOWS);
+    writeAndSync(alpha, path, "first");
+    runFor(5);
+    beta.getNode().crashNode();
+  }
+
+  private void renameDirectoryOffline(Map<String, String> files) throws IOException {
+    writeFiles(alpha, files);
+    runFor(5);
+    setPaused(alpha, true);
+    alpha.getDisk().renamePath("D", "E");
+  }
+
+  private void resumeDevices() throws IOException {
+    runFor(5);
+    cluster.startAll();
+    runFor(40);
+    setPaused(alpha, false);
+    syncAfterDelay();
+  }
+}
