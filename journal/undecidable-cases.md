@@ -69,6 +69,25 @@ I3. Three servers that were down during a rename have the same state as without 
 A3. A device stops while it publishes a large rename, which is not yet acknowledged. The rest exists only on that device, as if it had been offline, so a colleague's delete of the
 directory takes effect until it returns. All files then have the new name. One record that protects the whole tree would shorten the window, but not remove it.
 
+## Directory renames against deletes
+
+These were written after the review, and await refutation. `DirectoryRenameRaceTest` runs both histories of a row and requires equal checkpoints, with equal knowledge.
+After the retention, that is all that the servers have. A log must project like its checkpoint, so the outcome cannot differ earlier either.
+
+| Item | First history | Second history | Outcome |
+|---|---|---|---|
+| A28 | `mv D F`, `rm -r D` and `rm D/a` should leave `F/b`. | With `rm D/b` instead, they should leave `F/a`. | Both files survive. |
+| B1 | `D` is implied, and `rm D/n` should win against `mv D F`. | One user creates and deletes `D/t`, and another runs `rm -r D`, which must lose. | `F/n` survives. |
+| A3 | The renamer stops after the KEEP of `a`. Its `b` should survive `rm -r D`. | The renamer has never had `b`, which must stay deleted. | Each file with a stored KEEP survives, and the rest when the renamer returns. |
+
+**Where to attack A28 and B1.** A live record per deleted file would decide both, but without a bound. One that expires with the retention would keep every deleted file in
+checkpoints until then, and only move the case to a renamer who is absent for longer. A delete could also replace the KEEPs that it has merged and not installed. Then its effect
+would depend on the order of arrival, and the first deletes of an `rm -r` would remove renamed files.
+
+**A3 and its review.** The review asks for all files or none. All is impossible, as the pair shows, so its fix gives none: 0 of 2,500 files in place of 108. That hides versions
+which the servers have and a user has kept, permanently if the renamer never returns. One KEEP whose servers are down would also hide all others. The fix was therefore not built, and the
+review's test stays an expected failure. Its merit is that an empty directory is not mistaken for a complete one; an interrupted import has no such guarantee either.
+
 ## Review
 
 A model that wrote none of the code tried to refute each argument. An argument is upheld if the evidence is equal, and the product either keeps every version and

@@ -18,7 +18,7 @@ from pathlib import Path
 SCRIPT_DIRECTORY = Path(__file__).resolve().parent
 CASE_TIMEOUT_SECONDS = 900
 PORTS_PER_CASE = 100
-FIRST_RELEASE_COMMIT = "95dcd2c"
+RELEASE_COMMITS_BY_VARIABLE = {"RELEASED_BINARY": "95dcd2c", "PROTOCOL_3_BINARY": "ccf6866"}
 # Python also exits with 1 after an uncaught exception, so a violation needs a harness's report.
 VIOLATION_PATTERN = re.compile(r"^FAIL  |^WRONG: |\] VIOLATION ", re.MULTILINE)
 
@@ -39,11 +39,11 @@ def read_cases(filters: list[str]) -> list[Case]:
     return [case for case in cases if not filters or any(map(case.matches_filter, filters))]
 
 
-def build_first_release() -> str:
-    """Returns the launcher of release 0.1.0, which it builds from the git history."""
-    directory = SCRIPT_DIRECTORY.parent / "target" / f"release-{FIRST_RELEASE_COMMIT}"
+def build_release(commit: str) -> str:
+    """Returns the launcher of the release `commit`, which it builds from the git history."""
+    directory = SCRIPT_DIRECTORY.parent / "target" / f"release-{commit}"
     directory.mkdir(parents=True, exist_ok=True)
-    archive = subprocess.check_output(["git", "archive", FIRST_RELEASE_COMMIT], cwd=SCRIPT_DIRECTORY.parent)
+    archive = subprocess.check_output(["git", "archive", commit], cwd=SCRIPT_DIRECTORY.parent)
     subprocess.run(["tar", "-xf", "-"], input=archive, cwd=directory, check=True)
     subprocess.run([directory / "bin" / "flette", "--version"], check=True, stdout=subprocess.DEVNULL)
     return str(directory / "bin" / "flette")
@@ -103,9 +103,10 @@ def run_main() -> int:
         parser.error(f"no case matches {options.filters}")
     launcher = os.environ.setdefault("FLETTE_BINARY", str(SCRIPT_DIRECTORY.parent / "bin" / "flette"))
     subprocess.run([launcher, "--version"], check=True, stdout=subprocess.DEVNULL)  # Builds on first use.
-    if "RELEASED_BINARY" not in os.environ and any(
-            "RELEASED_BINARY" in (SCRIPT_DIRECTORY / case.command[0]).read_text() for case in cases):
-        os.environ["RELEASED_BINARY"] = build_first_release()
+    for variable, commit in RELEASE_COMMITS_BY_VARIABLE.items():
+        if variable not in os.environ and any(
+                variable in (SCRIPT_DIRECTORY / case.command[0]).read_text() for case in cases):
+            os.environ[variable] = build_release(commit)
     base_ports: "queue.Queue[int]" = queue.Queue()
     for index in range(2 * options.jobs):
         base_ports.put(options.base_port + index * PORTS_PER_CASE)

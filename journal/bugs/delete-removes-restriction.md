@@ -11,7 +11,8 @@ If one scan found both commands, the old node got no ATTRIBUTE at all. The oracl
 **Fix.** The REMOVE of an owner-only node leaves its `chmod` ATTRIBUTEs live, until they are collected after the retention. If a renamed file
 becomes a new owner-only node, the same action first restricts the old node.
 
-**Open.** A SAVE or KEEP replaces the ATTRIBUTE, so a plain delete after it leaves no restriction. An ATTRIBUTE with each delete of an owner-only file
-would close that. It was rejected, because under `umask 077` every deleted file would stay in checkpoints for the retention.
+**Second cause.** A SAVE or KEEP replaced the ATTRIBUTE, so `chmod 600 a; edit a; rm a` left no restriction. An ATTRIBUTE with each delete of an owner-only file
+was rejected, because under `umask 077` every deleted file would stay in checkpoints for the retention. Now only a `chmod`, or an operation that lifts the restriction,
+replaces it, and a save that restricts a file adds one. A node of an old log format gets one at its delete, since it may have been restricted before the upgrade.
 
 **Test.** The rows of `tree-outcomes.txt` that start with `chmod D/a; rm D/a`, and `MissedRestrictionScenarioTest#restrictionBeforeANewExtension*` and `#deletedDirectoryThat*`.

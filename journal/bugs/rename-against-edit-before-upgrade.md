@@ -13,7 +13,7 @@ of 0.1.0, and the renaming device moves that version instead.
 The tree model lost that fix with the other reactions. The translation cannot restore it, because a state must project alike from a log and
 from a checkpoint. So the queue's `LegacyEdits` adds the edit's node to the peers of the rename's KEEP, and renames that node too.
 
-**Limit.** The evidence is in the segment. After a checkpoint, a gap, or a restart before the rename is sealed, the state equals that of a
+**Limit.** The evidence is in the segment. It was kept in memory at first, so a restart lost it; now the index stores it. After a checkpoint or a gap, the state equals that of a
 delete and a creation, which must keep both files.
 
 **Test.** `regressions/load/rename_against_edit_before_upgrade.py`. Its argument `checkpoint` shows the limit, as an open case.

@@ -1,6 +1,7 @@
 """A rename after the upgrade must carry a concurrent edit that was saved under 0.1.0, and not revive the replaced version.
 
 With `checkpoint`, that edit equals a delete and a new file (`recreated`), so both files must stay.
+With `restart`, the laptop merges the edit while a writer has the file open, and the rename follows while its daemon is stopped.
 """
 import os, signal, sys, time
 import harness
@@ -55,7 +56,17 @@ def find_violations(cluster):
     time.sleep(3)
     if USES_CHECKPOINT:
         collect_history(desktop)
+    if "restart" in sys.argv:
+        with open(f"{laptop.root}/draft.dwg", "r+b"):
+            laptop.call_api("resume", "POST")
+            desktop.write_file("marker.txt", b"marker")
+            require_condition(harness.wait_until(lambda: "marker.txt" in list_files(laptop.root), 30) is not None, "the log is merged")
+            os.remove(f"{desktop.root}/marker.txt")
+            laptop.stop_daemon(signal.SIGTERM)
+        require_condition(laptop.read_file("draft.dwg") == b"first version", "the edit is not installed")
     os.rename(f"{laptop.root}/draft.dwg", f"{laptop.root}/final.dwg")
+    if "restart" in sys.argv:
+        require_condition(start_nodes([laptop]), "the laptop restarts")
     time.sleep(5)
     laptop.call_api("resume", "POST")
     sync_devices(laptop, desktop)

@@ -128,9 +128,11 @@ public final class Capture {
     buffer.saveDerivedAncestors(path);
     Permissions permissions = getSavedPermissions(files, node, item, replaced);
     DotSet remaining = Version.collectDots(node.versions()).computeDifference(replaced);
+    Chain savedChain =
+        addSources(setPermissions(buffer.getChain(path, node), permissions), item, source);
     buffer.addOperation(
         path,
-        addSources(setPermissions(buffer.getChain(path, node), permissions), item, source),
+        savedChain,
         ChangeFactory.createSave(
             files, node.getId(), item.withPermissions(permissions), replaced, wallMillis),
         node.getBase()
@@ -138,6 +140,9 @@ public final class Capture {
             .computeDifference(node.selectDots(record -> record.belongsTo(remaining))),
         replaced,
         null);
+    if (permissions.isOwnerOnly() && !getPermissions(files).isOwnerOnly()) {
+      buffer.addChmod(path, node, savedChain); // A delete replaces the SAVE, but not this record.
+    }
     for (NodeView other : files) {
       if (other.getId().equals(node.getId())) {
         continue;
@@ -227,7 +232,12 @@ public final class Capture {
         }
       }
     }
-    return new DirectoryMove(sourcePath, targetPath, List.copyOf(chains), List.copyOf(guard));
+    DirectoryMove move =
+        new DirectoryMove(sourcePath, targetPath, List.copyOf(chains), List.copyOf(guard));
+    for (int index = 0; index < nodes.size(); index++) {
+      buffer.addGuardedLink(move, nodes.get(index), chains.get(index));
+    }
+    return move;
   }
 
   /**
@@ -361,14 +371,17 @@ public final class Capture {
 
   private void addRemove(String path, NodeView node, Chain chain, boolean isResolution) {
     DotSet versionDots = Version.collectDots(node.versions());
-    // A restriction stays live, because a concurrent change may show or imply the node again.
-    boolean isOwnerOnly = node.link().modes().getPermissions().isOwnerOnly();
-    DotSet restrictionDots = node.selectDots(record -> isOwnerOnly && record.isChmod());
+    // Log formats 1 and 2 have no ATTRIBUTE that could outlive this delete.
+    if (node.getId().isLegacy()
+        && node.link().modes().getPermissions().isOwnerOnly()
+        && node.selectDots(BaseRecord::isChmod).isEmpty()) {
+      buffer.addChmod(path, node, chain);
+    }
     buffer.addOperation(
         path,
         chain.withNamesOf(path),
         new Change.Remove(isResolution),
-        node.getBase().computeDifference(restrictionDots),
+        node.getBase(),
         versionDots,
         null);
   }

@@ -112,11 +112,21 @@ final class CaptureBuffer {
       Chain chain, Change change, DotSet base, DotSet predecessors, @Nullable String sourcePath) {
     long sequence = firstSequence + operations.size();
     operations.add(
-        new NodeOperation(sequence, wallMillis, chain, change, base, predecessors, sourcePath));
+        new NodeOperation(
+            sequence,
+            wallMillis,
+            chain.truncateToLimits(),
+            change,
+            base,
+            predecessors,
+            sourcePath));
     return operations.getLast();
   }
 
-  /** Adds an operation, and applies it to the view of {@code path}. */
+  /**
+   * Adds an operation, and applies it to the view of {@code path}. Only a chmod replaces the chmod
+   * of an owner-only node, because a concurrent change may show the node again after its delete.
+   */
   void addOperation(
       String path,
       Chain chain,
@@ -124,9 +134,16 @@ final class CaptureBuffer {
       DotSet base,
       DotSet predecessors,
       @Nullable String sourcePath) {
-    NodeOperation operation = appendOperation(chain, change, base, predecessors, sourcePath);
     PathView view = getView(path);
     NodeView node = view.findNode(chain.getNode());
+    DotSet replaced =
+        node != null
+                && isOwnerOnly(node.link())
+                && isOwnerOnly(chain.link())
+                && !change.equals(Change.Attribute.CHMOD)
+            ? base.computeDifference(node.selectDots(BaseRecord::isChmod))
+            : base;
+    NodeOperation operation = appendOperation(chain, change, replaced, predecessors, sourcePath);
     NodeView updated = applyOperation(node, operation);
     boolean isRemoved = !change.canBeLive() && updated.versions().isEmpty();
     setView(path, isRemoved ? view.withoutNode(chain.getNode()) : view.withNode(updated));
@@ -137,6 +154,26 @@ final class CaptureBuffer {
             || (isOwnerOnly && !node.link().sources().isEmpty()))) {
       detachDependents(node.getId(), isOwnerOnly);
     }
+  }
+
+  /**
+   * Adds a guarded KEEP of the renamed directory {@code node} itself, so that a delete never
+   * enables the KEEPs below it under the old name. Its view retains the old link until the move
+   * finishes.
+   */
+  void addGuardedLink(DirectoryMove move, NodeView node, Chain chain) {
+    if (move.guard().isEmpty() || node.versions().isEmpty()) {
+      return;
+    }
+    Change keep =
+        new Change.Keep(node.versions().getFirst(), List.of(), move.guard(), DotSet.EMPTY);
+    Dot dot =
+        appendOperation(chain, keep, DotSet.EMPTY, DotSet.EMPTY, move.sourcePath())
+            .getProvisionalDot();
+    List<BaseRecord> records = new ArrayList<>(node.records());
+    records.add(BaseRecord.of(dot, keep, false));
+    String path = move.sourcePath();
+    setView(path, getView(path).withNode(node.withContents(node.versions(), records)));
   }
 
   void addChmod(String path, NodeView node, Chain chain) {

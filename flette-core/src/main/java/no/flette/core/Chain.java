@@ -67,6 +67,22 @@ public record Chain(@Nullable Chain parent, Link link) {
         named);
   }
 
+  /**
+   * Omits the outermost ancestors until the path is within the limits, which merged renames can
+   * exceed. The node's position depends only on its parent, unless its ancestors are all implied.
+   */
+  Chain truncateToLimits() {
+    Chain chain = this;
+    while (chain.parent != null && PathKeys.findProblem(chain.getPath()).isPresent()) {
+      chain = new Chain(chain.parent.removeRoot(), link);
+    }
+    return chain;
+  }
+
+  private @Nullable Chain removeRoot() {
+    return parent == null ? null : new Chain(parent.removeRoot(), link);
+  }
+
   private StringBuilder appendPath(StringBuilder path) {
     return (parent == null ? path : parent.appendPath(path).append('/')).append(link.name());
   }

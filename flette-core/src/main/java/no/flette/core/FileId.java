@@ -30,6 +30,11 @@ public record FileId(String homePath, Dot nonce) implements Comparable<FileId> {
     return nonce.equals(NO_NONCE);
   }
 
+  /** Returns whether a record of log format 1 or 2 has created this node. */
+  public boolean isLegacy() {
+    return hasCreationDot() || isLegacyDirectory();
+  }
+
   @Override
   public int compareTo(FileId other) {
     int order = nonce.compareTo(other.nonce);

@@ -57,7 +57,7 @@ public record Link(
         : new Link(node, name, moveCount, moveId, modes, newSources);
   }
 
-  Link applyPermissions(Permissions permissions) {
+  public Link applyPermissions(Permissions permissions) {
     Link link = withModes(modes.applyPermissions(permissions));
     return link.modes.ownerOnlyCount() == 0 ? link : link.withSources(List.of());
   }

@@ -38,6 +38,33 @@ class CaptureTest {
   }
 
   @Test
+  void deleteLeavesTheRestrictionOfASave() {
+    capture.createNode("a", FILE, PathView.EMPTY);
+    capture.saveFile(
+        "a", FILE.withPermissions(Permissions.of(false, true, false)), FIRST_DOT, null);
+    capture.removeFile("a");
+
+    PathState state = PathState.EMPTY;
+    for (NodeOperation operation : capture.listOperations()) {
+      state = state.applyOperation(operation, "d1");
+    }
+    assertThat(NodeState.listNodes(state.live(), _ -> false))
+        .singleElement()
+        .matches(NodeState::isOwnerOnly);
+  }
+
+  @Test
+  void deleteLeavesNoRecordOfAFileThatWasAlwaysOwnerOnly() {
+    capture.createNode(
+        "a", FILE.withPermissions(Permissions.of(false, true, false)), PathView.EMPTY);
+    capture.removeFile("a");
+
+    assertThat(capture.listOperations())
+        .extracting(NodeOperation::base)
+        .containsExactly(DotSet.EMPTY, FIRST_DOT);
+  }
+
+  @Test
   void createsMissingParents() {
     capture.createNode("D/E/a", FILE, PathView.EMPTY);
 

@@ -284,7 +284,7 @@ final class DeviceUndo {
                 .toList(),
             context.deviceName(),
             false);
-    for (RestorePlanner.Step step : RestorePlanner.planSteps(former, entry)) {
+    for (RestorePlanner.Step step : RestorePlanner.planSteps(former, entry, Set.of())) {
       if (others.stream().noneMatch(step.version()::hasContentOf)) {
         isChanged =
             replaceUndone(

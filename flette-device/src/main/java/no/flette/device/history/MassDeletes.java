@@ -111,7 +111,9 @@ public final class MassDeletes {
   public void observeSegment(CommittedSegment committed) {
     deleteLog.addSegment(committed);
     if (committed.segment().records().stream()
-        .anyMatch(record -> record.change() instanceof Change.Save save && save.editCount() == 0)) {
+        .anyMatch(record ->
+            record.change() instanceof Change.Keep
+                || (record.change() instanceof Change.Save save && save.editCount() == 0))) {
       scheduleReview();
     }
   }
@@ -290,7 +292,7 @@ public final class MassDeletes {
                 !delete.isFile()
                     || !group.containsDelete(delete.device(), delete.dot(), delete.timeMillis())
                     || index.getEntry(delete.path()).isLive()
-                    || index.getEntry(tree.followDirectory(delete.path())).isLive()
+                    || index.getEntry(tree.followDirectory(delete.originalPath())).isLive()
                     || visitor.test(delete.path()));
   }
 

@@ -2,7 +2,7 @@ package no.flette.device.history;
 
 import java.util.ArrayList;
 import java.util.List;
-import no.flette.core.CopyNames;
+import java.util.Set;
 import no.flette.core.Projection;
 import no.flette.core.Sibling;
 import no.flette.core.Version;
@@ -24,8 +24,10 @@ final class RestorePlanner {
   /**
    * One version takes the path's name, unless a directory has or had it. The others become ordinary
    * files under the names of their conflict copies, unless their content is still live.
+   *
+   * @param takenPaths the paths of other restored entries, such as an edited conflict copy
    */
-  static List<Step> planSteps(Projection former, Entry current) {
+  static List<Step> planSteps(Projection former, Entry current, Set<String> takenPaths) {
     List<Version> versions = new ArrayList<>();
     if (former.main() != null && !former.isDirectory()) {
       versions.add(former.main().version());
@@ -45,7 +47,12 @@ final class RestorePlanner {
     }
     for (Version version : versions) {
       if (current.getLive().stream().noneMatch(live -> hasSameContent(live, version))) {
-        steps.add(new Step(CopyNames.getConflictPath(current.path(), version), version, false));
+        LocalFile.Copy copy = new LocalFile.Copy(current.path(), false);
+        int attempt = 0;
+        while (takenPaths.contains(copy.getPath(version, attempt))) {
+          attempt++;
+        }
+        steps.add(new Step(copy.getPath(version, attempt), version, false));
       }
     }
     return steps;

@@ -5,14 +5,17 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import no.flette.core.CopyNames;
 import no.flette.core.Item;
 import no.flette.core.PathKeys;
 import no.flette.core.Projection;
@@ -48,6 +51,10 @@ final class RestoreRun implements HistoryApi.Restore {
   private final List<HistoryApi.PlannedChange> planned = new ArrayList<>();
   private final CompletableFuture<RestoreStatus> completion = new CompletableFuture<>();
   private final Map<String, CompletableFuture<Boolean>> directoriesByPath = new HashMap<>();
+
+  /** The destinations of the restored entries whose names a conflict copy could have. */
+  private final Set<String> markedPaths = new HashSet<>();
+
   private final List<SkippedPath> skipped = new ArrayList<>();
   private final List<String> warnings = new ArrayList<>();
   private NavigableMap<String, List<Version>> remaining = new TreeMap<>();
@@ -104,6 +111,9 @@ final class RestoreRun implements HistoryApi.Restore {
   /** Restores and empties {@code versionsByPath}. A path that fails is counted as skipped. */
   CompletableFuture<Void> restorePaths(NavigableMap<String, List<Version>> versionsByPath) {
     remaining = versionsByPath;
+    versionsByPath.keySet().stream()
+        .filter(CopyNames::hasMarker)
+        .forEach(path -> markedPaths.add(destination.getEntry(path).path()));
     totalCount += versionsByPath.size();
     pageDone = new CompletableFuture<>();
     scheduleSlice();
@@ -294,7 +304,7 @@ final class RestoreRun implements HistoryApi.Restore {
       }
       return isChanged;
     }
-    for (RestorePlanner.Step step : RestorePlanner.planSteps(former, current)) {
+    for (RestorePlanner.Step step : RestorePlanner.planSteps(former, current, markedPaths)) {
       targetListener.accept(step.path());
       RestorePlanner.Step allowed =
           new RestorePlanner.Step(step.path(), step.version(), step.mayReplace() && !isMissingOnly);

@@ -8,6 +8,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import no.flette.core.BackupNames;
+import no.flette.core.Chain;
 import no.flette.core.Change;
 import no.flette.core.CommittedSegment;
 import no.flette.core.DotSet;
@@ -86,10 +87,22 @@ public final class SegmentDeletes {
                 committed.author(),
                 record.timeMillis(),
                 isFile && !remove.isResolution(),
-                remove.isRestore()));
+                remove.isRestore(),
+                getOriginalPath(record.chain(), path)));
       }
     }
     return deletes;
+  }
+
+  private static String getOriginalPath(Chain chain, String path) {
+    String directory = path;
+    for (Chain parent = chain.parent(); parent != null; parent = parent.parent()) {
+      directory = PathKeys.getParent(directory);
+      if (!parent.getNode().homePath().equals(directory)) {
+        return PathKeys.replacePrefix(path, directory, parent.getNode().homePath());
+      }
+    }
+    return path;
   }
 
   /** A delete of log format 1 names no node. */

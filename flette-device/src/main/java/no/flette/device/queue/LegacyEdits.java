@@ -1,9 +1,7 @@
 package no.flette.device.queue;
 
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Stream;
@@ -17,6 +15,7 @@ import no.flette.core.NodeOperation;
 import no.flette.core.Segment;
 import no.flette.core.Version;
 import no.flette.device.index.FolderIndex;
+import no.flette.device.index.local.LegacyTables;
 import no.flette.device.work.Generations;
 import no.flette.platform.Lane;
 import org.jspecify.annotations.Nullable;
@@ -27,15 +26,15 @@ import org.jspecify.annotations.Nullable;
  * delete and a creation.
  */
 public final class LegacyEdits {
-  private static final int MAX_EDIT_COUNT = 65_536;
 
   private final FolderIndex index;
   private final OperationQueue queue;
-  private final Map<FileId, FileId> successorsByNode = new HashMap<>();
+  private final LegacyTables tables;
 
   LegacyEdits(FolderIndex index, OperationQueue queue) {
     this.index = index;
     this.queue = queue;
+    this.tables = index.getJournal().getQueueTable().getLegacyTables();
   }
 
   /** Notes a segment that is about to be merged. A missing one could have a delete. */
@@ -44,13 +43,14 @@ public final class LegacyEdits {
       return;
     }
     for (LogRecord record : segment.records()) {
-      if (record.findItem() instanceof Item.File && successorsByNode.size() < MAX_EDIT_COUNT) {
+      if (record.findItem() instanceof Item.File) {
         streamFileVersions(record.getHomePath())
             .filter(version ->
                 segment.context().containsDot(version.dot())
                     && !record.survivors().containsDot(version.dot()))
             .filter(version -> version.dot().equals(version.node().nonce()))
-            .forEach(version -> successorsByNode.put(version.node(), record.getNode()));
+            .filter(version -> !version.node().equals(record.getNode()))
+            .forEach(version -> tables.putSuccessor(version.node(), record.getNode()));
       }
     }
   }
@@ -99,13 +99,13 @@ public final class LegacyEdits {
   }
 
   private @Nullable Version findEdit(NodeOperation operation) {
-    if (!renamesOldFile(operation) || !successorsByNode.containsKey(operation.getNode())) {
+    if (!renamesOldFile(operation)) {
       return null;
     }
     Set<FileId> successors = new HashSet<>();
-    FileId node = successorsByNode.get(operation.getNode());
+    FileId node = tables.findSuccessor(operation.getNode());
     while (node != null && successors.add(node)) {
-      node = successorsByNode.get(node);
+      node = tables.findSuccessor(node);
     }
     return streamFileVersions(operation.getNode().homePath())
         .filter(version -> successors.contains(version.node()))

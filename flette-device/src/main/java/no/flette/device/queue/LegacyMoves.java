@@ -4,7 +4,6 @@ import java.util.HashMap;
 import java.util.Map;
 import no.flette.core.Change;
 import no.flette.core.DotSet;
-import no.flette.core.FileId;
 import no.flette.core.LiveRecord;
 import no.flette.core.NodeOperation;
 import no.flette.core.PathKeys;
@@ -30,9 +29,7 @@ final class LegacyMoves {
    * Returns whether a rename that is not merged yet could change the record of {@code operation}.
    */
   static boolean deletesOldNode(NodeOperation operation) {
-    FileId node = operation.getNode();
-    return operation.change() instanceof Change.Remove
-        && (node.hasCreationDot() || node.isLegacyDirectory());
+    return operation.change() instanceof Change.Remove && operation.getNode().isLegacy();
   }
 
   /** Returns {@code operation} or, if it is a delete that loses, a COLLECT of nothing. */

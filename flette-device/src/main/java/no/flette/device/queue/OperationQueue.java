@@ -59,6 +59,7 @@ public final class OperationQueue {
   /** Resends the stored commits, and starts to seal operations. Called once. */
   public void startPublishing(QueueListener listener) {
     scheduler.startPublishing(listener);
+    new LegacyKeeps(context, this).finishMigration();
   }
 
   /**

@@ -45,6 +45,25 @@ class MassDeleteScenarioTest extends BaseHistoryScenarioTest {
   }
 
   @Test
+  void noticeEndsIfTheFilesSurviveTheSecondRenameOfTheirDirectory() throws IOException {
+    writeSite();
+    alpha.getDisk().renamePath("site", "draft");
+    syncAfterDelay();
+    setPaused(beta, true);
+    beta.getDisk().renamePath("draft", "final");
+    alpha.getDisk().deleteRecursively("draft");
+    runFor(10);
+    assertThat(getNotice(gamma).deleteCount()).isEqualTo(304);
+
+    setPaused(beta, false);
+
+    syncAfterDelay();
+    runFor(1);
+    assertThat(gamma.readAllTexts()).hasSize(304);
+    assertThat(gamma.getProgram().listMassDeletes()).isEmpty();
+  }
+
+  @Test
   void countsDeletesThatShareSegmentsWithNewFiles() throws IOException {
     writeSite();
     setPaused(alpha, true);

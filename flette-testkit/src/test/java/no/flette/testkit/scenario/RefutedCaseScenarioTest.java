@@ -24,12 +24,12 @@ class RefutedCaseScenarioTest extends BaseHistoryScenarioTest {
     beta.getDisk().deleteRecursively("Draft");
     runFor(60);
     alpha.getDisk().renamePath("Draft", "Final");
-    waitUntil(() -> gamma.getFolderStatus().downloadCount() > 0);
+    waitUntil(() -> gamma.getFolderStatus().downloadCount() > 1);
     alpha.getNode().crashNode();
     runFor(42);
     assertThat(listVersions(gamma, "Final"))
         .as("committed renames")
-        .hasSizeBetween(1, fileCount - 1);
+        .hasSizeBetween(2, fileCount - 1);
 
     setPaused(beta, false);
 

@@ -45,6 +45,27 @@ class RejectedVersionScenarioTest extends BaseScenarioTest {
   }
 
   @ParameterizedTest
+  @ValueSource(ints = {0, 300, 900, 1100, 2000})
+  void replacedVersionsStayAbsentAfterRacingRenamesAndDeletesOfCopies(int delayMillis)
+      throws IOException {
+    createSettledConflict();
+    String mainText = gamma.readText(PATH);
+    String copyPath = findCopyPath(gamma);
+    String copyText = gamma.readText(copyPath);
+    setPaused(gamma, true);
+
+    gamma.getDisk().deleteFile(copyPath);
+    gamma.writeText(PATH, "edit");
+    alpha.getDisk().renamePath("Draft", "Final");
+    beta.getDisk().renamePath(PATH, "Draft/other.dwg");
+    runForMillis(delayMillis);
+    setPaused(gamma, false);
+
+    assertNever(() -> containsText(gamma, mainText) || containsText(gamma, copyText));
+    assertEverywhere(Map.of("Final/other.dwg", "edit"));
+  }
+
+  @ParameterizedTest
   @ValueSource(ints = {0, 300, 900})
   void editIsNotShownBesideItsPredecessorWhileACopysDeleteSettles(int delayMillis)
       throws IOException {

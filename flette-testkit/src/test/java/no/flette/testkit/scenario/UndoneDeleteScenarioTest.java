@@ -1,5 +1,7 @@
 package no.flette.testkit.scenario;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Map;
@@ -115,5 +117,31 @@ class UndoneDeleteScenarioTest extends BaseScenarioTest {
     setPaused(alpha, false);
 
     assertEverywhere(Map.of("F/kept", "kept"));
+  }
+
+  @Test
+  void renameThatExceedsThePathDepthBlocksNoOtherChange() throws IOException {
+    String levels = "d/".repeat(130);
+    alpha.writeText("A/" + levels + "deep", "deep");
+    alpha.writeText("A/shallow", "shallow");
+    writeAndSync(alpha, "B/" + levels + "other", "other");
+
+    alpha.getDisk().renamePath("A", "B/" + levels + "A");
+    runFor(5);
+    alpha.writeText("later", "later");
+    runFor(30);
+
+    assertThat(beta.readAllTexts()).containsKeys("later", "B/" + levels + "A/shallow");
+    alpha.getDisk().renamePath("B/" + levels + "A", "C");
+    assertEverywhere(
+        Map.of(
+            "later",
+            "later",
+            "C/shallow",
+            "shallow",
+            "C/" + levels + "deep",
+            "deep",
+            "B/" + levels + "other",
+            "other"));
   }
 }

@@ -28,6 +28,10 @@ public final class QueueTable {
     this.transactions = transactions;
   }
 
+  public LegacyTables getLegacyTables() {
+    return new LegacyTables(store, transactions);
+  }
+
   /** Returns a number above every sequence number that was ever assigned; 0 if none was. */
   public long getSequenceLimit() {
     byte[] value = store.getValue(SEQUENCE_LIMIT_KEY);

@@ -30,6 +30,7 @@ import no.flette.platform.store.KeyValueStore;
 public final class DeleteTable {
   private static final int IS_FILE = 1;
   private static final int IS_RESTORE = 2;
+  private static final int HAS_ORIGINAL_PATH = 4;
 
   private final Scheduler scheduler;
   private final KeyValueStore store;
@@ -58,7 +59,14 @@ public final class DeleteTable {
       row.writeText(delete.path());
       row.writeNumber(delete.dot().counter() - first.dot().counter());
       row.writeNumber(lastMillis - delete.timeMillis());
-      row.writeNumber((delete.isFile() ? IS_FILE : 0) | (delete.isRestore() ? IS_RESTORE : 0));
+      boolean isMoved = !delete.originalPath().equals(delete.path());
+      row.writeNumber(
+          (delete.isFile() ? IS_FILE : 0)
+              | (delete.isRestore() ? IS_RESTORE : 0)
+              | (isMoved ? HAS_ORIGINAL_PATH : 0));
+      if (isMoved) {
+        row.writeText(delete.originalPath());
+      }
     }
     byte[] timeKey = getKey(lastMillis);
     store.putValue(
@@ -129,7 +137,13 @@ public final class DeleteTable {
       long flags = row.readNumber();
       deletes.add(
           new DeletedPath(
-              path, dot, device, timeMillis, (flags & IS_FILE) != 0, (flags & IS_RESTORE) != 0));
+              path,
+              dot,
+              device,
+              timeMillis,
+              (flags & IS_FILE) != 0,
+              (flags & IS_RESTORE) != 0,
+              (flags & HAS_ORIGINAL_PATH) != 0 ? row.readText() : path));
     }
     return deletes;
   }

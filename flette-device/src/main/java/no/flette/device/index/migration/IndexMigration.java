@@ -41,7 +41,7 @@ import org.jspecify.annotations.Nullable;
 public final class IndexMigration {
   private static final int PAGE_ROW_COUNT = 2048;
 
-  /** Exists from the first transaction of a migration until its last. */
+  /** Has the old version, from the first transaction of a migration until its last. */
   private static final byte[] UNFINISHED_KEY = Table.MIGRATION.getStartKey();
 
   /** The prefixes of the tables that only earlier versions have, apart from their entries. */
@@ -78,9 +78,11 @@ public final class IndexMigration {
     if (storedVersion < IndexMetadata.FORMAT_VERSION) {
       startMigration(storedVersion);
     }
-    if (store.getValue(UNFINISHED_KEY) != null) {
+    byte[] oldVersion = store.getValue(UNFINISHED_KEY);
+    if (oldVersion != null) {
       visitPages(page -> index.updateAtomically(() -> page.forEach(this::addRecords), _ -> {}));
-      LegacyQueue queue = new LegacyQueue(index, store);
+      LegacyQueue queue =
+          new LegacyQueue(index, store, oldVersion[0] == IndexMetadata.FIRST_RELEASED_VERSION);
       unpublishedLocations.forEach((id, location) -> {
         FileId node = translateNode(id);
         movedNodes.add(node);
@@ -120,7 +122,7 @@ public final class IndexMigration {
             Table.UNMATCHED_COPIES)
         .forEach(table -> table.clearRows(store));
     index.clearCounts();
-    store.putValue(UNFINISHED_KEY, new byte[0]);
+    store.putValue(UNFINISHED_KEY, new byte[] {(byte) storedVersion});
   }
 
   private void addRecords(LegacyRows.OldEntry entry) {
@@ -140,6 +142,7 @@ public final class IndexMigration {
 
   private void addLocal(LegacyRows.OldEntry entry, LegacyQueue queue) {
     LegacyLocalFile old = entry.local();
+    queue.storeKeeps(entry);
     if (old != null) {
       index.setLocal(entry.path(), convertLocal(old, entry.path()));
       queue.addEntry(entry.path(), old);

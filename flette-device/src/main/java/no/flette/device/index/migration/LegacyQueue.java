@@ -17,6 +17,7 @@ import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
+import no.flette.core.BackupNames;
 import no.flette.core.Capture;
 import no.flette.core.Change;
 import no.flette.core.DirectoryMove;
@@ -24,6 +25,7 @@ import no.flette.core.DotSet;
 import no.flette.core.FileId;
 import no.flette.core.Hash;
 import no.flette.core.Item;
+import no.flette.core.LiveRecord;
 import no.flette.core.NodeOperation;
 import no.flette.core.NodeView;
 import no.flette.core.PathKeys;
@@ -70,13 +72,24 @@ final class LegacyQueue {
   private final Set<String> deletedTargetPaths = new HashSet<>();
 
   private final Set<String> signedPaths = new HashSet<>();
+
+  /** Version 7 queued a rename as a new file. Empty for the later versions. */
+  private final Set<Long> spooledInodes = new HashSet<>();
+
+  private final Map<Long, String> pathsByInode = new HashMap<>();
   private long nextSequence = 1;
 
-  LegacyQueue(FolderIndex index, KeyValueStore store) {
+  LegacyQueue(FolderIndex index, KeyValueStore store, boolean isFirstRelease) {
     this.index = index;
     this.store = store;
     this.table = index.getJournal().getQueueTable();
     table.listCommits().forEach(commit -> signedPaths.addAll(commit.paths()));
+    if (isFirstRelease) {
+      Table.LEGACY_SPOOL
+          .scanAll(store)
+          .forEach(row -> spooledInodes.add(decodeRow(row).file().snapshot().stat().inode()));
+      spooledInodes.remove(0L);
+    }
   }
 
   /** Notes an unpublished location. Writes nothing. */
@@ -85,8 +98,31 @@ final class LegacyQueue {
     movedNodes.add(node);
   }
 
+  /** Stores a KEEP of each renamed version, in case the rest of the log has a concurrent delete. */
+  void storeKeeps(LegacyRows.OldEntry entry) {
+    DotSet renamedDots = DotSet.EMPTY;
+    for (LiveRecord record : entry.records()) {
+      if (record.change() instanceof Change.Location location) {
+        renamedDots = renamedDots.computeUnion(location.shownDots());
+      }
+    }
+    LegacyLocalFile local = entry.local();
+    Stream<LiveRecord> shown = Stream.ofNullable(local == null ? null : local.record());
+    for (LiveRecord record : Stream.concat(shown, entry.records().stream()).toList()) {
+      Version version = record.findVersion();
+      if (version != null && renamedDots.containsDot(version.dot())) {
+        table
+            .getLegacyTables()
+            .putKeep(new Change.Keep(version, List.of(), List.of(), DotSet.EMPTY));
+      }
+    }
+  }
+
   /** Notes the queued work of a converted row. Writes nothing. */
   void addEntry(String path, LegacyLocalFile old) {
+    if (old.copy() == null && spooledInodes.contains(old.snapshot().stat().inode())) {
+      pathsByInode.put(old.snapshot().stat().inode(), path);
+    }
     if (old.deletedLevels() > 0) {
       settledDeletesByPath.put(path, old);
     } else if (old.replacesCopies()) {
@@ -268,9 +304,33 @@ final class LegacyQueue {
       return;
     }
     RowCapture action = beginAction(file.getSaveMillis());
-    action.addSave(
-        new Save(file.path(), createItem(file), file.snapshot(), file.diskName(), null, false));
-    commitAction(action, file);
+    long inode = file.snapshot().stat().inode();
+    String sourcePath = pathsByInode.get(inode);
+    if (sourcePath != null && isRename(sourcePath, file)) {
+      action.addFileMove(sourcePath, file.path(), file.diskName());
+      commitAction(action, null);
+    } else {
+      action.addSave(
+          new Save(file.path(), createItem(file), file.snapshot(), file.diskName(), null, false));
+      commitAction(action, file);
+    }
+    if (spooledInodes.contains(inode)) {
+      pathsByInode.put(inode, file.path());
+    }
+  }
+
+  /** Returns whether the new {@code file} is the unchanged one that had {@code sourcePath}. */
+  private boolean isRename(String sourcePath, SpooledFile file) {
+    Entry source = index.getEntry(sourcePath);
+    LocalFile row = source.local();
+    return row != null
+        && row.version() != null
+        && source.copyPaths().isEmpty()
+        && index.getEntry(file.path()).local() == null
+        && row.snapshot().hasContentOf(file.snapshot())
+        && row.snapshot().matchesStatExceptChangeTime(file.snapshot().stat())
+        && row.snapshot().stat().changeNanos() != file.snapshot().stat().changeNanos()
+        && !BackupNames.isBackupName(sourcePath, file.path());
   }
 
   /** Returns the view that follows {@code base}. */

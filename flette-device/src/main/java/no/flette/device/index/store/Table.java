@@ -54,6 +54,8 @@ public enum Table {
   VERIFICATION('K'),
   QUEUE('Q', Role.QUEUED),
   LEGACY_SPOOL('s'),
+  LEGACY_SUCCESSORS('<'),
+  LEGACY_KEEPS('>'),
   DELAYED_SAVES('S'),
 
   RETAINED_FILES('h'),

@@ -1,0 +1,63 @@
+package no.flette.device.index.local;
+
+import java.util.List;
+import no.flette.core.Change;
+import no.flette.core.FileId;
+import no.flette.core.RecordId;
+import no.flette.device.index.rows.RecordRows;
+import no.flette.device.index.rows.RowCodec;
+import no.flette.device.index.store.RowReader;
+import no.flette.device.index.store.RowWriter;
+import no.flette.device.index.store.Table;
+import no.flette.device.index.store.Transactions;
+import no.flette.platform.store.KeyValueStore;
+import org.jspecify.annotations.Nullable;
+
+/** Stores what the records of log formats 1 and 2 lack to decide a race with a rename. */
+public final class LegacyTables {
+  private final KeyValueStore store;
+  private final Transactions transactions;
+
+  LegacyTables(KeyValueStore store, Transactions transactions) {
+    this.store = store;
+    this.transactions = transactions;
+  }
+
+  /** Notes that an edit in log format 1 has replaced {@code node} by {@code successor}. */
+  public void putSuccessor(FileId node, FileId successor) {
+    RowWriter row = new RowWriter();
+    RecordRows.writeRecordId(row, new RecordId(successor, successor.nonce()));
+    putRow(Table.LEGACY_SUCCESSORS.getKey(node.nonce(), ""), row);
+  }
+
+  public @Nullable FileId findSuccessor(FileId node) {
+    byte[] value = store.getValue(Table.LEGACY_SUCCESSORS.getKey(node.nonce(), ""));
+    return value == null
+        ? null
+        : RowCodec.parseRow(() -> RecordRows.readRecordId(new RowReader(value))).node();
+  }
+
+  /** Stores the KEEP that a rename in log format 2 did not publish. */
+  public void putKeep(Change.Keep keep) {
+    RowWriter row = new RowWriter();
+    RecordRows.writeChange(row, keep, 0);
+    putRow(Table.LEGACY_KEEPS.getKey(keep.version().dot(), ""), row);
+  }
+
+  public List<Change.Keep> listKeeps() {
+    return Table.LEGACY_KEEPS.scanAll(store).stream()
+        .map(row -> RowCodec.parseRow(() -> RecordRows.readChange(new RowReader(row.value()), 0)))
+        .map(Change.Keep.class::cast)
+        .toList();
+  }
+
+  public void clearKeeps() {
+    Table.LEGACY_KEEPS.clearRows(store);
+    transactions.markDirty();
+  }
+
+  private void putRow(byte[] key, RowWriter row) {
+    store.putValue(key, row.toBytes());
+    transactions.markDirty();
+  }
+}
