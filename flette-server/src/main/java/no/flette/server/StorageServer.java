@@ -140,9 +140,9 @@ public final class StorageServer implements Closeable {
     return context.readStatus();
   }
 
-  /** Returns the parts of {@code ranges} of which this server has no intact share. */
-  public List<PackRange> findMissingRanges(FolderId folderId, List<PackRange> ranges) {
-    return store.getExtents().findMissingRanges(folderId, ranges);
+  /** Returns the parts of {@code ranges} of which this server stores no share. */
+  public List<PackRange> findAbsentRanges(FolderId folderId, List<PackRange> ranges) {
+    return store.getExtents().findAbsentRanges(folderId, ranges);
   }
 
   /** Stops serving. Every write that was confirmed is already durable. */

@@ -100,7 +100,7 @@ final class MovingGrid {
         .filter(number ->
             !stoppedServers.contains(number)
                 && grid.getServer(number)
-                    .findMissingRanges(grid.folderId, List.of(segment.range()))
+                    .findAbsentRanges(grid.folderId, List.of(segment.range()))
                     .isEmpty())
         .toList();
   }

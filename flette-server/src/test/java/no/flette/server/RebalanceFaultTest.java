@@ -1,7 +1,5 @@
 package no.flette.server;
 
-import no.flette.grid.proto.Ping;
-import no.flette.grid.proto.Request;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
@@ -12,6 +10,8 @@ import java.util.Queue;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.stream.LongStream;
+import no.flette.grid.proto.Ping;
+import no.flette.grid.proto.Request;
 import no.flette.simulation.SimulatedNetwork;
 import no.flette.simulation.SimulatedNode;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -80,8 +80,8 @@ class RebalanceFaultTest {
     // period.
     moving.listServers().forEach(number -> moving.setCapacity(number, 1L << 40));
     grid.runForSeconds(130);
-// Restarts have closed the connections over which the membership change wakes the collectors.
-grid.writer.callServer(0, Request.newBuilder().setPing(Ping.getDefaultInstance()));
+    // Restarts have closed the connections over which the membership change wakes the collectors.
+    grid.writer.callServer(0, Request.newBuilder().setPing(Ping.getDefaultInstance()));
     moving.expireCheckpoints();
     moving.runForSeconds(40);
   }

@@ -82,6 +82,16 @@ public final class ExtentIndex {
     return lossCount;
   }
 
+  /** Unlike {@link #findMissingRanges}, omits the extents that have failed a read. */
+  public List<PackRange> findAbsentRanges(FolderId folderId, List<PackRange> ranges) {
+    return PackRanges.subtractRanges(
+        ranges,
+        ranges.stream()
+            .flatMap(range -> findExtents(folderId, range).stream())
+            .map(Extent::getRange)
+            .toList());
+  }
+
   /** Returns whether any byte of {@code ranges} is stored. */
   public boolean containsAny(FolderId folderId, List<PackRange> ranges) {
     return ranges.stream().anyMatch(range -> !findExtents(folderId, range).isEmpty());

@@ -108,7 +108,7 @@ final class ShareOracle implements SimulatedNetwork.FrameObserver {
   }
 
   private boolean recordIfHeld(SimulatedServer server, TrackedSegment segment) {
-    boolean isHeld = server.getProgram().findMissingRanges(folderId, segment.ranges()).isEmpty();
+    boolean isHeld = server.getProgram().findAbsentRanges(folderId, segment.ranges()).isEmpty();
     if (isHeld) {
       segment.holders().add(server);
       segment.pastHolders().add(server);
