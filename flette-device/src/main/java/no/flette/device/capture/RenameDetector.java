@@ -607,6 +607,7 @@ public final class RenameDetector {
             rename.knowledge,
             rename.suspension.generation),
         () -> {
+          streamTasks(rename).filter(PathTask::isStalled).toList().forEach(table::wakeTask);
           for (PathTask task : streamTasks(rename).filter(task -> task.change != null).toList()) {
             renamePairs.splitPair(task);
             renameCandidates.removeTask(task);

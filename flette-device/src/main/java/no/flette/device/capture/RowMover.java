@@ -306,6 +306,9 @@ public final class RowMover {
     if (copy == null) {
       index.setLocal(targetPath, row);
       loadedDocuments.followRename(path, targetPath, /* isOwnRename= */ false, row);
+      if (row.isWithheld()) {
+        sweep.requestInstall(targetPath, Lane.BULK, request.generation());
+      }
     } else {
       String ownerPath = request.mapPath(copy.ownerPath());
       index.setLocal(targetPath, row.withCopy(new LocalFile.Copy(ownerPath, copy.isIncoming())));

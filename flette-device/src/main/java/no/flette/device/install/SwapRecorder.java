@@ -176,6 +176,8 @@ public final class SwapRecorder {
         || main.isDirectory()
         || (missing != null && missing.snapshot().stat().equals(main.snapshot().stat()))) {
       index.setLocal(ownerPath, main.addLaterHash(copy.snapshot().hash()));
+      // The recovery of the intent could not tell which of the two came first.
+      context.syncIndex(Lane.INTERACTIVE, () -> {});
     }
   }
 

@@ -196,9 +196,18 @@ public final class HistorySearch {
     Version version = record.findVersion();
     if (version != null) {
       Version shown = version.withPermissions(Link.combinePermissions(List.of(chain.link())));
-      PathView view = PathView.of(NodeView.ofSave(chain.link(), chain.getParentNode(), shown));
-      listShownPaths(chain).forEach(path -> onVersion.accept(path, view));
+      listShownPaths(chain).forEach(path -> onVersion.accept(path, createView(path, chain, shown)));
     }
+  }
+
+  /** A row at another path of a moved node must not publish a name that it never had. */
+  private PathView createView(String path, Chain chain, Version version) {
+    if (path.equals(chain.getPath())
+        || !movedPathsById.getOrDefault(chain.getNode(), Set.of()).contains(path)) {
+      return PathView.of(NodeView.ofSave(chain.link(), chain.getParentNode(), version));
+    }
+    Link link = Link.ofNewNode(chain.getNode(), PathKeys.getName(path));
+    return PathView.of(NodeView.ofSave(link.withModes(chain.link().modes()), null, version));
   }
 
   /** A save that was concurrent with the rename of an ancestor has no record under the new name. */

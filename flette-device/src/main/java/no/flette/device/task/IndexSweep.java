@@ -9,6 +9,7 @@ import no.flette.device.index.IndexCursor;
 import no.flette.device.index.rows.Entry;
 import no.flette.device.index.rows.LocalFile;
 import no.flette.device.rebuild.Rebuild;
+import no.flette.device.reconcile.WaitCondition;
 import no.flette.device.work.FolderContext;
 import no.flette.device.work.Generations;
 import no.flette.platform.Lane;
@@ -133,6 +134,12 @@ public final class IndexSweep {
     unsettled.forEach(entry -> table.requestInstall(entry.path(), Lane.BULK, runningGeneration));
     if (isExhausted) {
       cursor = null;
+      // A merge that relies on this sweep may have emptied the entries of these tasks.
+      table
+          .streamTasks()
+          .filter(task -> task.isWaitingFor(WaitCondition.ACKNOWLEDGEMENT))
+          .toList()
+          .forEach(table::wakeTask);
       runningGeneration = moveWork(runningGeneration, Generations.NONE);
     }
     isScheduled = false;

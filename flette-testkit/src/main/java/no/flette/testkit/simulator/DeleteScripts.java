@@ -49,11 +49,8 @@ final class DeleteScripts {
     context.world.traceMessage(actor.name + " removes its root, one entry per " + interval);
     Map<String, Long> removalNanosByPath = new HashMap<>();
     for (String path : actor.device.listEntries().reversed().keySet()) {
-      // A follow-up can move a listed entry meanwhile.
-      if (actor.disk.statPath(path) != null) {
-        actor.disk.deleteRecursively(path);
-        removalNanosByPath.put(path, context.world.getNanos());
-      }
+      actor.disk.deleteRecursively(path);
+      removalNanosByPath.put(path, context.world.getNanos());
       context.world.runFor(interval);
     }
     actor.deleteAllEntries();
@@ -167,8 +164,6 @@ final class DeleteScripts {
   /** The device goes on working with any rows missing, including those of the fault phase. */
   void loseRandomRows() throws IOException {
     createInitialTree();
-    // Lets the follow-ups of the earlier renames finish.
-    context.world.runFor(Duration.ofMinutes(1));
     Set<VersionKey> expected = listEarlierVersions(observer);
     actor.device.getNode().loseRandomRows(context.random.nextDouble(0.02, 0.2), context.random);
     observer.device.writeText(getPath("D/a.dwg"), "x");

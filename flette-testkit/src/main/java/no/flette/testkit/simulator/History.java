@@ -6,9 +6,11 @@ import java.util.Collection;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.LongSupplier;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 
 /**
  * The full ancestry of all writes, derived only from what each user saw on disk.
@@ -131,19 +133,22 @@ final class History {
     }
   }
 
-  /** A queued save that precedes {@code resolution} may already replace what that rejects. */
-  void shareParents(Write resolution) {
-    for (Write save : getWrites(resolution.path)) {
-      if (save.machine.equals(resolution.machine)
-          && !save.equals(resolution)
-          && !save.isDelete()
-          && !save.isPublished()
-          && !save.isAcknowledged()) {
-        writes.stream()
-            .filter(parent -> parent.possibleChildren.contains(resolution))
-            .filter(parent -> !parent.machine.equals(save.machine))
-            .forEach(parent -> parent.possibleChildren.add(save));
-      }
+  /**
+   * The delete of {@code version} also removes the rename of its file. If a concurrent edit keeps
+   * the file at {@code oldPath}, a device moves its copy back there before it replaces the content.
+   */
+  void allowRevertedName(Write version, String oldPath) {
+    Set<Write> ancestors =
+        RenameGraph.computeClosure(
+            version,
+            write -> Stream.concat(write.certainParents.stream(), write.renameSources.stream()));
+    if (version.possibleChildren.stream().anyMatch(Write::isDelete)
+        && getWrites(oldPath).stream()
+            .anyMatch(edit ->
+                !edit.isDelete()
+                    && !ancestors.contains(edit)
+                    && ancestors.stream().anyMatch(edit::hasCertainAncestor))) {
+      version.earlyPaths.add(oldPath);
     }
   }
 

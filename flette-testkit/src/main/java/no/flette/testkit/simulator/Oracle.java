@@ -118,6 +118,7 @@ final class Oracle {
         if (isShownAs(write, key)
             && !RenameRules.survivesAsCopy(history, write, key.path())
             && !survivesByChoice(write)
+            && !RenameRules.survivesUnselected(history, write, key.path())
             && !write.isDuplicated
             && history.findVersions(key).stream()
                 .allMatch(version -> replaced.contains(version) && !version.isRepeatable)) {

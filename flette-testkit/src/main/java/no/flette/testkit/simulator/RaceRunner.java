@@ -166,6 +166,7 @@ final class RaceRunner {
   }
 
   private void checkOutcomes() throws IOException {
+    phase.releaseSavesOfClones();
     for (Workstation actor : phase.actors) {
       actor.checks.checkIdle();
       for (Map.Entry<String, Race> race : racesByDirectory.entrySet()) {

@@ -117,7 +117,7 @@ final class RecordedEditor {
       workstation.disk.deleteRecursively(path);
       recordAction(EntryActions.Kind.USE_DIRECTORY, PathKeys.getParent(path));
       for (ShownVersion version : deleted) {
-        recordDelete(version);
+        recordDelete(version).isTreeDelete = !version.diskPath().equals(path);
       }
     }
   }
@@ -202,6 +202,11 @@ final class RecordedEditor {
     // entry is recorded as durable, so the user must make it so.
     workstation.disk.syncPaths(listDirectories(target));
     context.history.moveQueuedWrites(workstation.name, source, target);
+    for (Write write : context.history.getWrites()) {
+      if (PathKeys.isWithin(write.path, source) && !workstation.isSelected(write.path)) {
+        write.unselectedTargets.add(PathKeys.replacePrefix(write.path, source, target));
+      }
+    }
     Map<Write, Write> savesByDelete = new LinkedHashMap<>();
     for (ShownVersion version : moved) {
       if (version.role() == Role.CONFLICT_COPY) {

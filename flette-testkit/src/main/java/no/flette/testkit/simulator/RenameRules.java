@@ -66,6 +66,16 @@ final class RenameRules {
             .allMatch(child -> losesToOwnerRename(history, version, child, path));
   }
 
+  /**
+   * A directory's rename also keeps the files that its device excludes against a delete of the
+   * tree.
+   */
+  static boolean survivesUnselected(History history, Write version, String path) {
+    return version.possibleChildren.stream().anyMatch(child -> child.isTreeDelete)
+        && version.unselectedTargets.stream()
+            .anyMatch(target -> history.renames.listNewPaths(target, "").contains(path));
+  }
+
   /** The delete of a copy alone is a resolution, which no rename undoes. */
   private static boolean losesToOwnerRename(
       History history, Write version, Write change, String path) {

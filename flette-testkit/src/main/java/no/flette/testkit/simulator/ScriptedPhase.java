@@ -51,6 +51,7 @@ final class ScriptedPhase {
   void awaitTree(Invariant invariant, String expected) throws IOException {
     Action check =
         () -> {
+          releaseSavesOfClones();
           for (Workstation workstation : actors) {
             checkTree(workstation, invariant, expected);
           }
@@ -58,6 +59,10 @@ final class ScriptedPhase {
     context.waitUntilPasses(check, () -> {});
     context.awaitSynced();
     check.run();
+  }
+
+  void releaseSavesOfClones() {
+    actors.stream().filter(Workstation::hasClone).forEach(Workstation::publishWithheldFiles);
   }
 
   /** Bounds the shares that devices have stored during this phase. */

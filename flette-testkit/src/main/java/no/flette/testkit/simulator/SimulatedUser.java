@@ -245,7 +245,7 @@ final class SimulatedUser {
     write.isOptional = true;
     workstation.isResolving = true;
     write.isResolution = true;
-    context.history.shareParents(write);
+
     if (context.ignoreActions.mayBeIgnored(conflict.path())) {
       addListedVersions(write, conflict);
     }

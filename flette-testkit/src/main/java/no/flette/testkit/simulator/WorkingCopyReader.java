@@ -125,7 +125,10 @@ final class WorkingCopyReader {
     if (history.findVersions(key).isEmpty()) {
       history.getWrites().stream()
           .filter(write -> write.contentId == contentId)
-          .forEach(write -> history.renames.allowOldDirectory(write, diskPath));
+          .forEach(write -> {
+            history.renames.allowOldDirectory(write, diskPath);
+            history.allowRevertedName(write, diskPath);
+          });
     }
     if (!history.findVersions(key).isEmpty()) {
       return new ShownVersion(

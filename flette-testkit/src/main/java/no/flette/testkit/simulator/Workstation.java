@@ -116,6 +116,13 @@ final class Workstation {
     return inaccessibleSequence != Long.MAX_VALUE;
   }
 
+  /** Once they are collected, a clone's records look like those that followed a disk image. */
+  boolean hasClone() {
+    return context.workstations.stream()
+        .anyMatch(other ->
+            !other.equals(this) && other.device.getDeviceName().equals(device.getDeviceName()));
+  }
+
   boolean isSelective() {
     return !selection.equals(SelectedPaths.ALL);
   }

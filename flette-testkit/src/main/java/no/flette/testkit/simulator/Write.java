@@ -34,7 +34,7 @@ final class Write {
   /** The old names of its file, beside which a device has shown it before applying a rename. */
   final Set<String> deferredPaths = new HashSet<>();
 
-  /** Where a device has shown it before the rename of its directory had arrived. */
+  /** Where a device has shown it before its directory's rename, or its successor, had arrived. */
   final Set<String> earlyPaths = new HashSet<>();
 
   /** The new names of the main files that were renamed beside this version's conflict copy. */
@@ -42,6 +42,9 @@ final class Write {
 
   /** The deletes of other versions of its conflict that left this version on the disk. */
   final List<Write> choices = new ArrayList<>();
+
+  /** Where directory renames have moved it on devices that do not select it. */
+  final Set<String> unselectedTargets = new HashSet<>();
 
   /** The versions whose conflict copies this save left on the disk. */
   final Set<Write> sparedVersions = new HashSet<>();
@@ -93,6 +96,9 @@ final class Write {
 
   /** Whether it removed a conflict copy, as opposed to a main file. */
   boolean isCopyDelete;
+
+  /** Whether it removed its file together with a directory. */
+  boolean isTreeDelete;
 
   Write(long sequence, long timeNanos, String machine, String path, int contentId) {
     this.sequence = sequence;

@@ -8,9 +8,11 @@ import java.util.Arrays;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import no.flette.device.journal.RecoveryJournal;
+import no.flette.device.work.BlockedPath;
 import no.flette.platform.fs.FileStat;
 import no.flette.simulation.DelayRange;
 import no.flette.simulation.FileSystemProfile;
+import no.flette.simulation.OperationHook;
 import no.flette.simulation.SimulatedNode;
 import no.flette.testkit.simulator.SimulatedCluster;
 import org.junit.jupiter.api.BeforeEach;
@@ -356,6 +358,73 @@ class CollectedVersionScenarioTest extends BaseScenarioTest {
     gamma.getNode().setWorkDelay(SimulatedNode.DEFAULT_WORK_DELAY);
 
     publishWithheldFiles("deleted");
+  }
+
+  @Test
+  void withheldFileIsReportedOnlyAtItsNewPath() throws IOException {
+    writeFiles(alpha, Map.of("d/deleted", "deleted", "d/same", "same"));
+    loseIndex();
+    gamma.getDisk().deleteRecursively(".flette");
+    alpha.getDisk().deleteFile("d/deleted");
+    runFor(COLLECTION_SECONDS);
+    gamma.startProcess();
+    assertWithheld(gamma, "d/deleted");
+
+    gamma.getDisk().renamePath("d", "renamed");
+    runFor(10);
+
+    assertThat(gamma.getFolderStatus().blocked())
+        .extracting(BlockedPath::path)
+        .containsExactly("renamed/deleted");
+  }
+
+  @Test
+  void checkpointThatMovesAQueuedSaveEndsItsInstall() throws IOException {
+    writeAndSync(alpha, "d/plan", "original");
+    changeMembership(edit -> edit.grantAccess(gamma.getDeviceName(), getFolderId(), false));
+    gamma
+        .getNode()
+        .setOperationHook((operation, _, path) -> {
+          if (operation == OperationHook.Operation.REPLACE && path.equals("d/plan")) {
+            gamma.getNode().setOperationHook(OperationHook.NONE);
+            gamma.writeText(path, "displaced save");
+          }
+        });
+    alpha.writeText("d/plan", "edit");
+    runFor(5);
+    alpha.getDisk().deleteFile("d/plan");
+    runFor(5);
+    for (String path : gamma.readAllTexts().keySet()) {
+      gamma.getDisk().deleteFile(path);
+    }
+    runFor(20);
+    assertThat(gamma.readAllTexts()).isEmpty();
+    gamma.setIsolated(true);
+    alpha.getDisk().renamePath("d", "renamed");
+    runFor(COLLECTION_SECONDS);
+    gamma.setIsolated(false);
+    runFor(30);
+
+    changeMembership(edit -> edit.grantAccess(gamma.getDeviceName(), getFolderId(), true));
+
+    assertEverywhere(Map.of("renamed/plan", "displaced save"));
+  }
+
+  @Test
+  void rebuiltDirectoryKeepsItsNameAfterAColleaguesRenameAndDelete() throws IOException {
+    writeAndSync(alpha, "Draft/plan", "plan");
+    runFor(COLLECTION_SECONDS);
+    gamma.wipeIndexAndJournal();
+    alpha.getDisk().createDirectory("Archive");
+    alpha.getDisk().renamePath("Draft", "Archive/Final");
+    runFor(2);
+    alpha.getDisk().deleteRecursively("Archive");
+    runFor(2);
+    gamma.writeText("Draft/site", "site");
+
+    gamma.startProcess();
+
+    assertEverywhere(Map.of("Draft/site", "site"));
   }
 
   private void publishWithheldFiles(String expectedPath) throws IOException {

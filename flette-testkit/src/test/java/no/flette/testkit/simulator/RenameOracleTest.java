@@ -208,6 +208,34 @@ class RenameOracleTest {
     assertViolation(Invariant.P2_REPLACED, () -> oracle.checkConflictIsConcurrent("r", siblings));
   }
 
+  @Test
+  void deletedEditReturnsToTheOldNameOnlyBrieflyAndBesideAConcurrentEdit() {
+    Write target = renameFile("x", ORIGINAL, "b.dwg");
+    Write edit = history.addWrite("x", new VersionKey("b.dwg", 2), List.of(target.getKey()));
+    history.addWrite("x", new VersionKey("b.dwg", Write.NO_CONTENT), List.of(edit.getKey()));
+    history.allowRevertedName(edit, PATH);
+    assertThat(history.findVersions(new VersionKey(PATH, 2))).isEmpty();
+
+    changeOriginal("y", 3);
+    history.allowRevertedName(edit, PATH);
+
+    assertThat(history.findVersions(new VersionKey(PATH, 2))).containsExactly(edit);
+    assertRejected(Invariant.RENAME, new VersionKey(PATH, 2), new VersionKey(PATH, 3));
+  }
+
+  @Test
+  void excludedFileOfARenamedDirectorySurvivesOnlyTheDeleteOfATree() {
+    history.renames.addRename("draft", "final", true);
+    history.getWrites().getFirst().unselectedTargets.add("final/a.dwg");
+    Write delete = changeOriginal("y", Write.NO_CONTENT);
+    assertRejected(Invariant.P2_REPLACED, new VersionKey("final/a.dwg", 1));
+
+    delete.isTreeDelete = true;
+
+    assertAccepted(new VersionKey("final/a.dwg", 1));
+    assertRejected(Invariant.P2_REPLACED, ORIGINAL);
+  }
+
   private void addChoice(Write version) {
     version.choices.add(
         history.addWrite("y", new VersionKey(version.path, Write.NO_CONTENT), List.of()));
