@@ -225,7 +225,10 @@ public final class RowMover {
     }
     for (String path : foreignPaths) {
       captureOwnMove(
-          PathKeys.replacePrefix(path, move.targetPath(), move.sourcePath()), path, request);
+          PathKeys.replacePrefix(
+              path, /* source= */ move.targetPath(), /* target= */ move.sourcePath()),
+          path,
+          request);
     }
     foreignPaths.clear();
     vacatedDirectories.forEach(path -> scans.scanMissingTree(path, request.generation()));
