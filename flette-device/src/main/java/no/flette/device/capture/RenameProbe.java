@@ -185,12 +185,12 @@ public final class RenameProbe {
     }
     for (Map.Entry<String, Snapshot> child : source.children().entrySet()) {
       FileStat stat = fileSystem.statPath(PathKeys.joinPath(source.diskPath(), child.getKey()));
-      if (stat != null
-          && (stat.type() == FileStat.Type.DIRECTORY) == child.getValue().isDirectory()) {
-        return false;
+      if (stat == null
+          || (stat.type() == FileStat.Type.DIRECTORY) != child.getValue().isDirectory()) {
+        return true; // A saved bundle has all its former names.
       }
     }
-    return true;
+    return source.children().isEmpty();
   }
 
   /** A running daemon would have accepted the rename before the old name was used again. */

@@ -27,9 +27,9 @@ final class SuccessorRows {
     for (String name : successor.childNames()) {
       Entry child = context.index().getEntry(PathKeys.joinPath(directory, name));
       boolean hasOnlyCopies = child.local() == null && !child.copyPaths().isEmpty();
-      // A late successor can have the names of indexed children, whose rows must move. So must
+      // A successor can have the names of indexed children, whose rows must move. So must
       // the versions that only a conflict copy shows.
-      if ((!successor.isLate() && !hasOnlyCopies)
+      if ((!successor.isLate() && !hasOnlyCopies && !successor.renamedChildNames().contains(name))
           || (child.local() != null && child.local().hasUnknownBase())
           // The row of an empty directory has no change time, and its version precedes its install.
           || (child.isLocalDirectory()

@@ -161,6 +161,19 @@ class ReplacedDirectoryScenarioTest extends BaseHistoryScenarioTest {
         .noneMatch(version -> version.size() == "second".length());
   }
 
+  @Test
+  void renameWhoseOldNameGetsOnlySomeOfItsFilesIsAMove() throws IOException {
+    writeFiles(alpha, Map.of("D/a", "first", "D/b", "second"));
+    runFor(5);
+    setPaused(alpha, true);
+    alpha.writeText("D/a", "edited");
+    beta.getDisk().renamePath("D", "E");
+    beta.writeText("D/a", "template");
+
+    resumeDevices();
+    assertEverywhere(Map.of("D/a", "template", "E/a", "edited", "E/b", "second"));
+  }
+
   private boolean hasLink() {
     return gamma.listEntries().values().stream()
         .anyMatch(stat -> stat.type() == FileStat.Type.SYMLINK);
