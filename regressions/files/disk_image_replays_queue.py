@@ -44,7 +44,13 @@ def run_restore(cluster, laptop, desktop):
         run_program("mount", "-o", "loop", backup, laptop.home)
         cluster.start_nodes()
         laptop.run_command("resume")
+        if not is_control:
+            # No record remains that tells a published and deleted file from an unpublished one.
+            check_equal("exit code of the wait", laptop.wait_for_state("synced"), 1)
+            check_equal("withheld files", laptop.run_command("folder", "withheld", "a").stdout.split(), ["notes.txt"])
+            laptop.run_command("folder", "withheld", "a", "--discard")
         cluster.wait_for_sync(90)
+        check_equal("files on the laptop", read_tree(laptop.root), read_tree(desktop.root))
         check_equal("files on the desktop", list(read_tree(desktop.root)), ["final.dwg", "journal.txt"])
     finally:
         cluster.run_command("cluster", "down", cluster.directory, check=False)

@@ -23,6 +23,10 @@ final class Inode {
   String symlinkTarget = "";
   long modifiedNanos;
   long changeNanos;
+
+  /** Whether the access time records a read. */
+  boolean showsRead;
+
   Permissions permissions = Permissions.DEFAULT;
   boolean isUnreadable;
   boolean isMountPoint;

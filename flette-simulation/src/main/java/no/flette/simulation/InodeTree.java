@@ -27,6 +27,7 @@ final class InodeTree {
   final List<SimulatedWatcher> watchers = new ArrayList<>();
   private final Clock clock;
   Inode root;
+  boolean recordsReads = true;
   @Nullable SimulatedReadMonitor readMonitor;
 
   /** While not null, collects each inode that is changed or moved. */

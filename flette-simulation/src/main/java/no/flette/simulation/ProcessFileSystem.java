@@ -12,6 +12,7 @@ import java.util.function.Consumer;
 import java.util.function.Predicate;
 import no.flette.core.Permissions;
 import no.flette.platform.Scheduler;
+import no.flette.platform.fs.AccessProbe;
 import no.flette.platform.fs.DirectoryEntry;
 import no.flette.platform.fs.FileHandle;
 import no.flette.platform.fs.FileStat;
@@ -149,6 +150,18 @@ final class ProcessFileSystem implements FileSystem {
   public Set<String> selectClosedFiles(Collection<String> paths) throws IOException {
     runHook(Operation.STAT, "");
     return disk.selectClosedFiles(paths);
+  }
+
+  @Override
+  public boolean showsRead(String path) throws IOException {
+    runHook(Operation.STAT, path);
+    return disk.showsRead(path);
+  }
+
+  @Override
+  public @Nullable AccessProbe openAccessProbe(String path, String scratchPath) throws IOException {
+    runHook(Operation.STAT, path);
+    return disk.openAccessProbe(path, scratchPath);
   }
 
   @Override

@@ -21,6 +21,7 @@ import no.flette.core.PathKeys;
 import no.flette.core.Permissions;
 import no.flette.platform.Clock;
 import no.flette.platform.Scheduler;
+import no.flette.platform.fs.AccessProbe;
 import no.flette.platform.fs.DirectoryEntry;
 import no.flette.platform.fs.FileHandle;
 import no.flette.platform.fs.FileStat;
@@ -238,6 +239,28 @@ public final class SimulatedDisk implements FileSystem {
   }
 
   @Override
+  public boolean showsRead(String path) throws IOException {
+    return tree.requireInode(path, FileStat.Type.FILE).showsRead;
+  }
+
+  @Override
+  public @Nullable AccessProbe openAccessProbe(String path, String scratchPath) throws IOException {
+    Inode inode = tree.requireInode(path, FileStat.Type.FILE);
+    if (!tree.recordsReads || inode.showsRead) {
+      return null;
+    }
+    return new AccessProbe() {
+      @Override
+      public boolean isUnread() {
+        return !inode.showsRead;
+      }
+
+      @Override
+      public void close() {}
+    };
+  }
+
+  @Override
   public Optional<String> findNameProblem(String name) {
     return tree.profile.findNameProblem(name);
   }
@@ -408,6 +431,11 @@ public final class SimulatedDisk implements FileSystem {
   /** Makes new files and directories owner-only, as a umask of 077 does. */
   public void restrictUmask() {
     tree.defaultPermissions = Permissions.of(Permissions.OWNER_ONLY);
+  }
+
+  /** Stops updating access times, like the mount option {@code noatime}. */
+  public void disableAccessTimes() {
+    tree.recordsReads = false;
   }
 
   public void resetUmask() {

@@ -33,6 +33,9 @@ final class SimulatedFileHandle implements FileHandle {
     if (isForeign) {
       tree.notifyReadMonitor(inode, ReadMonitor.Kind.READ);
     }
+    if (tree.recordsReads) {
+      inode.showsRead = true;
+    }
     return inode.data.readBytes(position, buffer, offset, length);
   }
 

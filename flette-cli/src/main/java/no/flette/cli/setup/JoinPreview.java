@@ -7,6 +7,8 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.Supplier;
 import no.flette.core.CheckpointEntry;
 import no.flette.core.CommittedSegment;
 import no.flette.core.Content;
@@ -95,10 +97,16 @@ final class JoinPreview {
     for (String nextPath = ""; nextPath != null; ) {
       String firstPath = nextPath;
       PointInTime.Page page =
-          connection.runOperation(() ->
-              PointInTime.readPage(
-                  search, new FileScope(root), Long.MAX_VALUE, null, firstPath, PAGE_PATH_COUNT));
-      requireComplete(page.problems());
+          readCompletely(
+              () ->
+                  PointInTime.readPage(
+                      search,
+                      new FileScope(root),
+                      Long.MAX_VALUE,
+                      null,
+                      firstPath,
+                      PAGE_PATH_COUNT),
+              PointInTime.Page::problems);
       page.versionsByPath()
           .forEach((path, versions) -> versions.forEach(version -> consumer.accept(path, version)));
       nextPath = page.nextPath();
@@ -120,7 +128,7 @@ final class JoinPreview {
             }
           }
         };
-    requireComplete(connection.runOperation(() -> search.searchSegments("", visitor)));
+    readCompletely(() -> search.searchSegments("", visitor), Function.identity());
   }
 
   /** Returns the time before which versions may have been collected; the minimum if none was. */
@@ -139,9 +147,19 @@ final class JoinPreview {
     return startMillis;
   }
 
-  private static void requireComplete(List<String> problems) throws IOException {
-    if (!problems.isEmpty()) {
-      throw new IOException("the folder cannot be read completely: " + String.join("; ", problems));
-    }
+  /** Repeats a partial {@code query}, because servers may collect a segment that it has listed. */
+  private <T> T readCompletely(
+      Supplier<CompletableFuture<T>> query, Function<T, List<String>> listProblems)
+      throws IOException {
+    Function<T, CompletableFuture<T>> requireComplete =
+        result ->
+            listProblems.apply(result).isEmpty()
+                ? CompletableFuture.completedFuture(result)
+                : CompletableFuture.failedFuture(
+                    new IOException(
+                        "the folder cannot be read completely: "
+                            + String.join("; ", listProblems.apply(result))));
+    return connection.runOperation(
+        () -> search.runWithRetries(() -> query.get().thenCompose(requireComplete), _ -> false));
   }
 }

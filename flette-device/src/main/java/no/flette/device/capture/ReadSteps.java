@@ -83,12 +83,20 @@ public final class ReadSteps {
 
     List<Read> reads = tasks.stream().map(this::startRead).toList();
     List<CaptureReader.Request> requests = reads.stream().map(Read::request).toList();
+    List<String> paths = tasks.stream().map(task -> task.path).toList();
     PathFilter filter = context.filter();
     return context
         .getScheduler()
         .offloadWork(
             priority.getLane(),
-            () -> CaptureReader.readBatch(context.workingCopy(), filter, requests))
+            () -> {
+              loadedDocuments.getUnreadVersions().inspectPaths(paths);
+              List<DiskState> results =
+                  CaptureReader.readBatch(context.workingCopy(), filter, requests);
+              // A save can fall between the first inspection and the read.
+              loadedDocuments.getUnreadVersions().inspectPaths(paths);
+              return results;
+            })
         .exceptionally(error -> {
           // A scan reports the missing root, and waits for its return.
           var _ = Futures.requireIoException(error);

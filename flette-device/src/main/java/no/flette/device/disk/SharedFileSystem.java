@@ -13,6 +13,7 @@ import java.util.function.Predicate;
 import no.flette.core.PathKeys;
 import no.flette.core.Permissions;
 import no.flette.platform.Scheduler;
+import no.flette.platform.fs.AccessProbe;
 import no.flette.platform.fs.DirectoryEntry;
 import no.flette.platform.fs.FileHandle;
 import no.flette.platform.fs.FileStat;
@@ -173,6 +174,16 @@ public final class SharedFileSystem implements FileSystem {
   @Override
   public Set<String> selectClosedFiles(Collection<String> paths) throws IOException {
     return delegate.selectClosedFiles(paths);
+  }
+
+  @Override
+  public boolean showsRead(String path) throws IOException {
+    return delegate.showsRead(path);
+  }
+
+  @Override
+  public @Nullable AccessProbe openAccessProbe(String path, String scratchPath) throws IOException {
+    return delegate.openAccessProbe(path, scratchPath);
   }
 
   @Override

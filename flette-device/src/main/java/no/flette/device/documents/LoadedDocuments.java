@@ -54,6 +54,7 @@ public final class LoadedDocuments implements Closeable {
   private final LocklessTypes types;
   private final UnlockedDocuments unlocked = new UnlockedDocuments();
   private final ReadMonitor monitor;
+  private final UnreadVersions unreadVersions;
   private final SequencedMap<String, LoadedDocument> documentsByPath = new LinkedHashMap<>();
 
   /** Has the paths that are pinned or in a swap. */
@@ -76,11 +77,13 @@ public final class LoadedDocuments implements Closeable {
                 context.getScheduler(),
                 path -> isDocument(path) || unlocked.mayBeLockPath(path),
                 this::handleEvent);
+    this.unreadVersions = new UnreadVersions(context, table, !monitor.equals(ReadMonitor.NONE));
     long bootMillis = context.index().getMetadata().getBootMillis();
     for (LoadedDocument document : journal.listLoaded()) {
-      if (document.readMillis() < bootMillis || !isMonitored(document.path())) {
+      if (document.readMillis() < bootMillis
+          || !(isMonitored(document.path()) || unreadVersions.tryResumePin(document))) {
         journal.removeLoaded(document.path());
-      } else {
+      } else if (isMonitored(document.path())) {
         documentsByPath.put(document.path(), document);
         if (document.pinned() != null) {
           phasesByPath.put(document.path(), Phase.INSTALLED);
@@ -109,8 +112,13 @@ public final class LoadedDocuments implements Closeable {
     }
   }
 
+  public UnreadVersions getUnreadVersions() {
+    return unreadVersions;
+  }
+
   @Override
   public void close() throws IOException {
+    unreadVersions.closeProbes();
     monitor.deliverEvents();
     monitor.close();
   }
@@ -134,6 +142,7 @@ public final class LoadedDocuments implements Closeable {
 
   /** Call before the index records the outcome. */
   public void endSwap(Intent intent, boolean isApplied) {
+    unreadVersions.storePins();
     if (isMonitored(intent)) {
       monitor.deliverEvents();
       endChange(intent.path(), isApplied && intent.next() != null);
@@ -240,15 +249,15 @@ public final class LoadedDocuments implements Closeable {
 
   /** Gives the task's row the pinned base, if {@code capture} is a save over an unread version. */
   public void observeCapture(PathTask task, DiskState.Present capture) {
-    if (!isMonitored(task.path) || capture.stat().type() != FileStat.Type.FILE) {
+    if (capture.stat().type() != FileStat.Type.FILE) {
+      return;
+    } else if (!isMonitored(task.path)) {
+      observeUnmonitoredCapture(task, capture);
       return;
     }
     monitor.deliverEvents();
     LocalFile installed = findDocumentRow(task.path);
-    if (installed != null
-        && (capture.hash() == null
-            ? installed.snapshot().matchesStat(capture.stat())
-            : installed.snapshot().hash().equals(capture.hash()))) {
+    if (installed != null && keepsContent(installed, capture)) {
       if (phasesByPath.get(task.path) == Phase.OVERWRITTEN && isOnDisk(task.path, capture.stat())) {
         // The write has kept the content, so a later read is still one of the installed version.
         phasesByPath.put(task.path, Phase.INSTALLED);
@@ -270,6 +279,24 @@ public final class LoadedDocuments implements Closeable {
     if (pinned != null || !mayHaveLostEvents(capture.stat())) {
       putDocument(task.path, null);
     }
+  }
+
+  private void observeUnmonitoredCapture(PathTask task, DiskState.Present capture) {
+    LocalFile installed = findDocumentRow(task.path);
+    if (installed == null || keepsContent(installed, capture)) {
+      unreadVersions.observeUnchanged(task.path);
+      return;
+    }
+    LocalFile loaded = unreadVersions.takeLoadedRow(task.path);
+    if (loaded != null && task.getChange().renamedFrom == null && isOutdated(loaded, installed)) {
+      table.setRow(task, createConcurrentRow(loaded, installed));
+    }
+  }
+
+  private static boolean keepsContent(LocalFile installed, DiskState.Present capture) {
+    return capture.hash() == null
+        ? installed.snapshot().matchesStat(capture.stat())
+        : installed.snapshot().hash().equals(capture.hash());
   }
 
   /** Another file may have taken the path. The save then stays there, and replaces nothing. */

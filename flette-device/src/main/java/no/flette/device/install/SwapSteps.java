@@ -15,6 +15,7 @@ import no.flette.device.disk.InstallAccess;
 import no.flette.device.disk.PrivateArea;
 import no.flette.device.documents.Displaced;
 import no.flette.device.documents.LoadedDocuments;
+import no.flette.device.documents.UnreadVersions;
 import no.flette.device.filter.PathFilter;
 import no.flette.device.index.FolderIndex;
 import no.flette.device.index.rows.Entry;
@@ -162,13 +163,24 @@ public final class SwapSteps {
             retryCount ->
                 () -> {
                   intents.forEach(intent -> documents.watchDocument(intent.diskPath()));
-                  return new SwapExecutor(
-                          context.workingCopy(),
-                          filter,
-                          context.lockNames(),
-                          new InstallAccess(
-                              context.getFileSystem(), predecessors, modelPaths, sources))
-                      .executeIntents(intents, conflictCopies, owners, attempt + retryCount > 0);
+                  UnreadVersions unreadVersions = documents.getUnreadVersions();
+                  List<@Nullable LocalFile> loadedRows = new ArrayList<>();
+                  intents.forEach(intent -> loadedRows.add(unreadVersions.findLoadedRow(intent)));
+                  List<SwapExecutor.Result> results =
+                      new SwapExecutor(
+                              context.workingCopy(),
+                              filter,
+                              context.lockNames(),
+                              new InstallAccess(context.getFileSystem(), predecessors, modelPaths, sources))
+                          .executeIntents(
+                              intents, conflictCopies, owners, attempt + retryCount > 0);
+                  for (int position = 0; position < intents.size(); position++) {
+                    if (results.get(position).outcome().kind() == Outcome.Kind.APPLIED) {
+                      unreadVersions.observeSwap(
+                          intents.get(position), loadedRows.get(position), lane);
+                    }
+                  }
+                  return results;
                 })
         .thenCompose(results -> recordResults(lane, swaps, results, attempt));
   }

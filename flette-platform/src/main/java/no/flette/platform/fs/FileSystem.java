@@ -187,6 +187,25 @@ public interface FileSystem {
   Watcher createWatcher(Scheduler scheduler, Consumer<List<Watcher.Event>> listener)
       throws IOException;
 
+  /**
+   * Returns whether the access time of a regular file shows a read, by any process. This and {@link
+   * #openAccessProbe} are implemented only where there is no {@link ReadMonitor}.
+   */
+  default boolean showsRead(String path) throws IOException {
+    return false;
+  }
+
+  /**
+   * Returns a probe of a regular file that is unread since {@link FileHandle#setAttributes}.
+   * Returns null if it may have been read, or if the volume records no reads.
+   *
+   * @param scratchPath a private path that, with any suffix, is vacant until the probe is closed
+   */
+  default @Nullable AccessProbe openAccessProbe(String path, String scratchPath)
+      throws IOException {
+    return null;
+  }
+
   /** Creates the one monitor of this tree, for the paths that {@code pathFilter} accepts. */
   default ReadMonitor createReadMonitor(
       Scheduler scheduler, Predicate<String> pathFilter, Consumer<ReadMonitor.Event> listener) {

@@ -40,6 +40,7 @@ class MacHost implements NioHost {
   /** O_RDONLY, O_NONBLOCK and O_NOFOLLOW. */
   private static final int SYNC_OPEN_FLAGS = 0x4 | 0x100;
 
+  private static final int O_EVTONLY = 0x8000;
   private static final int ACL_TYPE_EXTENDED = 0x100;
   private static final int GROUP_AND_OTHER_WRITE = 022;
   private static final int UMASK = readUmask();
@@ -229,6 +230,16 @@ class MacHost implements NioHost {
       }
     }
     return closedFiles;
+  }
+
+  /** A hard link would change the file's link count and change time. */
+  @Override
+  public AccessTimes.Alias createAlias(Path file, Path link) throws IOException {
+    Result opened = LIBC.callFunction("open", file, SYNC_OPEN_FLAGS | O_EVTONLY);
+    checkResult(opened, file, null);
+    int descriptor = opened.getIntValue();
+    return new AccessTimes.Alias(
+        Path.of("/dev/fd/" + descriptor), () -> LIBC.callFunction("close", descriptor));
   }
 
   Set<WriterTable.FileId> listWrittenFiles() {

@@ -10,7 +10,6 @@ import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.channels.NonWritableChannelException;
 import java.nio.file.FileSystemException;
-import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
@@ -130,7 +129,7 @@ final class NioFileHandle implements FileHandle {
       throw FileErrors.createMovedAway(path.toString());
     }
     FileTime modifiedTime = FileTime.from(modifiedNanos, TimeUnit.NANOSECONDS);
-    Files.setLastModifiedTime(path, modifiedTime);
+    AccessTimes.setUnreadTimes(path, modifiedTime);
     refreshStat();
     assignedNanos = lastStat.modifiedNanos();
     modifiedTimeAtClose = modifiedTime;
@@ -154,7 +153,7 @@ final class NioFileHandle implements FileHandle {
     modifiedTimeAtClose = null;
     channel.close();
     if (modifiedTime != null && refreshStat() && lastStat.modifiedNanos() != assignedNanos) {
-      Files.setLastModifiedTime(path, modifiedTime);
+      AccessTimes.setUnreadTimes(path, modifiedTime);
     }
   }
 

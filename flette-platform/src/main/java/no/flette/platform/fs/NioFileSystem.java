@@ -37,6 +37,7 @@ import org.jspecify.annotations.Nullable;
 final class NioFileSystem implements FileSystem {
   private final Path root;
   private final NioHost host;
+  private final AccessTimes accessTimes = new AccessTimes();
 
   NioFileSystem(Path canonicalRoot, NioHost host) {
     this.root = canonicalRoot;
@@ -209,6 +210,18 @@ final class NioFileSystem implements FileSystem {
     }
     pathsByFile.keySet().retainAll(host.selectClosedFiles(root, pathsByFile.keySet()));
     return Set.copyOf(pathsByFile.values());
+  }
+
+  @Override
+  public boolean showsRead(String path) throws IOException {
+    return AccessTimes.showsRead(AccessTimes.readAttributes(resolveFile(path)));
+  }
+
+  @Override
+  public @Nullable AccessProbe openAccessProbe(String path, String scratchPath) throws IOException {
+    Path scratchFile = resolveEntry(scratchPath);
+    return accessTimes.openProbe(
+        host.createAlias(resolveFile(path), resolveEntry(scratchPath + "-link")), scratchFile);
   }
 
   @Override

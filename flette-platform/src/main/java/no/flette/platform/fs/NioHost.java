@@ -70,6 +70,13 @@ interface NioHost {
     return closedFiles;
   }
 
+  /**
+   * Uses the hard link {@code link}, because on Windows a handle blocks the renames of ancestors.
+   */
+  default AccessTimes.Alias createAlias(Path file, Path link) throws IOException {
+    return new AccessTimes.Alias(Files.createLink(link, file), () -> Files.delete(link));
+  }
+
   /** Implements {@link FileSystem#isRenameBlocked}. */
   default boolean isRenameBlocked(Path file) throws IOException {
     return false;

@@ -2,8 +2,12 @@ package no.flette.platform.fs;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import java.io.IOException;
+import java.lang.foreign.Arena;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
@@ -20,6 +24,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.DisabledOnOs;
 import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Extends the contract with cases that need a real directory. */
 abstract class HostFileSystemContract extends FileSystemContract {
@@ -56,6 +62,34 @@ abstract class HostFileSystemContract extends FileSystemContract {
   @AfterEach
   void closeLoop() {
     loop.close();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"none", "read", "map"})
+  void accessProbeShowsAReadAfterTheFileIsReplaced(String access) throws IOException {
+    Path directory = Path.of(fileSystem.getRootPath());
+    try (FileHandle file = fileSystem.openFile("plan", FileSystem.OpenMode.CREATE_NEW)) {
+      file.writeBytes(0, ByteBuffer.allocate(1));
+      file.setAttributes(file.getStat().modifiedNanos(), Permissions.DEFAULT);
+    }
+    assertThat(fileSystem.showsRead("plan")).isFalse();
+    try (AccessProbe probe = fileSystem.openAccessProbe("plan", "scratch")) {
+      assumeTrue(probe != null, "the system reports reads, or the volume records none");
+      try (FileChannel channel = FileChannel.open(directory.resolve("plan"));
+          Arena arena = Arena.ofConfined()) {
+        if (access.equals("read")) {
+          channel.read(ByteBuffer.allocate(1));
+        } else if (access.equals("map")) {
+          channel.map(FileChannel.MapMode.READ_ONLY, 0, 1, arena).load();
+        }
+      }
+      fileSystem.deleteFile("plan");
+      writeFile("plan", "successor");
+      Files.readAllBytes(directory.resolve("plan"));
+
+      assertThat(probe.isUnread()).isEqualTo(access.equals("none"));
+    }
+    assertThat(fileSystem.listNames("")).containsExactly("plan");
   }
 
   @Test

@@ -1,5 +1,7 @@
 package no.flette.testkit.scenario;
 
+import no.flette.device.journal.RecoveryJournal;
+import no.flette.simulation.DelayRange;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
@@ -115,6 +117,28 @@ class ChangeDuringRebuildScenarioTest extends BaseSpoolScenarioTest {
 
     assertEverywhere(Map.of("plan", lastText));
     assertThat(readHistoryTexts("plan")).containsSubsequence(SAVES).endsWith(lastText);
+  }
+
+  /** The snapshot copies the entries first, so they can name chains that it never gets. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2, 3, 4, 5})
+  void rebuildEndsAfterASnapshotThatRacedWithADelete(int delaySeconds) throws IOException {
+    for (int index = 0; index < 20; index++) {
+      alpha.writeText("D/" + index + "/plan", "plan");
+    }
+    writeAndSync(alpha, "kept", "kept");
+    runFor(SETTLE_SECONDS);
+    gamma.getDisk().deleteFile(RecoveryJournal.PATH);
+    gamma.getNode().setWorkDelay(DelayRange.of(Duration.ofMillis(200), Duration.ofMillis(200)));
+    gamma.restartProcess();
+    runFor(delaySeconds);
+    alpha.getDisk().deleteRecursively("D");
+    waitUntil(() -> !gamma.listEntries().containsKey("D"));
+    gamma.wipeIndexOfCopiedRoot();
+    gamma.startProcess();
+
+    assertEverywhere(Map.of("kept", "kept"));
+    assertThat(gamma.isAdopting()).isFalse();
   }
 
   private void startOfflineRebuild() throws IOException {

@@ -39,6 +39,7 @@ class UndecidableCaseScenarioTest extends BaseHistoryScenarioTest {
   }
 
   private FileSystemProfile profile = FileSystemProfile.LINUX;
+  private boolean hasAccessTimes = true;
   private Map<String, byte[]> backup;
 
   @Test
@@ -63,7 +64,8 @@ class UndecidableCaseScenarioTest extends BaseHistoryScenarioTest {
   }
 
   @Test
-  void staleSaveEqualsAReloadWhereNoReadIsReported() throws IOException {
+  void staleSaveEqualsAReloadWithoutAccessTimes() throws IOException {
+    hasAccessTimes = false;
     profile = FileSystemProfile.WINDOWS;
     compareHistories(
         () -> installAfterRead("a.psd"),
@@ -91,7 +93,8 @@ class UndecidableCaseScenarioTest extends BaseHistoryScenarioTest {
   }
 
   @Test
-  void longGapOfALockFileEqualsAReopenWhereNoReadIsReported() throws IOException {
+  void longGapOfALockFileEqualsAReopenWithoutAccessTimes() throws IOException {
+    hasAccessTimes = false;
     profile = FileSystemProfile.WINDOWS;
     Action lockAndSave =
         () -> {
@@ -265,6 +268,24 @@ class UndecidableCaseScenarioTest extends BaseHistoryScenarioTest {
   }
 
   @Test
+  void deleteAfterARestoreEqualsAPartialRestore() throws IOException {
+    compareHistories(
+        this::takeBackupAndLoseRoot,
+        new UserHistory(
+            () -> {
+              restoreBackup(".flette");
+              beta.startProcess();
+            },
+            "D/a=first"),
+        new UserHistory(
+            () -> {
+              restoreBackup("");
+              beta.getDisk().deleteRecursively("D");
+              beta.startProcess();
+            }));
+  }
+
+  @Test
   void slowRemovalOfTheRootEqualsDeletesBeforeItsRemoval() throws IOException {
     compareHistories(
         () -> writeFiles(alpha, Map.of("a", "first", "b", "second")),
@@ -294,6 +315,9 @@ class UndecidableCaseScenarioTest extends BaseHistoryScenarioTest {
   private List<Object> runHistory(Action setup, UserHistory history, Set<String> expectedFiles)
       throws IOException {
     startCluster(1, SERVER_COUNT, profile);
+    if (!hasAccessTimes) {
+      beta.getDisk().disableAccessTimes();
+    }
     setup.run();
     runFor(10);
 

@@ -9,6 +9,7 @@ import java.util.TreeMap;
 import no.flette.simulation.DelayRange;
 import no.flette.simulation.FileSystemProfile;
 import no.flette.simulation.OperationHook;
+import no.flette.simulation.SimulatedDisk;
 import no.flette.simulation.SimulatedNode;
 import no.flette.testkit.simulator.SimulatedCluster;
 import no.flette.testkit.simulator.SimulatedDevice;
@@ -16,7 +17,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
-import org.junit.jupiter.params.provider.ValueSource;
 
 /** The user of {@code gamma} renames a directory that no index describes. */
 class UnrecordedRenameScenarioTest extends BaseScenarioTest {
@@ -172,8 +172,14 @@ class UnrecordedRenameScenarioTest extends BaseScenarioTest {
 
   /** The backup has the queued changes, or precedes them. */
   @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void queuedChangesFollowTheRename(boolean isQueuedInBackup) throws IOException {
+  @CsvSource({
+    "false, false, Final",
+    "true, false, Final",
+    "true, true, Final",
+    "true, true, Draft"
+  })
+  void queuedChangesFollowTheRename(boolean isQueuedInBackup, boolean replacesRoot, String name)
+      throws IOException {
     writeFiles(alpha, addPrefix("Draft", OLD_FILES));
     runFor(5);
     Map<String, byte[]> backup = BackupScenarioTest.readFiles(gamma);
@@ -182,20 +188,26 @@ class UnrecordedRenameScenarioTest extends BaseScenarioTest {
     gamma.writeText("Draft/later/added", "added");
     gamma.getDisk().deleteFile("Draft/deleted");
     runFor(60);
+    SimulatedDisk.Snapshot image = gamma.getDisk().takeSnapshot();
     backup = isQueuedInBackup ? BackupScenarioTest.readFiles(gamma) : backup;
     gamma.restartProcess();
     runFor(5);
     gamma.getNode().crashNode();
-    for (Map.Entry<String, byte[]> file : backup.entrySet()) {
+    if (replacesRoot) {
+      gamma.getDisk().restoreSnapshot(image);
+    }
+    for (Map.Entry<String, byte[]> file :
+        (replacesRoot ? Map.<String, byte[]>of() : backup).entrySet()) {
       gamma.getDisk().writeFile(file.getKey(), file.getValue());
     }
-    gamma.getDisk().renamePath("Draft", "Final");
+    if (!name.equals("Draft")) {
+      gamma.getDisk().renamePath("Draft", name);
+    }
     gamma.setIsolated(false);
 
     startGamma();
 
-    assertEverywhere(addPrefix("Final", NEW_FILES));
-    assertNoDeviceHasTheOldName();
+    assertEverywhere(addPrefix(name, NEW_FILES));
   }
 
   /** Leaves {@code gamma} stopped with the old files in "Draft", and the grid with the new ones. */
