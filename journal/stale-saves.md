@@ -36,7 +36,8 @@ that a type's readers are editors.
 
 ## Not covered
 
-A save while the daemon is stopped, a restart within the gap of a lock file, a rename between the install and the save, and more than 512 unread versions in a folder. All give an ordinary save.
+A save while the daemon is stopped, a restart within the gap of a lock file, a rename between the install and the save, an install within 20 ms of the version's modification time
+(the daemon then reads the file itself), and more than 512 unread versions in a folder. All give an ordinary save.
 
 `StaleSaveScenarioTest` runs on the simulated disks, and the probe's contract on Linux with the macOS code. Nothing has run on macOS or Windows. If a mapping or a clone
 sets no access time there, such a reload gives a needless conflict.

@@ -79,6 +79,7 @@ final class SimulatedFileHandle implements FileHandle {
   public void setAttributes(long modifiedNanos, Permissions permissions) throws IOException {
     requireOpen();
     inode.modifiedNanos = modifiedNanos;
+    inode.showsRead = false;
     tree.setPermissions(inode, permissions);
   }
 

@@ -92,6 +92,8 @@ public record RootEvidence(
   public boolean isOlderThan(IndexMetadata index) {
     return (changeCount < index.getChangeCount()
             || markerNames.size() > 1
+            || markerNames.stream()
+                .anyMatch(name -> name.compareTo(index.getRootMarkers().getFirst()) < 0)
             || hasOlderShownLog(index))
         && markerNames.stream()
             .allMatch(name -> name.compareTo(index.getRootMarkers().getLast()) <= 0);

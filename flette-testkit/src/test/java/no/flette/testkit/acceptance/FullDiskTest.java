@@ -109,10 +109,11 @@ class FullDiskTest {
         "the device waits for disk space",
         TIMEOUT,
         () -> {
-// Until the daemon has started, the command fails with the same text.
-CommandResult status = device.runFlette("status");
-return status.exitCode() == 0 && status.toString().contains("is full; syncing resumes when 16 MiB are free");
-});
+          // Until the daemon has started, the command fails with the same text.
+          CommandResult status = device.runFlette("status");
+          return status.exitCode() == 0
+              && status.toString().contains("is full; syncing resumes when 16 MiB are free");
+        });
     fillDisk(filler);
     assertThat(device.runFlette("health").exitCode()).isOne();
     assertThat(device.runFlette("status").requireSuccess().toString()).contains("is full");

@@ -1,13 +1,13 @@
 package no.flette.testkit.scenario;
 
-import no.flette.device.journal.RecoveryJournal;
-import no.flette.simulation.DelayRange;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import no.flette.device.journal.RecoveryJournal;
+import no.flette.simulation.DelayRange;
 import no.flette.simulation.FileSystemProfile;
 import no.flette.simulation.SimulatedDisk;
 import no.flette.testkit.simulator.SimulatedCluster;

@@ -24,7 +24,7 @@ class StaleSaveScenarioTest extends BaseScenarioTest {
     "a.psd, read install read install replace, true",
     "a.psd, read install restart replace, true",
     "a.psd, read save install save, true",
-    "a.dwg, lock read install unlock lock replace, true",
+    "a.dwg, lock read install unlock lock replace unlock, true",
     "a.psd, install save, false",
     "a.txt, read install save, false",
     "a.psd, read install read save, false",
@@ -33,7 +33,7 @@ class StaleSaveScenarioTest extends BaseScenarioTest {
     "a.psd, read install append, false",
     "a.psd, read install rewrite read save, false",
     "a.psd, read noatime install read save, false",
-    "a.dwg, lock read install unlock lock read replace, false",
+    "a.dwg, lock read install unlock lock read replace unlock, false",
     "a.dwg, lock read install unlock save, false"
   })
   void saveConflictsOnlyWithAnUnreadSuccessorOfALoadedVersion(
@@ -41,7 +41,7 @@ class StaleSaveScenarioTest extends BaseScenarioTest {
     for (FileSystemProfile profile : List.of(FileSystemProfile.MACOS, FileSystemProfile.WINDOWS)) {
       startCluster(1, SERVER_COUNT, profile);
       installedText = "from alpha";
-      writeAndSync(alpha, path, installedText);
+      runAction("install", path);
       runFor(5);
       for (String action : script.split(" ", -1)) {
         runAction(action, path);
@@ -61,7 +61,12 @@ class StaleSaveScenarioTest extends BaseScenarioTest {
     switch (action) {
       case "install" -> {
         installedText += "+";
-        writeAndSync(alpha, path, installedText);
+        // The daemon itself reads a file that it installs within a timestamp tick of the save.
+        setPaused(beta, true);
+        alpha.writeText(path, installedText);
+        runFor(5);
+        setPaused(beta, false);
+        cluster.awaitSynced();
       }
       case "read" -> {
         try (FileHandle file = beta.getDisk().openFile(path, OpenMode.READ)) {

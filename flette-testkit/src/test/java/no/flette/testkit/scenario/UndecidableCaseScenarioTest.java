@@ -277,12 +277,11 @@ class UndecidableCaseScenarioTest extends BaseHistoryScenarioTest {
               beta.startProcess();
             },
             "D/a=first"),
-        new UserHistory(
-            () -> {
-              restoreBackup("");
-              beta.getDisk().deleteRecursively("D");
-              beta.startProcess();
-            }));
+        new UserHistory(() -> {
+          restoreBackup("");
+          beta.getDisk().deleteRecursively("D");
+          beta.startProcess();
+        }));
   }
 
   @Test
