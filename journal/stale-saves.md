@@ -36,6 +36,8 @@ that a type's readers are editors.
 
 ## Not covered
 
+On the simulated Windows disk, the daemon reads a file again after installing it at the end of a hold, which destroys the evidence. The cause is not traced.
+
 A save while the daemon is stopped, a restart within the gap of a lock file, a rename between the install and the save, an install within 20 ms of the version's modification time
 (the daemon then reads the file itself), and more than 512 unread versions in a folder. All give an ordinary save.
 
