@@ -143,73 +143,125 @@ confirmed cause. Scripts are in `regressions/`.
 | J5 | Text | With 2 of 12 servers down, the page is green although one more failure stops all saving. A resumed upload shows eight times its rate. | `StatusAccuracyScenarioTest#rateOfAResumedUpload*`; `page.test.js` | Fixed: [servers](bugs/page-ignored-spare-servers.md), [rate](bugs/rate-counted-reused-bytes.md) |
 | J6 | Lead | The page's test of an undo fails under load. | `RestoreOutcomeScenarioTest#directoryDeleteDoesNotTakeTheTime*` | Fixed: [cause](bugs/directory-delete-took-childs-time.md) |
 | J7 | Lead | A daemon exits at its start with `SQLITE_CANTOPEN` on a disk without free inodes. | `start_without_free_inodes.py` | Fixed: [no inodes count as no space](bugs/no-free-inodes.md) |
-| U1 | Lead | Simulator seeds 378, 1142 and 1655 on a46bd17. | [Simulator](#simulator) | Open |
-| U2 | Lead | Simulator seeds 813274, 813841, 814548, 818319, 813382 and 818795 on ccf6866. | [Simulator](#simulator) | Open |
-| U3 | Lead | The untraced seeds of older commits. | [Simulator](#simulator), [earlier sweeps](#earlier-sweeps) | Open |
+| U1 | Lead | Simulator seeds 378, 1142 and 1655 on a46bd17. | `SeedHistoryScenarioTest` | Not reproduced: each was [replayed](#seeds-of-commits-before-the-tree-model), and its reduced history passes. |
+| U2 | Lead | Simulator seeds 813274, 813841, 814548, 818319, 813382 and 818795 on ccf6866. | `SeedHistoryScenarioTest` | Not reproduced: each was [replayed](#seeds-of-commits-before-the-tree-model), and its reduced history passes. |
+| U3 | Lead | The untraced seeds of older commits. | `SeedHistoryScenarioTest` | Not reproduced: 34 were [replayed](#seeds-of-commits-before-the-tree-model), and the scenarios of their causes pass; 528154 has none. 178 were not, most of which have no recorded number. |
 | U4 | Lead | Versions that were briefly absent or shown too long, and deleted files that returned, in the promise checker's runs. | [One machine](#promise-checker), [several](#promise-checker-on-several-machines) | Open |
 | U5 | Lead | Late deliveries and acknowledgements in those runs, under load. | The same | Open |
 | U6 | Lead | The independent recorders' untraced reports. | [Other runs](#other-runs) | Open |
 | U7 | Lead | Simulator seed 5389 on 867e405f: a cloned device publishes an ATTRIBUTE without a user's action. | `PublicationOracleTest#waitCoversNoAction*` | Fixed: [the oracle's error](bugs/publication-oracle-missed-actions.md) |
-| U8 | Lead | Seed 2548 on 867e405f: a wait completed while both halves of a rename waited for each other. That deadlock is fixed; why the wait omitted them is not traced. | [Simulator](#simulator) | Open |
-| U9 | Lead | Seed 1903 on 867e405f: the delete of a conflict copy published no KEEP, so opposite choices left one version. Probably `RowCapture.isSavedAfter`, which compares a version's time with the wall clock. | [Simulator](#simulator) | Open |
+| U8 | Lead | Seed 2548 on 867e405f: a wait completed while both halves of a rename waited for each other. | `SeedHistoryScenarioTest` | Not reproduced: [replayed](#seeds-of-commits-before-the-tree-model). A path that waits for another delays no `flette wait` itself, so the omission needs a deadlock, and this one is fixed. |
+| U9 | Lead | Seed 1903 on 867e405f: the delete of a conflict copy published no KEEP, so opposite choices left one version. | `ClockStepScenarioTest#oppositeChoices*` | Fixed: [no clock decides a choice](bugs/choice-depended-on-the-clock.md) |
 | U10 | Lead | Seed 1548 on 867e405f: a directory that replaces a moved file publishes that file's delete before its new name. | `ReplacedDirectoryScenarioTest#directoryAtTheNameOfAMovedFile*` | Fixed: [three missing waits](bugs/delete-overtakes-new-name.md) |
 | U11 | Lead | Seeds 617 and 2946 on 867e405f: a file ends under the old name of a renamed directory. In 617 the renamer deleted the directory without having that file; in 2946 the rename was captured as one move per file. | [Simulator](#simulator) | Fixed: [2946](bugs/replaced-directory-without-inodes.md), [617](bugs/unseen-file-returns-to-old-directory.md) |
 | U12 | Lead | Read from the code: the migration drops a pending republication of an empty directory; a mass-delete notice may outlast a directory's second rename; a restore of over 150,000 paths ignores a conflict's peers on other pages; a lost segment of an earlier release repeats its saves but not its deletes; the queue accepts a chain beyond the path limits, which the codec then refuses. | `rename_against_delete_before_upgrade.py`; `MassDeleteScenarioTest#noticeEndsIf*`; `DirectoryRenameRaceTest#saveBelowMerged*` | The first, second and fifth are fixed: [1](bugs/old-rename-has-no-keep.md), [2](bugs/notice-outlasts-second-rename.md), [5](bugs/chain-beyond-path-limits.md). The third and fourth are open: a second reading confirms them, and neither was run. |
 | U13 | Lead | `join --dry-run` failed in 1 of 3 runs with "the folder cannot be read completely". | `resolve_destroys_withheld_file.py` | Open until a test confirms the change. Servers collected a listed segment, and the preview now repeats such a read. |
 | U14 | Lead | A restored home rebuilt its index endlessly, because its journal's snapshot lacked a chain. That journal decodes since the fix, but the restore was not repeated. | `ChangeDuringRebuildScenarioTest#rebuildEnds*` | Not reproduced: 6 timings of a delete against a snapshot, each followed by a rebuild. They were not run without the fix of 867e405f. |
-| U15 | Lead | The other failing seeds of 039b8d41. The worst are 7427 and 3991. | [Simulator](#simulator) | Open |
+| U15 | Lead | The other failing seeds of 039b8d41. The worst are 7427 and 3991. | [Simulator](#simulator) | Fixed, in the product or the oracle |
 | U16 | Lead | Untraced or partly traced seeds of the I10 and Rename checks. c805e981: 31087, 31539, 31879, 32115, 33786, 34038, 34808. 5f8cc25e: 36643, 37613, 37846, 39799, 40017, 40389, 44310, 44944. 8dc5638d: 45744, 47749, 48211, 49223, 49240, 49309. 93aa9c45: 51694, 52190, 52924, 53321, 54209, 54789. | None | Open. They precede the fixes of U7, U10 and U11, which may cover some. |
 | U17 | Lead | Seed 46185 on 8dc5638d: a clone renames a file that its twin deletes. A checkpoint shows the twin's records, so `ForgottenOperations` withdraws the KEEP as collected, and the file is lost. | None | Open |
 
 ## Simulator
 
-On 039b8d41, with the tree model, 23 of seeds 1 to 10,000 fail. The oracle now requires a user's action for every record, and excuses nothing
-after a lost index beside its journal, so the count is not comparable with the earlier ones. None has an expected failure.
+Any change of a device's I/O changes which seeds fail, so replay a seed on its own commit. No seed has an expected failure.
 
-| Seeds | Check | Finding |
+| Commit | Seeds | Failed | Of those, P1 to P6 |
+|---|---|---:|---:|
+| 039b8d41 | 1 to 10,000 | 23 | 10 |
+| dd24edb0 | 20,001 to 25,000 | 23 | 12 |
+| 5c8e9a4a | 25,001 to 30,000 | 16 | 5 |
+| c805e981 | 30,001 to 35,000 | 17 | 5 |
+| 5f8cc25e | 35,001 to 45,000 | 16 | 5 |
+| 8dc5638d | 45,001 to 50,000 | 14 | 4 |
+| 93aa9c45 | 50,001 to 55,000 | 10 | 2 |
+| f4ffd958 | 55,001 to 60,000 | 8 | 2 |
+
+The next two tables have the failures of P1 to P6, and of the race of opposite choices. Those of 039b8d41, except 617, were replayed with
+the fix and passed; the others were classified from their traces. The other checks' failures are in U7, U10, U11, U16 and U17, and in
+[the oracle's missed actions](bugs/publication-oracle-missed-actions.md) and [a rebuild's missed save](bugs/history-search-misses-followed-save.md).
+
+### Bugs in the product
+
+| Seeds | Cause | State |
 |---|---|---|
-| 7427 | P1 | An install displaces a save, the device restarts without write access, and its user deletes the directory. The save is never published, but a wait completes. The device has an automatic backup of that path in `.flette/discarded`. |
-| 1903, 9839 | Race | Opposite choices leave one version, because one device publishes no KEEP. In 9839 its clock is a day behind, which supports the cause of U9. That breaks I6. |
-| 5143 | P3 | A renamed version is missing after a colleague's concurrent delete of it, beside live versions. Probably rule 6, which the oracle does not know here. |
-| 3991 | P4 | A renamed version is missing. Not traced. |
-| 2946, 9950 | Race | A new file does not follow its directory's rename (U11). |
-| 617, 6457, 7206, 8544, 8613 | P2 | A deleted version is shown. Only 617 is traced (U11). |
-| 6083, 9656 | P2 | A version is flagged against its successor. Not traced. |
-| 896, 3522 | Rename | A rename is published as a new file. 896 follows from the cause of 617; 3522 was [the oracle's error](bugs/publication-oracle-missed-actions.md). |
-| 1548, 6902 | Rename | A delete precedes its new name (U10). |
-| 5389, 6927, 9054 | I10 | An ATTRIBUTE has no user's action (U7). |
-| 9633, 9905 | I10 | A directory, and a file's content, have none. [The oracle's error](bugs/publication-oracle-missed-actions.md), and [a fixed bug](bugs/history-search-misses-followed-save.md). |
+| 7427, 23643, 23982 | [A displaced save is withdrawn](bugs/displaced-save-withdrawn.md) | Fixed |
+| 1903, 9839, 20187, 23786, 44077, and 12 further races | [A clock, or a late scan, decides what a delete keeps](bugs/choice-depended-on-the-clock.md) | Fixed. After a power loss within milliseconds of such an install, the order is unknown and the copy is kept. |
+| 617, 896 | [A surviving file returns to its directory's old name](bugs/unseen-file-returns-to-old-directory.md) | Fixed |
+| 6457, 22428, 25960, 31770, 33093, 34677 | [A delete is taken for a clone's](bugs/delete-taken-for-a-clones-delete.md) | Fixed |
+| 8544, 8613, 30124 | [A new file edits one whose rename is postponed](bugs/new-file-edits-postponed-rename.md) | Fixed |
+| 22566 | [A row misses its own KEEP](bugs/row-misses-its-own-keep.md) | Fixed |
+| 25402 | [A rebuilt row has a foreign name](bugs/rebuilt-row-has-a-foreign-name.md) | Fixed |
+| 43777, 44266, 50633 | [A task outlives its entry](bugs/task-outlives-its-entry.md) | Fixed |
+| 53471 | [A directory's delete collects a KEEP too early](bugs/directory-delete-collects-a-pending-keep.md) | Fixed |
+| 55678 | [A lapse of write access withdraws half of a rename](bugs/lapse-withdraws-overwritten-target.md) | Fixed |
+| 45710 | A clone restarts with the queued rename of an implied directory, and merges a checkpoint with its original's dots. It takes the rename for a collected one, so the files return to the old name. Read from the trace and the code. | Open (U17) |
+| 47051 | `mv d r; mv r/e s`, and a new `d/e/c` within 1 s, are captured file by file, so conflict copies become ordinary files. | Open |
 
-On ccf6866, 6 of seeds 810,001 to 820,000 fail: 813274, 813841, 814548 and 818319 (I10), 813382 (P2), and 818795 (a delete precedes its new name).
+### Errors of the oracle
 
-On a46bd17, 3 of seeds 1 to 10,000 fail. None has an expected failure. On b7462c8, 407 and 9630 failed too (I10). Since then the oracle
-knows that a rename over a file deletes it, and accepts the republication of a colleague's renamed file.
+Each correction accepts one history that [the rules](tree-model.md) decide. `RenameOracleTest` pairs those of the first five rows with a similar history that is still rejected.
 
-| Seeds | Check | Finding |
-|---|---|---|
-| 378, 1142 | P2, I10 | The index is lost within milliseconds of an install under the device's own unpublished rename. |
-| 1655 | P2 | A device shows a version that its clone deleted. No cause is confirmed. |
+| Seeds | The oracle did not know that |
+|---|---|
+| 6083, 7206, 9656, 21548, 23507, 26345, 27653, 29662 | A rename over a file, or of a conflict copy, is a delete and a choice. A colleague's choice survives it. |
+| 3991, 33125 | The version that supersedes a renamed one may be deleted later. |
+| 5143 | That version may be a conflict copy that was saved under an earlier name of the directory. |
+| 46515 | A directory's rename also keeps the files that its device excludes. |
+| 47957 | A delete removes its file's rename, so a stale copy can move back before a concurrent edit replaces it. |
+| 22469 | A save that leaves a chosen predecessor beside it stays in conflict with it. |
+| 21555, 24411 | A version that is published again, after a loss of index and journal under an unpublished rename, is also shown. |
+| 23476, 38770, 40275, 54789, 55224 | A restarted clone withholds a save that is older than a retention of seconds. The scripts now release it. |
 
-On 13477fa, 90 of seeds 10,001 to 90,000 fail: 33 P2, 32 I10, 9 of the rename check, 6 P5, 5 P3 (29621, 40343, 59110, 60291, 78091),
-2 P4 (24669, 87091), 1 P6, 1 published ignored file (12809) and 1 other. The P3 and P4 seeds and 12809 have fixes; the others were not traced.
+Seed 58060 is probably like 46515, but its device excluded the file between the rename and its capture. The oracle still rejects that.
 
-Other sweeps left these seeds, none of which has an expected failure. Replay each on its commit.
+Making a rename over a file supersede a colleague's choice, as an edit does, was the alternative for the first row. It would hide a version that a user has chosen.
 
-| Commit | Seeds | Finding |
-|---|---|---|
-| 269efe9 | 76859 | A livelock. Not traced. |
-| 0b523a5 | 90298 | Servers still refuse writes after the grid was full. The product's or the simulator's fault. |
-| c6c8367 | 60499 | A 24 MiB upload takes 97 s and stays queued. No cause found. |
-| c6c8367 | 60374, 64906 | A substitute, and a delayed copy, are published twice. |
-| c6c8367 | 61854, 60728 | A copy stays at the old name after a rename under invalid rules; a false conflict after a clone and a rollback. |
-| 7664586 | 59342 | A device moves a colleague's renamed empty directory back. |
-| 85e3c59 | 50770 | A renamer publishes an unselected file again after a concurrent delete. Probably the oracle's error. |
-| ccf098b | 300248 | Content is published after the restore of a disk image. |
-| 142070a | 700159, 700175, 700999, 702126 | A race, a replaced version and two edits without a user's action. Not traced. |
-| 774ab7a | 46612, 47969 | A copy's version survives the delete of its whole conflict against a rename. |
-| 54f3cec | 604310 | A copy that is deleted at the old name, after its user's rename and delete, returns. |
-| d277c59 | 528154, 531320, 532947 | A delete precedes its new name on a full grid. A mover publishes its version again against its successor. |
-| ea7faa4 | 26312 | A deleted copy's substitute goes to a main file that a colleague's rename has copied. |
+Two allowances for the earlier reactions were removed: for follow-up moves in the scripts, and for a resolution that joined a queued save. The others that
+[testing.md](../docs/testing.md#checks) lists concern detection, such as a stopped daemon that sees only the net effect of several actions.
+
+### Seeds of commits before the tree model
+
+These 44 seeds were replayed on their own commits, and each failed there again. *History* means a line of `seed-histories.txt`, which
+`SeedHistoryScenarioTest` runs. Those lines are model-labelled reductions, and pass. They were not run on the old commits, so one may miss its seed's timing.
+
+| Commit | Seeds | Cause there | Scenario now |
+|---|---|---|---|
+| ccf6866 | 813841, 818319, 814548 | A home is restored within 25 ms of a commit, which is then published again. | Histories |
+| | 813274 | A clone publishes the content of an inherited rename. | History |
+| | 813382 | The delete of an offline edit is lost in a colleague's directory rename. | History |
+| | 818795 | A directory takes the name of a moved file, whose delete precedes the new name. | History; the test of U10 |
+| a46bd17 | 378, 1142 | The index is lost under the device's own unpublished rename. | Histories |
+| | 1655 | A save and a delete at the old name of a colleague's rename. | History |
+| 867e405f | 2548 | Both halves of a rename wait for each other. Such a path leaves it to its prerequisite to delay `flette wait`, so in a cycle neither did. | History |
+| 269efe9 | 76859 | A livelock after a move into a directory that conflicts with a file. | History |
+| 0b523a5 | 90298 | Two changes stay queued after the grid was full twice. Not traced further. | `FullGridScenarioTest#fullGridRecovers*` |
+| c6c8367 | 60374, 64906 | A substitute, and a delayed copy, are published twice. | Histories |
+| | 61854 | A copy stays at the old name after a rename under invalid rules. | `InvalidRuleRenameScenarioTest#conflictMoves*` |
+| | 60728 | A false conflict after a clone and a rollback. | History, from this description |
+| | 60499 | A download from [slow servers](transfer-scheduler.md) misses its deadline while the device keeps crashing. | The simulator's transfer scripts |
+| 142070a | 700159, 700175, 700999, 702126 | A clone's move in a renamed directory; a backup that is renamed back; a republication; a file that becomes a directory before a power loss. | Histories |
+| 7664586, 85e3c59, ccf098b | 59342, 50770, 300248 | An empty directory moves back; an excluded file is published again; a restored image publishes content. | Histories, from these descriptions |
+| 54f3cec, ea7faa4 | 604310, 26312 | A deleted copy returns, or its substitute is misplaced, after a rename. | The same |
+| d277c59 | 531320, 532947 | A mover publishes its version again. | Histories; the second from this description |
+| | 528154 | A delete precedes its new name on a full grid. | None for the order. `FullGridScenarioTest#deleteOfARenamedFile*` is the nearest. |
+| 774ab7a, 4e3d4e6 | 46612, 47969; 50741, 69250, 76861, 85506, 12334 | [The oracle's errors](narrowed-exemptions.md) | History of 69250 |
+| 4e3d4e6 | 21570, 23745, 57039 | A clone renames a directory again. | History of 57039 |
+| | 39289, 59309 | A file has the name of a local conflict copy. | History of 39289 |
+| | 84906 | A wait succeeds while a save is withheld. | `CollectedVersionScenarioTest#joinWithholds*` |
+| 237013b | 8013 | A lost index leaves only a conflict copy. | History |
+| | 3768 | [Queued changes wait for each other](bugs/queued-changes-wait-for-each-other.md). | That record's test |
+
+**Not replayed:** the other 62 seeds of [4e3d4e6](#earlier-sweeps) and 24 of [237013b](#earlier-sweep-commit-237013b), seeds 407 and 9630 of b7462c8, and the 90 of 13477fa.
+Those were 33 of P2, 32 of I10, 9 of the rename check, 6 of P5, 5 of P3, 2 of P4 and 3 others, among seeds 10,001 to 90,000. Only the numbers of eight
+were recorded, and those have fixes. The recorded causes fall into these groups:
+
+| Recorded cause | Scenario now |
+|---|---|
+| An edit, a move or a deleted version is published without a user's action | Histories 60374, 531320, 700999 and 813274; the I10 check of every record |
+| A file stays in the old directory after a clone's move | History 700159 |
+| A replaced version is shown after a lost index | Histories 378, 1142 and 8013 |
+| A delete precedes its new name; a rename is published as a new file | The test of U10; the rename check of every seed |
+| Not traced | None |
 
 ## Promise checker
 

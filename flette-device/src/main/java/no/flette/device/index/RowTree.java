@@ -150,7 +150,8 @@ public final class RowTree implements WorkingTree {
   private boolean hasRowBelow(LiveRecord keep, List<String> directories) {
     return index.listLocalPaths(keep.getNode()).stream()
         .filter(path -> PathKeys.findAncestor(path, directories::contains) != null)
-        .map(path -> getView(path).findNode(keep.getNode()))
+        .map(path -> Objects.requireNonNull(index.getEntry(path).local()))
+        .map(row -> row.view().findNode(keep.getNode()))
         .anyMatch(node -> node != null && node.getBase().containsDot(keep.dot()));
   }
 

@@ -180,4 +180,23 @@ class DirectoryScenarioTest extends BaseScenarioTest {
 
     assertEverywhere(Map.of());
   }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"a", "b", "c"})
+  void deleteOfARenamedDirectoryIncludesAFileThatIsOpenAtItsOldPath(String openName)
+      throws IOException {
+    writeFiles(alpha, Map.of("Draft/a.dwg", "a", "Draft/b.dwg", "b", "Draft/c.dwg", "c"));
+    beta.writeText("Draft/" + openName + ".dwl", "lock");
+    runFor(3);
+    alpha.getDisk().renamePath("Draft", "Final");
+    runFor(10);
+    assertThat(beta.readAllTexts()).containsKey("Final/" + openName + ".dwg");
+
+    beta.getDisk().deleteRecursively("Final");
+    runFor(10);
+    beta.getDisk().deleteFile("Draft/" + openName + ".dwl");
+    runFor(30);
+
+    assertEverywhere(Map.of());
+  }
 }
