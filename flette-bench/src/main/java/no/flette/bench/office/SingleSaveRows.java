@@ -26,7 +26,10 @@ final class SingleSaveRows {
 
   private static final List<Integer> SMALL_SAVE_BYTES = List.of(100_000, MEGABYTE);
   private static final int SMALL_SAVE_COUNT = 10;
-  private static final Duration SAVE_INTERVAL = Duration.ofMillis(100);
+
+  /** Syncthing delays a save that follows another within 250 ms. */
+  private static final Duration SAVE_INTERVAL = Duration.ofMillis(400);
+
   private static final int WARM_UP_SAVE_COUNT = 1000;
   private static final double WARM_UP_SAVES_PER_SECOND = 50;
   private static final int FAN_OUT_SAVE_COUNT = 500;
@@ -46,7 +49,9 @@ final class SingleSaveRows {
 
   static void measureLargeSaves(Office office) throws IOException, InterruptedException {
     for (int byteCount : LARGE_SAVE_BYTES) {
-      measureLargeSave(office, "R3", WRITER, byteCount);
+      List<Double> seconds = measureLargeSave(office, "R3", WRITER, byteCount);
+      String label = "R3 max_%s_s".formatted(formatSize(office.size.scaleCount(byteCount)));
+      office.measurements.add(new Measurement(label, Collections.max(seconds)));
     }
   }
 
@@ -68,19 +73,21 @@ final class SingleSaveRows {
   }
 
   /** Waits for an idle office, and then times saves of {@code fullByteCount} times the scale. */
-  static void measureLargeSave(Office office, String row, int writer, int fullByteCount)
+  static List<Double> measureLargeSave(Office office, String row, int writer, int fullByteCount)
       throws IOException, InterruptedException {
     office.waitUntilIdle();
     OfficeSize size = office.size;
-    measureRewrites(office, row, writer, size.scaleCount(fullByteCount), size.getLargeSaveCount());
+    return measureRewrites(
+        office, row, writer, size.scaleCount(fullByteCount), size.getLargeSaveCount());
   }
 
   /** The first save creates a file, and the others replace all of its bytes in place. */
-  static void measureRewrites(Office office, String row, int writer, long byteCount, int saveCount)
+  static List<Double> measureRewrites(
+      Office office, String row, int writer, long byteCount, int saveCount)
       throws IOException, InterruptedException {
     String path = "%s-%d.bin".formatted(row, byteCount);
     String name = row + " " + formatSize(byteCount);
-    measureSaves(office, name, writer, byteCount, Collections.nCopies(saveCount, path));
+    return measureSaves(office, name, writer, byteCount, Collections.nCopies(saveCount, path));
   }
 
   private static void measureNewFiles(Office office, String phase)
@@ -96,7 +103,7 @@ final class SingleSaveRows {
     }
   }
 
-  private static void measureSaves(
+  private static List<Double> measureSaves(
       Office office, String name, int writer, long byteCount, List<String> paths)
       throws IOException, InterruptedException {
     Office.Meter meter = office.startMeter(writer);
@@ -109,6 +116,7 @@ final class SingleSaveRows {
       Thread.sleep(SAVE_INTERVAL);
     }
     meter.recordTransfers(name, seconds, byteCount);
+    return seconds;
   }
 
   private static void measureEdit(Office office) throws IOException {
