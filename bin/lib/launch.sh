@@ -116,6 +116,7 @@ exec_flette() {
   case "${1:-} ${2:-}" in
     "device run") profile=device ;;
     "grid verify" | "admin backup" | "admin recover") profile='command' ;;
+    "backup "*) profile=backup ;;
   esac
   JAVA_OPTIONS+=("@$ROOT_DIRECTORY/bin/lib/$profile.options")
   [[ "${1:-} ${2:-}" != "server run" ]] || JAVA_OPTIONS+=("@$ROOT_DIRECTORY/bin/lib/server.options")

@@ -6,6 +6,7 @@ import java.util.Collection;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -63,10 +64,18 @@ public final class Futures {
 
   /** Completes when {@code future} has succeeded, or has failed with an I/O failure. */
   public static CompletableFuture<Void> ignoreIoFailure(CompletableFuture<?> future) {
+    return recoverFromFailure(future, _ -> {});
+  }
+
+  /**
+   * Maps an I/O failure of {@code future} to a call of {@code onFailure}. A defect passes through.
+   */
+  public static CompletableFuture<Void> recoverFromFailure(
+      CompletableFuture<?> future, Consumer<IOException> onFailure) {
     return future
         .thenRun(() -> {})
         .exceptionally(error -> {
-          var _ = requireIoException(error);
+          onFailure.accept(requireIoException(error));
           return null;
         });
   }

@@ -20,7 +20,7 @@ import no.flette.device.history.UndoStatus;
 import no.flette.platform.fs.FileSystems;
 
 /** Exposes {@link HistoryApi} as routes of the local API. */
-final class HistoryRoutes {
+public final class HistoryRoutes {
 
   /** How long a request for a restore's status waits for its end. */
   private static final Duration STATUS_TIMEOUT = Duration.ofMillis(200);
@@ -180,7 +180,7 @@ final class HistoryRoutes {
     return device.getHistory(folder);
   }
 
-  private static HistoryApi.Output openOutput(String text) throws IOException {
+  public static HistoryApi.Output openOutput(String text) throws IOException {
     Path path;
     try {
       path = Path.of(text);

@@ -19,7 +19,7 @@ import picocli.CommandLine.Parameters;
 /** The subcommands of {@code admin} that back up and recover the administrator key. */
 @SuppressWarnings("NullAway.Init") // picocli sets the fields.
 final class AdminKeyCommands {
-  private static final String PASSPHRASE_HELP =
+  static final String PASSPHRASE_HELP =
       "Read the passphrase from the first line of this file instead of the terminal.";
 
   private AdminKeyCommands() {}
@@ -83,7 +83,7 @@ final class AdminKeyCommands {
   }
 
   @SuppressWarnings("SystemConsoleNull") // JDK 25 again returns null without a terminal.
-  private static String readPassphrase(@Nullable Path file, String prompt) throws IOException {
+  static String readPassphrase(@Nullable Path file, String prompt) throws IOException {
     if (file != null) {
       return SetupFiles.readPassphrase(file);
     }

@@ -2,9 +2,12 @@ package no.flette.cli.command;
 
 import java.io.IOException;
 import java.io.PrintWriter;
+import java.time.Instant;
+import java.time.ZoneId;
 import java.util.List;
 import java.util.concurrent.Callable;
 import no.flette.cli.home.Json;
+import no.flette.cli.home.Times;
 import picocli.CommandLine.ExitCode;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.ParameterException;
@@ -49,6 +52,15 @@ abstract class BaseCommand implements Callable<Integer> {
   @SuppressWarnings("SystemConsoleNull") // Since JDK 25 there is a console only on a terminal.
   final ProgressBar createProgressBar() {
     return new ProgressBar(spec.commandLine().getOut(), System.console() != null);
+  }
+
+  /** Parses the time that a user gave as {@code optionName}. An age counts from {@code now}. */
+  final long parseTimeMillis(String optionName, String text, Instant now) {
+    try {
+      return Times.parseTime(text, now.atZone(ZoneId.systemDefault())).toEpochMilli();
+    } catch (IllegalArgumentException error) {
+      throw createUsageError(optionName + ": " + error.getMessage());
+    }
   }
 
   final ParameterException createUsageError(String message) {

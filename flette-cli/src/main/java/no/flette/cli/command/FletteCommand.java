@@ -48,6 +48,7 @@ public final class FletteCommand {
           HistoryCommand.class,
           RestoreCommand.class,
           UndoCommand.class,
+          BackupCommand.class,
           MonitorCommands.Health.class,
           MonitorCommands.Metrics.class,
           GridCommand.class);

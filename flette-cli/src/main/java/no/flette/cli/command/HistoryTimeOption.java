@@ -2,9 +2,7 @@ package no.flette.cli.command;
 
 import java.io.IOException;
 import java.time.Instant;
-import java.time.ZoneId;
 import java.util.Map;
-import no.flette.cli.home.Times;
 import no.flette.device.history.HistoryApi.HistoryTime;
 import org.jspecify.annotations.Nullable;
 
@@ -36,10 +34,6 @@ final class HistoryTimeOption {
   }
 
   private long parseMillis(Instant now) {
-    try {
-      return Times.parseTime(text, now.atZone(ZoneId.systemDefault())).toEpochMilli();
-    } catch (IllegalArgumentException error) {
-      throw command.createUsageError(optionName + ": " + error.getMessage());
-    }
+    return command.parseTimeMillis(optionName, text, now);
   }
 }

@@ -77,11 +77,7 @@ final class RestoreCommand extends HomeCommand {
                         change.isRemoval() ? "remove" : "restore",
                         target.folder(),
                         change.path())));
-    status
-        .skipped()
-        .forEach(skipped ->
-            printLine(
-                "skipped %s/%s: %s".formatted(target.folder(), skipped.path(), skipped.reason())));
+    printSkippedPaths(this, target.folder(), status);
     if (status.totalCount() > 0) {
       printLine(
           "%s %s: %d restored,%s %d unchanged, %d skipped%s"
@@ -94,6 +90,30 @@ final class RestoreCommand extends HomeCommand {
                   status.skippedCount(),
                   isDryRun ? " (dry run; nothing was changed)" : ""));
     }
+    requireSuccess(status);
+  }
+
+  static void printSkippedPaths(BaseCommand command, String folder, RestoreStatus status) {
+    status
+        .skipped()
+        .forEach(skipped ->
+            command.printLine(
+                "skipped %s/%s: %s".formatted(folder, skipped.path(), skipped.reason())));
+  }
+
+  static void showProgress(ProgressBar bar, RestoreStatus status) {
+    long doneCount =
+        status.restoredCount()
+            + status.removedCount()
+            + status.unchangedCount()
+            + status.skippedCount();
+    bar.showProgress(
+        doneCount,
+        status.totalCount(),
+        status.totalCount() == 0 ? "reading the history" : doneCount + "/" + status.totalCount());
+  }
+
+  static void requireSuccess(RestoreStatus status) throws IOException {
     if (status.error() != null) {
       throw new IOException(status.error());
     }
@@ -139,17 +159,7 @@ final class RestoreCommand extends HomeCommand {
     Map<String, String> query = Map.of("folder", folder, "id", status.id());
     try (ProgressBar bar = createProgressBar()) {
       while (!status.isDone()) {
-        long doneCount =
-            status.restoredCount()
-                + status.removedCount()
-                + status.unchangedCount()
-                + status.skippedCount();
-        bar.showProgress(
-            doneCount,
-            status.totalCount(),
-            status.totalCount() == 0
-                ? "reading the history"
-                : doneCount + "/" + status.totalCount());
+        showProgress(bar, status);
         status = client.sendRequest("GET", "restore", query, RestoreStatus.class);
       }
     }

@@ -7,7 +7,6 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CompletionException;
 import java.util.function.Function;
 import no.flette.cli.api.LoopBridge;
 import no.flette.cli.home.Home;
@@ -18,8 +17,8 @@ import no.flette.grid.trust.Identity;
 import no.flette.grid.trust.Membership;
 import no.flette.grid.trust.MembershipStore;
 import no.flette.grid.trust.ServerInfo;
+import no.flette.platform.Environment;
 import no.flette.platform.EventLoop;
-import no.flette.platform.Futures;
 import no.flette.platform.fs.FileSystem;
 import no.flette.platform.fs.FileSystems;
 import no.flette.platform.net.NettyNetwork;
@@ -28,8 +27,7 @@ import org.jspecify.annotations.Nullable;
 /** An event loop and a network on which a command talks to the servers, with a home's identity. */
 public final class GridConnection implements Closeable {
   private final Identity identity;
-  private final CompletableFuture<Void> defect = new CompletableFuture<>();
-  private final EventLoop eventLoop;
+  private final CommandLoop loop;
   private final NettyNetwork network;
   private final MembershipStore store;
 
@@ -46,7 +44,8 @@ public final class GridConnection implements Closeable {
     Membership membership =
         MembershipStore.loadMembership(homeFiles)
             .omitStatements(OfflineChanges.loadChanges(home).listStatementIds());
-    eventLoop = new EventLoop("flette", defect::completeExceptionally);
+    loop = new CommandLoop();
+    EventLoop eventLoop = loop.getEventLoop();
     network = new NettyNetwork(eventLoop, identity.toTlsCredentials());
     store = MembershipStore.createMemoryStore(eventLoop, membership);
   }
@@ -74,14 +73,12 @@ public final class GridConnection implements Closeable {
   }
 
   private MembershipExchange createExchange() {
-    return new MembershipExchange(
-        eventLoop.createEnvironment(), network, identity.getFingerprint(), store);
+    return new MembershipExchange(createEnvironment(), network, identity.getFingerprint(), store);
   }
 
   public <T> T runInspection(Function<GridInspector, CompletableFuture<T>> inspection)
       throws IOException {
-    GridInspector inspector =
-        new GridInspector(eventLoop.createEnvironment(), network, identity, store);
+    GridInspector inspector = new GridInspector(createEnvironment(), network, identity, store);
     return runOperation(() -> inspection.apply(inspector));
   }
 
@@ -112,13 +109,13 @@ public final class GridConnection implements Closeable {
   @Override
   public void close() throws IOException {
     network.close();
-    eventLoop.close();
+    loop.close();
   }
 
   /** Returns an online client, whose connections end with this object. */
   GridClient openClient() throws IOException {
     return runOperation(() -> {
-      GridClient client = new GridClient(eventLoop.createEnvironment(), network, identity, store);
+      GridClient client = new GridClient(createEnvironment(), network, identity, store);
       client.setOnline(true);
       return CompletableFuture.completedFuture(client);
     });
@@ -126,12 +123,10 @@ public final class GridConnection implements Closeable {
 
   <T extends @Nullable Object> T runOperation(LoopBridge.Operation<CompletableFuture<T>> operation)
       throws IOException {
-    CompletableFuture<T> result = new LoopBridge(eventLoop).startOperation(operation);
-    try {
-      CompletableFuture.anyOf(result, defect).join();
-      return result.join();
-    } catch (CompletionException error) {
-      throw Futures.requireIoException(error);
-    }
+    return loop.runOperation(operation);
+  }
+
+  Environment createEnvironment() {
+    return loop.getEventLoop().createEnvironment();
   }
 }

@@ -3,6 +3,7 @@ package no.flette.device.history;
 import java.io.IOException;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import no.flette.core.FileId;
 import no.flette.core.Version;
 import no.flette.device.index.rows.Entry;
 import no.flette.platform.Lane;
@@ -27,6 +28,19 @@ interface Destination {
 
   /** Fails if a rename since the request has taken the file of {@code version} elsewhere. */
   default void checkLocation(String path, Version version) throws IOException {}
+
+  /** Returns whether the paths that did not exist at the restored time are deleted. */
+  default boolean removesNewPaths() {
+    return false;
+  }
+
+  /** Protects the file {@code id} from that, since it does not get its {@code formerPath} back. */
+  default void keepFile(FileId id, String formerPath) {}
+
+  /** Returns the last version of the deleted directory at {@code path}, if that was owner-only. */
+  default @Nullable Version findRestrictedDirectory(String path) {
+    return null;
+  }
 
   /** Makes the completed writes durable. */
   CompletableFuture<Void> syncWrites();

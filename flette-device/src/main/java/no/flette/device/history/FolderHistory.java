@@ -5,7 +5,6 @@ import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import java.io.IOException;
 import java.time.Duration;
-import java.time.Instant;
 import java.util.HexFormat;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -45,7 +44,7 @@ public final class FolderHistory implements HistoryApi {
   private static final Duration UNDO_SYNC_TIMEOUT = Duration.ofMinutes(10);
 
   /** A larger directory is restored in pages, each of which reads the history again. */
-  private static final int MAX_PAGE_PATH_COUNT = 150_000;
+  static final int MAX_PAGE_PATH_COUNT = 150_000;
 
   private static final int MAX_RUNNING_RESTORE_COUNT = 2;
   private static final int MAX_REMEMBERED_RESTORE_COUNT = 32;
@@ -178,13 +177,14 @@ public final class FolderHistory implements HistoryApi {
     RestoreRun run;
 
     if (output == null) {
-      run = addRestore(workingCopy, source, remover == null ? _ -> {} : remover::keepPath, guard);
+      run = addRestore(workingCopy, source, remover == null ? _ -> {} : remover::keepPath);
       isReady =
           awaitWorkingCopy(run, dot != null || context.index().getEntry(path).hasLiveFile())
               .thenCompose(_ -> guard.readDeletedAncestors(search, path));
     } else {
-      OutputDestination outputDestination = new OutputDestination(context, path, output);
-      run = addRestore(outputDestination, source, _ -> {}, guard);
+      OutputDestination outputDestination =
+          new OutputDestination(context.environment(), context.content(), path, output);
+      run = addRestore(outputDestination, source, _ -> {});
       isReady = outputDestination.requireAbsent();
     }
     run.finishAfter(
@@ -295,8 +295,7 @@ public final class FolderHistory implements HistoryApi {
   }
 
   private RestoreRun addRestore(
-      Destination destination, Source source, Consumer<String> targetListener, RestoreGuard guard)
-      throws IOException {
+      Destination destination, Source source, Consumer<String> targetListener) throws IOException {
     List<RestoreStatus> finished =
         restoresById.values().stream()
             .map(RestoreRun::getStatus)
@@ -311,7 +310,9 @@ public final class FolderHistory implements HistoryApi {
       restoresById.remove(finished.getFirst().id());
     }
     String id = HexFormat.of().toHexDigits(context.environment().random().nextLong());
-    RestoreRun run = new RestoreRun(id, context, destination, source, targetListener, guard);
+    RestoreRun run =
+        new RestoreRun(
+            id, context.getScheduler(), context.deviceName(), destination, source, targetListener);
     restoresById.put(id, run);
     return run;
   }
@@ -364,7 +365,9 @@ public final class FolderHistory implements HistoryApi {
                         .formatted(
                             path,
                             dot,
-                            problems.isEmpty() ? "" : ", but " + describePartialView(problems))));
+                            problems.isEmpty()
+                                ? ""
+                                : ", but " + RestoreRun.describePartialView(problems))));
           }
           PathChange change = changes.changes().getFirst();
           Version version = change.record().findVersion();
@@ -421,34 +424,22 @@ public final class FolderHistory implements HistoryApi {
             firstPath,
             MAX_PAGE_PATH_COUNT)
         .thenCompose(page -> {
-          if (!page.problems().isEmpty()) {
-            if (!time.allowsPartialView()) {
-              return failedFuture(new IOException(describePartialView(page.problems())));
-            }
-            run.addWarning(describePartialView(page.problems()));
-          }
           String nextPath = page.nextPath();
           page.outsidePathsByFile().forEach(guard::keepFile);
-          return run.restorePaths(
-                  lifetimes == null
-                      ? page.versionsByPath()
-                      : movedFiles.mapRestorePaths(page.versionsByPath(), path, lifetimes, run))
+          return run.checkView(page.problems(), time)
+              .thenCompose(_ ->
+                  run.restorePaths(
+                      lifetimes == null
+                          ? page.versionsByPath()
+                          : movedFiles.mapRestorePaths(
+                              page.versionsByPath(), path, lifetimes, run)))
               .thenCompose(_ -> {
                 if (nextPath != null) {
                   return restoreTime(run, guard, scope, time, undoneBurst, followsMoves, nextPath);
                 }
-                return run.getStatus().totalCount() > 0
-                    ? completedFuture(null)
-                    : failedFuture(
-                        new IOException(
-                            "the history has nothing at '%s' at %s"
-                                .formatted(path, Instant.ofEpochMilli(time.timeMillis()))));
+                return run.checkNotEmpty(path, time);
               });
         });
-  }
-
-  private static String describePartialView(List<String> problems) {
-    return "the view of the history is partial: " + String.join("; ", problems);
   }
 
   private History describeHistory(

@@ -10,6 +10,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.random.RandomGenerator;
 import no.flette.core.Content;
 import no.flette.core.Item;
 import no.flette.core.PathKeys;
@@ -18,9 +19,10 @@ import no.flette.core.Version;
 import no.flette.device.disk.OpenFiles;
 import no.flette.device.index.rows.Entry;
 import no.flette.device.work.BatchQueue;
-import no.flette.device.work.FolderContext;
 import no.flette.grid.Priority;
 import no.flette.grid.content.FileTransfer;
+import no.flette.grid.content.FolderContent;
+import no.flette.platform.Environment;
 import no.flette.platform.Futures;
 import no.flette.platform.Lane;
 import no.flette.platform.Permits;
@@ -44,7 +46,9 @@ final class OutputDestination implements Destination {
     }
   }
 
-  private final FolderContext context;
+  private final Scheduler scheduler;
+  private final RandomGenerator random;
+  private final FolderContent content;
   private final BatchQueue<Download> smallDownloads;
   private final BatchQueue<Download> largeDownloads;
   private final String root;
@@ -53,12 +57,14 @@ final class OutputDestination implements Destination {
   private final Set<String> changedDirectories = new LinkedHashSet<>();
 
   /** Maps the folder path {@code root} to {@code output}. */
-  OutputDestination(FolderContext context, String root, HistoryApi.Output output) {
-    this.context = context;
+  OutputDestination(
+      Environment environment, FolderContent content, String root, HistoryApi.Output output) {
+    this.scheduler = environment.scheduler();
+    this.random = environment.random();
+    this.content = content;
     this.root = root;
     this.outputName = output.name();
     this.fileSystem = output.directory();
-    Scheduler scheduler = context.getScheduler();
     Permits permits = new Permits(scheduler, CONCURRENT_BATCH_COUNT);
     this.smallDownloads =
         new BatchQueue<>(scheduler, permits, MAX_BATCH_FILE_COUNT, this::downloadSmallFiles);
@@ -112,7 +118,7 @@ final class OutputDestination implements Destination {
           .thenApply(_ -> true);
     }
     // The extension is ignored by default, in case the output is in a synced folder.
-    String token = HexFormat.of().toHexDigits(context.environment().random().nextLong());
+    String token = HexFormat.of().toHexDigits(random.nextLong());
     String temporaryPath = PathKeys.joinPath(directory, "flette-" + token + ".restore.part");
     Download download =
         new Download(step.version(), temporaryPath, lane, new CompletableFuture<>());
@@ -138,11 +144,10 @@ final class OutputDestination implements Destination {
     return completeDownloads(
         List.of(download),
         OpenFiles.useFile(
-            context.getScheduler(),
+            scheduler,
             () -> createFile(download),
             file ->
-                context
-                    .content()
+                content
                     .downloadFile(
                         download.version(),
                         FileTransfer.of(
@@ -157,15 +162,12 @@ final class OutputDestination implements Destination {
   private CompletableFuture<Void> downloadSmallFiles(List<Download> batch) {
     Lane lane = batch.getLast().lane();
     List<CompletableFuture<byte[]>> contents =
-        context
-            .content()
-            .downloadBatch(Priority.of(lane, 0), batch.stream().map(Download::version).toList());
+        content.downloadBatch(Priority.of(lane, 0), batch.stream().map(Download::version).toList());
     return completeDownloads(
         batch,
         CompletableFuture.allOf(contents.toArray(CompletableFuture<?>[]::new))
             .handle((_, _) -> contents)
-            .thenCompose(
-                _ -> context.getScheduler().offloadWork(lane, () -> writeFiles(batch, contents)))
+            .thenCompose(_ -> scheduler.offloadWork(lane, () -> writeFiles(batch, contents)))
             .thenAccept(errorsByIndex ->
                 errorsByIndex.forEach(
                     (index, error) -> batch.get(index).result().completeExceptionally(error))));
@@ -190,7 +192,7 @@ final class OutputDestination implements Destination {
   /** Syncs the files of {@code batch} that have not failed, with one call. */
   private CompletableFuture<Void> completeDownloads(
       List<Download> batch, CompletableFuture<Void> written) {
-    return FolderContext.recoverFromFailure(
+    return Futures.recoverFromFailure(
         written
             .thenCompose(_ -> {
               List<String> paths =
@@ -224,6 +226,6 @@ final class OutputDestination implements Destination {
   }
 
   private CompletableFuture<Void> runOnWorker(Lane lane, Workers.Action action) {
-    return Workers.runAction(context.getScheduler(), lane, action);
+    return Workers.runAction(scheduler, lane, action);
   }
 }

@@ -3,6 +3,7 @@ package no.flette.device.history;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import java.io.IOException;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -24,12 +25,12 @@ import no.flette.core.Version;
 import no.flette.device.history.HistoryApi.RestoreStatus;
 import no.flette.device.history.HistoryApi.SkippedPath;
 import no.flette.device.index.rows.Entry;
-import no.flette.device.work.FolderContext;
 import no.flette.grid.content.ContentUnavailableException;
 import no.flette.grid.pool.ServerPool;
 import no.flette.platform.Errors;
 import no.flette.platform.Futures;
 import no.flette.platform.Lane;
+import no.flette.platform.Scheduler;
 import org.jspecify.annotations.Nullable;
 
 /** Writes former versions to a destination, a window of paths at a time, and counts the results. */
@@ -42,12 +43,12 @@ final class RestoreRun implements HistoryApi.Restore {
   private static final int SLICE_SIZE = 256;
 
   private final String id;
-  private final FolderContext context;
+  private final Scheduler scheduler;
+  private final String deviceName;
   private final Destination destination;
   private final boolean isMissingOnly;
   private final boolean isDryRun;
   private final Consumer<String> targetListener;
-  private final RestoreGuard guard;
   private final List<HistoryApi.PlannedChange> planned = new ArrayList<>();
   private final CompletableFuture<RestoreStatus> completion = new CompletableFuture<>();
   private final Map<String, CompletableFuture<Boolean>> directoriesByPath = new HashMap<>();
@@ -78,14 +79,14 @@ final class RestoreRun implements HistoryApi.Restore {
   /** {@code targetListener} receives each path of the restored tree, even if it is skipped. */
   RestoreRun(
       String id,
-      FolderContext context,
+      Scheduler scheduler,
+      String deviceName,
       Destination destination,
       HistoryApi.Source source,
-      Consumer<String> targetListener,
-      RestoreGuard guard) {
-    this.guard = guard;
+      Consumer<String> targetListener) {
     this.id = id;
-    this.context = context;
+    this.scheduler = scheduler;
+    this.deviceName = deviceName;
     this.destination = destination;
     this.isMissingOnly = source instanceof HistoryApi.Time time && time.isMissingOnly();
     this.isDryRun = source instanceof HistoryApi.Time time && time.isDryRun();
@@ -106,6 +107,32 @@ final class RestoreRun implements HistoryApi.Restore {
     if (!warnings.contains(warning)) {
       warnings.add(warning);
     }
+  }
+
+  /** Fails if the history has {@code problems}, or only warns if {@code time} allows them. */
+  CompletableFuture<Void> checkView(List<String> problems, HistoryApi.Time time) {
+    if (!problems.isEmpty()) {
+      if (!time.allowsPartialView()) {
+        return CompletableFuture.failedFuture(new IOException(describePartialView(problems)));
+      }
+      addWarning(describePartialView(problems));
+    }
+    return completedFuture(null);
+  }
+
+  CompletableFuture<Void> checkNotEmpty(String path, HistoryApi.Time time) {
+    String when =
+        time.timeMillis() == Long.MAX_VALUE
+            ? "its end"
+            : Instant.ofEpochMilli(time.timeMillis()).toString();
+    return totalCount > 0
+        ? completedFuture(null)
+        : CompletableFuture.failedFuture(
+            new IOException("the history has nothing at '%s' at %s".formatted(path, when)));
+  }
+
+  static String describePartialView(List<String> problems) {
+    return "the view of the history is partial: " + String.join("; ", problems);
   }
 
   /** Restores and empties {@code versionsByPath}. A path that fails is counted as skipped. */
@@ -152,19 +179,17 @@ final class RestoreRun implements HistoryApi.Restore {
   /** Counts the result of {@code removal}. Never fails. */
   CompletableFuture<Void> countRemoval(String path, CompletableFuture<Boolean> removal) {
     totalCount++;
-    return FolderContext.recoverFromFailure(
+    return Futures.recoverFromFailure(
         removal.thenAccept(isChanged -> countPath(path, isChanged, true)),
         error -> skipPath(path, error));
   }
 
   /** Ends the restore when {@code work}, which calls {@link #restorePaths}, has ended. */
   void finishAfter(CompletableFuture<Void> work) {
-    context
-        .getScheduler()
-        .observeFuture(
-            work.thenCompose(_ -> destination.syncWrites()),
-            _ -> finishRun(null),
-            error -> finishRun(Errors.describeError(error)));
+    scheduler.observeFuture(
+        work.thenCompose(_ -> destination.syncWrites()),
+        _ -> finishRun(null),
+        error -> finishRun(Errors.describeError(error)));
   }
 
   private void finishRun(@Nullable String error) {
@@ -190,7 +215,7 @@ final class RestoreRun implements HistoryApi.Restore {
   private void scheduleSlice() {
     if (!isSliceScheduled) {
       isSliceScheduled = true;
-      context.getScheduler().execute(this::startSlice);
+      scheduler.execute(this::startSlice);
     }
   }
 
@@ -232,7 +257,7 @@ final class RestoreRun implements HistoryApi.Restore {
   }
 
   private void startPath(String path, List<Version> versions) {
-    if (guard.removesNewPaths()
+    if (destination.removesNewPaths()
         && destination.getEntry(path).isLocalDirectory()
         && !hasRemainingDescendant(path)
         && versions.stream().noneMatch(version -> version.item() instanceof Item.Directory)
@@ -241,19 +266,17 @@ final class RestoreRun implements HistoryApi.Restore {
       return;
     }
     runningCount++;
-    context
-        .getScheduler()
-        .observeFuture(
-            restorePath(path, versions),
-            isChanged -> {
-              countPath(path, isChanged, false);
-              finishPath();
-            },
-            error -> {
-              versions.forEach(version -> guard.keepFile(version.node(), path));
-              skipPath(path, error);
-              finishPath();
-            });
+    scheduler.observeFuture(
+        restorePath(path, versions),
+        isChanged -> {
+          countPath(path, isChanged, false);
+          finishPath();
+        },
+        error -> {
+          versions.forEach(version -> destination.keepFile(version.node(), path));
+          skipPath(path, error);
+          finishPath();
+        });
   }
 
   private void countPath(String path, boolean isChanged, boolean isRemoval) {
@@ -291,7 +314,7 @@ final class RestoreRun implements HistoryApi.Restore {
     }
     Entry current = destination.getEntry(path);
     Projection former =
-        Projection.projectVersions(versions, context.deviceName(), hasRemainingDescendant(path));
+        Projection.projectVersions(versions, deviceName, hasRemainingDescendant(path));
     CompletableFuture<Boolean> isChanged =
         former.isDirectory()
             ? ensureDirectory(current.path(), findRestrictedVersion(former))
@@ -318,7 +341,7 @@ final class RestoreRun implements HistoryApi.Restore {
 
   private CompletableFuture<Boolean> writeFile(RestorePlanner.Step step) {
     return ServerPool.READ_RETRY_POLICY.runOperation(
-        context.getScheduler(),
+        scheduler,
         () -> destination.writeFile(step, getLane()),
         error -> error instanceof ContentUnavailableException && !hasUnavailableContent);
   }
@@ -333,7 +356,7 @@ final class RestoreRun implements HistoryApi.Restore {
 
   private CompletableFuture<Boolean> ensureParent(String path) {
     String parent = PathKeys.getParent(path);
-    return ensureDirectory(parent, guard.findRestrictedDirectory(parent));
+    return ensureDirectory(parent, destination.findRestrictedDirectory(parent));
   }
 
   private CompletableFuture<Boolean> ensureDirectory(String path, @Nullable Version version) {

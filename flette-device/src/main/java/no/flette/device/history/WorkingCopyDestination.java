@@ -3,6 +3,7 @@ package no.flette.device.history;
 import java.io.IOException;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import no.flette.core.FileId;
 import no.flette.core.Version;
 import no.flette.device.engine.Restorations;
 import no.flette.device.index.rows.Entry;
@@ -63,6 +64,21 @@ final class WorkingCopyDestination implements Destination {
   @Override
   public void checkLocation(String path, Version version) throws IOException {
     guard.checkLocation(path, version);
+  }
+
+  @Override
+  public boolean removesNewPaths() {
+    return guard.removesNewPaths();
+  }
+
+  @Override
+  public void keepFile(FileId id, String formerPath) {
+    guard.keepFile(id, formerPath);
+  }
+
+  @Override
+  public @Nullable Version findRestrictedDirectory(String path) {
+    return guard.findRestrictedDirectory(path);
   }
 
   CompletableFuture<Boolean> removePath(String path) {

@@ -3,7 +3,6 @@ package no.flette.device.work;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
-import java.util.Optional;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -116,9 +115,7 @@ public record FolderContext(
    */
   public static CompletableFuture<Void> recoverFromFailure(
       CompletableFuture<Void> future, Consumer<IOException> onFailure) {
-    return future
-        .handle((_, error) -> Optional.ofNullable(error))
-        .thenAccept(error -> error.map(Futures::requireIoException).ifPresent(onFailure));
+    return Futures.recoverFromFailure(future, onFailure);
   }
 
   private <T> void startAttempt(

@@ -7,6 +7,7 @@ import java.util.Optional;
 import no.flette.core.SharedBudget;
 import no.flette.grid.FolderId;
 import no.flette.grid.content.BlockMemory;
+import no.flette.grid.content.ChunkStore;
 import no.flette.grid.content.FolderContent;
 import no.flette.grid.content.GridFolderContent;
 import no.flette.grid.history.LogSearch;
@@ -25,7 +26,11 @@ import no.flette.platform.net.Network;
 /** A device's connections to the grid, shared by its folders. Confined to the event loop. */
 public final class GridClient implements Closeable {
   private record OpenFolder(
-      FolderLog log, FolderContent content, LogSearch search, OpenNotices notices) {}
+      FolderLog log,
+      FolderContent content,
+      ChunkStore chunks,
+      LogSearch search,
+      OpenNotices notices) {}
 
   private final Environment environment;
   private final Identity identity;
@@ -85,6 +90,11 @@ public final class GridClient implements Closeable {
     return folders.computeIfAbsent(folderId, this::openFolder).content();
   }
 
+  /** Returns the folder's chunk store; the same instance on every call. */
+  public ChunkStore openChunks(FolderId folderId) {
+    return folders.computeIfAbsent(folderId, this::openFolder).chunks();
+  }
+
   /** Returns the search of the folder's retained log; the same instance on every call. */
   public LogSearch openSearch(FolderId folderId) {
     return folders.computeIfAbsent(folderId, this::openFolder).search();
@@ -109,6 +119,7 @@ public final class GridClient implements Closeable {
     return new OpenFolder(
         log,
         new GridFolderContent(environment, transfer, memory),
+        transfer,
         new GridLogSearch(pool, permissions, transfer, log),
         new OpenNotices(pool, permissions));
   }

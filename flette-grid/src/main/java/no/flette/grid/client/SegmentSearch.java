@@ -194,13 +194,15 @@ final class SegmentSearch implements SegmentLoader.Listener {
       SignedCommit commit = commits.get(match.getDots());
       if (commit == null || !commit.folder().equals(permissions.getFolderId())) {
         missing.add(match);
+      } else if (!visitor.needsBody(commit)) {
+        scheduler.execute(() -> closeMatch(match));
       } else {
         segments.add(new AnnouncedSegment(commit, /* isUrgent= */ false, /* isLive= */ false));
         loading.put(segments.getLast(), match);
       }
     }
     // A response has a size limit, so only one without progress shows that the server has failed.
-    if (segments.isEmpty()) {
+    if (missing.size() == matches.size()) {
       missing.forEach(match -> match.sourceNumbers().clear(server.getNumber()));
     }
     loader.loadSegments(segments);

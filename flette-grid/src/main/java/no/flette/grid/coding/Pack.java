@@ -1,6 +1,8 @@
 package no.flette.grid.coding;
 
+import java.nio.ByteBuffer;
 import java.util.List;
+import no.flette.core.ChunkRef;
 import no.flette.core.PackId;
 import no.flette.core.PackRange;
 
@@ -33,6 +35,19 @@ public final class Pack {
    */
   public List<byte[]> encodeShares(List<Integer> servers) {
     return ReedSolomon.encodeShares(planes, range.length(), servers, buffers::acquireBuffer);
+  }
+
+  /** Returns the concatenated frames of {@code chunks}: their ciphertext before erasure coding. */
+  public byte[] copyFrames(List<ChunkRef> chunks) {
+    ByteBuffer frames =
+        ByteBuffer.allocate(
+            planes.length * chunks.stream().mapToInt(chunk -> chunk.range().length()).sum());
+    for (ChunkRef chunk : chunks) {
+      for (byte[] plane : planes) {
+        frames.put(plane, chunk.range().offset(), chunk.range().length());
+      }
+    }
+    return frames.array();
   }
 
   /**

@@ -11,7 +11,7 @@ import no.flette.core.Version;
 import no.flette.grid.coding.ContentHasher;
 
 /** Pure functions on the chunk lists of files. */
-final class ChunkLayout {
+public final class ChunkLayout {
   /** A chunk and the position of its plaintext in a file. */
   record Extent(long position, ChunkRef chunk) {
     int getSize() {
@@ -64,10 +64,11 @@ final class ChunkLayout {
   }
 
   /** Consecutive elements whose plaintext totals {@code size} bytes. */
-  record Group<T>(List<T> elements, int size) {}
+  public record Group<T>(List<T> elements, int size) {}
 
   /** Each group has one element, or at most {@code maxSize} bytes. */
-  static <T> List<Group<T>> groupElements(List<T> elements, ToIntFunction<T> getSize, int maxSize) {
+  public static <T> List<Group<T>> groupElements(
+      List<T> elements, ToIntFunction<T> getSize, int maxSize) {
     List<Group<T>> groups = new ArrayList<>();
     for (int start = 0, end = 0; start < elements.size(); start = end) {
       int size = 0;

@@ -60,6 +60,12 @@ public record ParsedCheckpoint(
     if (!Hash.computeHash(header.toByteArray()).equals(checkpoint.headerHash())) {
       throw new FormatException("the header does not belong to checkpoint " + checkpoint.id());
     }
+    return parseHeader(checkpoint, header);
+  }
+
+  /** Parses a {@code header} that the caller has authenticated by other means than its hash. */
+  public static ParsedCheckpoint parseHeader(SignedCheckpoint checkpoint, ByteString header)
+      throws FormatException {
     CheckpointHeader proto;
     try {
       proto = CheckpointHeader.parseFrom(header);

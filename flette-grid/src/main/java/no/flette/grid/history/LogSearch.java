@@ -8,6 +8,7 @@ import no.flette.core.CheckpointEntry;
 import no.flette.core.CommittedSegment;
 import no.flette.core.DotSet;
 import no.flette.grid.format.ParsedCheckpoint;
+import no.flette.grid.format.SignedCommit;
 
 /** Reads the retained log of one folder by path. Confined to the event loop. */
 public interface LogSearch {
@@ -25,6 +26,11 @@ public interface LogSearch {
 
     /** Returns whether the segment with {@code dots} must be read. */
     boolean needsSegment(DotSet dots);
+
+    /** Receives the verified commit of a needed segment, and returns whether to read its body. */
+    default boolean needsBody(SignedCommit commit) {
+      return true;
+    }
 
     /** Receives a verified segment. Its holders are the servers that hold it now. */
     void onSegment(CommittedSegment segment);

@@ -197,7 +197,8 @@ public final class SegmentLoader {
                 scheduler.offloadWork(lane, () -> decodeBody(commit, body.parsed(), base.dots())));
   }
 
-  private static FactoredSegment decodeBody(
+  /** Decodes a body whose base vector is {@code base}, and checks it against {@code commit}. */
+  public static FactoredSegment decodeBody(
       SignedCommit commit, SegmentCodec.Parsed parsed, DotSet base) throws FormatException {
     FactoredSegment segment = SegmentCodec.decodeSegment(parsed, base);
     DotSet dots = segment.additions().getDots();

@@ -10,6 +10,7 @@ import java.util.Objects;
 import java.util.TreeMap;
 import java.util.random.RandomGenerator;
 import no.flette.grid.FolderId;
+import no.flette.grid.coding.FolderKeys;
 import no.flette.grid.format.Envelope;
 import no.flette.grid.proto.AdministratorProto;
 import no.flette.grid.proto.FolderFact;
@@ -99,6 +100,21 @@ public final class Administrator {
               folder.id(), name, true, new KeyChain(folder.id(), keys), folder.retention()));
     }
     return result;
+  }
+
+  /** Returns the keys of all epochs of any folder. Without a membership, none may encrypt. */
+  public FolderKeys deriveReadKeys(FolderId folderId) {
+    return new FolderKeys() {
+      @Override
+      public int getCurrentEpoch() {
+        throw new IllegalStateException("the current epoch of folder " + folderId + " is unknown");
+      }
+
+      @Override
+      public byte[] getKey(int epoch) {
+        return deriveFolderKey(folderId.value(), epoch).toByteArray();
+      }
+    };
   }
 
   ByteString deriveFolderKey(long folderId, int epoch) {

@@ -1,0 +1,147 @@
+package no.flette.cli.command;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.ZoneId;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.LongConsumer;
+import no.flette.cli.home.Times;
+import no.flette.cli.setup.BackupRunner;
+import no.flette.cli.setup.CommandLoop;
+import no.flette.cli.setup.GridConnection;
+import no.flette.grid.FolderId;
+import no.flette.grid.backup.BackupCatalog;
+import no.flette.grid.backup.BackupVerifier;
+import no.flette.grid.backup.BackupWriter;
+import no.flette.grid.trust.FolderAccess;
+import no.flette.grid.trust.Membership;
+import no.flette.platform.Errors;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+@Command(
+    name = "backup",
+    description = "Keep an encrypted copy of folders and their history outside the grid.",
+    subcommands = {BackupCommand.Run.class, BackupCommand.Verify.class, BackupRestoreCommand.class})
+@SuppressWarnings("NullAway.Init") // picocli sets the fields.
+final class BackupCommand {
+  private BackupCommand() {}
+
+  @Command(
+      name = "run",
+      description = "Append what is new in every folder that is shared with this device.")
+  static final class Run extends HomeCommand {
+    @Parameters(paramLabel = "DIR", description = "The backup. Its parent must exist.")
+    Path directory;
+
+    @Option(
+        names = "--repair",
+        description = "Read the whole backup, and copy damaged parts again.")
+    boolean isRepair;
+
+    @Override
+    void runCommand() throws IOException {
+      try (GridConnection connection = new GridConnection(getHome())) {
+        List<FolderAccess> folders = BackupRunner.listFolders(connection);
+        Membership membership = connection.getMembership();
+        long folderCount =
+            membership.listFolders().stream()
+                .filter(folder -> !membership.isRetired(folder.id()))
+                .count();
+        if (folders.size() < folderCount) {
+          printWarning(
+              "only %d of the grid's %d folders are shared with this device"
+                  .formatted(folders.size(), folderCount));
+        }
+        List<String> failedNames = new ArrayList<>();
+        try (BackupRunner runner = new BackupRunner(connection, directory)) {
+          for (FolderAccess folder : folders) {
+            if (!copyFolder(runner, folder)) {
+              failedNames.add(folder.name());
+            }
+          }
+        }
+        if (!failedNames.isEmpty()) {
+          throw new IOException(
+              "the backup of %s is incomplete; the next run continues it".formatted(failedNames));
+        }
+      }
+    }
+
+    /** Returns whether the copy is complete. One folder's failure does not stop the others. */
+    private boolean copyFolder(BackupRunner runner, FolderAccess folder) {
+      BackupWriter.Report report;
+      try (ProgressBar bar = createProgressBar()) {
+        report =
+            runner.copyFolder(
+                folder,
+                new BackupWriter.Settings(
+                    isRepair,
+                    BackupWriter.DEFAULT_VOLUME_BYTES,
+                    BackupWriter.DEFAULT_LISTED_COMMIT_COUNT,
+                    createProgressListener(bar, folder.name())));
+      } catch (IOException error) {
+        printLine(folder.name() + ": " + Errors.describeError(error));
+        return false;
+      }
+      String summary = "added " + GridText.formatBytes(report.addedByteCount());
+      printReport(this, folder.name(), summary, report.warnings(), report.problems());
+      return report.problems().isEmpty();
+    }
+  }
+
+  @Command(
+      name = "verify",
+      description = "Read the whole backup, and name what is damaged. Needs no server.")
+  static final class Verify extends BackupReadCommand {
+    @Override
+    void runCommand() throws IOException {
+      List<String> failedNames = new ArrayList<>();
+      try (CommandLoop loop = new CommandLoop()) {
+        for (FolderId folderId : listReadableFolders()) {
+          BackupCatalog catalog = loadCatalog(folderId);
+          if (!verifyFolder(loop, catalog)) {
+            failedNames.add(catalog.getFolderName());
+          }
+        }
+      }
+      if (!failedNames.isEmpty()) {
+        throw new IOException("the backup of %s is damaged or incomplete".formatted(failedNames));
+      }
+    }
+
+    private boolean verifyFolder(CommandLoop loop, BackupCatalog catalog) throws IOException {
+      String name = catalog.getFolderName();
+      BackupVerifier.Report report;
+      try (ProgressBar bar = createProgressBar()) {
+        BackupVerifier verifier = new BackupVerifier(loop.getEventLoop(), catalog);
+        report = loop.runOperation(() -> verifier.verifyBackup(createProgressListener(bar, name)));
+      }
+      Long endMillis = report.endMillis();
+      String summary =
+          "read %s; last run: %s"
+              .formatted(
+                  GridText.formatBytes(report.byteCount()),
+                  endMillis == null ? "none" : Times.formatTime(endMillis, ZoneId.systemDefault()));
+      printReport(this, name, summary, report.warnings(), report.problems());
+      return report.problems().isEmpty();
+    }
+  }
+
+  private static LongConsumer createProgressListener(ProgressBar bar, String folderName) {
+    return byteCount -> bar.showProgress(0, 0, folderName + ": " + GridText.formatBytes(byteCount));
+  }
+
+  private static void printReport(
+      BaseCommand command,
+      String name,
+      String summary,
+      List<String> warnings,
+      List<String> problems) {
+    warnings.forEach(warning -> command.printWarning(name + ": " + warning));
+    problems.forEach(problem -> command.printLine(name + ": " + problem));
+    command.printLine(name + ": " + summary);
+  }
+}

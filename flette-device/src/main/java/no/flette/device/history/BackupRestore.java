@@ -1,0 +1,72 @@
+package no.flette.device.history;
+
+import java.io.IOException;
+import java.time.Instant;
+import java.util.concurrent.CompletableFuture;
+import no.flette.core.PathKeys;
+import no.flette.grid.backup.BackupCatalog;
+import no.flette.grid.backup.BackupChunks;
+import no.flette.grid.backup.BackupSearch;
+import no.flette.grid.content.BlockMemory;
+import no.flette.grid.content.FolderContent;
+import no.flette.grid.content.GridFolderContent;
+import no.flette.grid.history.FileScope;
+import no.flette.grid.history.PointInTime;
+import no.flette.platform.Environment;
+import no.flette.platform.Scheduler;
+
+/** Writes the tree of one time from a backup to a new output. Needs no server and no index. */
+public final class BackupRestore {
+  private final BackupSearch search;
+  private final FileScope scope = new FileScope("");
+  private final String path;
+  private final HistoryApi.Time time;
+  private final RestoreRun run;
+
+  private BackupRestore(BackupSearch search, String path, HistoryApi.Time time, RestoreRun run) {
+    this.search = search;
+    this.path = path;
+    this.time = time;
+    this.run = run;
+  }
+
+  /** Starts to restore what was at {@code path} at {@code time}. Call on the event loop. */
+  public static HistoryApi.Restore startRestore(
+      Environment environment,
+      BackupCatalog catalog,
+      String path,
+      HistoryApi.Time time,
+      HistoryApi.Output output)
+      throws IOException {
+    Scheduler scheduler = environment.scheduler();
+    BackupSearch search =
+        BackupSearch.selectHistory(scheduler, catalog, time.timeMillis(), time.allowsPartialView());
+    FolderContent content =
+        new GridFolderContent(
+            environment,
+            new BackupChunks(scheduler, catalog),
+            new BlockMemory(environment, Runtime.getRuntime().maxMemory()));
+    OutputDestination destination = new OutputDestination(environment, content, path, output);
+    RestoreRun run = new RestoreRun("", scheduler, "", destination, time, _ -> {});
+    if (search.getEndMillis() < time.timeMillis()) {
+      run.addWarning("the backup ends at " + Instant.ofEpochMilli(search.getEndMillis()));
+    }
+    BackupRestore restore = new BackupRestore(search, path, time, run);
+    run.finishAfter(destination.requireAbsent().thenCompose(_ -> restore.restorePages("")));
+    return run;
+  }
+
+  /** Reads the whole folder, since only an index knows which files have moved to {@code path}. */
+  private CompletableFuture<Void> restorePages(String firstPath) {
+    return PointInTime.readPage(
+            search, scope, time.timeMillis(), null, firstPath, FolderHistory.MAX_PAGE_PATH_COUNT)
+        .thenCompose(page -> {
+          page.versionsByPath().keySet().removeIf(other -> !PathKeys.isWithin(other, path));
+          String nextPath = page.nextPath();
+          return run.checkView(page.problems(), time)
+              .thenCompose(_ -> run.restorePaths(page.versionsByPath()))
+              .thenCompose(
+                  _ -> nextPath == null ? run.checkNotEmpty(path, time) : restorePages(nextPath));
+        });
+  }
+}

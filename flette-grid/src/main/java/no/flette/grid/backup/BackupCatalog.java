@@ -1,0 +1,258 @@
+package no.flette.grid.backup;
+
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Locale;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.function.Function;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import no.flette.core.ChunkRef;
+import no.flette.core.DotSet;
+import no.flette.core.Hash;
+import no.flette.core.PackId;
+import no.flette.core.PackRange;
+import no.flette.grid.FolderId;
+import no.flette.grid.coding.FolderKeys;
+import no.flette.grid.coding.ReedSolomon;
+import no.flette.grid.format.FormatException;
+import no.flette.grid.format.SignedCheckpoint;
+import no.flette.grid.format.WireTypes;
+import no.flette.grid.proto.BackupBlock;
+import no.flette.grid.proto.BackupCheckpoint;
+import no.flette.grid.proto.BackupRun;
+import no.flette.grid.proto.VolumeContents;
+import no.flette.grid.trust.Checkpoints;
+import no.flette.platform.Errors;
+import no.flette.platform.fs.FileHandle;
+import no.flette.platform.fs.FileSystem;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What the volumes of one folder's backup contain. Confined to the event loop once it is loaded.
+ */
+public final class BackupCatalog {
+  private static final Pattern FOLDER_NAME = Pattern.compile("[0-9a-f]{16}");
+  private static final Pattern VOLUME_NAME = Pattern.compile("([0-9]{8})\\.volume");
+
+  record Block(List<ChunkRef> chunks, DotSet dots, DotSet incompleteDots) {}
+
+  record Base(
+      SignedCheckpoint checkpoint, List<ChunkRef> header, DotSet vector, boolean isComplete) {}
+
+  /** A finished run, which knew the first {@code baseCount} bases. */
+  record Run(long timeMillis, DotSet vector, boolean isPartial, int baseCount) {}
+
+  /** The frame of {@code chunk}, whose range and key epoch are those of the backup's copy. */
+  record StoredChunk(int volumeNumber, long position, ChunkRef chunk) {}
+
+  private record StoredPack(int volumeNumber, long position, PackId id, int keyEpoch) {}
+
+  final FileSystem directory;
+  final FolderId folderId;
+  final FolderKeys keys;
+  final List<Block> blocks = new ArrayList<>();
+  final List<Base> bases = new ArrayList<>();
+  final List<Run> runs = new ArrayList<>();
+  final List<Integer> readableVolumes = new ArrayList<>();
+  final SortedMap<Integer, String> damageByVolume = new TreeMap<>();
+
+  private final Set<Integer> repairedVolumes = new HashSet<>();
+  private final ChunkIndex index = new ChunkIndex();
+  private final List<StoredPack> packs = new ArrayList<>();
+  private String folderName;
+  private int nextVolumeNumber;
+  private long chunkCount;
+
+  private BackupCatalog(FileSystem directory, FolderId folderId, FolderKeys keys) {
+    this.directory = directory;
+    this.folderId = folderId;
+    this.keys = keys;
+    this.folderName = folderId.toString();
+  }
+
+  /** Returns the folders that have a backup in {@code directory}. Blocking. */
+  public static List<FolderId> listFolders(FileSystem directory) throws IOException {
+    return directory.listNames("").stream()
+        .filter(FOLDER_NAME.asMatchPredicate())
+        .sorted()
+        .map(name -> new FolderId(HexFormat.fromHexDigitsToLong(name)))
+        .toList();
+  }
+
+  /** Reads each volume's table of contents, and records those that are unreadable. Blocking. */
+  public static BackupCatalog loadCatalog(FileSystem directory, FolderId folderId, FolderKeys keys)
+      throws IOException {
+    BackupCatalog catalog = new BackupCatalog(directory, folderId, keys);
+    catalog.listVolumeNumbers().forEach(catalog::loadVolume);
+    return catalog;
+  }
+
+  /** Returns {@link #getFolderName}, reading only the volumes since the last run. Blocking. */
+  public static String readFolderName(FileSystem directory, FolderId folderId, FolderKeys keys)
+      throws IOException {
+    for (int number : new BackupCatalog(directory, folderId, keys).listVolumeNumbers().reversed()) {
+      BackupCatalog catalog = new BackupCatalog(directory, folderId, keys);
+      catalog.loadVolume(number);
+      if (!catalog.runs.isEmpty()) {
+        return catalog.folderName;
+      }
+    }
+    return folderId.toString();
+  }
+
+  /** Returns the folder's name at the last run, or its ID if no run has finished. */
+  public String getFolderName() {
+    return folderName;
+  }
+
+  /** Describes the damaged volumes that a later run has, or has not, repaired. */
+  public List<String> listDamage(boolean isRepaired) {
+    return damageByVolume.entrySet().stream()
+        .filter(damage -> repairedVolumes.contains(damage.getKey()) == isRepaired)
+        .map(damage -> getVolumePath(damage.getKey()) + ": " + damage.getValue())
+        .toList();
+  }
+
+  String getVolumePath(int number) {
+    return String.format(Locale.ROOT, "%s/%08d.volume", folderId, number);
+  }
+
+  FileHandle openVolume(int number) throws IOException {
+    return directory.openFile(getVolumePath(number), FileSystem.OpenMode.READ);
+  }
+
+  int getNextVolumeNumber() {
+    return nextVolumeNumber;
+  }
+
+  long getChunkCount() {
+    return chunkCount;
+  }
+
+  boolean hasChunk(Hash hash) {
+    return index.findLocation(hash) != null;
+  }
+
+  boolean hasChunks(List<ChunkRef> chunks) {
+    return chunks.stream().allMatch(chunk -> hasChunk(chunk.hash()));
+  }
+
+  /** Returns the newest copy of the plaintext that {@code chunk} names. */
+  @Nullable StoredChunk findChunk(ChunkRef chunk) {
+    ChunkIndex.Location location = index.findLocation(chunk.hash());
+    if (location == null) {
+      return null;
+    }
+    StoredPack pack = packs.get(location.packIndex());
+    PackRange range = new PackRange(pack.id(), location.offset(), location.length());
+    return new StoredChunk(
+        pack.volumeNumber(),
+        pack.position() + (long) ReedSolomon.FRAGMENT_COUNT * range.offset(),
+        new ChunkRef(range, pack.keyEpoch(), chunk.size(), chunk.hash()));
+  }
+
+  /** Forgets a damaged chunk, unless a later volume has another copy. */
+  void removeChunk(StoredChunk damaged) {
+    if (damaged.equals(findChunk(damaged.chunk()))) {
+      index.removeLocation(damaged.chunk().hash());
+    }
+  }
+
+  /** Adds whole packs, whose frames are consecutive from {@code startPosition}. */
+  void addChunks(int volumeNumber, long startPosition, List<ChunkRef> chunks) {
+    long position = startPosition;
+    for (ChunkRef chunk : chunks) {
+      PackRange range = chunk.range();
+      if (range.offset() == 0) {
+        packs.add(new StoredPack(volumeNumber, position, range.packId(), chunk.keyEpoch()));
+      }
+      index.putLocation(
+          chunk.hash(), new ChunkIndex.Location(packs.size() - 1, range.offset(), range.length()));
+      position += VolumeCodec.getFrameLength(chunk);
+    }
+    chunkCount += chunks.size();
+  }
+
+  /** Returns the dots of the stored commits. */
+  DotSet collectLogDots() {
+    return collectBlockDots(Block::dots);
+  }
+
+  /** Returns the dots of the commits that were stored with all their content. */
+  DotSet collectCompleteDots() {
+    return collectBlockDots(block -> block.dots().computeDifference(block.incompleteDots()));
+  }
+
+  static DotSet collectBaseDots(List<Base> bases) {
+    return bases.stream().map(Base::vector).reduce(DotSet.EMPTY, DotSet::computeUnion);
+  }
+
+  private DotSet collectBlockDots(Function<Block, DotSet> getter) {
+    return blocks.stream()
+        .filter(block -> hasChunks(block.chunks()))
+        .map(getter)
+        .reduce(DotSet.EMPTY, DotSet::computeUnion);
+  }
+
+  private List<Integer> listVolumeNumbers() throws IOException {
+    if (directory.statPath(folderId.toString()) == null) {
+      return List.of();
+    }
+    return directory.listNames(folderId.toString()).stream()
+        .map(VOLUME_NAME::matcher)
+        .filter(Matcher::matches)
+        .map(matcher -> Integer.parseInt(matcher.group(1)))
+        .sorted()
+        .toList();
+  }
+
+  private void loadVolume(int number) {
+    if (number > nextVolumeNumber) {
+      damageByVolume.put(nextVolumeNumber, "missing; the next volume is number " + number);
+    }
+    nextVolumeNumber = number + 1;
+    try (FileHandle file = openVolume(number)) {
+      VolumeCodec.Table table = VolumeCodec.readTable(file, keys);
+      FormatException.checkRange("volume number", table.contents().getNumber(), number, number);
+      addChunks(
+          number,
+          table.dataPosition(),
+          WireTypes.fromChunkProtos(table.contents().getChunksList()));
+      addEntries(table.contents());
+      readableVolumes.add(number);
+    } catch (IOException error) {
+      damageByVolume.put(number, Errors.describeError(error));
+    }
+  }
+
+  private void addEntries(VolumeContents contents) throws FormatException {
+    for (BackupBlock block : contents.getBlocksList()) {
+      blocks.add(
+          new Block(
+              WireTypes.fromChunkProtos(block.getCommitsList()),
+              WireTypes.fromProto(block.getDots()),
+              WireTypes.fromProto(block.getIncompleteDots())));
+    }
+    for (BackupCheckpoint base : contents.getBasesList()) {
+      bases.add(
+          new Base(
+              Checkpoints.parseCheckpoint(base.getCheckpoint()),
+              WireTypes.fromChunkProtos(base.getHeaderList()),
+              WireTypes.fromProto(base.getVector()),
+              base.getIsComplete()));
+    }
+    if (contents.hasRun()) {
+      BackupRun run = contents.getRun();
+      DotSet vector = WireTypes.fromProto(run.getVector());
+      runs.add(new Run(run.getTimeMillis(), vector, run.getIsPartial(), bases.size()));
+      folderName = run.getFolderName();
+      repairedVolumes.addAll(run.getRepairedVolumesList());
+    }
+  }
+}
