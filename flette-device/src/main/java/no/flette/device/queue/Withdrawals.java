@@ -228,13 +228,16 @@ public final class Withdrawals {
     }
   }
 
-  /** The REMOVE of a rename's target or of a choice shares its unit with a KEEP. */
+  /** The unit of a choice has a KEEP, and that of an overwritten file the SAVE of its successor. */
   private boolean isSharedDelete(QueueEntry entry) {
     return entry.getOperation().change() instanceof Change.Remove remove
         && !remove.isResolution()
         && isShared(entry.getNode())
         && entry.unit.entries.stream()
-            .noneMatch(other -> other.getOperation().change() instanceof Change.Keep);
+            .noneMatch(other ->
+                other.getOperation().change() instanceof Change.Keep
+                    || (Operations.isFileSave(other.getOperation())
+                        && other.path.equals(entry.path)));
   }
 
   private boolean isWithin(QueueEntry entry, String root) {

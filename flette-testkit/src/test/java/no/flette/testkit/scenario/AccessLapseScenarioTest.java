@@ -70,6 +70,21 @@ class AccessLapseScenarioTest extends BaseSpoolScenarioTest {
     assertEverywhere(FILES);
   }
 
+  @Test
+  void queuedRenameStillReplacesItsTarget() throws IOException {
+    beta.writeText("new", "new");
+    runFor(SETTLE_SECONDS);
+    beta.getDisk().renameReplacing("new", "kept");
+    runFor(SETTLE_SECONDS);
+    setWriteAccess(false);
+    setPaused(beta, false);
+    runFor(3 * SETTLE_SECONDS);
+
+    setWriteAccess(true);
+
+    assertEverywhere(Map.of("obsolete/plan", "obsolete", "kept", "new"));
+  }
+
   private void deleteAndReconnect() throws IOException {
     beta.getDisk().deleteFile("kept");
     runFor(3 * SETTLE_SECONDS);
