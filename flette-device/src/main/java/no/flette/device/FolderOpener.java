@@ -113,17 +113,13 @@ final class FolderOpener {
       return CompletableFuture.failedFuture(RootMarker.createMissingError());
     }
     boolean isKnown = !isRestored && !evidence.markerNames().isEmpty() && !metadata.isRejected();
-    return scheduler
-        .offloadWork(Lane.INTERACTIVE, () -> StoredJournal.readJournal(root))
-        .thenCompose(
-            stored -> isKnown ? resumeIndex(evidence, stored) : rebuildIndex(evidence, stored));
+    return isKnown ? resumeIndex(evidence) : scheduler.offloadWork(Lane.INTERACTIVE, () -> StoredJournal.readJournal(root)).thenCompose(stored -> rebuildIndex(evidence, stored));
   }
 
   /** The journal must have the marker's next name before the rename, like the index. */
-  private CompletableFuture<WorkingCopy> resumeIndex(
-      RootEvidence evidence, @Nullable StoredJournal stored) {
+  private CompletableFuture<WorkingCopy> resumeIndex(RootEvidence evidence) {
     return importLegacyRecords()
-        .thenCompose(_ -> journal.startMirroring(stored))
+        .thenCompose(_ -> journal.resumeMirroring())
         .thenCompose(
             _ -> rotateMarker(evidence, true, createMarkerName(evidence), listDelayedPaths()))
         .thenApply(this::startMaintenance);
@@ -145,7 +141,7 @@ final class FolderOpener {
           return rotateMarker(evidence, false, newName, delayedPaths);
         })
         .thenCompose(workingCopy ->
-            journal.startMirroring(null).thenApply(_ -> startMaintenance(workingCopy)));
+            journal.startMirroring().thenApply(_ -> startMaintenance(workingCopy)));
   }
 
   /** An earlier release kept the records of an unfinished rebuild only in the working copy. */

@@ -17,9 +17,12 @@ import no.flette.platform.fs.FileStat;
 
 /** The names of the lock files that scans and events have shown, by directory. Thread-safe. */
 public final class LockNames {
-  private final Clock clock;
+  private static final int MIN_LARGE_ENTRY_COUNT = 1024;
+
+private final Clock clock;
   private final RecentReleases releases;
   private final Map<String, List<String>> namesByDirectory = new ConcurrentHashMap<>();
+private final Map<String, Integer> entryCountsByLargeDirectory = new ConcurrentHashMap<>();
 
   /** The minimum over all observations, so that a step of the wall clock expires no lock (I6). */
   private final AtomicLong bootWallMillis;
@@ -41,7 +44,12 @@ public final class LockNames {
     return namesByDirectory.getOrDefault(PathKeys.normalizePath(diskDirectory), List.of());
   }
 
-  public RecentReleases getReleases() {
+  /** Returns the size of the last listing for a lock file's lookup; 0 unless that was large. */
+public int getEntryCount(String diskDirectory) { return entryCountsByLargeDirectory.getOrDefault(diskDirectory, 0); }
+
+public void setEntryCount(String diskDirectory, int count) { entryCountsByLargeDirectory.compute(diskDirectory, (_, _) -> count < MIN_LARGE_ENTRY_COUNT ? null : count); }
+
+public RecentReleases getReleases() {
     return releases;
   }
 

@@ -20,6 +20,9 @@ public final class OpenDocuments {
   /** A lookup takes up to 10 stat calls, so further ones in a directory share one listing. */
   private static final int MAX_LOOKUP_COUNT = 32;
 
+/** A lookup costs as much as listing this many names, so a large directory allows more lookups. */
+private static final int NAMES_PER_LOOKUP = 32;
+
   private final FileSystem fileSystem;
   private final PathFilter filter;
   private final LockNames lockNames;
@@ -121,7 +124,7 @@ public final class OpenDocuments {
     Optional<List<String>> derived = IgnoreRules.deriveLockNames(name);
     if (scanned.isPresent()
         && derived.isPresent()
-        && lookupCountsByDirectory.merge(directory, 1, Integer::sum) <= MAX_LOOKUP_COUNT) {
+        && lookupCountsByDirectory.merge(directory, 1, Integer::sum) <= MAX_LOOKUP_COUNT + lockNames.getEntryCount(directory) / NAMES_PER_LOOKUP) {
       return Stream.concat(scanned.get().stream(), derived.get().stream())
           .filter(lockName -> fileSystem.findNameProblem(lockName).isEmpty())
           .toList();
@@ -133,9 +136,8 @@ public final class OpenDocuments {
   private List<String> listLockNames(String directory) throws IOException {
     List<String> listed = listedNamesByDirectory.get(directory);
     if (listed == null) {
-      listed =
-          Stream.concat(
-                  fileSystem.listNames(directory).stream(),
+      List<String> names = fileSystem.listNames(directory); lockNames.setEntryCount(directory, names.size());
+listed = Stream.concat(names.stream(),
                   lockNames.listKnownNames(directory).stream())
               .filter(lockName -> filter.isLockFile(PathKeys.joinPath(directory, lockName)))
               .toList();

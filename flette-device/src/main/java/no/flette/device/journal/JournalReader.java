@@ -59,6 +59,26 @@ public final class JournalReader {
 
   /** Returns the row changes of the next records; none at the end, or at an invalid record. */
   List<byte[]> readBatch() throws IOException {
+List<byte[]> batch = new ArrayList<>();
+for (byte[] payload : readPayloads()) { batch.add(decodePayload(payload)); }
+return batch; }
+
+/** Verifies all checksums, and decodes only the last record that has the metadata row. That is a transaction, or else the first slice. */
+byte[] readLastMetadata() throws IOException {
+byte[] last = new byte[0];
+boolean hasSlice = false;
+for (List<byte[]> batch = readPayloads(); !batch.isEmpty(); batch = readPayloads()) {
+for (byte[] payload : batch) {
+boolean isSlice = SnapshotSlices.isSlice(payload);
+if (isSlice ? !hasSlice : !JournalFile.isSnapshotEnd(payload)) { last = payload; }
+hasSlice |= isSlice; } }
+return decodePayload(last); }
+
+private static byte[] decodePayload(byte[] payload) throws IOException {
+if (SnapshotSlices.isSlice(payload)) { return SnapshotSlices.decompressSlice(payload); }
+return JournalFile.isSnapshotEnd(payload) ? new byte[0] : payload; }
+
+private List<byte[]> readPayloads() throws IOException {
     ByteBuffer input = readBytes(BATCH_BYTES);
     long firstRecordSize = ChecksummedRecords.peekRecordSize(input);
     if (firstRecordSize > BATCH_BYTES && firstRecordSize <= JournalFile.MAX_PENDING_BYTES) {
@@ -69,16 +89,9 @@ public final class JournalReader {
     byte[] payload;
     while ((payload = ChecksummedRecords.readPayload(input)) != null) {
       offset = startOffset + input.position();
-      boolean isSnapshotEnd = JournalFile.isSnapshotEnd(payload);
-      snapshotSize = isSnapshotEnd ? offset : snapshotSize;
-      if (SnapshotSlices.isSlice(payload)) {
-        sliceByteCount += payload.length;
-        batch.add(SnapshotSlices.decompressSlice(payload));
-      } else {
-        batch.add(isSnapshotEnd ? new byte[0] : payload);
-      }
-    }
-    return batch;
+      snapshotSize = JournalFile.isSnapshotEnd(payload) ? offset : snapshotSize;
+sliceByteCount += SnapshotSlices.isSlice(payload) ? payload.length : 0; batch.add(payload); }
+return batch;
   }
 
   FileStat getStat() {
@@ -101,7 +114,7 @@ public final class JournalReader {
 
   /** Returns whether a record can be appended after the last one that was read. */
   boolean isAppendable() {
-    return path.equals(JournalFile.PATH) && offset == stat.size();
+    return path.equals(JournalFile.PATH) && snapshotSize > 0 && offset == stat.size();
   }
 
   private ByteBuffer readBytes(long maxByteCount) throws IOException {

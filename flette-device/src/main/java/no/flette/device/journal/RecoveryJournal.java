@@ -1,5 +1,7 @@
 package no.flette.device.journal;
 
+import no.flette.device.index.MirroredRows;
+import java.util.Optional;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
@@ -42,13 +44,13 @@ public final class RecoveryJournal {
   private static final long MIN_BURST_BYTES = 1 << 20;
 
   private static final Duration BURST_INTERVAL = Duration.ofSeconds(2);
-  private static final long MAX_BURST_BYTES = 128 << 20;
+  private static final long MAX_BURST_BYTES = 64 << 20;
 
   private static final long MIN_BACKPRESSURE_BYTES = 16 << 20;
   private static final Duration BACKPRESSURE_PAUSE = Duration.ofMillis(100);
 
   private final Scheduler scheduler;
-  private final String folderName;
+  private final FileSystem root; private final String folderName;
   private final IndexMirror index;
   private final JournalFile file;
 
@@ -63,25 +65,27 @@ public final class RecoveryJournal {
   public RecoveryJournal(
       Scheduler scheduler, FileSystem root, String folderName, IndexMirror index) {
     this.scheduler = scheduler;
-    this.folderName = folderName;
+    this.root = root; this.folderName = folderName;
     this.index = index;
     this.file = new JournalFile(root, error -> scheduler.execute(() -> reportFailure(error)));
   }
 
-  /**
-   * Continues {@code stored} if it equals the index, and otherwise writes a new journal. Completes
-   * normally even if that fails.
-   */
-  public CompletableFuture<Void> startMirroring(@Nullable StoredJournal stored) {
-    index.setCommitListener(this::addTransaction);
-    index.setSyncAction(file::syncRecords);
-    if (stored != null
-        && stored.getReader().isAppendable()
-        && index.hasSameState(stored.getRows())) {
-      file.resumeFile(stored.getReader());
-      return CompletableFuture.completedFuture(null);
-    }
-    return rewriteFile();
+/** Continues the stored journal if it equals the index, and otherwise writes a new one. */
+public CompletableFuture<Void> resumeMirroring() {
+MirroredRows lastRows = new MirroredRows();
+return scheduler.offloadWork(Lane.INTERACTIVE, () -> {
+JournalReader reader = JournalReader.openJournal(root);
+if (reader != null) { lastRows.applyChanges(reader.readLastMetadata()); }
+return Optional.ofNullable(reader).filter(JournalReader::isAppendable); })
+.thenCompose(reader -> {
+if (reader.isEmpty() || !index.hasSameState(lastRows)) { return startMirroring(); }
+observeIndex(); file.resumeFile(reader.get());
+return CompletableFuture.completedFuture(null); }); }
+
+/** Writes a new journal. Completes normally even if that fails. */
+public CompletableFuture<Void> startMirroring() { observeIndex(); return rewriteFile(); }
+
+private void observeIndex() { index.setCommitListener(this::addTransaction); index.setSyncAction(file::syncRecords);
   }
 
   /** Starts to compact the journal when it has doubled, and to rewrite it after a failure. */

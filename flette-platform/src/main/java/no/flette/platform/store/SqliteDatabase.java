@@ -40,7 +40,7 @@ final class SqliteDatabase implements AutoCloseable {
   private static final long MIN_COMPACTION_BYTES = 1 << 20;
 
   /** The file is rewritten if a larger share of it is unused. A rewrite leaves about 3%. */
-  private static final double MAX_UNUSED_SHARE = 0.125;
+  private static final double MAX_UNUSED_SHARE = 0.0625;
 
   private final Connection writer;
   private final Connection reader;
