@@ -113,7 +113,11 @@ final class FolderOpener {
       return CompletableFuture.failedFuture(RootMarker.createMissingError());
     }
     boolean isKnown = !isRestored && !evidence.markerNames().isEmpty() && !metadata.isRejected();
-    return isKnown ? resumeIndex(evidence) : scheduler.offloadWork(Lane.INTERACTIVE, () -> StoredJournal.readJournal(root)).thenCompose(stored -> rebuildIndex(evidence, stored));
+    return isKnown
+        ? resumeIndex(evidence)
+        : scheduler
+            .offloadWork(Lane.INTERACTIVE, () -> StoredJournal.readJournal(root))
+            .thenCompose(stored -> rebuildIndex(evidence, stored));
   }
 
   /** The journal must have the marker's next name before the rename, like the index. */
@@ -140,8 +144,8 @@ final class FolderOpener {
               stored != null && !isOutdated);
           return rotateMarker(evidence, false, newName, delayedPaths);
         })
-        .thenCompose(workingCopy ->
-            journal.startMirroring().thenApply(_ -> startMaintenance(workingCopy)));
+        .thenCompose(
+            workingCopy -> journal.startMirroring().thenApply(_ -> startMaintenance(workingCopy)));
   }
 
   /** An earlier release kept the records of an unfinished rebuild only in the working copy. */

@@ -19,10 +19,10 @@ import no.flette.platform.fs.FileStat;
 public final class LockNames {
   private static final int MIN_LARGE_ENTRY_COUNT = 1024;
 
-private final Clock clock;
+  private final Clock clock;
   private final RecentReleases releases;
   private final Map<String, List<String>> namesByDirectory = new ConcurrentHashMap<>();
-private final Map<String, Integer> entryCountsByLargeDirectory = new ConcurrentHashMap<>();
+  private final Map<String, Integer> entryCountsByLargeDirectory = new ConcurrentHashMap<>();
 
   /** The minimum over all observations, so that a step of the wall clock expires no lock (I6). */
   private final AtomicLong bootWallMillis;
@@ -45,11 +45,16 @@ private final Map<String, Integer> entryCountsByLargeDirectory = new ConcurrentH
   }
 
   /** Returns the size of the last listing for a lock file's lookup; 0 unless that was large. */
-public int getEntryCount(String diskDirectory) { return entryCountsByLargeDirectory.getOrDefault(diskDirectory, 0); }
+  public int getEntryCount(String diskDirectory) {
+    return entryCountsByLargeDirectory.getOrDefault(diskDirectory, 0);
+  }
 
-public void setEntryCount(String diskDirectory, int count) { entryCountsByLargeDirectory.compute(diskDirectory, (_, _) -> count < MIN_LARGE_ENTRY_COUNT ? null : count); }
+  public void setEntryCount(String diskDirectory, int count) {
+    entryCountsByLargeDirectory.compute(
+        diskDirectory, (_, _) -> count < MIN_LARGE_ENTRY_COUNT ? null : count);
+  }
 
-public RecentReleases getReleases() {
+  public RecentReleases getReleases() {
     return releases;
   }
 

@@ -20,8 +20,10 @@ public final class OpenDocuments {
   /** A lookup takes up to 10 stat calls, so further ones in a directory share one listing. */
   private static final int MAX_LOOKUP_COUNT = 32;
 
-/** A lookup costs as much as listing this many names, so a large directory allows more lookups. */
-private static final int NAMES_PER_LOOKUP = 32;
+  /**
+   * A lookup costs as much as listing this many names, so a large directory allows more lookups.
+   */
+  private static final int NAMES_PER_LOOKUP = 32;
 
   private final FileSystem fileSystem;
   private final PathFilter filter;
@@ -124,7 +126,8 @@ private static final int NAMES_PER_LOOKUP = 32;
     Optional<List<String>> derived = IgnoreRules.deriveLockNames(name);
     if (scanned.isPresent()
         && derived.isPresent()
-        && lookupCountsByDirectory.merge(directory, 1, Integer::sum) <= MAX_LOOKUP_COUNT + lockNames.getEntryCount(directory) / NAMES_PER_LOOKUP) {
+        && lookupCountsByDirectory.merge(directory, 1, Integer::sum)
+            <= MAX_LOOKUP_COUNT + lockNames.getEntryCount(directory) / NAMES_PER_LOOKUP) {
       return Stream.concat(scanned.get().stream(), derived.get().stream())
           .filter(lockName -> fileSystem.findNameProblem(lockName).isEmpty())
           .toList();
@@ -136,9 +139,10 @@ private static final int NAMES_PER_LOOKUP = 32;
   private List<String> listLockNames(String directory) throws IOException {
     List<String> listed = listedNamesByDirectory.get(directory);
     if (listed == null) {
-      List<String> names = fileSystem.listNames(directory); lockNames.setEntryCount(directory, names.size());
-listed = Stream.concat(names.stream(),
-                  lockNames.listKnownNames(directory).stream())
+      List<String> names = fileSystem.listNames(directory);
+      lockNames.setEntryCount(directory, names.size());
+      listed =
+          Stream.concat(names.stream(), lockNames.listKnownNames(directory).stream())
               .filter(lockName -> filter.isLockFile(PathKeys.joinPath(directory, lockName)))
               .toList();
       listedNamesByDirectory.put(directory, listed);

@@ -59,26 +59,40 @@ public final class JournalReader {
 
   /** Returns the row changes of the next records; none at the end, or at an invalid record. */
   List<byte[]> readBatch() throws IOException {
-List<byte[]> batch = new ArrayList<>();
-for (byte[] payload : readPayloads()) { batch.add(decodePayload(payload)); }
-return batch; }
+    List<byte[]> batch = new ArrayList<>();
+    for (byte[] payload : readPayloads()) {
+      batch.add(decodePayload(payload));
+    }
+    return batch;
+  }
 
-/** Verifies all checksums, and decodes only the last record that has the metadata row. That is a transaction, or else the first slice. */
-byte[] readLastMetadata() throws IOException {
-byte[] last = new byte[0];
-boolean hasSlice = false;
-for (List<byte[]> batch = readPayloads(); !batch.isEmpty(); batch = readPayloads()) {
-for (byte[] payload : batch) {
-boolean isSlice = SnapshotSlices.isSlice(payload);
-if (isSlice ? !hasSlice : !JournalFile.isSnapshotEnd(payload)) { last = payload; }
-hasSlice |= isSlice; } }
-return decodePayload(last); }
+  /**
+   * Verifies all checksums, and decodes only the last record that has the metadata row. That is a
+   * transaction, or else the first slice.
+   */
+  byte[] readLastMetadata() throws IOException {
+    byte[] last = new byte[0];
+    boolean hasSlice = false;
+    for (List<byte[]> batch = readPayloads(); !batch.isEmpty(); batch = readPayloads()) {
+      for (byte[] payload : batch) {
+        boolean isSlice = SnapshotSlices.isSlice(payload);
+        if (isSlice ? !hasSlice : !JournalFile.isSnapshotEnd(payload)) {
+          last = payload;
+        }
+        hasSlice |= isSlice;
+      }
+    }
+    return decodePayload(last);
+  }
 
-private static byte[] decodePayload(byte[] payload) throws IOException {
-if (SnapshotSlices.isSlice(payload)) { return SnapshotSlices.decompressSlice(payload); }
-return JournalFile.isSnapshotEnd(payload) ? new byte[0] : payload; }
+  private static byte[] decodePayload(byte[] payload) throws IOException {
+    if (SnapshotSlices.isSlice(payload)) {
+      return SnapshotSlices.decompressSlice(payload);
+    }
+    return JournalFile.isSnapshotEnd(payload) ? new byte[0] : payload;
+  }
 
-private List<byte[]> readPayloads() throws IOException {
+  private List<byte[]> readPayloads() throws IOException {
     ByteBuffer input = readBytes(BATCH_BYTES);
     long firstRecordSize = ChecksummedRecords.peekRecordSize(input);
     if (firstRecordSize > BATCH_BYTES && firstRecordSize <= JournalFile.MAX_PENDING_BYTES) {
@@ -90,8 +104,10 @@ private List<byte[]> readPayloads() throws IOException {
     while ((payload = ChecksummedRecords.readPayload(input)) != null) {
       offset = startOffset + input.position();
       snapshotSize = JournalFile.isSnapshotEnd(payload) ? offset : snapshotSize;
-sliceByteCount += SnapshotSlices.isSlice(payload) ? payload.length : 0; batch.add(payload); }
-return batch;
+      sliceByteCount += SnapshotSlices.isSlice(payload) ? payload.length : 0;
+      batch.add(payload);
+    }
+    return batch;
   }
 
   FileStat getStat() {

@@ -1,13 +1,13 @@
 package no.flette.device.journal;
 
-import no.flette.device.index.MirroredRows;
-import java.util.Optional;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import no.flette.device.disk.WorkingCopy;
 import no.flette.device.index.IndexMirror;
+import no.flette.device.index.MirroredRows;
 import no.flette.device.work.Backoff;
 import no.flette.platform.AsyncLoop;
 import no.flette.platform.Errors;
@@ -50,7 +50,8 @@ public final class RecoveryJournal {
   private static final Duration BACKPRESSURE_PAUSE = Duration.ofMillis(100);
 
   private final Scheduler scheduler;
-  private final FileSystem root; private final String folderName;
+  private final FileSystem root;
+  private final String folderName;
   private final IndexMirror index;
   private final JournalFile file;
 
@@ -65,27 +66,44 @@ public final class RecoveryJournal {
   public RecoveryJournal(
       Scheduler scheduler, FileSystem root, String folderName, IndexMirror index) {
     this.scheduler = scheduler;
-    this.root = root; this.folderName = folderName;
+    this.root = root;
+    this.folderName = folderName;
     this.index = index;
     this.file = new JournalFile(root, error -> scheduler.execute(() -> reportFailure(error)));
   }
 
-/** Continues the stored journal if it equals the index, and otherwise writes a new one. */
-public CompletableFuture<Void> resumeMirroring() {
-MirroredRows lastRows = new MirroredRows();
-return scheduler.offloadWork(Lane.INTERACTIVE, () -> {
-JournalReader reader = JournalReader.openJournal(root);
-if (reader != null) { lastRows.applyChanges(reader.readLastMetadata()); }
-return Optional.ofNullable(reader).filter(JournalReader::isAppendable); })
-.thenCompose(reader -> {
-if (reader.isEmpty() || !index.hasSameState(lastRows)) { return startMirroring(); }
-observeIndex(); file.resumeFile(reader.get());
-return CompletableFuture.completedFuture(null); }); }
+  /** Continues the stored journal if it equals the index, and otherwise writes a new one. */
+  public CompletableFuture<Void> resumeMirroring() {
+    MirroredRows lastRows = new MirroredRows();
+    return scheduler
+        .offloadWork(
+            Lane.INTERACTIVE,
+            () -> {
+              JournalReader reader = JournalReader.openJournal(root);
+              if (reader != null) {
+                lastRows.applyChanges(reader.readLastMetadata());
+              }
+              return Optional.ofNullable(reader).filter(JournalReader::isAppendable);
+            })
+        .thenCompose(reader -> {
+          if (reader.isEmpty() || !index.hasSameState(lastRows)) {
+            return startMirroring();
+          }
+          observeIndex();
+          file.resumeFile(reader.get());
+          return CompletableFuture.completedFuture(null);
+        });
+  }
 
-/** Writes a new journal. Completes normally even if that fails. */
-public CompletableFuture<Void> startMirroring() { observeIndex(); return rewriteFile(); }
+  /** Writes a new journal. Completes normally even if that fails. */
+  public CompletableFuture<Void> startMirroring() {
+    observeIndex();
+    return rewriteFile();
+  }
 
-private void observeIndex() { index.setCommitListener(this::addTransaction); index.setSyncAction(file::syncRecords);
+  private void observeIndex() {
+    index.setCommitListener(this::addTransaction);
+    index.setSyncAction(file::syncRecords);
   }
 
   /** Starts to compact the journal when it has doubled, and to rewrite it after a failure. */

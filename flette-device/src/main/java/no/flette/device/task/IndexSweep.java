@@ -29,6 +29,7 @@ public final class IndexSweep {
   private final PathPlans plans;
   private final Rebuild rebuild;
   private final FolderContext context;
+  private final RemovalSweep removals;
   private final Set<TaskCounts.Group> postponedGroups = EnumSet.noneOf(TaskCounts.Group.class);
 
   /** The paths of the saves that a replay hides. A sweep would reach them only behind imports. */
@@ -48,6 +49,7 @@ public final class IndexSweep {
     this.plans = plans;
     this.rebuild = rebuild;
     this.context = context;
+    this.removals = new RemovalSweep(context, table, plans);
   }
 
   /** Gives {@code path} a task if it needs one, or leaves it to a sweep if the budget is used. */
@@ -64,11 +66,17 @@ public final class IndexSweep {
     if (hasTask || lane == Lane.INTERACTIVE || !table.getCounts().getInstalls().isExhausted()) {
       table.requestInstall(path, lane, generation);
     } else {
-      requestSweep(Math.min(generation, context.getGeneration()));
+      requestSweep(
+          Math.min(generation, context.getGeneration()),
+          table.isRemoval(context.index().getEntry(path)));
     }
   }
 
   public void requestSweep(long generation) {
+    requestSweep(generation, /* mayFindRemovals= */ generation != Generations.NONE);
+  }
+
+  private void requestSweep(long generation, boolean mayFindRemovals) {
     if (rebuild.replay().isRunning()) {
       return; // It would find only hidden versions, and the end of the replay requests another.
     }
@@ -77,6 +85,9 @@ public final class IndexSweep {
       hiddenSavePaths.clear();
       Lane lane = paths.size() <= MAX_INTERACTIVE_SAVE_COUNT ? Lane.INTERACTIVE : Lane.BULK;
       paths.forEach(path -> requestInstall(path, lane, generation));
+    }
+    if (mayFindRemovals) {
+      removals.requestSweep();
     }
     nextGeneration = moveWork(nextGeneration, Math.min(nextGeneration, generation));
     scheduleSlice();
@@ -110,11 +121,13 @@ public final class IndexSweep {
     if (postponedGeneration != Generations.NONE
         && postponedGroups.stream().anyMatch(group -> counts.getCount(group) == 0)) {
       retryPostponed();
-    } else if (!isScheduled
-        && Math.min(runningGeneration, nextGeneration) != Generations.NONE
-        && counts.getInstalls().isMostlyUnused()) {
-      isScheduled = true;
-      context.getScheduler().executeDeferred(this::runSlice);
+    } else if (!isScheduled && Math.min(runningGeneration, nextGeneration) != Generations.NONE) {
+      isScheduled = counts.getInstalls().isMostlyUnused();
+      if (isScheduled) {
+        context.getScheduler().executeDeferred(this::runSlice);
+      } else {
+        removals.scheduleSlice();
+      }
     }
     rebuild.hashing().setSweeping(isScheduled);
   }

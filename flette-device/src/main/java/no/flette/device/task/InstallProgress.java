@@ -55,6 +55,9 @@ public final class InstallProgress {
   /** The content under which {@code ContentLinks} lists this install. */
   public @Nullable Hash linkedHash;
 
+  /** Whether the path had a deleted file at its last request. */
+  boolean isRemoval;
+
   /** What the writers of this path's segments had merged, and this device had not. */
   public DotSet missingDots = DotSet.EMPTY;
 

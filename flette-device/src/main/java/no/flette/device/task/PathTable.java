@@ -16,6 +16,7 @@ import java.util.stream.Stream;
 import no.flette.core.PathKeys;
 import no.flette.device.filter.PathFilter;
 import no.flette.device.index.FolderIndex;
+import no.flette.device.index.rows.Entry;
 import no.flette.device.index.rows.LocalFile;
 import no.flette.device.reconcile.Outcome;
 import no.flette.device.reconcile.Step;
@@ -58,7 +59,7 @@ public final class PathTable {
     this.scans = scans;
     this.privateAreaRepair = new PrivateAreaRepair(context);
     this.counts = new TaskCounts(context.generations(), context.budgets());
-    this.ready = new ReadyQueue(context.getScheduler(), counts.getBulkSteps(), reconciler);
+    this.ready = new ReadyQueue(context.getScheduler(), counts, reconciler);
   }
 
   public TaskCounts getCounts() {
@@ -169,6 +170,9 @@ public final class PathTable {
     task.installGeneration =
         Math.min(task.installGeneration, Math.min(generation, context.getGeneration()));
     task.install.isRequestedAgain = true;
+    boolean isRemoval = isRemoval(index.getEntry(path));
+    task.isReady &= task.install.isRemoval || !isRemoval;
+    task.install.isRemoval = isRemoval;
     retryTask(task);
     return task;
   }
@@ -202,6 +206,15 @@ public final class PathTable {
             && !index.getEntry(dependent.path).hasLiveFile()
         ? Lane.BULK
         : dependent.lane;
+  }
+
+  /** Returns whether {@code entry} has a deleted file, whose install needs no download. */
+  boolean isRemoval(Entry entry) {
+    return entry.getMain() != null && !entry.isLive() && index.findTarget(entry.path()) == null;
+  }
+
+  int getReadyRemovalCount() {
+    return ready.getRemovalCount();
   }
 
   public void setOwner(PathTask task, @Nullable String ownerPath) {

@@ -3,7 +3,6 @@ package no.flette.device.task;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.function.Consumer;
-import no.flette.core.SharedBudget;
 import no.flette.device.work.Slices;
 import no.flette.platform.Lane;
 import no.flette.platform.Scheduler;
@@ -11,8 +10,10 @@ import org.jspecify.annotations.Nullable;
 
 /** The tasks that need a decision. Saves never wait behind the tasks of an import. */
 final class ReadyQueue {
+  private static final int MAX_RUNNING_REMOVAL_COUNT = 8192;
+
   private final Scheduler scheduler;
-  private final SharedBudget.Account bulkSteps;
+  private final TaskCounts counts;
   private final Consumer<PathTask> reconciler;
   private final Deque<PathTask> interactive = new ArrayDeque<>();
   private Deque<PathTask> bulk = new ArrayDeque<>();
@@ -20,12 +21,15 @@ final class ReadyQueue {
   /** Bulk tasks whose install has not begun. They wait while too many others have. */
   private Deque<PathTask> newInstalls = new ArrayDeque<>();
 
+  /** The same for deleted files, which must not wait for the downloads of an import (P5). */
+  private Deque<PathTask> newRemovals = new ArrayDeque<>();
+
   private boolean isInteractiveScheduled;
   private boolean isBulkScheduled;
 
-  ReadyQueue(Scheduler scheduler, SharedBudget.Account bulkSteps, Consumer<PathTask> reconciler) {
+  ReadyQueue(Scheduler scheduler, TaskCounts counts, Consumer<PathTask> reconciler) {
     this.scheduler = scheduler;
-    this.bulkSteps = bulkSteps;
+    this.counts = counts;
     this.reconciler = reconciler;
   }
 
@@ -36,9 +40,13 @@ final class ReadyQueue {
     } else if (task.change != null || task.install.fetched != null) {
       bulk.add(task);
     } else {
-      newInstalls.add(task);
+      (task.install.isRemoval ? newRemovals : newInstalls).add(task);
     }
     scheduleSlices();
+  }
+
+  int getRemovalCount() {
+    return newRemovals.size();
   }
 
   void scheduleSlices() {
@@ -53,11 +61,16 @@ final class ReadyQueue {
   }
 
   private boolean canStartInstall() {
-    return !newInstalls.isEmpty() && !bulkSteps.isExhausted();
+    return !newInstalls.isEmpty() && !counts.getBulkSteps().isExhausted();
+  }
+
+  private boolean canStartRemoval() {
+    return !newRemovals.isEmpty()
+        && counts.getCount(TaskCounts.Group.REMOVALS) < MAX_RUNNING_REMOVAL_COUNT;
   }
 
   private boolean hasBulkTask() {
-    return !bulk.isEmpty() || canStartInstall();
+    return !bulk.isEmpty() || canStartInstall() || canStartRemoval();
   }
 
   private void runInteractiveSlice() {
@@ -72,11 +85,13 @@ final class ReadyQueue {
     for (int count = 0; count < 2 * Slices.ELEMENT_COUNT && hasBulkTask(); count++) {
       reconcileIfReady(bulk.poll());
       reconcileIfReady(canStartInstall() ? newInstalls.poll() : null);
+      reconcileIfReady(canStartRemoval() ? newRemovals.poll() : null);
     }
-    if (bulk.isEmpty() && newInstalls.isEmpty()) {
+    if (bulk.isEmpty() && newInstalls.isEmpty() && newRemovals.isEmpty()) {
       // Their arrays never shrink.
       bulk = new ArrayDeque<>();
       newInstalls = new ArrayDeque<>();
+      newRemovals = new ArrayDeque<>();
     }
     isBulkScheduled = false;
     scheduleSlices();

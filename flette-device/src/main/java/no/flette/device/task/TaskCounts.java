@@ -31,6 +31,8 @@ public final class TaskCounts {
     INTERACTIVE_INSTALLS,
     /** Planned bulk installs, which need much more memory than other tasks. */
     BULK_STEPS,
+    /** The running removals of deleted files. */
+    REMOVALS,
     /** New files that invalid ignore rules block. */
     BLOCKED_BY_RULES,
     /** Installs that wait for the holders of their version. */
@@ -177,6 +179,7 @@ public final class TaskCounts {
       case BULK_STEPS ->
           task.lane == Lane.BULK
               && (task.status == PathTask.Status.SWAPPING || task.install.isFetching());
+      case REMOVALS -> task.install.isRemoval && task.status == PathTask.Status.SWAPPING;
       case BLOCKED_BY_RULES, UNAVAILABLE, NO_SPACE, FAILED ->
           task.wait != null && findFailureGroup(task, task.wait) == group;
       case ROW_CHANGES -> task.change != null || task.status == PathTask.Status.SWAPPING;

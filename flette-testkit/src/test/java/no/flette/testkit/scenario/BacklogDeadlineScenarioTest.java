@@ -76,4 +76,53 @@ class BacklogDeadlineScenarioTest extends BaseScenarioTest {
     assertThat(gamma.readAllTexts()).isEqualTo(alpha.readAllTexts());
     assertThat(gamma.listConflicts()).isEmpty();
   }
+
+  /** The import exceeds the 16,384 installs that a device plans at once. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void deletesDoNotWaitForTheDownloadsOfAnImport(boolean restarts) throws IOException {
+    for (int index = 0; index < 200; index++) {
+      alpha.writeText("old/" + index, "old " + index);
+    }
+    syncAfterDelay();
+    beta.getNode().crashNode();
+    cluster.getWorld().getNetwork().limitDownlink(gamma.getNode(), 64 << 10);
+    for (int index = 0; index < 20_000; index++) {
+      alpha
+          .getDisk()
+          .writeFile("import/%d/%d".formatted(index / 500, index), createRandomBytes(3000, index));
+    }
+    alpha.awaitAcknowledged();
+    alpha.getDisk().deleteRecursively("old");
+    alpha.awaitAcknowledged();
+    if (restarts) {
+      gamma.getNode().crashNode();
+      gamma.startProcess();
+    }
+
+    runFor(60);
+
+    assertThat(gamma.listEntries().keySet())
+        .hasSizeLessThan(2000)
+        .noneMatch(path -> path.startsWith("old"));
+  }
+
+  /** The random names alone need 66 s on this link, so no order lists all of them within 60 s. */
+  @Test
+  void importWhoseNamesNeedOverAMinuteArrivesWithinThree() throws IOException {
+    int bytesPerSecond = 16 << 10;
+    int fileCount = 9000;
+    beta.getNode().crashNode();
+    gamma.getNode().wipeDisks();
+    for (int index = 0; index < fileCount; index++) {
+      alpha.writeText("backlog/" + HexFormat.of().formatHex(createRandomBytes(120, index)), "");
+    }
+    alpha.awaitAcknowledged();
+    cluster.getWorld().getNetwork().limitDownlink(gamma.getNode(), bytesPerSecond);
+
+    gamma.startProcess();
+    runFor(180);
+
+    assertThat(gamma.listEntries()).hasSize(fileCount + 1);
+  }
 }

@@ -1,5 +1,6 @@
 package no.flette.device.index.migration;
 
+import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -198,7 +199,7 @@ public final class LegacyRows {
     String author = row.readText();
     long timeMillis = row.readNumber();
     long rank = timeMillis + row.readSignedNumber();
-    ServerSet holders = VersionRows.readHolders(row);
+    ServerSet holders = WireTypes.toServerSet(ByteString.copyFrom(row.readBytes()));
     int kind = row.readInt();
     Lineage lineage = Lineage.NONE;
     String homePath = null;

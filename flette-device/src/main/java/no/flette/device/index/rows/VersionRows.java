@@ -1,7 +1,8 @@
 package no.flette.device.index.rows;
 
-import com.google.protobuf.UnsafeByteOperations;
 import java.io.IOException;
+import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import no.flette.core.ChunkRef;
 import no.flette.core.Content;
@@ -116,12 +117,22 @@ public final class VersionRows {
     return Hash.computeHash(row.toBytes());
   }
 
+  /** A bit set takes 4 bytes for 30 servers, and 13 for 100. */
   public static void writeHolders(RowWriter row, ServerSet holders) {
-    row.writeBytes(WireTypes.toProto(holders).toByteArray());
+    BitSet bits = new BitSet();
+    holders.numbers().forEach(bits::set);
+    row.writeBytes(bits.toByteArray());
   }
 
   public static ServerSet readHolders(RowReader row) throws FormatException {
-    return WireTypes.toServerSet(UnsafeByteOperations.unsafeWrap(row.readBytes()));
+    BitSet bits = BitSet.valueOf(row.readBytes());
+    FormatException.checkRange(
+        "highest server number", bits.length() - 1L, -1, WireTypes.MAX_SERVER_NUMBER);
+    List<Integer> numbers = new ArrayList<>();
+    for (int number = bits.nextSetBit(0); number >= 0; number = bits.nextSetBit(number + 1)) {
+      numbers.add(number);
+    }
+    return new ServerSet(numbers);
   }
 
   public static void writeItem(RowWriter row, Item item) {
