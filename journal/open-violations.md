@@ -175,6 +175,7 @@ Any change of a device's I/O changes which seeds fail, so replay a seed on its o
 | 8dc5638d | 45,001 to 50,000 | 14 | 4 |
 | 93aa9c45 | 50,001 to 55,000 | 10 | 2 |
 | f4ffd958 | 55,001 to 60,000 | 8 | 2 |
+| edcc76df | 60,001 to 65,000 | 6 | 1 |
 
 The next two tables have the failures of P1 to P6, and of the race of opposite choices. Those of 039b8d41, except 617, were replayed with
 the fix and passed; the others were classified from their traces. The other checks' failures are in U7, U10, U11, U16 and U17, and in
@@ -203,7 +204,7 @@ Each correction accepts one history that [the rules](tree-model.md) decide. `Ren
 
 | Seeds | The oracle did not know that |
 |---|---|
-| 6083, 7206, 9656, 21548, 23507, 26345, 27653, 29662 | A rename over a file, or of a conflict copy, is a delete and a choice. A colleague's choice survives it. |
+| 6083, 7206, 9656, 21548, 23507, 26345, 27653, 29662, 63858 | A rename over a file, or of a conflict copy, is a delete and a choice. A colleague's choice survives it. |
 | 3991, 33125 | The version that supersedes a renamed one may be deleted later. |
 | 5143 | That version may be a conflict copy that was saved under an earlier name of the directory. |
 | 46515 | A directory's rename also keeps the files that its device excludes. |

@@ -119,7 +119,8 @@ final class Write {
     return rename != null
         && !rename.isDirectory
         && replacesFile
-        && RenameGraph.hasSameExtension(rename.source, rename.target);
+        && (RenameGraph.hasSameExtension(rename.source, rename.target)
+            || renameSources.stream().anyMatch(source -> !source.machine.equals(machine)));
   }
 
   /**

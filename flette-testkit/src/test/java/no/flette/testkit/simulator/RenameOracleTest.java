@@ -204,6 +204,12 @@ class RenameOracleTest {
     addChoice(original);
     oracle.checkConflictIsConcurrent("r", siblings);
 
+    target.rename = history.renames.addRename("b.tmp", PATH, false);
+    assertViolation(Invariant.P2_REPLACED, () -> oracle.checkConflictIsConcurrent("r", siblings));
+
+    target.renameSources.add(history.addWrite("z", new VersionKey("b.tmp", 2), List.of()));
+    oracle.checkConflictIsConcurrent("r", siblings);
+
     target.rename = null;
     assertViolation(Invariant.P2_REPLACED, () -> oracle.checkConflictIsConcurrent("r", siblings));
   }
