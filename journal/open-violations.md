@@ -154,7 +154,7 @@ confirmed cause. Scripts are in `regressions/`.
 | U9 | Lead | Seed 1903 on 867e405f: the delete of a conflict copy published no KEEP, so opposite choices left one version. | `ClockStepScenarioTest#oppositeChoices*` | Fixed: [no clock decides a choice](bugs/choice-depended-on-the-clock.md) |
 | U10 | Lead | Seed 1548 on 867e405f: a directory that replaces a moved file publishes that file's delete before its new name. | `ReplacedDirectoryScenarioTest#directoryAtTheNameOfAMovedFile*` | Fixed: [three missing waits](bugs/delete-overtakes-new-name.md) |
 | U11 | Lead | Seeds 617 and 2946 on 867e405f: a file ends under the old name of a renamed directory. In 617 the renamer deleted the directory without having that file; in 2946 the rename was captured as one move per file. | [Simulator](#simulator) | Fixed: [2946](bugs/replaced-directory-without-inodes.md), [617](bugs/unseen-file-returns-to-old-directory.md) |
-| U12 | Lead | Read from the code: the migration drops a pending republication of an empty directory; a mass-delete notice may outlast a directory's second rename; a restore of over 150,000 paths ignores a conflict's peers on other pages; a lost segment of an earlier release repeats its saves but not its deletes; the queue accepts a chain beyond the path limits, which the codec then refuses. | `rename_against_delete_before_upgrade.py`; `MassDeleteScenarioTest#noticeEndsIf*`; `DirectoryRenameRaceTest#saveBelowMerged*` | The first, second and fifth are fixed: [1](bugs/old-rename-has-no-keep.md), [2](bugs/notice-outlasts-second-rename.md), [5](bugs/chain-beyond-path-limits.md). The third and fourth are open: a second reading confirms them, and neither was run. |
+| U12 | Lead | Read from the code: the migration drops a pending republication of an empty directory; a mass-delete notice may outlast a directory's second rename; a restore of over 150,000 paths ignores a conflict's peers on other pages; a lost segment of an earlier release repeats its saves but not its deletes; the queue accepts a chain beyond the path limits, which the codec then refuses. | `rename_against_delete_before_upgrade.py`; `MassDeleteScenarioTest#noticeEndsIf*`; `DirectoryRenameRaceTest#saveBelowMerged*` | The first, second and fifth are fixed: [1](bugs/old-rename-has-no-keep.md), [2](bugs/notice-outlasts-second-rename.md), [5](bugs/chain-beyond-path-limits.md). So is [the third](bugs/paged-restore-misplaces-files.md). The fourth is not reproduced: in `lost_prepared_segment.py upgrade`, the checkpoint that replaces the lost segment carries the delete, so a fix was written and dropped. |
 | U13 | Lead | `join --dry-run` failed in 1 of 3 runs with "the folder cannot be read completely". | `resolve_destroys_withheld_file.py` | Open until a test confirms the change. Servers collected a listed segment, and the preview now repeats such a read. |
 | U14 | Lead | A restored home rebuilt its index endlessly, because its journal's snapshot lacked a chain. That journal decodes since the fix, but the restore was not repeated. | `ChangeDuringRebuildScenarioTest#rebuildEnds*` | Not reproduced: 6 timings of a delete against a snapshot, each followed by a rebuild. They were not run without the fix of 867e405f. |
 | U15 | Lead | The other failing seeds of 039b8d41. The worst are 7427 and 3991. | [Simulator](#simulator) | Fixed, in the product or the oracle |

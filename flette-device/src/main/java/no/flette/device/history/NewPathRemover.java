@@ -91,7 +91,7 @@ final class NewPathRemover {
     return Futures.awaitAll(removals).thenApply(_ -> !entries.isEmpty());
   }
 
-  private static long hashPath(String path) {
+  static long hashPath(String path) {
     return Hash.computeHash(path.getBytes(StandardCharsets.UTF_8)).word0();
   }
 }

@@ -1,10 +1,12 @@
 package no.flette.device.history;
 
+
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import java.io.IOException;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -16,6 +18,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.stream.LongStream;
 import no.flette.core.CopyNames;
 import no.flette.core.Item;
 import no.flette.core.PathKeys;
@@ -61,6 +64,11 @@ final class RestoreRun implements HistoryApi.Restore {
   private NavigableMap<String, List<Version>> remaining = new TreeMap<>();
   private CompletableFuture<Void> pageDone = completedFuture(null);
   private boolean isSliceScheduled;
+
+  /** The paths that earlier pages have written. The nodes of a conflict can be on several pages. */
+  private long[] earlierPathHashes = {};
+
+  private LongStream.Builder pagePathHashes = LongStream.builder();
 
   /** The former files whose names are those of new directories, which the restore removes. */
   private final NavigableMap<String, List<Version>> deferredVersionsByPath = new TreeMap<>();
@@ -137,6 +145,11 @@ final class RestoreRun implements HistoryApi.Restore {
 
   /** Restores and empties {@code versionsByPath}. A path that fails is counted as skipped. */
   CompletableFuture<Void> restorePaths(NavigableMap<String, List<Version>> versionsByPath) {
+    earlierPathHashes =
+        LongStream.concat(LongStream.of(earlierPathHashes), pagePathHashes.build())
+            .sorted()
+            .toArray();
+    pagePathHashes = LongStream.builder();
     remaining = versionsByPath;
     versionsByPath.keySet().stream()
         .filter(CopyNames::hasMarker)
@@ -313,10 +326,15 @@ final class RestoreRun implements HistoryApi.Restore {
       return CompletableFuture.failedFuture(error);
     }
     Entry current = destination.getEntry(path);
+    long pathHash = NewPathRemover.hashPath(path);
+    pagePathHashes.add(pathHash);
+    boolean isNameTaken = Arrays.binarySearch(earlierPathHashes, pathHash) >= 0;
+    // As beside a directory, each version then gets the name of a conflict copy.
     Projection former =
-        Projection.projectVersions(versions, deviceName, hasRemainingDescendant(path));
+        Projection.projectVersions(
+            versions, deviceName, isNameTaken || hasRemainingDescendant(path));
     CompletableFuture<Boolean> isChanged =
-        former.isDirectory()
+        former.isDirectory() && !isNameTaken
             ? ensureDirectory(current.path(), findRestrictedVersion(former))
             : completedFuture(false);
     if (isMissingOnly && (current.isLive() || current.local() != null)) {

@@ -9,6 +9,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import no.flette.core.Chain;
 import no.flette.core.CheckpointEntry;
 import no.flette.core.FileId;
 import no.flette.core.LiveRecord;
@@ -32,7 +33,8 @@ public final class FileScope {
   private final Set<FileId> rootFiles = new LinkedHashSet<>();
   private final List<String> searchRoots = new ArrayList<>();
   private final Set<FileId> movedFiles = new HashSet<>();
-  private final Set<String> guardHomes = new HashSet<>();
+  private final Set<FileId> impliedDirectories = new HashSet<>();
+  private final Set<String> contextHomes = new HashSet<>();
   private final LegacyPredecessors legacyPredecessors = new LegacyPredecessors();
   private final Map<FileId, FileId> legacySuccessors = new HashMap<>();
   private long revision;
@@ -103,16 +105,32 @@ public final class FileScope {
     }
   }
 
-  /** Adds the home path of a directory whose delete would enable a KEEP in this scope. */
-  void addGuardHome(String homePath) {
-    if (guardHomes.add(homePath)) {
+  /** Adds the home path of a node on which the projection of another one depends. */
+  void addContextHome(String homePath) {
+    if (contextHomes.add(homePath)) {
       revision++;
       addSearchRoot(homePath);
     }
   }
 
-  boolean isGuardHome(String homePath) {
-    return guardHomes.contains(homePath);
+  /** Adds a directory whose name and parent come from the chains of its descendants. */
+  void addImpliedDirectory(FileId directory) {
+    if (impliedDirectories.add(directory)) {
+      revision++;
+    }
+  }
+
+  /** Adds the home path of {@code chain} if that may rename an implied directory. */
+  void addImplyingChain(Chain chain) {
+    for (Chain ancestor = chain.parent(); ancestor != null; ancestor = ancestor.parent()) {
+      if (impliedDirectories.contains(ancestor.getNode()) && ancestor.link().moveCount() > 0) {
+        addContextHome(chain.getNode().homePath());
+      }
+    }
+  }
+
+  boolean isContextHome(String homePath) {
+    return contextHomes.contains(homePath);
   }
 
   void addBaseEntry(CheckpointEntry entry) {

@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -14,6 +15,7 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import no.flette.core.Chain;
 import no.flette.core.Change;
 import no.flette.core.CheckpointEntry;
@@ -173,6 +175,7 @@ public final class PointInTime implements LogSearch.Visitor {
     for (int index = 0; index < records.size(); index++) {
       LogRecord record = records.get(index);
       if (!isRead(record.getHomePath())) {
+        addUnreadChain(record.chain());
         continue;
       }
       if (!isMerged(committed, index)) {
@@ -235,7 +238,7 @@ public final class PointInTime implements LogSearch.Visitor {
   }
 
   private boolean isRead(String homePath) {
-    return isInPage(homePath) || rootHomes.contains(homePath) || scope.isGuardHome(homePath);
+    return isInPage(homePath) || rootHomes.contains(homePath) || scope.isContextHome(homePath);
   }
 
   private boolean isInPage(String homePath) {
@@ -261,7 +264,7 @@ public final class PointInTime implements LogSearch.Visitor {
   private boolean isInScope(FileId node) {
     return scope.containsPath(node.homePath())
         || scope.containsMovedFile(node)
-        || scope.isGuardHome(node.homePath());
+        || scope.isContextHome(node.homePath());
   }
 
   private boolean hasReadRecords(FileId node) {
@@ -276,6 +279,7 @@ public final class PointInTime implements LogSearch.Visitor {
         .computeIfAbsent(change.getHomePath(), _ -> new ArrayList<>(1))
         .add(change.getDot());
     partialTree.addAncestors(change.record().chain());
+    scope.addImplyingChain(change.record().chain());
     candidatesByPath.computeIfAbsent(change.getHomePath(), _ -> new ArrayList<>(1)).add(change);
     if (isInPage(change.getHomePath())
         && pagePaths.add(change.getHomePath())
@@ -312,6 +316,7 @@ public final class PointInTime implements LogSearch.Visitor {
       lifetimes.addBaseEntry(entry);
     }
     if (!isRead(entry.path())) {
+      entry.state().live().forEach(record -> addUnreadChain(record.chain()));
       return;
     }
     addPendingDots(entry.path(), entry.state().pending());
@@ -450,7 +455,40 @@ public final class PointInTime implements LogSearch.Visitor {
       nodes.addAll(NodeState.listNodes(listLiveRecords(homePath), this::isDead));
     }
     nodes.forEach(this::addGuardHomes);
+    if (nextPath != null || !firstPath.isEmpty()) {
+      addHomesOfOtherPages(nodes);
+    }
     return partialTree.projectNodes(nodes, this::hasReadRecords);
+  }
+
+  /** A node's path depends on its ancestors, and a KEEP is hidden by the SAVE of a peer. */
+  private void addHomesOfOtherPages(List<NodeState> nodes) {
+    Set<FileId> ancestors = new LinkedHashSet<>();
+    Set<FileId> peers = new LinkedHashSet<>();
+    for (NodeState node : nodes) {
+      for (LiveRecord record : node.records()) {
+        for (Chain chain = record.chain().parent(); chain != null; chain = chain.parent()) {
+          ancestors.add(chain.getNode());
+        }
+        if (record.change() instanceof Change.Keep keep) {
+          peers.addAll(keep.peers());
+        }
+      }
+    }
+    Stream.concat(ancestors.stream(), peers.stream())
+        .filter(this::isInScope)
+        .forEach(node -> scope.addContextHome(node.homePath()));
+    nodes.stream()
+        .filter(NodeState::hasEnabledRecord)
+        .map(NodeState::id)
+        .forEach(ancestors::remove);
+    ancestors.stream().filter(this::hasReadRecords).forEach(scope::addImpliedDirectory);
+  }
+
+  private void addUnreadChain(Chain chain) {
+    if (isInScope(chain.getNode())) {
+      scope.addImplyingChain(chain);
+    }
   }
 
   /** Only the guard tells whether a deleted file has survived in a renamed directory. */
@@ -459,7 +497,7 @@ public final class PointInTime implements LogSearch.Visitor {
       node.records().stream()
           .flatMap(record -> record.getGuard().stream())
           .filter(guard -> !hasReadRecords(guard.node()))
-          .forEach(guard -> scope.addGuardHome(guard.node().homePath()));
+          .forEach(guard -> scope.addContextHome(guard.node().homePath()));
     }
   }
 

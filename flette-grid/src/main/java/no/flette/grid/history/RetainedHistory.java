@@ -20,8 +20,8 @@ import no.flette.platform.Futures;
  * truncation, and there are several while servers have truncated to concurrent checkpoints.
  */
 final class RetainedHistory {
-  /** Suffices to find a moved root, its former path and the files that moved there. */
-  private static final int MAX_PASS_COUNT = 4;
+  /** A pass finds a moved root, its former path, the files that moved there, or their ancestors. */
+  private static final int MAX_PASS_COUNT = 12;
 
   private record Attempt<T>(T result, boolean isPartial) {}
 

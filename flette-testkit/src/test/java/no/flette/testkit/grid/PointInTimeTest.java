@@ -10,6 +10,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
@@ -154,6 +155,37 @@ class PointInTimeTest {
         }
       }
     }
+  }
+
+  @Test
+  void smallPagesHaveTheVersionsOfOneLargePage() {
+    List<String> failures = new ArrayList<>();
+    for (int seed = 0; seed < 100; seed++) {
+      List<CommittedSegment> log = RandomLogs.generateLog(seed);
+      FakeSearch search = new FakeSearch(log, new SplittableRandom(seed));
+      for (int time = 0; time < log.size(); time += 3) {
+        Set<String> expected = listVersions(search, time, 1000);
+        Set<String> actual = listVersions(search, time, 2);
+        if (!actual.equals(expected)) {
+          failures.add("seed %d at %d: %s, expected %s".formatted(seed, time, actual, expected));
+        }
+      }
+    }
+    assertThat(failures).as("%d failures", failures.size()).isEmpty();
+  }
+
+  private static Set<String> listVersions(FakeSearch search, int time, int pageSize) {
+    Set<String> lines = new TreeSet<>();
+    FileScope scope = new FileScope("");
+    for (String firstPath = ""; firstPath != null; ) {
+      PointInTime.Page page =
+          PointInTime.readPage(search, scope, time, null, firstPath, pageSize).resultNow();
+      page.versionsByPath()
+          .forEach((path, versions) ->
+              versions.forEach(version -> lines.add(path + " " + version.dot())));
+      firstPath = page.nextPath();
+    }
+    return lines;
   }
 
   @Test
