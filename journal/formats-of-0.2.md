@@ -66,6 +66,7 @@ membership fact, since only the administrator may sign it.
 | Chains | A table of ancestors per segment or page, with parent numbers. An import of 1,000 files in 40 directories has 41 entries. | A whole chain per record repeats about 20 bytes per level. |
 | Home path | Omitted if it equals the chain's path | It would double the path of every unmoved file. |
 | Old records in new checkpoints | The new messages, with a `lineage` and a `Location` case | Keeping the old encoder means two writers. Storing the translated state is wrong: a late old record can change the winning location, and verification compares a checkpoint with a replay. |
+| Guards and source paths | A flag repeats the last guard, and another one the home path. | Written out, a rename of 130,000 files took 100 MiB of shares, or 242 bytes a record. `rename_large_directory.py` allows 85 MiB. |
 | A KEEP's holders | Those of its own commit | The version's first holders need not have the KEEP. |
 
 The design gave every old directory the ID `(path, none)`. That fails for a moved one: its records merge at its home path, and a new

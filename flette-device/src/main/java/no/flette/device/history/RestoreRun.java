@@ -1,6 +1,5 @@
 package no.flette.device.history;
 
-
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import java.io.IOException;

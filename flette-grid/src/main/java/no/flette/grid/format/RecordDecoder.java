@@ -27,6 +27,7 @@ import no.flette.grid.proto.RecordProto;
 /** Decodes and validates the records of one segment or entry page. */
 final class RecordDecoder {
   private final List<Chain> ancestors = new ArrayList<>();
+  private List<RecordId> lastGuard = List.of();
 
   RecordDecoder(List<ChainProto> ancestorProtos) throws FormatException {
     for (ChainProto proto : ancestorProtos) {
@@ -38,7 +39,8 @@ final class RecordDecoder {
     long timeMillis = previousMillis + proto.getTimeDeltaMillis();
     Chain chain = decodeChain(proto.getChain());
     DotSet survivors = decodeDots(proto.getSurvivors());
-    String sourcePath = proto.getSourcePath();
+    String sourcePath =
+        proto.getIsMovedFromHome() ? chain.getNode().homePath() : proto.getSourcePath();
     return new LogRecord(
         chain,
         decodeChange(proto.getChange(), chain.getNode(), timeMillis),
@@ -95,7 +97,7 @@ final class RecordDecoder {
         parent, new Link(node, name, moveCount, proto.getMoveId(), sharedModes, sources));
   }
 
-  private static Change decodeChange(ChangeProto proto, FileId node, long timeMillis)
+  private Change decodeChange(ChangeProto proto, FileId node, long timeMillis)
       throws FormatException {
     return switch (proto.getKindCase()) {
       case SAVE -> decodeSave(proto.getSave(), timeMillis);
@@ -127,7 +129,7 @@ final class RecordDecoder {
         proto.hasLineage() ? LegacyCodec.decodeLineage(proto.getLineage()) : null);
   }
 
-  private static Change decodeKeep(ChangeProto.Keep proto, FileId node) throws FormatException {
+  private Change decodeKeep(ChangeProto.Keep proto, FileId node) throws FormatException {
     Version version =
         new Version(
             decodeDot(proto.getDot()),
@@ -141,12 +143,26 @@ final class RecordDecoder {
             decodeNodes("absorbed node count", proto.getAbsorbedList(), Version.MAX_ABSORBED_COUNT),
             proto.getResolver().isEmpty() ? null : proto.getResolver());
     List<FileId> peers = decodeNodes("peer count", proto.getPeersList(), Integer.MAX_VALUE);
+    return new Change.Keep(
+        version, List.copyOf(peers), decodeGuard(proto), decodeDots(proto.getRivals()));
+  }
+
+  private List<RecordId> decodeGuard(ChangeProto.Keep proto) throws FormatException {
+    if (proto.getRepeatsGuard()) {
+      if (lastGuard.isEmpty() || proto.getGuardCount() > 0) {
+        throw new FormatException("repeats_guard requires an earlier guard, and none of its own");
+      }
+      return lastGuard;
+    }
+    if (proto.getGuardCount() == 0) {
+      return List.of();
+    }
     List<RecordId> guard = new ArrayList<>();
     for (ChangeProto.Keep.Guard id : proto.getGuardList()) {
       guard.add(new RecordId(decodeNode(id.getNode()), decodeDot(id.getDot())));
     }
-    return new Change.Keep(
-        version, List.copyOf(peers), List.copyOf(guard), decodeDots(proto.getRivals()));
+    lastGuard = List.copyOf(guard);
+    return lastGuard;
   }
 
   private static Change decodeAttribute(ChangeProto.Attribute proto) throws FormatException {

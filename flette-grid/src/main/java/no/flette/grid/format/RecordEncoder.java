@@ -34,6 +34,7 @@ final class RecordEncoder {
 
   private final Map<Chain, Ancestor> ancestorsByChain = new HashMap<>();
   private final List<ChainProto> ancestors = new ArrayList<>();
+  private List<RecordId> lastGuard = List.of();
 
   /** Returns the chains that the records so far refer to. */
   List<ChainProto> listAncestors() {
@@ -46,8 +47,12 @@ final class RecordEncoder {
             .setChain(encodeChain(record.chain()))
             .setChange(encodeChange(record.change(), record.timeMillis()))
             .setTimeDeltaMillis(record.timeMillis() - previousMillis)
-            .setIgnoresContext(!record.usesContext())
-            .setSourcePath(Objects.requireNonNullElse(record.sourcePath(), ""));
+            .setIgnoresContext(!record.usesContext());
+    if (record.getHomePath().equals(record.sourcePath())) {
+      proto.setIsMovedFromHome(true);
+    } else if (record.sourcePath() != null) {
+      proto.setSourcePath(record.sourcePath());
+    }
     setDots(proto::setSurvivors, record.survivors());
     setDots(proto::setExtraContext, record.extraContext());
     setDots(proto::setPredecessors, record.predecessors());
@@ -101,7 +106,7 @@ final class RecordEncoder {
     return ancestor;
   }
 
-  private static ChangeProto.Builder encodeChange(Change change, long timeMillis) {
+  private ChangeProto.Builder encodeChange(Change change, long timeMillis) {
     ChangeProto.Builder proto = ChangeProto.newBuilder();
     return switch (change) {
       case Change.Save save -> proto.setSave(encodeSave(save, timeMillis));
@@ -139,7 +144,7 @@ final class RecordEncoder {
     return proto;
   }
 
-  private static ChangeProto.Keep.Builder encodeKeep(Change.Keep keep) {
+  private ChangeProto.Keep.Builder encodeKeep(Change.Keep keep) {
     Version version = keep.version();
     ChangeProto.Keep.Builder proto =
         ChangeProto.Keep.newBuilder()
@@ -152,13 +157,17 @@ final class RecordEncoder {
             .addAllAbsorbed(encodeNodes(version.absorbed()))
             .setResolver(Objects.requireNonNullElse(version.resolver(), ""))
             .addAllPeers(encodeNodes(keep.peers()));
+    setDots(proto::setRivals, keep.rivals());
+    if (keep.guard().isEmpty() || keep.guard().equals(lastGuard)) {
+      return proto.setRepeatsGuard(!keep.guard().isEmpty());
+    }
+    lastGuard = keep.guard();
     for (RecordId guard : keep.guard()) {
       proto.addGuard(
           ChangeProto.Keep.Guard.newBuilder()
               .setNode(encodeNode(guard.node()))
               .setDot(encodeDot(guard.dot())));
     }
-    setDots(proto::setRivals, keep.rivals());
     return proto;
   }
 
