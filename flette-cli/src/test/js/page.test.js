@@ -699,6 +699,45 @@ test("the grid's picture shows a stopped server", async () => {
   await saveScreenshot("servers");
 });
 
+test("a milestone is listed, paged and restored to a directory and to the folder", async () => {
+  for (let number = 100; number <= 300; number++) {
+    writeFile("d001", `Innsendt/A-${number}.dwg`, `sheet ${number}`);
+  }
+  runOnDevice(
+    "d001",
+    "milestone",
+    "create",
+    `${FOLDER}/Innsendt`,
+    "<b>Søknad</b>",
+    "--keep",
+    "10y",
+  );
+  writeFile("d001", "Innsendt/A-300.dwg", "revised");
+  syncDevices();
+  await openTab("Milestones");
+  await page.getByText("201 files").waitFor();
+  await saveScreenshot("milestones");
+  await clickLink("<b>Søknad</b>");
+  await clickLink("Next page");
+  const button = page.getByRole("row", { name: "A-300.dwg" }).getByRole("button");
+  await button.waitFor();
+  assert.equal(await page.getByRole("link", { name: "Next page" }).count(), 0);
+  await saveScreenshot("milestone");
+
+  await page.getByLabel("Copy to directory").fill(cluster);
+  await button.click();
+  await page.getByText("A-300.dwg: restored 1 item").waitFor();
+  assert.equal(fs.readFileSync(path.join(cluster, "A-300.dwg"), "utf8"), "sheet 300");
+  assert.equal(readFile("d000", "Innsendt/A-300.dwg"), "revised");
+
+  await page.getByLabel("Copy to directory").fill("");
+  await page.getByRole("button", { name: "Restore all" }).click();
+  await page.getByRole("button", { name: "Restore 1 item" }).click();
+  await page.getByText("Innsendt: restored 1 item").waitFor();
+  syncDevices();
+  assert.equal(readFile("d001", "Innsendt/A-300.dwg"), "sheet 300");
+});
+
 test("with too few servers, Servers and a restore say that changes are local", async () => {
   stopServer("s005");
   await page.getByText("New changes are only on this computer").waitFor();

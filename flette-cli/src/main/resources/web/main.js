@@ -7,6 +7,7 @@ import { renderChanges, setChildren, showMessage } from "./dom.js";
 import { createFilesView, createSearchView } from "./files.js";
 import { formatError, formatUrl } from "./format.js";
 import { createHistoryView } from "./history.js";
+import { createMilestoneView, createMilestonesView } from "./milestones.js";
 import { createOverview } from "./overview.js";
 import { createServersView } from "./servers.js";
 
@@ -18,6 +19,7 @@ const TITLES_BY_TAB = {
   overview: "Overview",
   conflicts: "Conflicts",
   files: "Files",
+  milestones: "Milestones",
   servers: "Servers",
 };
 
@@ -46,6 +48,10 @@ function createView(query, signal) {
       return ["files", createSearchView(folder, path, query.get("query") ?? "", signal)];
     case "history":
       return ["files", createHistoryView(folder, path, signal)];
+    case "milestones":
+      return ["milestones", createMilestonesView(signal)];
+    case "milestone":
+      return ["milestones", createMilestoneView(folder, query.get("id") ?? "", after, signal)];
     case "servers":
       return ["servers", createServersView()];
     default:

@@ -3,8 +3,10 @@ package no.flette.device;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -16,12 +18,14 @@ import no.flette.device.DeviceApi.Status;
 import no.flette.device.disk.RestoredBackupException;
 import no.flette.device.engine.ChangeDiscarder;
 import no.flette.device.history.HistoryApi;
+import no.flette.device.history.MilestoneAccess;
 import no.flette.device.index.store.DamagedStores;
 import no.flette.device.transfer.TransferSlots;
 import no.flette.device.work.QueueBudgets;
 import no.flette.grid.FolderId;
 import no.flette.grid.client.GridClient;
 import no.flette.grid.content.FolderContent;
+import no.flette.grid.milestone.Milestone;
 import no.flette.grid.proto.DeviceReport;
 import no.flette.grid.trust.Identity;
 import no.flette.grid.trust.MembershipStore;
@@ -92,7 +96,8 @@ public final class Device implements DeviceApi, Closeable {
             grid,
             new TransferSlots(scheduler, grid::getUploadBatchBytes),
             new TransferSlots(scheduler, () -> FolderContent.MAX_BATCH_BYTES),
-            QueueBudgets.createWithChangeLimit(config.changeLimit()));
+            QueueBudgets.createWithChangeLimit(config.changeLimit()),
+            new HashMap<>());
     KeyValueStore settings =
         DamagedStores.openStore(
             stores,
@@ -270,6 +275,30 @@ public final class Device implements DeviceApi, Closeable {
   @Override
   public HistoryApi getHistory(String folderName) throws IOException {
     return folders.getHistory(folderName);
+  }
+
+  @Override
+  public MilestoneAccess getMilestones(String folderName) throws IOException {
+    return folders.getMilestones(folderName);
+  }
+
+  @Override
+  public List<String> listMilestoneFolders() {
+    return folders.listMilestoneFolders();
+  }
+
+  @Override
+  public CompletableFuture<Milestone> createMilestone(
+      String folderName, String path, String name, Duration keepDuration) throws IOException {
+    Folder folder = folders.getOpenFolder(folderName);
+    Optional<String> problem = folders.findWriteProblem(folderName);
+    if (problem.isPresent()) {
+      throw new IOException(problem.get());
+    }
+    return folder
+        .getSync()
+        .createMilestoneCapture()
+        .createMilestone(getMilestones(folderName).getMilestones(), path, name, keepDuration);
   }
 
   @Override

@@ -1,6 +1,7 @@
 package no.flette.device;
 
 import java.io.IOException;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -9,8 +10,10 @@ import java.util.stream.Stream;
 import no.flette.device.engine.ChangeDiscarder;
 import no.flette.device.filter.PathWarning;
 import no.flette.device.history.HistoryApi;
+import no.flette.device.history.MilestoneAccess;
 import no.flette.device.transfer.TransferProgress;
 import no.flette.device.work.BlockedPath;
+import no.flette.grid.milestone.Milestone;
 import org.jspecify.annotations.Nullable;
 
 /** The operations of a running device. Call on its event loop; futures complete there. */
@@ -130,6 +133,19 @@ public interface DeviceApi {
 
   /** Returns the history of a running folder, or throws with the reason why there is none. */
   HistoryApi getHistory(String folder) throws IOException;
+
+  /** Returns the milestones of a shared folder, also if it is archived or not joined. */
+  MilestoneAccess getMilestones(String folder) throws IOException;
+
+  /** Returns the names that {@link #getMilestones} accepts. */
+  List<String> listMilestoneFolders();
+
+  /**
+   * Saves the state of {@code path} in a running folder, with every change made or acknowledged
+   * before the call. Completes when 10 servers pin each part.
+   */
+  CompletableFuture<Milestone> createMilestone(
+      String folder, String path, String name, Duration keepDuration) throws IOException;
 
   /** Returns the recent mass deletes of all folders, each with the time to restore to. */
   List<HistoryApi.MassDelete> listMassDeletes();

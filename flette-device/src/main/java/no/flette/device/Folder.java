@@ -6,6 +6,7 @@ import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
@@ -24,6 +25,7 @@ import no.flette.device.filter.SelectionSetting;
 import no.flette.device.history.FolderHistory;
 import no.flette.device.history.HistoryApi;
 import no.flette.device.history.MassDeletes;
+import no.flette.device.history.MilestoneAccess;
 import no.flette.device.index.FolderIndex;
 import no.flette.device.index.IndexCursor;
 import no.flette.device.index.local.QueueTable;
@@ -40,6 +42,7 @@ import no.flette.device.work.FolderContext;
 import no.flette.device.work.Generations;
 import no.flette.device.work.QueueBudgets;
 import no.flette.device.work.WriteAccess;
+import no.flette.grid.FolderId;
 import no.flette.grid.client.GridClient;
 import no.flette.grid.content.FolderContent;
 import no.flette.grid.trust.FolderAccess;
@@ -65,7 +68,14 @@ final class Folder implements Closeable {
       GridClient grid,
       TransferSlots uploadSlots,
       TransferSlots downloadSlots,
-      QueueBudgets budgets) {}
+      QueueBudgets budgets,
+      Map<FolderId, MilestoneAccess> milestonesByFolder) {
+
+    MilestoneAccess openMilestones(FolderAccess folder) {
+      return milestonesByFolder.computeIfAbsent(
+          folder.id(), _ -> new MilestoneAccess(environment, grid, deviceName, folder));
+    }
+  }
 
   /** Creates the observer of the deletes that an index merges. */
   interface MassDeletesFactory {
@@ -323,6 +333,7 @@ final class Folder implements Closeable {
             access.name(),
             findWriteProblem,
             shared.grid().openSearch(access.id()),
+            shared.openMilestones(access),
             sync.createRestorations(),
             massDeletes,
             sync.getWaits()::awaitUnblockedSynced);

@@ -12,6 +12,7 @@ import no.flette.device.engine.EngineStatus;
 import no.flette.device.engine.FolderEngine;
 import no.flette.device.engine.Restorations;
 import no.flette.device.filter.PathFilter;
+import no.flette.device.history.MilestoneCapture;
 import no.flette.device.install.DisplacedFileRecovery;
 import no.flette.device.queue.Activity;
 import no.flette.device.rebuild.PreviousRecords;
@@ -117,6 +118,10 @@ final class FolderSync implements Closeable {
 
   FolderWaits getWaits() {
     return waits;
+  }
+
+  MilestoneCapture createMilestoneCapture() {
+    return new MilestoneCapture(context, waits::awaitUnblockedAcknowledged);
   }
 
   Restorations createRestorations() {

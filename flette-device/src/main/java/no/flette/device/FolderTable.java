@@ -16,6 +16,7 @@ import no.flette.device.filter.SelectionSetting;
 import no.flette.device.history.DeleteLog;
 import no.flette.device.history.HistoryApi;
 import no.flette.device.history.MassDeletes;
+import no.flette.device.history.MilestoneAccess;
 import no.flette.device.index.FolderIndex;
 import no.flette.device.index.migration.IndexMigration;
 import no.flette.device.index.store.DamagedStores;
@@ -49,6 +50,7 @@ final class FolderTable {
   private final Map<String, FolderAccess> accessByName = new TreeMap<>();
   private final Map<String, WriteAccess> writeAccessByName = new TreeMap<>();
 
+  private List<FolderAccess> milestoneFolders = List.of();
   private List<String> retiredNames = List.of();
   private @Nullable String suspensionReason;
 
@@ -101,6 +103,19 @@ final class FolderTable {
       throw new IOException(findAccessProblem(name).orElseThrow());
     }
     return folder.getHistory();
+  }
+
+  MilestoneAccess getMilestones(String name) throws IOException {
+    for (FolderAccess folder : milestoneFolders) {
+      if (folder.name().equals(name)) {
+        return shared.openMilestones(accessByName.getOrDefault(name, folder));
+      }
+    }
+    throw new IOException(findAccessProblem(name).orElseThrow());
+  }
+
+  List<String> listMilestoneFolders() {
+    return milestoneFolders.stream().map(FolderAccess::name).distinct().sorted().toList();
   }
 
   /** Omits the folders whose history this device can no longer read. */
@@ -175,8 +190,11 @@ final class FolderTable {
     }
     if (retiredNames.contains(name) && !accessByName.containsKey(name)) {
       return Optional.of(
-          "folder '%s' is retired; 'flette folder leave' stops syncing it and keeps the files"
-              .formatted(name));
+          listMilestoneFolders().contains(name)
+              ? "folder '%s' is archived; 'flette folder leave --delete-archived' frees its space here"
+                  .formatted(name)
+              : "folder '%s' is retired; 'flette folder leave' stops syncing it and keeps the files"
+                  .formatted(name));
     }
     return accessByName.containsKey(name)
         ? shared.grid().findRefusal()
@@ -190,6 +208,7 @@ final class FolderTable {
 
   private void applyMembership() {
     retiredNames = membership.getMembership().listRetiredNames(identity);
+    milestoneFolders = membership.getMembership().listFoldersWithArchives(identity);
     accessByName.clear();
     for (FolderAccess access : membership.getMembership().listFolders(identity)) {
       accessByName.putIfAbsent(access.name(), access);

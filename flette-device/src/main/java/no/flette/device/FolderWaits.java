@@ -82,6 +82,15 @@ record FolderWaits(
     return context.generations().hasResumedWork(INSTALLATION);
   }
 
+  /**
+   * Like {@link #awaitAcknowledged}, but returns the blocked and withheld paths instead of failing.
+   */
+  CompletableFuture<List<BlockedPath>> awaitUnblockedAcknowledged() {
+    return composeCancellable(
+        awaitUnblockedChanges(),
+        unsaved -> CompletableFuture.completedFuture(addWithheldPaths(unsaved)));
+  }
+
   private CompletableFuture<List<BlockedPath>> awaitUnblockedChanges() {
     CompletableFuture<Void> matched =
         recovered
@@ -104,14 +113,18 @@ record FolderWaits(
         });
   }
 
-  /** A withheld file may be a save that exists nowhere else (P6). */
   private CompletableFuture<Void> requireSaved(List<BlockedPath> unsaved) {
+    return requireNone(addWithheldPaths(unsaved));
+  }
+
+  /** A withheld file may be a save that exists nowhere else (P6). */
+  private List<BlockedPath> addWithheldPaths(List<BlockedPath> unsaved) {
     Stream<BlockedPath> withheld =
         context.index().listPaths(PathSet.WITHHELD_FILES, "", Integer.MAX_VALUE).stream()
             .filter(path -> context.filter().classifyPath(path, false) == PathFilter.Verdict.SYNCED)
             .map(path ->
                 new BlockedPath(path, BlockedPath.WITHHELD_REASON, BlockedPath.Kind.WITHHELD));
-    return requireNone(Stream.concat(unsaved.stream(), withheld).toList());
+    return Stream.concat(unsaved.stream(), withheld).toList();
   }
 
   private CompletableFuture<Void> requireNone(List<BlockedPath> blocked) {

@@ -12,6 +12,9 @@ public final class ApiMessages {
 
   private ApiMessages() {}
 
+  /** The folders whose milestones a device may read. */
+  public record FolderNames(List<String> folders) {}
+
   /** The body of a response without data. */
   public record Empty() {}
 

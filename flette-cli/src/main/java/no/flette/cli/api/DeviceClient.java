@@ -55,16 +55,27 @@ public final class DeviceClient {
 
   /** Returns the newest {@code limit} changes at and below {@code path}. */
   public History readHistory(String folder, String path, int limit) throws IOException {
-    JsonObject response =
-        sendRequest(
-            "GET",
-            "history",
-            Map.of("folder", folder, "path", path, "limit", Integer.toString(limit)),
-            JsonObject.class);
+    return sendLongRequest(
+        "GET",
+        "history",
+        Map.of("folder", folder, "path", path, "limit", Integer.toString(limit)),
+        History.class);
+  }
+
+  /** Like {@link #sendRequest}, for a route that reports a late failure only in its body. */
+  public <T> T sendLongRequest(
+      String method, String path, Map<String, String> parameters, Class<T> responseType)
+      throws IOException {
+    JsonObject response = sendRequest(method, path, parameters, JsonObject.class);
     if (response.has("error")) {
       throw new IOException(response.get("error").getAsString());
     }
-    return Json.parseValue(response.toString(), History.class);
+    return Json.parseValue(response.toString(), responseType);
+  }
+
+  public List<String> listMilestoneFolders() throws IOException {
+    return sendRequest("GET", "milestones/folders", Map.of(), ApiMessages.FolderNames.class)
+        .folders();
   }
 
   public void setPaused(boolean isPaused) throws IOException {

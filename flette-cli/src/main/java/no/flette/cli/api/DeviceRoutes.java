@@ -35,6 +35,7 @@ public final class DeviceRoutes {
     DeviceRoutes routes = new DeviceRoutes(device, loop);
     Map<String, LocalApiServer.Handler> handlers =
         new HashMap<>(HistoryRoutes.createRoutes(device, loop));
+    handlers.putAll(new MilestoneRoutes(device, loop).createRoutes());
     handlers.putAll(
         Map.of(
             "GET status",

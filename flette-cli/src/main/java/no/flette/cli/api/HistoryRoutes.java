@@ -74,6 +74,9 @@ public final class HistoryRoutes {
   }
 
   private RestoreStatus startRestore(ApiRequest request) throws IOException {
+    if (request.findParameter("milestone").isPresent()) {
+      return startMilestoneRestore(request);
+    }
     String folder = request.getParameter("folder");
     String path = request.getParameter("path");
     Optional<String> version = request.findParameter("version");
@@ -98,10 +101,36 @@ public final class HistoryRoutes {
         () -> getOnlineHistory(folder).startRestore(path, source, output).getStatus());
   }
 
+  private RestoreStatus startMilestoneRestore(ApiRequest request) throws IOException {
+    String folder = request.getParameter("folder");
+    String path = MilestoneRoutes.getPath(request);
+    if (request
+        .findParameter("version")
+        .or(() -> request.findParameter("time_millis"))
+        .isPresent()) {
+      throw new IOException("'milestone' excludes 'version' and 'time_millis'");
+    }
+    HistoryApi.MilestoneName source =
+        new HistoryApi.MilestoneName(
+            request.getParameter("milestone"),
+            request.getFlag("missing_only"),
+            request.getFlag("remove_new"),
+            request.getFlag("dry_run"));
+    Optional<String> outputPath = request.findParameter("output");
+    HistoryApi.Output output = outputPath.isPresent() ? openOutput(outputPath.get()) : null;
+    return loop.runOperation(() -> {
+      MilestoneRoutes.requireOnline(device);
+      return output == null
+          ? device.getHistory(folder).startRestore(path, source, null).getStatus()
+          : device.getMilestones(folder).startRestore(path, source, output).getStatus();
+    });
+  }
+
   private RestoreStatus getRestoreStatus(ApiRequest request) throws IOException {
     String folder = request.getParameter("folder");
     String id = request.getParameter("id");
-    HistoryApi.Restore restore = loop.runOperation(() -> device.getHistory(folder).getRestore(id));
+    HistoryApi.Restore restore =
+        loop.runOperation(() -> device.getMilestones(folder).getRestore(id));
     CompletableFuture<RestoreStatus> completion = loop.startOperation(restore::awaitCompletion);
     return LoopBridge.awaitFuture(completion, STATUS_TIMEOUT)
         ? completion.resultNow()

@@ -38,6 +38,7 @@ import picocli.CommandLine.Parameters;
       AdminFolderCommands.Unshare.class,
       AdminFolderCommands.RotateKey.class,
       AdminFolderCommands.RetireFolder.class,
+      AdminFolderCommands.ArchiveFolder.class,
       AdminFolderCommands.PurgeFolder.class,
       AdminCommand.Revoke.class,
       AdminServerCommands.Drain.class,

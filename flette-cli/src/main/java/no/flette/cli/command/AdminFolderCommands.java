@@ -6,7 +6,9 @@ import java.util.List;
 import no.flette.cli.cluster.ClusterSpec;
 import no.flette.cli.setup.AdminSession;
 import no.flette.cli.setup.GridEditor;
+import no.flette.grid.milestone.Milestone;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
@@ -105,10 +107,35 @@ final class AdminFolderCommands {
   }
 
   @Command(
+      name = "archive-folder",
+      description = {
+        "Stop all devices from syncing a folder, and keep its files as the milestone 'archive'.",
+        "Its devices can still list and restore them. 'retire-folder --cancel' reopens the folder."
+      })
+  static final class ArchiveFolder extends AdminSessionCommand {
+    @Parameters(paramLabel = "FOLDER", description = "The folder's name.")
+    String folderName = "";
+
+    @Mixin KeepOption keep = new KeepOption();
+    @Mixin JsonOption json = new JsonOption();
+
+    @Override
+    void runInSession(AdminSession session) throws IOException {
+      Milestone milestone = session.openMilestones().archiveFolder(folderName, keep.duration);
+      printResult(
+          json,
+          milestone,
+          List.of(
+              "folder '%s' is archived".formatted(folderName),
+              MilestoneCommand.formatMilestone(folderName, milestone)));
+    }
+  }
+
+  @Command(
       name = "purge-folder",
       description = {
         "Delete a folder's files and history from the servers. This cannot be undone.",
-        "The folder must have been retired for a day."
+        "The folder must have been retired or archived for a day. Its milestones stay."
       })
   static final class PurgeFolder extends FolderChange {
     @Option(names = "--force", description = "Purge a folder that was retired less than a day ago.")

@@ -48,7 +48,8 @@ final class BackupCommand {
         Membership membership = connection.getMembership();
         long folderCount =
             membership.listFolders().stream()
-                .filter(folder -> !membership.isRetired(folder.id()))
+                .filter(folder ->
+                    !membership.isRetired(folder.id()) || membership.isArchived(folder.id()))
                 .count();
         if (folders.size() < folderCount) {
           printWarning(

@@ -93,7 +93,7 @@ abstract class BackupReadCommand extends BaseCommand {
     } else {
       FileSystem home = FileSystems.openRoot(new Home(homeDirectory).directory());
       MembershipStore.loadMembership(home)
-          .listFolders(Identity.loadIdentity(home))
+          .listFoldersWithArchives(Identity.loadIdentity(home))
           .forEach(folder -> keysByFolder.put(folder.id(), folder.keys()));
       return;
     }

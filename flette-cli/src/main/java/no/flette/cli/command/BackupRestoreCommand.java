@@ -38,6 +38,12 @@ final class BackupRestoreCommand extends BackupReadCommand {
       description = "A time such as '2027-01-07 14:30' or '2h'. Default: the last run.")
   @Nullable String time;
 
+  @Option(
+      names = "--milestone",
+      paramLabel = "NAME",
+      description = "A milestone's name or ID, instead of --at.")
+  @Nullable String milestone;
+
   @Option(names = "--output", required = true, paramLabel = "OUT", description = "What to create.")
   Path output;
 
@@ -52,6 +58,9 @@ final class BackupRestoreCommand extends BackupReadCommand {
 
   @Override
   void runCommand() throws IOException {
+    if (milestone != null && time != null) {
+      throw createUsageError("--milestone excludes --at");
+    }
     long timeMillis = time == null ? Long.MAX_VALUE : parseTimeMillis("--at", time, Instant.now());
     HistoryApi.Time source = new HistoryApi.Time(timeMillis, false, allowsPartialView);
     HistoryApi.Output target = HistoryRoutes.openOutput(output.toAbsolutePath().toString());
@@ -65,7 +74,14 @@ final class BackupRestoreCommand extends BackupReadCommand {
       status =
           loop.runOperation(() -> {
             HistoryApi.Restore restore =
-                BackupRestore.startRestore(environment, catalog, root, source, target);
+                milestone == null
+                    ? BackupRestore.startRestore(environment, catalog, root, source, target)
+                    : BackupRestore.startRestore(
+                        environment,
+                        catalog,
+                        root,
+                        new HistoryApi.MilestoneName(milestone),
+                        target);
             showProgress(environment.scheduler(), restore, bar);
             return restore.awaitCompletion();
           });

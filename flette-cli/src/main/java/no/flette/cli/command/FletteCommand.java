@@ -48,6 +48,7 @@ public final class FletteCommand {
           HistoryCommand.class,
           RestoreCommand.class,
           UndoCommand.class,
+          MilestoneCommand.class,
           BackupCommand.class,
           MonitorCommands.Health.class,
           MonitorCommands.Metrics.class,
@@ -97,7 +98,7 @@ public final class FletteCommand {
     return SUBCOMMANDS;
   }
 
-  private static <T> CommandLine.ITypeConverter<T> createConverter(Function<String, T> parser) {
+  static <T> CommandLine.ITypeConverter<T> createConverter(Function<String, T> parser) {
     return text -> {
       try {
         return parser.apply(text);

@@ -144,8 +144,21 @@ final class FolderCommand {
         description = "Leave without waiting until the device's changes are saved on the grid.")
     boolean isForced;
 
+    @Option(
+        names = "--delete-archived",
+        description = "For an archived folder: delete the local files that its archive has.")
+    boolean deletesArchivedFiles;
+
     @Override
     void runCommand() throws IOException {
+      if (deletesArchivedFiles) {
+        List<String> keptPaths = new FolderJoiner(getHome()).leaveArchivedFolder(folderName);
+        keptPaths.forEach(path -> printLine("kept " + path));
+        printLine(
+            "left folder '%s' and deleted its archived files; %d paths are open or not in the archive"
+                .formatted(folderName, keptPaths.size()));
+        return;
+      }
       boolean wasJoined = new FolderJoiner(getHome()).leaveFolder(folderName, isForced);
       printLine(
           wasJoined

@@ -1,8 +1,10 @@
 package no.flette.cli.command;
 
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import no.flette.cli.api.DeviceClient;
 import no.flette.cli.home.DeviceSettings;
 import no.flette.cli.home.FolderPath;
@@ -28,6 +30,22 @@ abstract class HomeCommand extends BaseCommand {
   final FolderPath resolveFolderPath(Path argument) throws IOException {
     return FolderPath.resolveArgument(
         DeviceSettings.readSettings(getHome()), List.of(Path.of("").toAbsolutePath()), argument);
+  }
+
+  /** Like {@link #resolveFolderPath}, but the folder may be archived or not joined. */
+  final FolderPath resolveMilestonePath(Path argument) throws IOException {
+    if (argument.isAbsolute() || argument.normalize().startsWith("..")) {
+      return resolveFolderPath(argument);
+    }
+    FolderPath named = FolderPath.parseArgument(argument);
+    Map<String, Path> roots = DeviceSettings.readSettings(getHome()).rootsByFolderName();
+    Path localPath = Path.of(named.folder()).toAbsolutePath();
+    boolean isJoined =
+        roots.containsKey(named.folder())
+            || (Files.exists(localPath) && roots.values().stream().anyMatch(localPath::startsWith));
+    return !isJoined && createDeviceClient().listMilestoneFolders().contains(named.folder())
+        ? named
+        : resolveFolderPath(argument);
   }
 
   final DeviceClient createDeviceClient() {

@@ -5,7 +5,9 @@ import java.nio.file.Path;
 import java.time.ZoneId;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.Objects;
 import no.flette.cli.api.DeviceClient;
+import no.flette.cli.home.DeviceSettings;
 import no.flette.cli.home.FolderPath;
 import no.flette.cli.home.Times;
 import no.flette.device.history.HistoryApi.RestoreStatus;
@@ -35,12 +37,20 @@ final class RestoreCommand extends HomeCommand {
   @Nullable String time;
 
   @Option(
+      names = "--milestone",
+      paramLabel = "NAME",
+      description = "A name or ID from 'flette milestone list'.")
+  @Nullable String milestone;
+
+  @Option(
       names = "--output",
       paramLabel = "FILE",
       description = "Write to this new file or directory, and leave the folder as it is.")
   @Nullable Path output;
 
-  @Option(names = "--missing-only", description = "With --at: restore only deleted paths.")
+  @Option(
+      names = "--missing-only",
+      description = "With --at or --milestone: restore only deleted paths.")
   boolean isMissingOnly;
 
   @Option(
@@ -50,17 +60,28 @@ final class RestoreCommand extends HomeCommand {
 
   @Option(
       names = "--remove-new",
-      description = "With --at: also delete the paths created since. They stay in the history.")
+      description =
+          "With --at or --milestone: also delete the paths created since. They stay in the history.")
   boolean removesNewPaths;
 
-  @Option(names = "--dry-run", description = "With --at: list the changes, and make none.")
+  @Option(
+      names = "--dry-run",
+      description = "With --at or --milestone: list the changes, and make none.")
   boolean isDryRun;
 
   @Override
   void runCommand() throws IOException {
     Map<String, String> parameters = new LinkedHashMap<>();
     String source = addSource(parameters);
-    FolderPath target = resolveFolderPath(path);
+    FolderPath target = milestone == null ? resolveFolderPath(path) : resolveMilestonePath(path);
+    if (output == null
+        && !DeviceSettings.readSettings(getHome())
+            .rootsByFolderName()
+            .containsKey(target.folder())) {
+      throw new IOException(
+          "folder '%s' has no working copy on this device; add --output"
+              .formatted(target.folder()));
+    }
     parameters.put("folder", target.folder());
     parameters.put("path", target.path());
     if (output != null) {
@@ -128,27 +149,35 @@ final class RestoreCommand extends HomeCommand {
     }
   }
 
-  /** Adds the parameters that select the version or time, and returns their description. */
+  /** Adds the parameters that select the source, and returns their description. */
   private String addSource(Map<String, String> parameters) throws IOException {
     if (version != null
         && time == null
+        && milestone == null
         && !(isMissingOnly || allowsPartialView || removesNewPaths || isDryRun)) {
       parameters.put("version", version.strip());
       return "version " + version.strip();
     }
-    if (version != null || time == null) {
-      throw createUsageError("give either --version, or --at with its options");
+    if (version != null || (time == null) == (milestone == null)) {
+      throw createUsageError(
+          "give either --version, or --at with its options, or --milestone with its options");
     }
     if (removesNewPaths && (isMissingOnly || allowsPartialView || output != null)) {
       throw createUsageError("--remove-new excludes --missing-only, --allow-partial and --output");
     }
+
+    parameters.put("missing_only", Boolean.toString(isMissingOnly));
+
+    parameters.put("remove_new", Boolean.toString(removesNewPaths));
+    parameters.put("dry_run", Boolean.toString(isDryRun));
+    if (time == null) {
+      parameters.put("milestone", Objects.requireNonNull(milestone));
+      return "of milestone '" + milestone + "'";
+    }
     long timeMillis =
         new HistoryTimeOption(this, "--at", time).resolveMillis(resolveFolderPath(path).folder());
     parameters.put("time_millis", Long.toString(timeMillis));
-    parameters.put("missing_only", Boolean.toString(isMissingOnly));
     parameters.put("allow_partial", Boolean.toString(allowsPartialView));
-    parameters.put("remove_new", Boolean.toString(removesNewPaths));
-    parameters.put("dry_run", Boolean.toString(isDryRun));
     return "at " + Times.formatTime(timeMillis, ZoneId.systemDefault());
   }
 

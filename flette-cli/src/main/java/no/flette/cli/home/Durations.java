@@ -10,6 +10,7 @@ public final class Durations {
   private static final Pattern DURATION = Pattern.compile("([1-9][0-9]{0,7}) ?([smhd])");
   private static final Pattern AMBIGUOUS_UNIT = Pattern.compile("[0-9]\\s*M\\b");
   private static final Duration MAX_DURATION = Duration.ofDays(36_500);
+  private static final Pattern YEARS = Pattern.compile("([1-9][0-9]?|100) ?[yY]");
   private static final String UNITS = "dhms";
   private static final long[] UNIT_SECONDS = {86_400, 3_600, 60, 1};
 
@@ -33,6 +34,21 @@ public final class Durations {
     throw new IllegalArgumentException(
         "'%s' is not a duration from 1s to %s; use a whole number and s, m, h or d"
             .formatted(text, formatDuration(MAX_DURATION)));
+  }
+
+  /** Also accepts years, such as {@code 10y}, which are never shorter than calendar years. */
+  public static Duration parseDurationOrYears(String text) {
+    Matcher years = YEARS.matcher(text);
+    if (years.matches()) {
+      int yearCount = Integer.parseInt(years.group(1));
+      return Duration.ofDays(365L * yearCount + Math.ceilDiv(yearCount, 4));
+    }
+    if (!DURATION.matcher(text.toLowerCase(Locale.ROOT)).matches()) {
+      throw new IllegalArgumentException(
+          "'%s' is not a duration from 1s to 100y; use a whole number and s, m, h, d or y"
+              .formatted(text));
+    }
+    return parseDuration(text);
   }
 
   /** Refuses the unit {@code M}, which other tools read as months. */

@@ -57,6 +57,17 @@ public record FolderPath(String folder, String path) {
     return missingPaths.getFirst();
   }
 
+  /** Interprets {@code argument} as {@code folder/relative/path}, without a working copy. */
+  public static FolderPath parseArgument(Path argument) throws IOException {
+    Path normalized = argument.normalize();
+    if (normalized.isAbsolute() || normalized.startsWith("..")) {
+      throw new IOException("'%s' must have the form FOLDER or FOLDER/PATH".formatted(argument));
+    }
+    List<String> names = new ArrayList<>();
+    normalized.forEach(name -> names.add(normalizeName(name)));
+    return new FolderPath(names.removeFirst(), String.join("/", names));
+  }
+
   @Override
   public String toString() {
     return folder + "/" + path;

@@ -135,6 +135,14 @@ public final class AdminSession implements Closeable {
         && connection.runInspection(inspector -> inspector.isReductionApplied(folderId));
   }
 
+  /** Fails if this session has reached no server. */
+  public AdminMilestones openMilestones() throws IOException {
+    if (lastExchange.reachedServers().isEmpty()) {
+      throw new IOException(GridConnection.describeFailure(lastExchange));
+    }
+    return new AdminMilestones(this, connection);
+  }
+
   public GridStatus readGridStatus() throws IOException {
     return connection.runInspection(GridInspector::readStatus);
   }

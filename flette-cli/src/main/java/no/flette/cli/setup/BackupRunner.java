@@ -29,7 +29,7 @@ public final class BackupRunner implements Closeable {
   /** Creates {@code path}, but not its parent, which may be the mount point of an absent disk. */
   public BackupRunner(GridConnection connection, Path path) throws IOException {
     this.connection = connection;
-    client = connection.openClient();
+    client = connection.openClient(/* administrator= */ null);
     if (!Files.isDirectory(path)) {
       Path parent = Objects.requireNonNull(Files.createDirectory(path).toRealPath().getParent());
       FileSystems.openRoot(parent).syncPaths(List.of(""));
@@ -50,7 +50,8 @@ public final class BackupRunner implements Closeable {
     if (exchange.reachedServers().isEmpty()) {
       throw new IOException(GridConnection.describeFailure(exchange));
     }
-    List<FolderAccess> folders = connection.getMembership().listFolders(connection.getIdentity());
+    List<FolderAccess> folders =
+        connection.getMembership().listFoldersWithArchives(connection.getIdentity());
     if (folders.isEmpty()) {
       throw new IOException("--home must be the home of a device with which a folder is shared");
     }

@@ -166,6 +166,21 @@ public record FolderJoiner(Home home) {
     return true;
   }
 
+  /**
+   * Leaves an archived folder and deletes the files that its archive has. Returns the other paths.
+   */
+  public List<String> leaveArchivedFolder(String folderName) throws IOException {
+    String name = Names.normalizeFolderName(folderName);
+    Path root = DeviceSettings.readSettings(home).rootsByFolderName().get(name);
+    if (root == null) {
+      throw new IOException("folder '%s' is not joined".formatted(name));
+    }
+    ArchivedCopy copy = ArchivedCopy.compareWithArchive(home, name, FileSystems.openRoot(root));
+    // Otherwise the deletes would be published if the folder is reopened.
+    leaveFolder(name, /* isForced= */ true);
+    return copy.deleteFiles();
+  }
+
   private static boolean hasMarker(Path root, FolderId folderId) {
     try {
       return !RootMarker.readEvidence(FileSystems.openRoot(root), folderId).markerNames().isEmpty();

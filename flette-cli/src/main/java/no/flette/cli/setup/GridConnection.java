@@ -3,16 +3,19 @@ package no.flette.cli.setup;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Files;
+import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import no.flette.cli.api.Deadline;
 import no.flette.cli.api.LoopBridge;
 import no.flette.cli.home.Home;
 import no.flette.grid.client.GridClient;
 import no.flette.grid.inspect.GridInspector;
 import no.flette.grid.rpc.MembershipExchange;
+import no.flette.grid.trust.Administrator;
 import no.flette.grid.trust.Identity;
 import no.flette.grid.trust.Membership;
 import no.flette.grid.trust.MembershipStore;
@@ -26,6 +29,8 @@ import org.jspecify.annotations.Nullable;
 
 /** An event loop and a network on which a command talks to the servers, with a home's identity. */
 public final class GridConnection implements Closeable {
+  private static final Duration CONNECT_TIMEOUT = Duration.ofSeconds(10);
+
   private final Identity identity;
   private final CommandLoop loop;
   private final NettyNetwork network;
@@ -112,10 +117,23 @@ public final class GridConnection implements Closeable {
     loop.close();
   }
 
+  /** Like {@link #openClient}, and waits for the servers that {@code exchange} has reached. */
+  GridClient connectClient(
+      @Nullable Administrator administrator, MembershipExchange.Result exchange)
+      throws IOException {
+    GridClient client = openClient(administrator);
+    new Deadline(CONNECT_TIMEOUT)
+        .pollUntil(() ->
+            runOperation(() -> CompletableFuture.completedFuture(client.getReachableServerCount()))
+                >= exchange.reachedServers().size());
+    return client;
+  }
+
   /** Returns an online client, whose connections end with this object. */
-  GridClient openClient() throws IOException {
+  GridClient openClient(@Nullable Administrator administrator) throws IOException {
     return runOperation(() -> {
-      GridClient client = new GridClient(createEnvironment(), network, identity, store);
+      GridClient client =
+          new GridClient(createEnvironment(), network, identity, administrator, store);
       client.setOnline(true);
       return CompletableFuture.completedFuture(client);
     });

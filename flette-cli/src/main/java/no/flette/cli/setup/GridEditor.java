@@ -14,6 +14,7 @@ import java.util.function.BiPredicate;
 import no.flette.cli.home.DeviceSettings;
 import no.flette.cli.home.Durations;
 import no.flette.grid.FolderId;
+import no.flette.grid.format.SignedCheckpoint;
 import no.flette.grid.placement.Placement;
 import no.flette.grid.proto.GrantFact;
 import no.flette.grid.proto.Signed;
@@ -248,7 +249,7 @@ public final class GridEditor {
   public void setRetired(String folderName, boolean isRetired, long wallMillis) throws IOException {
     MembershipEdit edit = administrator.startEdit(membership);
     FolderId folderId = getAnyFolder(folderName).id();
-    if (isRetired && !membership.isRetired(folderId)) {
+    if (isRetired && (!membership.isRetired(folderId) || membership.isArchived(folderId))) {
       edit.retireFolder(folderId, wallMillis);
     } else if (!isRetired && membership.isRetired(folderId)) {
       edit.cancelRetirement(folderId);
@@ -259,6 +260,25 @@ public final class GridEditor {
       messages.add(
           "no device syncs it, and nothing is deleted; undo this with --cancel, or free its space after a day with 'flette admin purge-folder'");
     }
+  }
+
+  void archiveFolder(String folderName, long wallMillis) throws IOException {
+    MembershipEdit edit = administrator.startEdit(membership);
+    FolderId folderId = getAnyFolder(folderName).id();
+    if (!membership.isArchived(folderId) || membership.isPurged(folderId)) {
+      edit.archiveFolder(folderId, wallMillis);
+    }
+    applyEdit(edit);
+  }
+
+  void setMilestoneReleased(SignedCheckpoint milestone, boolean isReleased, long wallMillis)
+      throws IOException {
+    MembershipEdit edit = administrator.startEdit(membership);
+    if (membership.getMilestoneReleases(milestone.folder()).containsKey(milestone.id())
+        != isReleased) {
+      edit.setMilestoneRelease(milestone.folder(), milestone.id(), isReleased ? wallMillis : 0);
+    }
+    applyEdit(edit);
   }
 
   /** Fails within a day of the folder's retirement, unless {@code isForced}. */
@@ -280,7 +300,8 @@ public final class GridEditor {
     }
     applyEdit(edit);
     messages.add(
-        "folder '%s' is purged; the servers delete its files and history".formatted(folderName));
+        "folder '%s' is purged; the servers delete its files and history, except for milestones"
+            .formatted(folderName));
   }
 
   public void rotateKey(String folderName) throws IOException {
@@ -293,9 +314,11 @@ public final class GridEditor {
   public void shareFolder(String folderName, List<String> deviceNames, boolean canWrite)
       throws IOException {
     MembershipEdit edit = administrator.startEdit(membership);
-    FolderId folderId = getFolder(folderName).id();
+    FolderId folderId = getSharableFolder(folderName).id();
+    GrantFact.Access access = canWrite ? GrantFact.Access.READ_WRITE : GrantFact.Access.READ_ONLY;
     for (String name : resolveDeviceNames(deviceNames)) {
-      if (!membership.canRead(name, folderId) || membership.canWrite(name, folderId) != canWrite) {
+      if (!membership.canReadMilestones(name, folderId)
+          || membership.getLastGrant(name, folderId) != access) {
         edit.grantAccess(name, folderId, canWrite);
       }
       messages.add(
@@ -311,7 +334,8 @@ public final class GridEditor {
     int messageCount = messages.size();
     for (FolderAccess folder : administrator.listFolders(membership)) {
       GrantFact.Access access = membership.getLastGrant(model, folder.id());
-      if (access != GrantFact.Access.NONE && !membership.isRetired(folder.id())) {
+      if (access != GrantFact.Access.NONE
+          && (!membership.isRetired(folder.id()) || membership.isArchived(folder.id()))) {
         shareFolder(folder.name(), deviceNames, access == GrantFact.Access.READ_WRITE);
       }
     }
@@ -325,9 +349,9 @@ public final class GridEditor {
       String folderName, List<String> deviceNames, BiPredicate<String, FolderId> mayHaveUnseenGrant)
       throws IOException {
     MembershipEdit edit = administrator.startEdit(membership);
-    FolderId folderId = getFolder(folderName).id();
+    FolderId folderId = getSharableFolder(folderName).id();
     for (String name : resolveDeviceNames(deviceNames)) {
-      if (membership.canRead(name, folderId)
+      if (membership.canReadMilestones(name, folderId)
           || (mayHaveUnseenGrant.test(name, folderId)
               && !membership.findDevice(name).orElseThrow().isRevoked())) {
         edit.revokeAccess(name, folderId);
@@ -429,6 +453,11 @@ public final class GridEditor {
     return result;
   }
 
+  private FolderAccess getSharableFolder(String name) throws IOException {
+    FolderAccess folder = getAnyFolder(name);
+    return membership.isArchived(folder.id()) ? folder : getFolder(name);
+  }
+
   private FolderAccess getFolder(String name) throws IOException {
     FolderAccess folder = getAnyFolder(name);
     if (membership.isRetired(folder.id())) {
@@ -437,7 +466,7 @@ public final class GridEditor {
     return folder;
   }
 
-  private FolderAccess getAnyFolder(String name) throws IOException {
+  FolderAccess getAnyFolder(String name) throws IOException {
     return findFolder(Names.normalizeFolderName(name))
         .orElseThrow(() ->
             new IOException(

@@ -1,6 +1,7 @@
 package no.flette.cli.setup;
 
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -27,6 +28,7 @@ import no.flette.platform.fs.DirectoryEntry;
 import no.flette.platform.fs.FileHandle;
 import no.flette.platform.fs.FileStat;
 import no.flette.platform.fs.FileSystem;
+import no.flette.platform.fs.WriterState;
 
 /** Compares the files of a directory with a folder's versions, as a join does. Changes nothing. */
 public final class JoinComparison {
@@ -66,6 +68,7 @@ public final class JoinComparison {
   private final Map<String, Candidate> candidatesByPath = new TreeMap<>();
   private final Set<String> copyDirectories = new HashSet<>();
   private final Set<String> directoryPaths = new HashSet<>();
+  private final List<String> listedDirectories = new ArrayList<>();
   private final Map<String, Verdict> decidedPaths = new TreeMap<>();
   private final Map<FileId, Set<String>> movedPathsByFile = new HashMap<>();
 
@@ -95,6 +98,7 @@ public final class JoinComparison {
         directoryPaths.add(path);
         try {
           addTree(diskPath, filter);
+          listedDirectories.add(diskPath);
         } catch (IOException _) {
           decidedPaths.put(path, Verdict.SKIPPED);
         }
@@ -156,6 +160,50 @@ public final class JoinComparison {
               && selection.allowsEviction(path, areIncludesMatched);
       consumer.accept(path, isRemoved ? Verdict.UNSELECTED : verdict);
     });
+  }
+
+  /**
+   * Deletes the closed files that equal a live version, and the directories that are then empty.
+   * Blocks.
+   *
+   * @return the paths that stay
+   */
+  List<String> deleteSameFiles() throws IOException {
+    List<String> keptPaths = new ArrayList<>(decidedPaths.keySet());
+    for (Candidate candidate : candidatesByPath.values()) {
+      if (isUnchangedCopy(candidate)) {
+        directory.deleteFile(candidate.diskPath);
+      } else {
+        keptPaths.add(candidate.diskPath);
+      }
+    }
+    for (String diskPath : listedDirectories) {
+      if (directory.listDirectory(diskPath).isEmpty()) {
+        directory.deleteDirectory(diskPath);
+      }
+    }
+    return keptPaths;
+  }
+
+  private boolean isUnchangedCopy(Candidate candidate) {
+    try {
+      return !candidate.verdictsByHash.isEmpty()
+          && candidate.verdictsByHash.get(hashContent(candidate)) == Verdict.SAME
+          && (candidate.stat.type() != FileStat.Type.FILE
+              || directory.probeWriters(candidate.diskPath) != WriterState.OPEN)
+          && isUnmodified(candidate);
+    } catch (IOException _) {
+      return false;
+    }
+  }
+
+  /** Ignores the change time, which the delete of another hard link sets. */
+  private boolean isUnmodified(Candidate candidate) throws IOException {
+    FileStat stat = directory.statPath(candidate.diskPath);
+    return stat != null
+        && stat.inode() == candidate.stat.inode()
+        && stat.size() == candidate.stat.size()
+        && stat.modifiedNanos() == candidate.stat.modifiedNanos();
   }
 
   private void addVersion(String path, Version version, Verdict verdict) {

@@ -40,7 +40,7 @@ final class JoinPreview {
   private final FolderContent content;
 
   JoinPreview(GridConnection connection, FolderId folderId) throws IOException {
-    GridClient client = connection.openClient();
+    GridClient client = connection.openClient(/* administrator= */ null);
     this.connection = connection;
     this.folderId = folderId;
     this.search =

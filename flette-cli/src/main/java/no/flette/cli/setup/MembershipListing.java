@@ -4,8 +4,10 @@ import java.time.Duration;
 import java.time.ZoneId;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Predicate;
 import no.flette.cli.home.Durations;
 import no.flette.cli.home.Times;
+import no.flette.grid.proto.GrantFact;
 import no.flette.grid.trust.DeviceInfo;
 import no.flette.grid.trust.FolderAccess;
 import no.flette.grid.trust.FolderInfo;
@@ -44,6 +46,7 @@ public record MembershipListing(
       @Nullable Reduction pendingReduction,
       @Nullable Long retiredMillis,
       boolean isPurged,
+      boolean isArchived,
       int keyEpoch,
       List<String> readWrite,
       List<String> readOnly) {}
@@ -95,11 +98,14 @@ public record MembershipListing(
                   folder.keyEpoch()));
       if (folder.retiredMillis() != null) {
         lines.add(
-            "  retired at %s, %s"
+            "  %s at %s, %s"
                 .formatted(
+                    folder.isArchived() ? "archived" : "retired",
                     Times.formatTime(folder.retiredMillis(), ZoneId.systemDefault()),
                     folder.isPurged() ? "purged" : "not purged"));
-        continue;
+        if (!folder.isArchived()) {
+          continue;
+        }
       }
       if (folder.pendingReduction() != null) {
         lines.add("  " + folder.pendingReduction().formatText());
@@ -114,8 +120,10 @@ public record MembershipListing(
     List<String> readers =
         membership.listDevices().stream()
             .map(DeviceInfo::name)
-            .filter(name -> membership.canRead(name, folder.id()))
+            .filter(name -> membership.canReadMilestones(name, folder.id()))
             .toList();
+    Predicate<String> isWriter =
+        name -> membership.getLastGrant(name, folder.id()) == GrantFact.Access.READ_WRITE;
     FolderInfo info = membership.findFolder(folder.id()).orElseThrow();
     long wallMillis = System.currentTimeMillis();
     return new Folder(
@@ -125,8 +133,9 @@ public record MembershipListing(
         info.isReductionPending(wallMillis) ? new Reduction(info) : null,
         membership.isRetired(folder.id()) ? membership.getRetirementMillis(folder.id()) : null,
         membership.isPurged(folder.id()),
+        membership.isArchived(folder.id()),
         folder.keys().getCurrentEpoch(),
-        readers.stream().filter(name -> membership.canWrite(name, folder.id())).toList(),
-        readers.stream().filter(name -> !membership.canWrite(name, folder.id())).toList());
+        readers.stream().filter(isWriter).toList(),
+        readers.stream().filter(isWriter.negate()).toList());
   }
 }

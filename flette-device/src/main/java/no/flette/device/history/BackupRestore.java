@@ -6,16 +6,21 @@ import java.util.concurrent.CompletableFuture;
 import no.flette.core.PathKeys;
 import no.flette.grid.backup.BackupCatalog;
 import no.flette.grid.backup.BackupChunks;
+import no.flette.grid.backup.BackupMilestones;
 import no.flette.grid.backup.BackupSearch;
 import no.flette.grid.content.BlockMemory;
 import no.flette.grid.content.FolderContent;
 import no.flette.grid.content.GridFolderContent;
 import no.flette.grid.history.FileScope;
 import no.flette.grid.history.PointInTime;
+import no.flette.grid.milestone.MilestoneReader;
 import no.flette.platform.Environment;
 import no.flette.platform.Scheduler;
 
-/** Writes the tree of one time from a backup to a new output. Needs no server and no index. */
+/**
+ * Writes the tree of one time, or a milestone, from a backup to a new output. Needs no server and
+ * no index.
+ */
 public final class BackupRestore {
   private final BackupSearch search;
   private final FileScope scope = new FileScope("");
@@ -41,12 +46,7 @@ public final class BackupRestore {
     Scheduler scheduler = environment.scheduler();
     BackupSearch search =
         BackupSearch.selectHistory(scheduler, catalog, time.timeMillis(), time.allowsPartialView());
-    FolderContent content =
-        new GridFolderContent(
-            environment,
-            new BackupChunks(scheduler, catalog),
-            new BlockMemory(environment, Runtime.getRuntime().maxMemory()));
-    OutputDestination destination = new OutputDestination(environment, content, path, output);
+    OutputDestination destination = createDestination(environment, catalog, path, output);
     RestoreRun run = new RestoreRun("", scheduler, "", destination, time, _ -> {});
     if (search.getEndMillis() < time.timeMillis()) {
       run.addWarning("the backup ends at " + Instant.ofEpochMilli(search.getEndMillis()));
@@ -54,6 +54,37 @@ public final class BackupRestore {
     BackupRestore restore = new BackupRestore(search, path, time, run);
     run.finishAfter(destination.requireAbsent().thenCompose(_ -> restore.restorePages("")));
     return run;
+  }
+
+  /** Starts to restore what {@code milestone} has at {@code path}. Call on the event loop. */
+  public static HistoryApi.Restore startRestore(
+      Environment environment,
+      BackupCatalog catalog,
+      String path,
+      HistoryApi.MilestoneName milestone,
+      HistoryApi.Output output)
+      throws IOException {
+    Scheduler scheduler = environment.scheduler();
+    CompletableFuture<MilestoneReader> opened =
+        new BackupMilestones(catalog).openReader(scheduler, milestone.selector(), path);
+    OutputDestination destination = createDestination(environment, catalog, path, output);
+    RestoreRun run = new RestoreRun("", scheduler, "", destination, milestone, _ -> {});
+    run.finishAfter(
+        destination
+            .requireAbsent()
+            .thenCompose(_ -> opened)
+            .thenCompose(reader -> MilestoneAccess.restoreBatches(scheduler, run, reader, path)));
+    return run;
+  }
+
+  private static OutputDestination createDestination(
+      Environment environment, BackupCatalog catalog, String path, HistoryApi.Output output) {
+    FolderContent content =
+        new GridFolderContent(
+            environment,
+            new BackupChunks(environment.scheduler(), catalog),
+            new BlockMemory(environment, Runtime.getRuntime().maxMemory()));
+    return new OutputDestination(environment, content, path, output);
   }
 
   /** Reads the whole folder, since only an index knows which files have moved to {@code path}. */

@@ -6,7 +6,6 @@ import static java.util.concurrent.CompletableFuture.failedFuture;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.HexFormat;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -14,9 +13,9 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import no.flette.core.Dot;
 import no.flette.core.FileId;
 import no.flette.core.Item;
@@ -46,8 +45,6 @@ public final class FolderHistory implements HistoryApi {
   /** A larger directory is restored in pages, each of which reads the history again. */
   static final int MAX_PAGE_PATH_COUNT = 150_000;
 
-  private static final int MAX_RUNNING_RESTORE_COUNT = 2;
-  private static final int MAX_REMEMBERED_RESTORE_COUNT = 32;
   private static final int MAX_RUNNING_QUERY_COUNT = 8;
 
   private final FolderContext context;
@@ -59,7 +56,8 @@ public final class FolderHistory implements HistoryApi {
   private final Restorations restorations;
   private final MassDeletes massDeletes;
   private final Supplier<CompletableFuture<?>> awaitSynced;
-  private final Map<String, RestoreRun> restoresById = new LinkedHashMap<>();
+  private final MilestoneAccess milestones;
+  private final RestoreRuns runs;
   private final UndoRuns undoRuns;
   private int runningQueryCount;
 
@@ -68,6 +66,7 @@ public final class FolderHistory implements HistoryApi {
       String folderName,
       Supplier<Optional<String>> findWriteProblem,
       LogSearch search,
+      MilestoneAccess milestones,
       Restorations restorations,
       MassDeletes massDeletes,
       Supplier<CompletableFuture<?>> awaitSynced) {
@@ -75,6 +74,8 @@ public final class FolderHistory implements HistoryApi {
     this.folderName = folderName;
     this.findWriteProblem = findWriteProblem;
     this.search = search;
+    this.milestones = milestones;
+    this.runs = milestones.getRuns();
     this.tree = new IndexTree(context.index());
     this.movedFiles = new MovedFiles(context.getScheduler(), context.index());
     this.restorations = restorations;
@@ -164,10 +165,10 @@ public final class FolderHistory implements HistoryApi {
       throw new IOException(writeProblem.get());
     }
     Dot dot = source instanceof VersionId(String versionId) ? parseVersionId(versionId) : null;
-    boolean isDryRun = source instanceof Time time && time.isDryRun();
+    boolean isDryRun = source.isDryRun();
     NewPathRemover remover = createRemover(path, source);
-    if (output != null && (isDryRun || remover != null)) {
-      throw new IOException("a restore to an output has no dry run, and removes nothing");
+    if (output != null) {
+      source.requireOutputSupport();
     }
     RestoreGuard guard = new RestoreGuard(context, remover != null);
     WorkingCopyDestination workingCopy =
@@ -177,32 +178,36 @@ public final class FolderHistory implements HistoryApi {
     RestoreRun run;
 
     if (output == null) {
-      run = addRestore(workingCopy, source, remover == null ? _ -> {} : remover::keepPath);
+      run = runs.addRun(workingCopy, source, remover == null ? _ -> {} : remover::keepPath);
       isReady =
           awaitWorkingCopy(run, dot != null || context.index().getEntry(path).hasLiveFile())
               .thenCompose(_ -> guard.readDeletedAncestors(search, path));
     } else {
       OutputDestination outputDestination =
           new OutputDestination(context.environment(), context.content(), path, output);
-      run = addRestore(outputDestination, source, _ -> {});
+      run = runs.addRun(outputDestination, source, _ -> {});
       isReady = outputDestination.requireAbsent();
     }
+    Function<FileScope, CompletableFuture<Void>> restoreFromLog =
+        scope ->
+            dot != null
+                ? movedFiles
+                    .addDeletedFiles(search, scope)
+                    .thenCompose(_ -> restoreVersion(run, guard, scope, dot))
+                : restoreTime(
+                    run,
+                    guard,
+                    scope,
+                    (Time) source,
+                    undoneBurst,
+                    output == null && remover == null,
+                    "");
     run.finishAfter(
         isReady
-            .thenCompose(_ -> movedFiles.createScope(path))
-            .thenCompose(scope ->
-                dot != null
-                    ? movedFiles
-                        .addDeletedFiles(search, scope)
-                        .thenCompose(_ -> restoreVersion(run, guard, scope, dot))
-                    : restoreTime(
-                        run,
-                        guard,
-                        scope,
-                        (Time) source,
-                        undoneBurst,
-                        output == null && remover == null,
-                        ""))
+            .thenCompose(_ ->
+                source instanceof MilestoneName milestone
+                    ? restoreMilestone(run, guard, path, milestone)
+                    : movedFiles.createScope(path).thenCompose(restoreFromLog))
             .thenCompose(_ ->
                 remover == null
                     ? completedFuture(null)
@@ -223,13 +228,7 @@ public final class FolderHistory implements HistoryApi {
 
   @Override
   public Restore getRestore(String id) throws IOException {
-    Restore restore = restoresById.get(id);
-    if (restore == null) {
-      throw new IOException(
-          "restore '%s' is unknown; if the device restarted, repeat the restore to complete it"
-              .formatted(id));
-    }
-    return restore;
+    return runs.getRun(id);
   }
 
   @Override
@@ -285,36 +284,26 @@ public final class FolderHistory implements HistoryApi {
 
   /** With a remover, moved files get their former paths back, and lose the present ones. */
   private @Nullable NewPathRemover createRemover(String path, Source source) throws IOException {
-    if (!(source instanceof Time time && time.removesNewPaths())) {
+    if (!source.removesNewPaths()) {
       return null;
     }
-    if (time.isMissingOnly() || time.allowsPartialView()) {
+    if (source.isMissingOnly() || (source instanceof Time time && time.allowsPartialView())) {
       throw new IOException("only a complete restore from a complete history can remove new paths");
     }
     return new NewPathRemover(context, path);
   }
 
-  private RestoreRun addRestore(
-      Destination destination, Source source, Consumer<String> targetListener) throws IOException {
-    List<RestoreStatus> finished =
-        restoresById.values().stream()
-            .map(RestoreRun::getStatus)
-            .filter(RestoreStatus::isDone)
+  /** A deleted ancestor gets the permissions that it has in the milestone. */
+  private CompletableFuture<Void> restoreMilestone(
+      RestoreRun run, RestoreGuard guard, String path, MilestoneName source) {
+    guard.ignoreIdentities();
+    List<String> deletedAncestors =
+        Stream.iterate(
+                PathKeys.getParent(path),
+                parent -> !parent.isEmpty() && !context.index().getEntry(parent).isLive(),
+                PathKeys::getParent)
             .toList();
-    if (restoresById.size() - finished.size() >= MAX_RUNNING_RESTORE_COUNT) {
-      throw new IOException(
-          "%d restores are already running in folder %s"
-              .formatted(MAX_RUNNING_RESTORE_COUNT, folderName));
-    }
-    if (restoresById.size() >= MAX_REMEMBERED_RESTORE_COUNT) {
-      restoresById.remove(finished.getFirst().id());
-    }
-    String id = HexFormat.of().toHexDigits(context.environment().random().nextLong());
-    RestoreRun run =
-        new RestoreRun(
-            id, context.getScheduler(), context.deviceName(), destination, source, targetListener);
-    restoresById.put(id, run);
-    return run;
+    return milestones.restorePaths(run, source, path, deletedAncestors);
   }
 
   /** A delete that is still on its way would otherwise count as a path that needs no restore. */

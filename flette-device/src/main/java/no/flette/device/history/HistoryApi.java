@@ -55,7 +55,36 @@ public interface HistoryApi {
       List<Integer> servers) {}
 
   /** Selects what to restore. */
-  sealed interface Source {}
+  sealed interface Source {
+    default boolean isMissingOnly() {
+      return false;
+    }
+
+    default boolean removesNewPaths() {
+      return false;
+    }
+
+    default boolean isDryRun() {
+      return false;
+    }
+
+    default void requireOutputSupport() throws IOException {
+      if (isDryRun() || removesNewPaths()) {
+        throw new IOException("a restore to an output has no dry run, and removes nothing");
+      }
+    }
+  }
+
+  /**
+   * What the milestone with the name or ID {@code selector} has. The flags are as in {@link Time}.
+   */
+  record MilestoneName(
+      String selector, boolean isMissingOnly, boolean removesNewPaths, boolean isDryRun)
+      implements Source {
+    public MilestoneName(String selector) {
+      this(selector, false, false, false);
+    }
+  }
 
   /** One version, by the ID that {@link HistoryEntry#version} shows. */
   record VersionId(String id) implements Source {}

@@ -41,6 +41,7 @@ final class RestoreGuard {
   private final FileLifetimes ancestors;
   private @Nullable FileLifetimes lifetimes;
   private boolean isVersionChosen;
+  private boolean ignoresIdentities;
 
   /** Create it when the restore is requested. */
   RestoreGuard(FolderContext context, boolean removesNewPaths) {
@@ -63,6 +64,13 @@ final class RestoreGuard {
   /** Reports that the user has chosen one version for one path. */
   void markVersionChosen() {
     isVersionChosen = true;
+  }
+
+  /**
+   * Lets a version replace any published file at its path, since a milestone records only paths.
+   */
+  void ignoreIdentities() {
+    ignoresIdentities = true;
   }
 
   /** Reads the history of the deleted directories above {@code path}, if there are any. */
@@ -127,7 +135,8 @@ final class RestoreGuard {
 
   /** Fails if {@code entry} shows neither the file nor the content of one of {@code versions}. */
   void checkIdentity(Entry entry, List<Version> versions) throws IOException {
-    if (entry.hasLiveFile()
+    if (!ignoresIdentities
+        && entry.hasLiveFile()
         && hasOtherContent(entry, versions)
         && entry.getLive().stream()
             .map(Version::node)

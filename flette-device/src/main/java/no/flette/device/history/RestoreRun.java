@@ -95,8 +95,8 @@ final class RestoreRun implements HistoryApi.Restore {
     this.scheduler = scheduler;
     this.deviceName = deviceName;
     this.destination = destination;
-    this.isMissingOnly = source instanceof HistoryApi.Time time && time.isMissingOnly();
-    this.isDryRun = source instanceof HistoryApi.Time time && time.isDryRun();
+    this.isMissingOnly = source.isMissingOnly();
+    this.isDryRun = source.isDryRun();
     this.targetListener = targetListener;
   }
 

@@ -171,7 +171,8 @@ public final class SwapSteps {
                               context.workingCopy(),
                               filter,
                               context.lockNames(),
-                              new InstallAccess(context.getFileSystem(), predecessors, modelPaths, sources))
+                              new InstallAccess(
+                                  context.getFileSystem(), predecessors, modelPaths, sources))
                           .executeIntents(
                               intents, conflictCopies, owners, attempt + retryCount > 0);
                   for (int position = 0; position < intents.size(); position++) {

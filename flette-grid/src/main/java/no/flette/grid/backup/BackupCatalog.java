@@ -4,8 +4,10 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.HexFormat;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -25,7 +27,9 @@ import no.flette.grid.format.SignedCheckpoint;
 import no.flette.grid.format.WireTypes;
 import no.flette.grid.proto.BackupBlock;
 import no.flette.grid.proto.BackupCheckpoint;
+import no.flette.grid.proto.BackupMilestone;
 import no.flette.grid.proto.BackupRun;
+import no.flette.grid.proto.MilestoneLabel;
 import no.flette.grid.proto.VolumeContents;
 import no.flette.grid.trust.Checkpoints;
 import no.flette.platform.Errors;
@@ -45,6 +49,8 @@ public final class BackupCatalog {
   record Base(
       SignedCheckpoint checkpoint, List<ChunkRef> header, DotSet vector, boolean isComplete) {}
 
+  record MilestoneCopy(Base pages, MilestoneLabel label) {}
+
   /** A finished run, which knew the first {@code baseCount} bases. */
   record Run(long timeMillis, DotSet vector, boolean isPartial, int baseCount) {}
 
@@ -58,6 +64,7 @@ public final class BackupCatalog {
   final FolderKeys keys;
   final List<Block> blocks = new ArrayList<>();
   final List<Base> bases = new ArrayList<>();
+  final Map<Hash, MilestoneCopy> milestonesById = new LinkedHashMap<>();
   final List<Run> runs = new ArrayList<>();
   final List<Integer> readableVolumes = new ArrayList<>();
   final SortedMap<Integer, String> damageByVolume = new TreeMap<>();
@@ -231,6 +238,14 @@ public final class BackupCatalog {
     }
   }
 
+  private static Base parseBase(BackupCheckpoint base) throws FormatException {
+    return new Base(
+        Checkpoints.parseCheckpoint(base.getCheckpoint()),
+        WireTypes.fromChunkProtos(base.getHeaderList()),
+        WireTypes.fromProto(base.getVector()),
+        base.getIsComplete());
+  }
+
   private void addEntries(VolumeContents contents) throws FormatException {
     for (BackupBlock block : contents.getBlocksList()) {
       blocks.add(
@@ -240,12 +255,11 @@ public final class BackupCatalog {
               WireTypes.fromProto(block.getIncompleteDots())));
     }
     for (BackupCheckpoint base : contents.getBasesList()) {
-      bases.add(
-          new Base(
-              Checkpoints.parseCheckpoint(base.getCheckpoint()),
-              WireTypes.fromChunkProtos(base.getHeaderList()),
-              WireTypes.fromProto(base.getVector()),
-              base.getIsComplete()));
+      bases.add(parseBase(base));
+    }
+    for (BackupMilestone milestone : contents.getMilestonesList()) {
+      Base pages = parseBase(milestone.getPages());
+      milestonesById.put(pages.checkpoint().id(), new MilestoneCopy(pages, milestone.getLabel()));
     }
     if (contents.hasRun()) {
       BackupRun run = contents.getRun();

@@ -14,6 +14,7 @@ import no.flette.grid.backup.BackupCatalog.Base;
 import no.flette.grid.backup.BackupCatalog.Block;
 import no.flette.grid.backup.BackupCatalog.Run;
 import no.flette.grid.content.ChunkStore.ChunkRead;
+import no.flette.grid.trust.Checkpoints;
 import no.flette.platform.AsyncLoop;
 import no.flette.platform.Futures;
 import no.flette.platform.Scheduler;
@@ -68,6 +69,7 @@ public final class BackupVerifier {
               scheduler, blocks, 1, block -> verifyBlock(block, completeDots));
         })
         .thenCompose(_ -> AsyncLoop.runForEach(scheduler, catalog.bases, 1, this::verifyBase))
+        .thenCompose(_ -> AsyncLoop.runForEach(scheduler, listMilestones(), 1, this::verifyBase))
         .thenApply(_ -> verifyRuns());
   }
 
@@ -105,6 +107,19 @@ public final class BackupVerifier {
     }
   }
 
+  private List<Base> listMilestones() {
+    return catalog.milestonesById.values().stream()
+        .map(BackupCatalog.MilestoneCopy::pages)
+        .toList();
+  }
+
+  private boolean hasArchive() {
+    return listMilestones().stream()
+        .anyMatch(pages ->
+            pages.isComplete()
+                && pages.checkpoint().device().equals(Checkpoints.ADMINISTRATOR_NAME));
+  }
+
   private Report verifyRuns() {
     DotSet logDots = catalog.collectLogDots();
     DotSet lostDots = DotSet.EMPTY;
@@ -121,7 +136,7 @@ public final class BackupVerifier {
     if (!lostDots.isEmpty()) {
       problems.addProblem("the commits of %d changes are lost".formatted(lostDots.countDots()));
     }
-    if (endMillis == null) {
+    if (endMillis == null && !hasArchive()) {
       problems.addProblem("no run is complete");
     }
     return new Report(byteCount, endMillis, warnings.listMessages(), problems.listMessages());

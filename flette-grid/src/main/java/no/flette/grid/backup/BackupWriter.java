@@ -17,6 +17,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.LongConsumer;
+import java.util.stream.Stream;
 import no.flette.core.CommittedSegment;
 import no.flette.core.DotSet;
 import no.flette.core.Hash;
@@ -29,6 +30,8 @@ import no.flette.grid.format.ParsedCheckpoint;
 import no.flette.grid.format.SignedCommit;
 import no.flette.grid.format.WireTypes;
 import no.flette.grid.history.LogSearch;
+import no.flette.grid.milestone.FolderMilestones;
+import no.flette.grid.milestone.StoredMilestone;
 import no.flette.grid.pool.ServerPool;
 import no.flette.grid.pool.TransferOrder;
 import no.flette.grid.proto.BackupCommits;
@@ -38,7 +41,9 @@ import no.flette.platform.Environment;
 import no.flette.platform.Futures;
 import no.flette.platform.Scheduler;
 
-/** One run for one folder: copies the bases, commits and content that its backup lacks. */
+/**
+ * One run for one folder: copies the bases, commits, milestones and content that its backup lacks.
+ */
 public final class BackupWriter {
   /** An interruption repeats the download of at most three volumes. */
   public static final int DEFAULT_VOLUME_BYTES = 32 << 20;
@@ -65,6 +70,7 @@ public final class BackupWriter {
   private final Scheduler scheduler;
   private final LogSearch search;
   private final ChunkStore grid;
+  private final FolderMilestones milestones;
   private final BackupCatalog catalog;
   private final Settings settings;
   private final VolumeWriter volumes;
@@ -78,6 +84,7 @@ public final class BackupWriter {
     this.scheduler = environment.scheduler();
     this.search = client.openSearch(catalog.folderId);
     this.grid = client.openChunks(catalog.folderId);
+    this.milestones = client.openMilestones(catalog.folderId);
     this.catalog = catalog;
     this.settings = settings;
     this.volumes = new VolumeWriter(environment, catalog, settings.volumeBytes());
@@ -106,7 +113,9 @@ public final class BackupWriter {
     damage.forEach(line -> warnings.add(line + "; what the grid still has was copied again"));
     if (damage.isEmpty() && !settings.scrubsVolumes()) {
       completeDots = catalog.collectCompleteDots();
-      catalog.bases.stream()
+      Stream.concat(
+              catalog.bases.stream(),
+              catalog.milestonesById.values().stream().map(BackupCatalog.MilestoneCopy::pages))
           .filter(BackupCatalog.Base::isComplete)
           .forEach(base -> completeBaseIds.add(base.checkpoint().id()));
     }
@@ -185,11 +194,44 @@ public final class BackupWriter {
       return search
           .getClockOffsetMillis()
           .thenAccept(offset -> startMillis = environment.clock().getWallMillis() + offset)
-          .thenCompose(_ -> copyBases())
+          .thenCompose(_ -> copyLog())
+          .thenCompose(_ -> copyMilestones())
+          .thenApply(_ -> this);
+    }
+
+    /** The servers let no device read the log of an archived folder. */
+    private CompletableFuture<Void> copyLog() {
+      if (milestones.isFolderArchived()) {
+        isPartial = true;
+        return completedFuture(null);
+      }
+      return copyBases()
           .thenCompose(_ -> AsyncLoop.repeatStep(scheduler, this::copyNextCommits))
           // The servers may have truncated their logs during the listing.
-          .thenCompose(_ -> copyBases())
-          .thenApply(_ -> this);
+          .thenCompose(_ -> copyBases());
+    }
+
+    private CompletableFuture<Void> copyMilestones() {
+      return milestones
+          .listStored(problems::addProblem)
+          .thenCompose(listed ->
+              AsyncLoop.runForEach(
+                  scheduler,
+                  listed.stream()
+                      .filter(stored -> !completeBaseIds.contains(stored.parsed().getId()))
+                      .toList(),
+                  1,
+                  this::copyMilestone));
+    }
+
+    private CompletableFuture<Void> copyMilestone(StoredMilestone stored) {
+      return copyCheckpoint(stored.parsed())
+          .thenAccept(pages -> {
+            volumes.addMilestone(pages, stored.label());
+            if (pages.isComplete()) {
+              completeBaseIds.add(stored.parsed().getId());
+            }
+          });
     }
 
     @Override

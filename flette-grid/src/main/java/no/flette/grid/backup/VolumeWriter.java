@@ -16,7 +16,9 @@ import no.flette.core.PathKeys;
 import no.flette.grid.format.WireTypes;
 import no.flette.grid.proto.BackupBlock;
 import no.flette.grid.proto.BackupCheckpoint;
+import no.flette.grid.proto.BackupMilestone;
 import no.flette.grid.proto.BackupRun;
+import no.flette.grid.proto.MilestoneLabel;
 import no.flette.grid.proto.VolumeContents;
 import no.flette.platform.Environment;
 import no.flette.platform.Futures;
@@ -100,12 +102,20 @@ final class VolumeWriter {
 
   void addBase(BackupCatalog.Base base) {
     catalog.bases.add(base);
-    contents.addBases(
-        BackupCheckpoint.newBuilder()
-            .setCheckpoint(base.checkpoint().signed())
-            .addAllHeader(WireTypes.toChunkProtos(base.header()))
-            .setVector(WireTypes.toProto(base.vector()))
-            .setIsComplete(base.isComplete()));
+    contents.addBases(encodeBase(base));
+  }
+
+  void addMilestone(BackupCatalog.Base pages, MilestoneLabel label) {
+    contents.addMilestones(
+        BackupMilestone.newBuilder().setPages(encodeBase(pages)).setLabel(label));
+  }
+
+  private static BackupCheckpoint.Builder encodeBase(BackupCatalog.Base base) {
+    return BackupCheckpoint.newBuilder()
+        .setCheckpoint(base.checkpoint().signed())
+        .addAllHeader(WireTypes.toChunkProtos(base.header()))
+        .setVector(WireTypes.toProto(base.vector()))
+        .setIsComplete(base.isComplete());
   }
 
   /** Completes when {@code run} and everything before it are durable. */

@@ -71,7 +71,7 @@ public final class CheckpointReader {
                 }));
   }
 
-  CompletableFuture<List<PageCodec.ReferenceGroup>> readReferences(int pageIndex) {
+  public CompletableFuture<List<PageCodec.ReferenceGroup>> readReferences(int pageIndex) {
     return transfer
         .readPublicChunks(checkpoint.referencePages().get(pageIndex), getCheckpoint().holders())
         .thenCompose(bytes ->

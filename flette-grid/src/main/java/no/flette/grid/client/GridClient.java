@@ -12,16 +12,20 @@ import no.flette.grid.content.FolderContent;
 import no.flette.grid.content.GridFolderContent;
 import no.flette.grid.history.LogSearch;
 import no.flette.grid.log.FolderLog;
+import no.flette.grid.milestone.FolderMilestones;
+import no.flette.grid.milestone.MilestoneContext;
 import no.flette.grid.pool.Direction;
 import no.flette.grid.pool.ServerPool;
 import no.flette.grid.proto.DeviceReport;
 import no.flette.grid.reader.SegmentLoader;
 import no.flette.grid.transfer.ShareTransfer;
+import no.flette.grid.trust.Administrator;
 import no.flette.grid.trust.FolderPermissions;
 import no.flette.grid.trust.Identity;
 import no.flette.grid.trust.MembershipStore;
 import no.flette.platform.Environment;
 import no.flette.platform.net.Network;
+import org.jspecify.annotations.Nullable;
 
 /** A device's connections to the grid, shared by its folders. Confined to the event loop. */
 public final class GridClient implements Closeable {
@@ -30,10 +34,12 @@ public final class GridClient implements Closeable {
       FolderContent content,
       ChunkStore chunks,
       LogSearch search,
-      OpenNotices notices) {}
+      OpenNotices notices,
+      FolderMilestones milestones) {}
 
   private final Environment environment;
   private final Identity identity;
+  private final @Nullable Administrator administrator;
   private final MembershipStore membershipStore;
   private final ServerPool pool;
   private final BlockMemory memory;
@@ -47,6 +53,17 @@ public final class GridClient implements Closeable {
       Network network,
       Identity identity,
       MembershipStore membershipStore) {
+    this(environment, network, identity, null, membershipStore);
+  }
+
+  /** With an {@code administrator}, the client can read all milestones and archive folders. */
+  public GridClient(
+      Environment environment,
+      Network network,
+      Identity identity,
+      @Nullable Administrator administrator,
+      MembershipStore membershipStore) {
+    this.administrator = administrator;
     this.environment = environment;
     this.identity = identity;
     this.membershipStore = membershipStore;
@@ -105,6 +122,11 @@ public final class GridClient implements Closeable {
     return folders.computeIfAbsent(folderId, this::openFolder).notices();
   }
 
+  /** Returns the folder's milestones; the same instance on every call. */
+  public FolderMilestones openMilestones(FolderId folderId) {
+    return folders.computeIfAbsent(folderId, this::openFolder).milestones();
+  }
+
   /** Closes all connections. Waiting commits and barriers never complete. */
   @Override
   public void close() {
@@ -112,15 +134,18 @@ public final class GridClient implements Closeable {
   }
 
   private OpenFolder openFolder(FolderId folderId) {
-    FolderPermissions permissions = new FolderPermissions(identity, membershipStore, folderId);
+    FolderPermissions permissions =
+        new FolderPermissions(identity, administrator, membershipStore, folderId);
     ShareTransfer transfer = new ShareTransfer(pool, permissions, backlogBudget);
     GridFolderLog log = new GridFolderLog(pool, identity, permissions, transfer);
     pool.addListener(log);
+    LogSearch search = new GridLogSearch(pool, permissions, transfer, log);
     return new OpenFolder(
         log,
         new GridFolderContent(environment, transfer, memory),
         transfer,
-        new GridLogSearch(pool, permissions, transfer, log),
-        new OpenNotices(pool, permissions));
+        search,
+        new OpenNotices(pool, permissions),
+        new FolderMilestones(new MilestoneContext(pool, permissions, transfer), search));
   }
 }

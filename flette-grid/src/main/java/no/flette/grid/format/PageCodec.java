@@ -46,7 +46,17 @@ public final class PageCodec {
   private static final Envelope REFERENCES = new Envelope("reference page", 1, MAX_ENCODED_BYTES);
 
   /** The content of live versions whose commits list {@code holders}. */
-  public record ReferenceGroup(ServerSet holders, List<PackRange> ranges) {}
+  public record ReferenceGroup(ServerSet holders, List<PackRange> ranges) {
+    public static final int PART_RANGE_COUNT = 256;
+    private static final int PART_BYTES = 256 << 20;
+
+    /** Returns the parts that servers pin and number. Each bounds a loop task and a repair task. */
+    public List<ReferenceGroup> splitIntoParts() {
+      return PackRanges.partitionRanges(ranges, PART_BYTES, PART_RANGE_COUNT).stream()
+          .map(part -> new ReferenceGroup(holders, part))
+          .toList();
+    }
+  }
 
   private PageCodec() {}
 

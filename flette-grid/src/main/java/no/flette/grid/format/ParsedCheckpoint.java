@@ -18,13 +18,19 @@ import no.flette.grid.proto.CheckpointHeader;
 import no.flette.grid.proto.LatestDotProto;
 import no.flette.grid.proto.PageProto;
 
-/** A checkpoint with its validated {@link CheckpointHeader}. Each page is a list of chunks. */
+/**
+ * A checkpoint with its validated {@link CheckpointHeader}. Each page is a list of chunks.
+ *
+ * @param label the page with the name of a milestone; empty for a checkpoint
+ */
 public record ParsedCheckpoint(
     SignedCheckpoint checkpoint,
     DotSet vector,
     List<List<ChunkRef>> referencePages,
     List<List<ChunkRef>> entryPages,
-    Map<String, LatestDot> latestDotsByDevice) {
+    Map<String, LatestDot> latestDotsByDevice,
+    List<ChunkRef> label) {
+
   public static final int MAX_HEADER_BYTES = 15 << 20;
 
   public static ByteString encodeHeader(
@@ -53,6 +59,15 @@ public record ParsedCheckpoint(
         .toByteString();
   }
 
+  /** Returns {@code header} with a label. Concatenated messages merge. */
+  public static ByteString appendLabel(ByteString header, List<ChunkRef> label) {
+    return header.concat(
+        CheckpointHeader.newBuilder()
+            .addAllLabel(WireTypes.toChunkProtos(label))
+            .build()
+            .toByteString());
+  }
+
   /** Checks that {@code header} is the one that {@code checkpoint} names, and parses it. */
   public static ParsedCheckpoint parseCheckpoint(SignedCheckpoint checkpoint, ByteString header)
       throws FormatException {
@@ -72,6 +87,7 @@ public record ParsedCheckpoint(
     } catch (InvalidProtocolBufferException e) {
       throw new FormatException("checkpoint header is malformed: " + e.getMessage(), e);
     }
+    checkRange("label chunk count", proto.getLabelCount(), 0, PageCodec.MAX_CHUNK_COUNT);
     Map<String, LatestDot> latestDots = new TreeMap<>();
     for (LatestDotProto latest : proto.getLatestDotsList()) {
       latestDots.put(
@@ -85,7 +101,8 @@ public record ParsedCheckpoint(
         WireTypes.fromProto(proto.getVector()),
         decodePages(proto.getReferencePagesList()),
         decodePages(proto.getEntryPagesList()),
-        latestDots);
+        latestDots,
+        WireTypes.fromChunkProtos(proto.getLabelList()));
   }
 
   /** Returns the union of the vectors of {@code checkpoints}. */
@@ -109,7 +126,8 @@ public record ParsedCheckpoint(
   /** Returns the coalesced ranges of all pages, of which every server holds a share. */
   public List<PackRange> listPageRanges() {
     return PackRanges.coalesceRanges(
-        Stream.concat(referencePages.stream(), entryPages.stream())
+        Stream.of(referencePages, entryPages, List.of(label))
+            .flatMap(List::stream)
             .flatMap(List::stream)
             .map(ChunkRef::range)
             .toList());

@@ -6,11 +6,14 @@ import no.flette.grid.FolderId;
 import no.flette.grid.proto.Signed;
 
 /**
- * A well-formed checkpoint. Only {@code Checkpoints.verify} shows that its signature is valid.
+ * A well-formed checkpoint or milestone. Only {@code Checkpoints.verify} shows that its signature
+ * is valid.
  *
  * @param id the digest that the signature covers
  * @param holders a hint: the first servers that had shares of the pages
- * @param isVerified whether the device checked the stored pages against the predecessor and the log
+ * @param isVerified whether the device checked the stored pages against the predecessor and the
+ *     log; for a milestone, whether 10 servers had pinned each part of its draft
+ * @param keepMillis how long servers keep a milestone; 0 for a checkpoint
  */
 public record SignedCheckpoint(
     Signed signed,
@@ -21,4 +24,15 @@ public record SignedCheckpoint(
     Hash headerHash,
     long entryCount,
     ServerSet holders,
-    boolean isVerified) {}
+    boolean isVerified,
+    long keepMillis) {
+
+  /** A milestone is stored like a checkpoint, and must never be merged or become a base. */
+  public boolean isMilestone() {
+    return keepMillis > 0;
+  }
+
+  public long getExpiryMillis() {
+    return timeMillis + keepMillis;
+  }
+}

@@ -139,7 +139,7 @@ public final class WireTypes {
   }
 
   /** Returns {@code path} if it is a valid path key. */
-  static String checkPath(String fieldName, String path) throws FormatException {
+  public static String checkPath(String fieldName, String path) throws FormatException {
     Optional<String> problem = PathKeys.findProblem(path);
     if (problem.isPresent()) {
       throw new FormatException(fieldName + ": " + problem.get());

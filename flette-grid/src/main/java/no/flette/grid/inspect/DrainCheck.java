@@ -8,6 +8,7 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
 import no.flette.core.ChunkRef;
@@ -59,12 +60,17 @@ final class DrainCheck {
     this.candidates = new TreeSet<>(drainingServers);
   }
 
-  /** Returns the drained servers. {@code folderIds} has every folder that is not purged. */
-  CompletableFuture<Set<Integer>> findDrainedServers(List<FolderId> folderIds) {
+  /**
+   * Returns the drained servers. Of a folder for which {@code isPurged} holds, only milestones
+   * count.
+   */
+  CompletableFuture<Set<Integer>> findDrainedServers(
+      List<FolderId> folderIds, Predicate<FolderId> isPurged) {
     if (activeServers.size() < Placement.HOLDER_COUNT) {
       candidates.clear();
     }
-    return checkEach(folderIds, this::checkFolder)
+    return checkEach(folderIds.stream().filter(isPurged.negate()).toList(), this::checkFolder)
+        .thenCompose(_ -> checkEach(folderIds, this::checkMilestones))
         .handle((_, error) -> {
           if (error != null) {
             var _ = Futures.requireIoException(error);
@@ -167,6 +173,22 @@ final class DrainCheck {
           candidates.removeAll(blockedServers);
           return CompletableFuture.completedFuture(null);
         });
+  }
+
+  private CompletableFuture<Void> checkMilestones(FolderId folderId) {
+    Set<Integer> blockedServers = new TreeSet<>();
+    return links
+        .collectMilestones(folderId)
+        .thenCompose(reports -> {
+          candidates.retainAll(reports.listsByServer().keySet());
+          return checkEach(
+              links.listKeptMilestones(reports),
+              milestone ->
+                  reports
+                      .fetchHeader(milestone, links::sendRequest)
+                      .thenCompose(parsed -> checkCheckpoint(parsed, blockedServers)));
+        })
+        .thenRun(() -> candidates.removeAll(blockedServers));
   }
 
   /** Adds the candidates that {@code checkpoint} still needs to {@code blockedServers}. */

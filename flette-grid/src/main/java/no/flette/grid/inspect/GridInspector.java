@@ -162,15 +162,14 @@ public final class GridInspector {
                   skippedCount,
                   current.groupServersBySite(),
                   onProgress)
-              .startVerification();
+              .startVerification(listMilestoneFolders());
         });
   }
 
   /** A device that may not read every folder lacks the evidence, and finds none. */
   private CompletableFuture<Set<Integer>> findDrainedServers(
       InspectionLinks links, List<GridStatus.Server> servers) {
-    List<FolderId> folderIds = listStoredFolders();
-    if (!folderIds.equals(listReadableFolders())) {
+    if (!listStoredFolders().equals(listReadableFolders())) {
       return CompletableFuture.completedFuture(Set.of());
     }
     List<Integer> drainingServers = new ArrayList<>();
@@ -184,7 +183,7 @@ public final class GridInspector {
       }
     }
     return new DrainCheck(environment.scheduler(), links, drainingServers, activeServers)
-        .findDrainedServers(folderIds);
+        .findDrainedServers(listMilestoneFolders(), membership.getMembership()::isPurged);
   }
 
   private List<FolderId> listStoredFolders() {
@@ -200,6 +199,16 @@ public final class GridInspector {
     Optional<DeviceInfo> device = current.findDevice(identity.getFingerprint());
     return listStoredFolders().stream()
         .filter(id -> device.isEmpty() || current.canRead(device.get().name(), id))
+        .toList();
+  }
+
+  /** Milestones outlast a purge. */
+  private List<FolderId> listMilestoneFolders() {
+    Membership current = membership.getMembership();
+    Optional<DeviceInfo> device = current.findDevice(identity.getFingerprint());
+    return current.listFolders().stream()
+        .map(FolderInfo::id)
+        .filter(id -> device.isEmpty() || current.canReadMilestones(device.get().name(), id))
         .toList();
   }
 

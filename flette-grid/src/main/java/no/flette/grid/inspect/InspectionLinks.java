@@ -10,10 +10,13 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntFunction;
 import no.flette.grid.FolderId;
+import no.flette.grid.format.SignedCheckpoint;
+import no.flette.grid.milestone.MilestoneReports;
 import no.flette.grid.proto.Request;
 import no.flette.grid.proto.Response;
 import no.flette.grid.rpc.RpcChannel;
 import no.flette.grid.rpc.ServerLink;
+import no.flette.grid.trust.Membership;
 import no.flette.grid.trust.MembershipStore;
 import no.flette.grid.trust.ServerInfo;
 import no.flette.platform.Environment;
@@ -82,14 +85,26 @@ final class InspectionLinks implements ServerLink.Listener {
     return Futures.collectResults(answers);
   }
 
+  /** Returns the default response if the server fails. */
+  CompletableFuture<Response> sendRequest(int server, Request.Builder request) {
+    return sendToEach(List.of(server), _ -> request)
+        .thenApply(answers -> answers.getFirst().response());
+  }
+
   ReferenceReader createReferenceReader(FolderId folderId) {
-    return new ReferenceReader(
-        environment.scheduler(),
-        folderId,
-        listNumbers(),
-        (server, request) ->
-            sendToEach(List.of(server), _ -> request)
-                .thenApply(answers -> answers.getFirst().response()));
+    return new ReferenceReader(environment.scheduler(), folderId, listNumbers(), this::sendRequest);
+  }
+
+  CompletableFuture<MilestoneReports> collectMilestones(FolderId folderId) {
+    return MilestoneReports.collectReports(folderId, listNumbers(), this::sendRequest);
+  }
+
+  /** Returns the milestones of {@code reports} of which no server may have dropped any part. */
+  List<SignedCheckpoint> listKeptMilestones(MilestoneReports reports) {
+    Membership current = membership.getMembership();
+    return reports.listSaved().stream()
+        .filter(saved -> !reports.isExpired(saved, current) && !reports.isReleased(saved, current))
+        .toList();
   }
 
   void close() {

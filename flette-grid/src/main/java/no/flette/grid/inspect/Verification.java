@@ -28,13 +28,19 @@ import no.flette.grid.format.SignedCommit;
 import no.flette.grid.inspect.GridInspector.Progress;
 import no.flette.grid.inspect.SegmentListing.ListedSegment;
 import no.flette.grid.inspect.SegmentVerifier.Findings;
+import no.flette.grid.milestone.MilestoneReports;
 import no.flette.grid.placement.Placement;
 import no.flette.platform.Futures;
 import no.flette.platform.Scheduler;
 
-/** One pass over the base checkpoints and the segments of some folders. */
+/** One pass over the milestones, the base checkpoints and the segments of some folders. */
 final class Verification {
   private static final int PARALLEL_SEGMENT_COUNT = 8;
+
+  /** Asks the servers whether they may have collected what was found incomplete. */
+  private interface GarbageCheck {
+    CompletableFuture<Boolean> isCollectable();
+  }
 
   private final Scheduler scheduler;
   private final InspectionLinks links;
@@ -70,9 +76,40 @@ final class Verification {
     this.remainingFolders = folderIds.listIterator();
   }
 
-  CompletableFuture<VerifyReport> startVerification() {
-    verifyNextFolder();
+  CompletableFuture<VerifyReport> startVerification(List<FolderId> milestoneFolderIds) {
+    scheduler.observeFuture(
+        runInSequence(milestoneFolderIds, this::verifyMilestones),
+        _ -> verifyNextFolder(),
+        result::completeExceptionally);
     return result;
+  }
+
+  private CompletableFuture<Void> verifyMilestones(FolderId folderId) {
+    return links
+        .collectMilestones(folderId)
+        .thenCompose(reports ->
+            runInSequence(
+                links.listKeptMilestones(reports),
+                milestone -> verifyMilestone(reports, milestone)));
+  }
+
+  private CompletableFuture<Void> verifyMilestone(
+      MilestoneReports reports, SignedCheckpoint milestone) {
+    GarbageCheck check =
+        () ->
+            links
+                .collectMilestones(milestone.folder())
+                .thenApply(current -> !links.listKeptMilestones(current).contains(milestone));
+    return reports
+        .fetchHeader(milestone, links::sendRequest)
+        .thenCompose(parsed -> verifyPinnedPages(check, parsed))
+        .exceptionallyCompose(error ->
+            addBaseResult(
+                check,
+                milestone,
+                "Header (" + Futures.requireIoException(error).getMessage() + ")",
+                new TreeSet<>(),
+                new Findings()));
   }
 
   private void verifyNextFolder() {
@@ -110,15 +147,20 @@ final class Verification {
   /** The base has the versions whose segments are dropped. Any server may hold their content. */
   private CompletableFuture<Void> verifyBase(BaseListing bases, ParsedCheckpoint base) {
     checkpointCount++;
+    return verifyPinnedPages(createGarbageCheck(bases, () -> bases.isSuperseded(base)), base);
+  }
+
+  /** Verifies the pages and the content of a base or a milestone. */
+  private CompletableFuture<Void> verifyPinnedPages(GarbageCheck check, ParsedCheckpoint base) {
     ReferenceReader reader = links.createReferenceReader(base.checkpoint().folder());
     return verifyGroup(
-            bases,
+            check,
             base,
             "Pages",
             new PageCodec.ReferenceGroup(new ServerSet(links.listNumbers()), base.listPageRanges()))
         .thenCompose(_ ->
             runInSequence(
-                base.referencePages(), page -> verifyPage(bases, base, reader.readPage(page))));
+                base.referencePages(), page -> verifyPage(check, base, reader.readPage(page))));
   }
 
   /**
@@ -133,8 +175,7 @@ final class Verification {
             lost.isEmpty()
                 ? CompletableFuture.completedFuture(null)
                 : addResult(
-                    bases,
-                    () -> !bases.isAboveBases(newer),
+                    createGarbageCheck(bases, () -> !bases.isAboveBases(newer)),
                     createProblem(
                         checkpoint.folder(),
                         checkpoint.device(),
@@ -157,13 +198,13 @@ final class Verification {
   }
 
   private CompletableFuture<Void> verifyPage(
-      BaseListing bases,
+      GarbageCheck check,
       ParsedCheckpoint base,
       CompletableFuture<List<PageCodec.ReferenceGroup>> page) {
     return page.exceptionallyCompose(error ->
             addBaseResult(
-                    bases,
-                    base,
+                    check,
+                    base.checkpoint(),
                     "Reference page (" + Futures.requireIoException(error).getMessage() + ")",
                     new TreeSet<>(),
                     new Findings())
@@ -173,11 +214,11 @@ final class Verification {
                 groups,
                 group ->
                     verifyGroup(
-                        bases, base, "Content of holders " + group.holders().numbers(), group)));
+                        check, base, "Content of holders " + group.holders().numbers(), group)));
   }
 
   private CompletableFuture<Void> verifyGroup(
-      BaseListing bases, ParsedCheckpoint base, String part, PageCodec.ReferenceGroup group) {
+      GarbageCheck check, ParsedCheckpoint base, String part, PageCodec.ReferenceGroup group) {
     ServerSet servers = new ServerSet(links.listNumbers());
     return checkUntilStable(
             () -> verifier.verifyRanges(base.checkpoint().folder(), servers, group.ranges()),
@@ -186,24 +227,24 @@ final class Verification {
         .thenCompose(findings -> {
           Set<Integer> intactServers = findings.listIntactServers(servers.numbers());
           findings.incompleteServers().retainAll(group.holders().numbers());
-          return addBaseResult(bases, base, part, intactServers, findings);
+          return addBaseResult(check, base.checkpoint(), part, intactServers, findings);
         });
   }
 
   private CompletableFuture<Void> addBaseResult(
-      BaseListing bases,
-      ParsedCheckpoint base,
+      GarbageCheck check,
+      SignedCheckpoint checkpoint,
       String part,
       Set<Integer> intactServers,
       Findings findings) {
-    SignedCheckpoint checkpoint = base.checkpoint();
     return addResult(
-        bases,
-        () -> bases.isSuperseded(base),
+        check,
         createProblem(
             checkpoint.folder(),
             checkpoint.device(),
-            part + " in checkpoint " + checkpoint.id(),
+            part
+                + (checkpoint.isMilestone() ? " in milestone " : " in checkpoint ")
+                + checkpoint.id(),
             intactServers,
             findings));
   }
@@ -263,8 +304,9 @@ final class Verification {
             () -> refreshHolders(listings.next()).thenCompose(this::readSegment),
             problem -> problem.intactServers().numbers(),
             List.of())
-        .thenCompose(
-            problem -> addResult(bases, () -> bases.coversDots(commit.getDots()), problem));
+        .thenCompose(problem ->
+            addResult(
+                createGarbageCheck(bases, () -> bases.coversDots(commit.getDots())), problem));
   }
 
   private CompletableFuture<VerifyReport.Problem> readSegment(ListedSegment segment) {
@@ -318,20 +360,26 @@ final class Verification {
                 .orElse(segment));
   }
 
-  /** Records {@code candidate} if it is a problem, unless a newer base has made it garbage. */
-  private CompletableFuture<Void> addResult(
-      BaseListing bases, BooleanSupplier isCollectable, VerifyReport.Problem candidate) {
+  private GarbageCheck createGarbageCheck(BaseListing bases, BooleanSupplier isCollectable) {
+    return () ->
+        (problemCount < VerifyReport.MAX_LISTED_PROBLEM_COUNT
+                ? bases.refreshBases()
+                : CompletableFuture.<Void>completedFuture(null))
+            .thenApply(_ -> isCollectable.getAsBoolean());
+  }
+
+  /** Records {@code candidate} if it is a problem, unless it has become garbage. */
+  private CompletableFuture<Void> addResult(GarbageCheck check, VerifyReport.Problem candidate) {
     int intactCount = candidate.intactServers().numbers().size();
     if (intactCount >= Placement.HOLDER_COUNT
         && candidate.inconsistentServers().numbers().isEmpty()) {
       recordSiteDependence(candidate.intactServers());
       return CompletableFuture.completedFuture(null);
     }
-    return (problemCount < VerifyReport.MAX_LISTED_PROBLEM_COUNT
-            ? bases.refreshBases()
-            : CompletableFuture.<Void>completedFuture(null))
-        .thenRun(() -> {
-          if (!isCollectable.getAsBoolean()) {
+    return check
+        .isCollectable()
+        .thenAccept(isCollectable -> {
+          if (!isCollectable) {
             recordSiteDependence(candidate.intactServers());
             minShareCount = Math.min(minShareCount, intactCount);
             if (++problemCount <= VerifyReport.MAX_LISTED_PROBLEM_COUNT) {

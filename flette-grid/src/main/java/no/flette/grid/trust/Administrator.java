@@ -135,8 +135,11 @@ public final class Administrator {
   }
 
   Signed signStatement(Statement statement) {
-    return DigestDomain.STATEMENT.signPayload(
-        statement.toByteString(), signingSecret, authority.signingKey());
+    return signPayload(DigestDomain.STATEMENT, statement.toByteString());
+  }
+
+  Signed signPayload(DigestDomain domain, ByteString payload) {
+    return domain.signPayload(payload, signingSecret, authority.signingKey());
   }
 
   private ByteString applyNameKeystream(long folderId, ByteString data) {

@@ -2,8 +2,10 @@ package no.flette.grid.trust;
 
 import static no.flette.grid.format.FormatException.checkRange;
 
+import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import java.io.IOException;
+import java.time.Duration;
 import no.flette.core.Hash;
 import no.flette.core.ServerSet;
 import no.flette.grid.FolderId;
@@ -18,6 +20,11 @@ import org.bouncycastle.math.ec.rfc8032.Ed25519;
 public final class Checkpoints {
   public static final int FORMAT_VERSION = 1;
   public static final int MAX_PAYLOAD_BYTES = 1 << 10;
+
+  public static final Duration MAX_KEEP_DURATION = Duration.ofDays(36_525);
+
+  /** The writer of a milestone that the administrator signs. It is not a valid device name. */
+  public static final String ADMINISTRATOR_NAME = "(admin)";
 
   /** The content of a new checkpoint. */
   public record Draft(
@@ -37,20 +44,27 @@ public final class Checkpoints {
    * @throws IllegalArgumentException if a field is outside the bounds that readers enforce
    */
   public static SignedCheckpoint signCheckpoint(Identity identity, Draft draft) {
-    Checkpoint checkpoint =
-        Checkpoint.newBuilder()
-            .setFormatVersion(FORMAT_VERSION)
-            .setFolderId(draft.folder().value())
-            .setDevice(draft.device())
-            .setTimeMillis(draft.timeMillis())
-            .setHeaderHash(WireTypes.toProto(draft.headerHash()))
-            .setEntryCount(draft.entryCount())
-            .setHolders(WireTypes.toProto(draft.holders()))
-            .setIsVerified(draft.isVerified())
-            .build();
+    return parseOwnCheckpoint(identity.signPayload(DigestDomain.CHECKPOINT, encodeDraft(draft, 0)));
+  }
+
+  static ByteString encodeDraft(Draft draft, long keepMillis) {
+    return Checkpoint.newBuilder()
+        .setFormatVersion(FORMAT_VERSION)
+        .setFolderId(draft.folder().value())
+        .setDevice(draft.device())
+        .setTimeMillis(draft.timeMillis())
+        .setHeaderHash(WireTypes.toProto(draft.headerHash()))
+        .setEntryCount(draft.entryCount())
+        .setHolders(WireTypes.toProto(draft.holders()))
+        .setIsVerified(draft.isVerified())
+        .setKeepMillis(keepMillis)
+        .build()
+        .toByteString();
+  }
+
+  static SignedCheckpoint parseOwnCheckpoint(Signed signed) {
     try {
-      return parseCheckpoint(
-          identity.signPayload(DigestDomain.CHECKPOINT, checkpoint.toByteString()));
+      return parseCheckpoint(signed);
     } catch (FormatException e) {
       throw new IllegalArgumentException("invalid checkpoint: " + e.getMessage(), e);
     }
@@ -73,16 +87,21 @@ public final class Checkpoints {
     FormatException.checkVersion("checkpoint", checkpoint.getFormatVersion(), FORMAT_VERSION);
     checkRange(
         "device name length", checkpoint.getDeviceBytes().size(), 1, Names.MAX_DEVICE_NAME_BYTES);
+    long keepMillis =
+        checkRange(
+            "keep duration in ms", checkpoint.getKeepMillis(), 0, MAX_KEEP_DURATION.toMillis());
+    DigestDomain domain = keepMillis > 0 ? DigestDomain.MILESTONE : DigestDomain.CHECKPOINT;
     return new SignedCheckpoint(
         DigestDomain.copySignedFields(signed),
-        DigestDomain.CHECKPOINT.computeDigest(signed.getPayload()),
+        domain.computeDigest(signed.getPayload()),
         new FolderId(checkpoint.getFolderId()),
         checkpoint.getDevice(),
         checkpoint.getTimeMillis(),
         WireTypes.toHash(checkpoint.getHeaderHash()),
         checkRange("entry count", checkpoint.getEntryCount(), 0, Integer.MAX_VALUE),
         WireTypes.toServerSet(checkpoint.getHolders()),
-        checkpoint.getIsVerified());
+        checkpoint.getIsVerified(),
+        keepMillis);
   }
 
   /**
@@ -90,6 +109,28 @@ public final class Checkpoints {
    * Like a commit, a checkpoint stays valid after a revocation.
    */
   public static void verifyCheckpoint(SignedCheckpoint checkpoint, Membership membership)
+      throws IOException {
+    if (checkpoint.isMilestone()) {
+      throw new FormatException(checkpoint.id() + " is a milestone; expected a checkpoint");
+    }
+    verifyWriter(checkpoint, membership);
+  }
+
+  /** Like {@link #verifyCheckpoint}, for a milestone. The administrator may have signed it. */
+  public static void verifyMilestone(SignedCheckpoint milestone, Membership membership)
+      throws IOException {
+    if (!milestone.isMilestone()) {
+      throw new FormatException(milestone.id() + " is a checkpoint; expected a milestone");
+    }
+    if (!milestone.device().equals(ADMINISTRATOR_NAME)) {
+      verifyWriter(milestone, membership);
+    } else if (!membership.isSignedByAdministrator(
+        milestone.id(), milestone.signed().getSignature())) {
+      throw new IOException("milestone " + milestone.id() + " is not signed by the administrator");
+    }
+  }
+
+  private static void verifyWriter(SignedCheckpoint checkpoint, Membership membership)
       throws IOException {
     String device = checkpoint.device();
     if (!membership.wasWriter(device, checkpoint.folder())) {

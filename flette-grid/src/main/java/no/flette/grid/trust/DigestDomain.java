@@ -11,6 +11,7 @@ enum DigestDomain {
   COMMIT("flette commit v1\0"),
   ENROLLMENT_CODE("flette enrollment v1\0"),
   CHECKPOINT("flette checkpoint v1\0"),
+  MILESTONE("flette milestone v1\0"),
   REPLICA_ID("flette replica v1\0");
 
   private final String prefix;

@@ -11,12 +11,14 @@ import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import no.flette.core.Hash;
 import no.flette.grid.proto.DeviceFact;
 import no.flette.grid.proto.Fact;
 import no.flette.grid.proto.FolderFact;
 import no.flette.grid.proto.GrantFact;
 import no.flette.grid.proto.GrantFact.Access;
 import no.flette.grid.proto.KeyFact;
+import no.flette.grid.proto.MilestoneReleaseFact;
 import no.flette.grid.proto.RetirementFact;
 import no.flette.grid.proto.ServerFact;
 import no.flette.platform.net.Address;
@@ -32,6 +34,7 @@ final class FactIndex {
     final Map<String, GrantFact> grants = new TreeMap<>();
     final Map<String, KeyFact> newestKeys = new HashMap<>();
     final Set<String> pastWriters = new HashSet<>();
+    final Map<Hash, Long> releaseMillisByMilestone = new LinkedHashMap<>();
     final NavigableMap<Integer, ByteString> wrappedPreviousKeys = new TreeMap<>();
 
     int getEpoch() {
@@ -66,6 +69,7 @@ final class FactIndex {
       case FOLDER -> ensureFolder(fact.getFolder().getFolderId()).folder = fact.getFolder();
       case GRANT -> applyGrant(fact.getGrant());
       case RETIREMENT -> applyRetirement(fact.getRetirement());
+      case MILESTONE_RELEASE -> applyRelease(fact.getMilestoneRelease());
       case EPOCH ->
           ensureFolder(fact.getEpoch().getFolderId())
               .wrappedPreviousKeys
@@ -126,6 +130,14 @@ final class FactIndex {
     if (!facts.retirement.getIsPurged()) {
       facts.retirement = retirement;
     }
+  }
+
+  private void applyRelease(MilestoneReleaseFact release) {
+    ensureFolder(release.getFolderId())
+        .releaseMillisByMilestone
+        .compute(
+            Hash.readHash(release.getMilestoneId().asReadOnlyByteBuffer()),
+            (_, _) -> release.getTimeMillis() == 0 ? null : release.getTimeMillis());
   }
 
   private void applyGrant(GrantFact grant) {

@@ -1,9 +1,13 @@
 package no.flette.grid.trust;
 
+import com.google.protobuf.ByteString;
 import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
 import java.util.Optional;
 import no.flette.grid.FolderId;
 import no.flette.grid.coding.FolderKeys;
+import no.flette.grid.format.SignedCheckpoint;
 import org.jspecify.annotations.Nullable;
 
 /** This device's rights and keys in one folder, under the current membership. */
@@ -11,12 +15,23 @@ public final class FolderPermissions {
   private final Identity identity;
   private final MembershipStore store;
   private final FolderId folderId;
+  private final @Nullable Administrator administrator;
 
   // Unwrapping the keys takes a key agreement, so it is done once per membership.
   private @Nullable Membership cachedMembership;
   private Optional<FolderAccess> cachedAccess = Optional.empty();
 
   public FolderPermissions(Identity identity, MembershipStore store, FolderId folderId) {
+    this(identity, null, store, folderId);
+  }
+
+  /** With an {@code administrator}, the rights and keys are those of that key. */
+  public FolderPermissions(
+      Identity identity,
+      @Nullable Administrator administrator,
+      MembershipStore store,
+      FolderId folderId) {
+    this.administrator = administrator;
     this.identity = identity;
     this.store = store;
     this.folderId = folderId;
@@ -35,11 +50,22 @@ public final class FolderPermissions {
   }
 
   public FolderKeys getKeys() throws IOException {
-    return findAccess().orElseThrow(() -> new IOException(describeMissingAccess())).keys();
+    return findKeyAccess().orElseThrow(() -> new IOException(describeMissingAccess())).keys();
   }
 
   public String getDeviceName() throws IOException {
-    return findDevice().orElseThrow(() -> new IOException(describeMissingAccess())).name();
+    return administrator != null
+        ? Checkpoints.ADMINISTRATOR_NAME
+        : findDevice().orElseThrow(() -> new IOException(describeMissingAccess())).name();
+  }
+
+  /** Like {@link Checkpoints#signCheckpoint}, for the writer that {@link #getDeviceName} names. */
+  public SignedCheckpoint signMilestone(Checkpoints.Draft draft, Duration keepDuration) {
+    ByteString payload = Checkpoints.encodeDraft(draft, keepDuration.toMillis());
+    return Checkpoints.parseOwnCheckpoint(
+        administrator != null
+            ? administrator.signPayload(DigestDomain.MILESTONE, payload)
+            : identity.signPayload(DigestDomain.MILESTONE, payload));
   }
 
   public Optional<String> findWriteProblem() {
@@ -66,13 +92,21 @@ public final class FolderPermissions {
   }
 
   private Optional<FolderAccess> findAccess() {
+    return administrator == null && getMembership().isRetired(folderId)
+        ? Optional.empty()
+        : findKeyAccess();
+  }
+
+  /** A device keeps the keys of an archived folder. */
+  private Optional<FolderAccess> findKeyAccess() {
     Membership membership = store.getMembership();
     if (!membership.equals(cachedMembership)) {
       cachedMembership = membership;
-      cachedAccess =
-          membership.listFolders(identity).stream()
-              .filter(folder -> folder.id().equals(folderId))
-              .findFirst();
+      List<FolderAccess> folders =
+          administrator != null
+              ? administrator.listFolders(membership)
+              : membership.listFoldersWithArchives(identity);
+      cachedAccess = folders.stream().filter(folder -> folder.id().equals(folderId)).findFirst();
     }
     return cachedAccess;
   }

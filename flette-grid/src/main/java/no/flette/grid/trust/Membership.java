@@ -6,6 +6,7 @@ import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -274,17 +275,20 @@ public final class Membership {
 
   /** Returns the folders that the device with {@code identity} may read and has keys for. */
   public List<FolderAccess> listFolders(Identity identity) {
-    return listGrantedFolders(identity, /* isRetired= */ false);
+    return listGrantedFolders(identity, id -> !isRetired(id));
+  }
+
+  /** Like {@link #listFolders(Identity)}, and includes the archived folders. */
+  public List<FolderAccess> listFoldersWithArchives(Identity identity) {
+    return listGrantedFolders(identity, id -> !isRetired(id) || isArchived(id));
   }
 
   /** Returns the names of the retired folders that were shared with the device {@code identity}. */
   public List<String> listRetiredNames(Identity identity) {
-    return listGrantedFolders(identity, /* isRetired= */ true).stream()
-        .map(FolderAccess::name)
-        .toList();
+    return listGrantedFolders(identity, this::isRetired).stream().map(FolderAccess::name).toList();
   }
 
-  private List<FolderAccess> listGrantedFolders(Identity identity, boolean isRetired) {
+  private List<FolderAccess> listGrantedFolders(Identity identity, Predicate<FolderId> isSelected) {
     Optional<DeviceInfo> device = findDevice(identity.getFingerprint());
     if (device.isEmpty()) {
       return List.of();
@@ -292,7 +296,7 @@ public final class Membership {
     ByteString sharedSecret = identity.computeSharedSecret(authority.exchangeKey());
     return index.folders.values().stream()
         .flatMap(facts -> unlockFolder(facts, device.get().name(), sharedSecret).stream())
-        .filter(access -> isRetired(access.id()) == isRetired)
+        .filter(access -> isSelected.test(access.id()))
         .toList();
   }
 
@@ -328,6 +332,22 @@ public final class Membership {
     return getRetirement(folder).getIsPurged();
   }
 
+  /** Returns whether {@code folder} is retired, and its milestones stay readable. */
+  public boolean isArchived(FolderId folder) {
+    return getRetirement(folder).getIsArchived();
+  }
+
+  /** Returns, by milestone ID, when the administrator signed each release that is not cancelled. */
+  public Map<Hash, Long> getMilestoneReleases(FolderId folder) {
+    FolderFacts facts = index.folders.get(folder.value());
+    return facts == null ? Map.of() : Collections.unmodifiableMap(facts.releaseMillisByMilestone);
+  }
+
+  public boolean canReadMilestones(String device, FolderId folder) {
+    return (!isRetired(folder) || isArchived(folder))
+        && index.getAccess(device, folder.value()) != Access.NONE;
+  }
+
   public boolean canRead(String device, FolderId folder) {
     return !isRetired(folder) && index.getAccess(device, folder.value()) != Access.NONE;
   }
@@ -358,6 +378,10 @@ public final class Membership {
   boolean isSignedBy(String device, Hash signedDigest, ByteString signature) {
     return index.devices.getOrDefault(device, List.of()).stream()
         .anyMatch(identity -> verifier.isValid(identity.signingKey(), signedDigest, signature));
+  }
+
+  boolean isSignedByAdministrator(Hash signedDigest, ByteString signature) {
+    return verifier.isValid(authority.signingKey(), signedDigest, signature);
   }
 
   Authority getAuthority() {

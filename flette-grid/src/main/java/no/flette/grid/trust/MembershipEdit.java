@@ -12,6 +12,7 @@ import java.util.Set;
 import java.util.random.RandomGenerator;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import no.flette.core.Hash;
 import no.flette.grid.FolderId;
 import no.flette.grid.format.WireTypes;
 import no.flette.grid.proto.DeviceFact;
@@ -21,6 +22,7 @@ import no.flette.grid.proto.FolderFact;
 import no.flette.grid.proto.GrantFact;
 import no.flette.grid.proto.GrantFact.Access;
 import no.flette.grid.proto.KeyFact;
+import no.flette.grid.proto.MilestoneReleaseFact;
 import no.flette.grid.proto.RetirementFact;
 import no.flette.grid.proto.ServerFact;
 import no.flette.grid.proto.Signed;
@@ -210,6 +212,23 @@ public final class MembershipEdit {
   /** Suspends all grants of a folder. Nothing is deleted. */
   public void retireFolder(FolderId folder, long wallMillis) throws IOException {
     addRetirement(folder, RetirementFact.newBuilder().setTimeMillis(wallMillis));
+  }
+
+  /** Like {@link #retireFolder}, but the folder's devices may still read its milestones. */
+  public void archiveFolder(FolderId folder, long wallMillis) throws IOException {
+    addRetirement(
+        folder, RetirementFact.newBuilder().setTimeMillis(wallMillis).setIsArchived(true));
+  }
+
+  /** Makes the servers drop a milestone after a day. A {@code wallMillis} of 0 cancels that. */
+  public void setMilestoneRelease(FolderId folder, Hash milestoneId, long wallMillis) {
+    addFact(
+        Fact.newBuilder()
+            .setMilestoneRelease(
+                MilestoneReleaseFact.newBuilder()
+                    .setFolderId(folder.value())
+                    .setMilestoneId(WireTypes.toProto(milestoneId))
+                    .setTimeMillis(wallMillis)));
   }
 
   public void cancelRetirement(FolderId folder) throws IOException {

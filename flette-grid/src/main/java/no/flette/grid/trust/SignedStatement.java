@@ -5,6 +5,7 @@ import java.util.Arrays;
 import java.util.Comparator;
 import no.flette.core.Hash;
 import no.flette.grid.format.FormatException;
+import no.flette.grid.format.WireTypes;
 import no.flette.grid.proto.Fact;
 import no.flette.grid.proto.Signed;
 import no.flette.grid.proto.Statement;
@@ -33,6 +34,8 @@ record SignedStatement(Signed signed, Hash digest, Statement statement) {
       Secrets.checkKeyLength("wrapped folder key", fact.getKey().getWrappedKey());
     } else if (fact.hasEpoch()) {
       Secrets.checkKeyLength("wrapped previous key", fact.getEpoch().getWrappedPreviousKey());
+    } else if (fact.hasMilestoneRelease()) {
+      var _ = WireTypes.toHash(fact.getMilestoneRelease().getMilestoneId());
     } else if (fact.hasFolder()) {
       int nameBytes = fact.getFolder().getEncryptedName().size();
       FormatException.checkRange("folder name length", nameBytes, 1, Names.MAX_FOLDER_NAME_BYTES);

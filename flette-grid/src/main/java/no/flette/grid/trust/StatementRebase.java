@@ -48,6 +48,7 @@ public final class StatementRebase {
         case FOLDER -> rebaseFolder(fact.getFolder());
         case GRANT -> rebaseGrant(fact.getGrant());
         case RETIREMENT -> rebaseRetirement(fact.getRetirement());
+        case MILESTONE_RELEASE -> edit.addFact(fact.toBuilder());
         case EPOCH -> rebaseEpoch(fact.getEpoch().getFolderId());
         case ADMINISTRATOR_FINGERPRINT -> edit.addAdministrator();
         case KEY, BODY_NOT_SET -> {} // Each grant and rotation wraps its own keys.

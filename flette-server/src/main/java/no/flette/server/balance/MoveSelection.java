@@ -104,7 +104,8 @@ final class MoveSelection {
     Assignment assignment = store.getAssignments().getAssignment(set);
     return assignment.canMoveSlot(peers.getSelfNumber(), recipient, availability.sites())
         && !Holders.shouldHold(recipient, set, store.getAssignments(), availability)
-        && !peers.getMembership().isPurged(set.folderId());
+        && (!peers.getMembership().isPurged(set.folderId())
+            || !store.getCheckpoints().getMilestones().listMilestones(set.folderId()).isEmpty());
   }
 
   /** Selects {@code sets} if they fit, and returns whether to consider more. */

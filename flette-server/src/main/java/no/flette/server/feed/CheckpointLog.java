@@ -25,6 +25,7 @@ public final class CheckpointLog {
   private final CheckpointIndex checkpoints;
   private final CommitLog commitLog;
   private final Receipts receipts;
+  private final MilestoneLog milestoneLog;
   private final List<Consumer<FolderId>> listeners = new ArrayList<>();
 
   private final Map<FolderId, Hash> promotedIds = new LinkedHashMap<>();
@@ -35,6 +36,7 @@ public final class CheckpointLog {
     this.store = store;
     this.checkpoints = store.getCheckpoints();
     this.commitLog = commitLog;
+    this.milestoneLog = new MilestoneLog(clock, store, receipts);
   }
 
   /** Runs {@code listener} after a checkpoint was added or became a base. */
@@ -106,6 +108,10 @@ public final class CheckpointLog {
         subscription.sendCheckpoint(getStatus(stored));
       }
     }
+  }
+
+  public MilestoneLog getMilestoneLog() {
+    return milestoneLog;
   }
 
   public Receipts getReceipts() {

@@ -1,5 +1,6 @@
 package no.flette.server.repair;
 
+import static java.util.concurrent.CompletableFuture.completedFuture;
 import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.time.Duration;
@@ -54,6 +55,7 @@ final class LogFollower {
   private final RepairProgress progress;
   private final CommitImporter importer;
   private final CheckpointImporter checkpointImporter;
+  private final MilestoneImporter milestoneImporter;
   private final HolderSetImporter setImporter;
   private final Recovery recovery;
   private final int peer;
@@ -69,6 +71,7 @@ final class LogFollower {
       RepairProgress progress,
       CommitImporter importer,
       CheckpointImporter checkpointImporter,
+      MilestoneImporter milestoneImporter,
       HolderSetImporter setImporter,
       Recovery recovery,
       int peer) {
@@ -77,6 +80,7 @@ final class LogFollower {
     this.progress = progress;
     this.importer = importer;
     this.checkpointImporter = checkpointImporter;
+    this.milestoneImporter = milestoneImporter;
     this.setImporter = setImporter;
     this.recovery = recovery;
     this.peer = peer;
@@ -215,7 +219,10 @@ final class LogFollower {
     }
     peers.setDiskState(peer, page.getDiskState());
     peers.setSpace(peer, page.getSpace());
-    return importCheckpoints(page)
+    // Milestones precede the bases, under which this server could collect their content.
+    return milestoneImporter
+        .importMilestones(peer, page.getMilestoneDigest())
+        .thenCompose(_ -> importCheckpoints(page))
         .thenCompose(_ ->
             setImporter.importAssignments(
                 peer, state.getAssignmentCursor(), page.getAssignmentHead()))

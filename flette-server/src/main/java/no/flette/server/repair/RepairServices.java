@@ -25,6 +25,7 @@ import no.flette.server.config.ServerConfig;
 import no.flette.server.feed.CheckpointLog;
 import no.flette.server.feed.CommitLog;
 import no.flette.server.store.Availability;
+import no.flette.server.store.CheckpointIndex;
 import no.flette.server.store.Pin;
 import no.flette.server.store.RepairQueue;
 import no.flette.server.store.ShareStore;
@@ -49,6 +50,7 @@ public final class RepairServices {
   private final WriteOffs writeOffs;
   private final CommitImporter importer;
   private final CheckpointImporter checkpointImporter;
+  private final MilestoneImporter milestoneImporter;
   private final HolderSetImporter setImporter;
   private final TransferPacer pacer;
   private final Rebuilder rebuilder;
@@ -82,6 +84,7 @@ public final class RepairServices {
     checkpointImporter =
         new CheckpointImporter(
             new CheckpointPolls(scheduler, peers, checkpointLog), store.getCheckpoints(), recovery);
+    milestoneImporter = new MilestoneImporter(clock, peers, store, checkpointLog.getMilestoneLog());
     setImporter = new HolderSetImporter(peers, store, importer);
     pacer = new TransferPacer(scheduler, clock, config.backgroundBytesPerSecond());
     rebuilder = new Rebuilder(scheduler, peers, store, pacer.getSourceSaves());
@@ -106,8 +109,8 @@ public final class RepairServices {
     commitLog.addListener(this::handleCommit);
     store.getAssignments().addListener(notifier::reportChange);
     store.getAssignments().addListener(trimSweep::requestPass);
-    checkpointLog.addListener(_ -> notifier.reportChange());
-    checkpointLog.addListener(_ -> segmentRepairer.resumeRepairs());
+    checkpointLog.addListener(_ -> handleNewPages());
+    checkpointLog.getMilestoneLog().addListener(_ -> handleNewPages());
   }
 
   public void startServices() {
@@ -350,9 +353,13 @@ public final class RepairServices {
                 .anyMatch(base -> !store.getGroups().isPinnedFor(base, store.getAssignments())));
   }
 
+  /** Includes the saved milestones, whose groups are pinned alike. */
   private Stream<StoredCheckpoint> streamBases() {
-    return store.getCheckpoints().listFolders().stream()
-        .flatMap(folderId -> store.getCheckpoints().listCurrentBases(folderId).stream());
+    CheckpointIndex checkpoints = store.getCheckpoints();
+    return Stream.concat(
+        checkpoints.listFolders().stream()
+            .flatMap(folderId -> checkpoints.listCurrentBases(folderId).stream()),
+        checkpoints.getMilestones().streamMilestones().filter(StoredCheckpoint::isSavedMilestone));
   }
 
   private boolean hasAppliedAvailability() {
@@ -367,6 +374,11 @@ public final class RepairServices {
     return streamBases()
         .filter(base -> !store.getGroups().isPinnedFor(base, availability))
         .toList();
+  }
+
+  private void handleNewPages() {
+    notifier.reportChange();
+    segmentRepairer.resumeRepairs();
   }
 
   private void handleCommit(SignedCommit commit) {
@@ -400,6 +412,7 @@ public final class RepairServices {
                 store.getRepairProgress(),
                 importer,
                 checkpointImporter,
+                milestoneImporter,
                 setImporter,
                 recovery,
                 peer));

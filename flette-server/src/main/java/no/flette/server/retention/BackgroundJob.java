@@ -58,6 +58,14 @@ final class BackgroundJob {
     }
   }
 
+  /** Like {@link #requestRun}, without the delay, for work that a user waits for. */
+  void requestImmediateRun() {
+    isDue = true;
+    if (!isRunning) {
+      scheduleStep(0);
+    }
+  }
+
   private void scheduleStep(long delayMillis) {
     if (timer != null) {
       timer.cancel();

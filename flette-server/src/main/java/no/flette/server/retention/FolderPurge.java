@@ -1,5 +1,6 @@
 package no.flette.server.retention;
 
+import java.io.IOException;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import no.flette.grid.FolderId;
@@ -12,16 +13,17 @@ import no.flette.server.store.StoredCheckpoint;
 import no.flette.server.store.Table;
 
 /**
- * Drops all that references the ranges of a purged folder, after which the {@link RangeCollector}
- * frees them. The administrator's statement is the only evidence needed, so no device or peer takes
- * part.
+ * Drops all that references the ranges of a purged folder, except its milestones, after which the
+ * {@link RangeCollector} frees them. The administrator's statement is the only evidence needed, so
+ * no device or peer takes part.
  */
-record FolderPurge(FolderId folderId, ShareStore store, Runnable pinListener)
+record FolderPurge(
+    FolderId folderId, ShareStore store, RangeCollector collector, Runnable pinListener)
     implements BackgroundJob.Step {
   private static final int BATCH_COUNT = 64;
 
   @Override
-  public CompletableFuture<Long> runStep() {
+  public CompletableFuture<Long> runStep() throws IOException {
     if (dropCommits() || releasePrepared() || dropCheckpoint() || collectOrphans()) {
       store.getIndex().commitWrites();
       return BackgroundJob.continueAfter(BackgroundJob.BATCH_PAUSE_MILLIS);
@@ -55,7 +57,8 @@ record FolderPurge(FolderId folderId, ShareStore store, Runnable pinListener)
   }
 
   /** No writer can seal these packs any more, so they get no grace period. */
-  private boolean collectOrphans() {
+  private boolean collectOrphans() throws IOException {
+    collector.requirePins();
     for (int count = 0; count < BATCH_COUNT; count++) {
       ReferenceIndex.Orphan orphan = store.getReferences().findFirstOrphan(folderId);
       if (orphan == null) {

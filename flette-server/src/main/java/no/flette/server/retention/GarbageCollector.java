@@ -2,6 +2,7 @@ package no.flette.server.retention;
 
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.function.Consumer;
 import no.flette.grid.FolderId;
 import no.flette.grid.trust.FolderInfo;
 import no.flette.platform.Clock;
@@ -10,12 +11,14 @@ import no.flette.server.config.ServerConfig;
 import no.flette.server.feed.CheckpointLog;
 import no.flette.server.feed.CommitLog;
 import no.flette.server.repair.CheckpointPolls;
+import no.flette.server.repair.MilestoneCensus;
 import no.flette.server.repair.Peers;
 import no.flette.server.repair.RateLimiter;
 import no.flette.server.repair.RepairServices;
 import no.flette.server.store.CheckpointIndex;
 import no.flette.server.store.Index;
 import no.flette.server.store.ShareStore;
+import no.flette.server.store.StoredCheckpoint;
 import no.flette.server.store.VolumeCompactor;
 
 /** Connects the retention jobs of each folder, and compaction, to the events that drive them. */
@@ -59,6 +62,15 @@ public final class GarbageCollector {
     // A write that was in progress during a purge can complete after it.
     commitLog.addListener(commit -> getJobs(commit.folder()).wakePurge());
     checkpointLog.addListener(folderId -> getJobs(folderId).wakeCheckpointJobs());
+    checkpointLog
+        .getMilestoneLog()
+        .addListener(folderId -> {
+          getJobs(folderId).milestonePinning.requestImmediateRun();
+          getJobs(folderId).milestoneExpiry.requestRun();
+        });
+    store
+        .getAssignments()
+        .addListener(() -> folders.values().forEach(FolderJobs::wakeMilestoneJobs));
     repairServices.addPeerListener(this::wakeAllJobs);
     store
         .getAssignments()
@@ -82,6 +94,7 @@ public final class GarbageCollector {
       jobs.wakeCheckpointJobs();
       jobs.collection.requestRun();
       jobs.preparedCollection.requestRun();
+      jobs.wakeMilestoneJobs();
     }
   }
 
@@ -98,6 +111,8 @@ public final class GarbageCollector {
     private final BackgroundJob selection;
     private final BackgroundJob application;
     private final BackgroundJob purge;
+    private final BackgroundJob milestonePinning;
+    private final BackgroundJob milestoneExpiry;
 
     FolderJobs(FolderId folderId) {
       this.folderId = folderId;
@@ -117,7 +132,30 @@ public final class GarbageCollector {
           createRetentionJob(new BaseApplier(folderId, store, polls, this::handlePinChange));
       purge =
           new BackgroundJob(
-              scheduler, index, new FolderPurge(folderId, store, this::handlePinChange));
+              scheduler,
+              index,
+              new FolderPurge(folderId, store, rangeCollector, this::handlePinChange));
+      MilestonePinner pinner = new MilestonePinner(folderId, peers, store, this::handlePinChange);
+      milestonePinning = new BackgroundJob(scheduler, index, pinner);
+      Consumer<StoredCheckpoint> dropMilestone =
+          milestone -> {
+            pinner.markEnded(milestone);
+            milestonePinning.requestImmediateRun();
+          };
+      MilestoneCensus census = new MilestoneCensus(peers, checkpointLog.getMilestoneLog());
+      milestoneExpiry =
+          new BackgroundJob(
+              scheduler,
+              index,
+              new MilestoneExpiry(
+                  clock, folderId, checkpoints.getMilestones(), census, dropMilestone));
+    }
+
+    void wakeMilestoneJobs() {
+      if (!store.getCheckpoints().getMilestones().listMilestones(folderId).isEmpty()) {
+        milestonePinning.requestRun();
+        milestoneExpiry.requestRun();
+      }
     }
 
     void wakeCheckpointJobs() {

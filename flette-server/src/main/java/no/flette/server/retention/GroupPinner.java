@@ -7,9 +7,7 @@ import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
-import no.flette.core.PackRange;
 import no.flette.grid.FolderId;
-import no.flette.grid.format.PackRanges;
 import no.flette.grid.format.PageCodec;
 import no.flette.grid.format.WireTypes;
 import no.flette.grid.inspect.ReferenceReader;
@@ -28,14 +26,11 @@ import no.flette.server.store.StoredCheckpoint;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One pass over the reference pages of a base, which pins the groups that this server must keep. If
- * only assignments have changed since the last pass, it examines only the holder sets that they may
- * have brought here.
+ * One pass over the reference pages of a base or a milestone, which pins the groups that this
+ * server must keep. If only assignments have changed since the last pass, it examines only the
+ * holder sets that they may have brought here.
  */
 final class GroupPinner {
-  // Groups are split equally on all servers. The parts bound a loop task and a repair task.
-  private static final int PART_BYTES = 256 << 20;
-  private static final int PART_RANGE_COUNT = 256;
 
   private record Part(long number, PageCodec.ReferenceGroup group) {}
 
@@ -67,7 +62,8 @@ final class GroupPinner {
   /** Pins some groups or reads a page, and returns whether the pass is complete. */
   CompletableFuture<Boolean> runStep() {
     if (!parts.isEmpty()) {
-      for (int rangeCount = 0; rangeCount < PART_RANGE_COUNT && !parts.isEmpty(); ) {
+      for (int rangeCount = 0;
+          rangeCount < PageCodec.ReferenceGroup.PART_RANGE_COUNT && !parts.isEmpty(); ) {
         Part part = parts.remove();
         rangeCount += part.group().ranges().size();
         pinPart(part.group(), part.number());
@@ -127,10 +123,9 @@ final class GroupPinner {
     boolean isExamined =
         gainedSets == null
             || gainedSets.contains(new HolderSet(base.getFolderId(), group.holders()));
-    for (List<PackRange> ranges :
-        PackRanges.partitionRanges(group.ranges(), PART_BYTES, PART_RANGE_COUNT)) {
+    for (PageCodec.ReferenceGroup part : group.splitIntoParts()) {
       if (isExamined) {
-        parts.add(new Part(partNumber, new PageCodec.ReferenceGroup(group.holders(), ranges)));
+        parts.add(new Part(partNumber, part));
       }
       partNumber++;
     }

@@ -2,13 +2,16 @@ package no.flette.server.retention;
 
 import java.io.IOException;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import no.flette.grid.FolderId;
 import no.flette.platform.Clock;
 import no.flette.server.repair.Recovery;
 import no.flette.server.repair.RetentionPolicy;
+import no.flette.server.store.CheckpointIndex;
 import no.flette.server.store.Receipts;
 import no.flette.server.store.ReferenceIndex;
 import no.flette.server.store.ShareStore;
+import no.flette.server.store.StoredCheckpoint;
 
 /** Frees the ranges of one folder that nothing on this server references. */
 final class RangeCollector implements BackgroundJob.Step {
@@ -35,14 +38,26 @@ final class RangeCollector implements BackgroundJob.Step {
     lastUploadMillis = clock.getWallMillis();
   }
 
+  /**
+   * Throws while a missing reference is no evidence, because a base or a milestone may list the
+   * range.
+   */
+  void requirePins() throws IOException {
+    CheckpointIndex checkpoints = store.getCheckpoints();
+    if (!recovery.knowsBases()
+        || Stream.concat(
+                checkpoints.listCurrentBases(folderId).stream(),
+                checkpoints.getMilestones().listMilestones(folderId).stream()
+                    .filter(StoredCheckpoint::isSavedMilestone))
+            .anyMatch(stored -> store.getGroups().findProgress(stored) == null)) {
+      throw new IOException(
+          "the base checkpoint or a milestone of folder " + folderId + " is not pinned yet");
+    }
+  }
+
   @Override
   public CompletableFuture<Long> runStep() throws IOException {
-    // Until then a missing reference is no evidence: a base may list the range.
-    if (!recovery.knowsBases()
-        || store.getCheckpoints().listCurrentBases(folderId).stream()
-            .anyMatch(base -> store.getGroups().findProgress(base) == null)) {
-      throw new IOException("the base checkpoint of folder " + folderId + " is not pinned yet");
-    }
+    requirePins();
     long delayMillis = 0;
     for (int count = 0; count < BATCH_PACK_COUNT && delayMillis <= 0; count++) {
       delayMillis = store.getReferences().collectReleasedPack(folderId) ? 0 : collectOrphan();

@@ -15,6 +15,8 @@ import no.flette.grid.proto.CheckpointList;
 import no.flette.grid.proto.Failure;
 import no.flette.grid.proto.GetCheckpointHeader;
 import no.flette.grid.proto.ListCheckpoints;
+import no.flette.grid.proto.ListMilestones;
+import no.flette.grid.proto.MilestoneList;
 import no.flette.grid.proto.PutCheckpoint;
 import no.flette.grid.proto.Response;
 import no.flette.grid.rpc.RemoteException;
@@ -22,14 +24,18 @@ import no.flette.grid.trust.Checkpoints;
 import no.flette.grid.trust.Member;
 import no.flette.grid.trust.Membership;
 import no.flette.grid.trust.ServerInfo;
+import no.flette.server.feed.CheckpointLog;
+import no.flette.server.feed.MilestoneLog;
 import no.flette.server.store.CheckpointIndex;
 import no.flette.server.store.ExtentIndex;
 import no.flette.server.store.StoredCheckpoint;
 
-/** Answers authorized requests that store and list checkpoints. */
+/** Answers authorized requests that store and list checkpoints and milestones. */
 final class CheckpointService {
   /** Reached only while thinning waits for a server; a folder normally has about 10. */
   private static final int MAX_CHECKPOINT_COUNT = 64;
+
+  private static final int MAX_MILESTONE_COUNT = 1000;
 
   private final ServerContext context;
   private final CheckpointIndex checkpoints;
@@ -50,32 +56,46 @@ final class CheckpointService {
     }
     ParsedCheckpoint parsed = ParsedCheckpoint.parseCheckpoint(checkpoint, request.getHeader());
     if (checkpoints.findCheckpoint(folderId, checkpoint.id()) == null) {
-      checkNewCheckpoint(parsed);
+      if (checkpoint.isMilestone()) {
+        checkNewMilestone(checkpoint);
+      } else {
+        checkNewCheckpoint(parsed);
+      }
     }
     ExtentIndex extents = context.store().getExtents();
     List<PackRange> missing = extents.findMissingRanges(folderId, parsed.listPageRanges());
     if (!missing.isEmpty()) {
       return CompletableFuture.completedFuture(ShareService.createMissingResponse(missing));
     }
+    CheckpointLog log = context.checkpointLog();
+    CompletableFuture<Void> admission =
+        checkpoint.isMilestone()
+            ? log.getMilestoneLog()
+                .admitMilestone(checkpoint, request.getHeader(), context.clock().getWallMillis())
+            : log.admitCheckpoint(checkpoint, request.getHeader(), /* isBase= */ false);
     // The pages are orphans until the record is indexed, so they are checked again.
-    return context
-        .checkpointLog()
-        .admitCheckpoint(checkpoint, request.getHeader(), /* isBase= */ false)
-        .thenApply(_ ->
-            ShareService.createMissingResponse(
-                extents.findMissingRanges(folderId, parsed.listPageRanges())));
+    return admission.thenApply(_ ->
+        ShareService.createMissingResponse(
+            extents.findMissingRanges(folderId, parsed.listPageRanges())));
   }
 
   Response listCheckpoints(FolderId folderId, ListCheckpoints request) throws RemoteException {
-    if (request.getIsForAllFolders() && !(peer instanceof ServerInfo)) {
-      throw new RemoteException(Failure.Code.FORBIDDEN, "only a server may set is_for_all_folders");
-    }
+    requireServerIf(request.getIsForAllFolders());
     CheckpointList.Builder list = CheckpointList.newBuilder();
     for (FolderId id :
         request.getIsForAllFolders() ? checkpoints.listFolders() : List.of(folderId)) {
       list.addAllEntries(context.checkpointLog().listStatuses(id));
     }
     return Response.newBuilder().setCheckpoints(list).build();
+  }
+
+  Response listMilestones(FolderId folderId, ListMilestones request) throws RemoteException {
+    requireServerIf(request.getIsForAllFolders());
+    MilestoneLog log = context.checkpointLog().getMilestoneLog();
+    MilestoneList.Builder list =
+        request.getIsForAllFolders() ? log.describeAllFolders() : log.describeFolder(folderId);
+    list.setIsRecovering(context.repairServices().getRecovery().isRecovering());
+    return Response.newBuilder().setMilestones(list).build();
   }
 
   Response getHeader(FolderId folderId, GetCheckpointHeader request) throws IOException {
@@ -93,6 +113,27 @@ final class CheckpointService {
           Failure.Code.UNKNOWN_CHECKPOINT, "checkpoint " + id + " is not retained");
     }
     return stored;
+  }
+
+  private void requireServerIf(boolean isForAllFolders) throws RemoteException {
+    if (isForAllFolders && !(peer instanceof ServerInfo)) {
+      throw new RemoteException(Failure.Code.FORBIDDEN, "only a server may set is_for_all_folders");
+    }
+  }
+
+  /** The limit applies to drafts, so that a refusal pins nothing, and with slack to the others. */
+  private void checkNewMilestone(SignedCheckpoint milestone) throws RemoteException {
+    try {
+      Checkpoints.verifyMilestone(milestone, context.membership().getMembership());
+    } catch (IOException e) {
+      throw new RemoteException(Failure.Code.FORBIDDEN, String.valueOf(e.getMessage()));
+    }
+    if (checkpoints.getMilestones().listMilestones(milestone.folder()).size()
+        >= (milestone.isVerified() ? 2 : 1) * MAX_MILESTONE_COUNT) {
+      throw new RemoteException(
+          Failure.Code.UNAVAILABLE,
+          "the folder has reached the limit of %d milestones".formatted(MAX_MILESTONE_COUNT));
+    }
   }
 
   private void checkNewCheckpoint(ParsedCheckpoint parsed) throws RemoteException {

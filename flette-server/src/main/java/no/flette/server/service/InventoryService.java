@@ -88,6 +88,7 @@ final class InventoryService {
         .setSpace(context.rebalancer().getPublisher().getReport())
         .setWrittenOffServers(context.repairServices().encodeWriteOffs())
         .setDiskState(context.repairServices().getDiskState())
+        .setMilestoneDigest(context.store().getCheckpoints().getMilestones().getDigest())
         .setCheckpointDigest(context.store().getCheckpoints().getDigest())
         .setIsRecovering(context.repairServices().getRecovery().isRecovering())
         .setIsIntact(context.repairServices().getRecovery().isIntact())

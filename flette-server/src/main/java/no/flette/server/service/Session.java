@@ -43,10 +43,20 @@ public final class Session implements RpcChannel.Handler {
           Request.BodyCase.LIST_DEVICES,
           Request.BodyCase.LIST_SEGMENTS,
           Request.BodyCase.LIST_CHECKPOINTS,
+          Request.BodyCase.LIST_MILESTONES,
           Request.BodyCase.GET_CHECKPOINT_HEADER,
           Request.BodyCase.CHECK_RANGES,
           Request.BodyCase.CHECK_SEGMENTS,
           Request.BodyCase.GET_SHARES);
+
+  /** With these, the administrator writes the milestone of an archived folder. */
+  private static final List<Request.BodyCase> ARCHIVE_REQUESTS =
+      List.of(
+          Request.BodyCase.FIND_COMMITS,
+          Request.BodyCase.GET_COMMITS,
+          Request.BodyCase.PUT_SHARES,
+          Request.BodyCase.REPLICATE,
+          Request.BodyCase.PUT_CHECKPOINT);
 
   private final ServerContext context;
   private final Member peer;
@@ -142,15 +152,17 @@ public final class Session implements RpcChannel.Handler {
     if (context.repairServices().isRemoved()) {
       throw new RemoteException(Failure.Code.UNAVAILABLE, "the server was removed from this grid");
     }
-    if (peer instanceof AdministratorInfo && !INSPECTION_REQUESTS.contains(request.getBodyCase())) {
+    Membership membership = context.membership().getMembership();
+    FolderId folderId = new FolderId(request.getFolderId());
+    if (peer instanceof AdministratorInfo
+        && !INSPECTION_REQUESTS.contains(request.getBodyCase())
+        && !(membership.isArchived(folderId) && ARCHIVE_REQUESTS.contains(request.getBodyCase()))) {
       throw new RemoteException(
           Failure.Code.FORBIDDEN, "the administrator may not send " + request.getBodyCase());
     }
     if (!(peer instanceof DeviceInfo device)) {
       return;
     }
-    Membership membership = context.membership().getMembership();
-    FolderId folderId = new FolderId(request.getFolderId());
     boolean isAllowed =
         switch (request.getBodyCase()) {
           case GET_STATUS -> true;
@@ -160,16 +172,14 @@ public final class Session implements RpcChannel.Handler {
                       .allMatch(key -> key.getFolderId() == folderId.value());
           case PUT_SHARES, PREPARE, REPLICATE, ABORT, PUT_CHECKPOINT, LIST_PREPARED ->
               membership.canWrite(device.name(), folderId);
-          case GET_SHARES,
-              CHECK_RANGES,
-              PUT_COMMIT,
+          case GET_SHARES, CHECK_RANGES, FIND_HOLDERS, LIST_MILESTONES, GET_CHECKPOINT_HEADER ->
+              membership.canReadMilestones(device.name(), folderId);
+          case PUT_COMMIT,
               SUBSCRIBE,
               BARRIER,
               GET_COMMITS,
               FIND_COMMITS,
-              FIND_HOLDERS,
               LIST_CHECKPOINTS,
-              GET_CHECKPOINT_HEADER,
               LIST_SEGMENTS ->
               membership.canRead(device.name(), folderId);
           default -> false;
@@ -214,6 +224,7 @@ public final class Session implements RpcChannel.Handler {
       case SUBSCRIBE -> openFeed(folderId, request.getSubscribe());
       case GET_COMMITS -> segments.getCommits(folderId, request.getGetCommits());
       case LIST_CHECKPOINTS -> checkpoints.listCheckpoints(folderId, request.getListCheckpoints());
+      case LIST_MILESTONES -> checkpoints.listMilestones(folderId, request.getListMilestones());
       case GET_CHECKPOINT_HEADER ->
           checkpoints.getHeader(folderId, request.getGetCheckpointHeader());
       case LIST_PREPARED -> segments.listPrepared(folderId);

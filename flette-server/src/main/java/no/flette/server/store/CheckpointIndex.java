@@ -18,13 +18,17 @@ import no.flette.server.proto.CheckpointRow;
 import no.flette.server.proto.Location;
 import org.jspecify.annotations.Nullable;
 
-/** The retained checkpoints. A folder has few, so their parsed headers stay in memory. */
+/**
+ * The retained checkpoints and milestones. A folder has few, so their parsed headers stay in
+ * memory.
+ */
 public final class CheckpointIndex {
   private final Index index;
   private final VolumeIndex volumes;
   private final ReferenceIndex references;
   private final Map<FolderId, List<StoredCheckpoint>> checkpoints = new LinkedHashMap<>();
   private final Map<FolderId, DotSet> baseVectors = new LinkedHashMap<>();
+  private final MilestoneIndex milestones = new MilestoneIndex();
   private long digest;
 
   CheckpointIndex(Index index, VolumeIndex volumes, ReferenceIndex references) {
@@ -36,6 +40,7 @@ public final class CheckpointIndex {
   void loadCheckpoints() {
     checkpoints.clear();
     baseVectors.clear();
+    milestones.clearMilestones();
     digest = 0;
     byte[] prefix = Table.CHECKPOINT.encodeKey();
     for (Row row : index.scanPrefix(prefix, prefix, Integer.MAX_VALUE)) {
@@ -45,6 +50,11 @@ public final class CheckpointIndex {
         throw index.invalidateIndex(row.key());
       }
     }
+  }
+
+  /** No listing of checkpoints has these, but {@link #findCheckpoint} finds them. */
+  public MilestoneIndex getMilestones() {
+    return milestones;
   }
 
   public List<FolderId> listFolders() {
@@ -72,7 +82,7 @@ public final class CheckpointIndex {
     return listCheckpoints(key.folderId()).stream()
         .filter(stored -> stored.getId().word0() == key.id())
         .findFirst()
-        .orElse(null);
+        .orElse(milestones.findMilestone(key));
   }
 
   /** Returns the dots whose segments this server may have dropped. */
@@ -86,10 +96,14 @@ public final class CheckpointIndex {
         .anyMatch(other -> other.isBase() && other.parsed().supersedesCheckpoint(checkpoint));
   }
 
-  /** Returns whether {@code key} names the pages of a checkpoint that is not a base. */
+  /**
+   * Returns whether {@code key} names the pages of a checkpoint that is neither a base nor a saved
+   * milestone.
+   */
   public boolean isPageKeyAboveBase(PinKey key) {
     StoredCheckpoint stored = findCheckpoint(key);
-    return key.kind() == SegmentKey.Kind.PAGES && (stored == null || !stored.isBase());
+    return key.kind() == SegmentKey.Kind.PAGES
+        && (stored == null || !(stored.isBase() || stored.isSavedMilestone()));
   }
 
   /** Returns whether devices have no use for {@code stored}. */
@@ -146,6 +160,10 @@ public final class CheckpointIndex {
   }
 
   private void addToMemory(StoredCheckpoint stored) {
+    if (stored.parsed().checkpoint().isMilestone()) {
+      milestones.addMilestone(stored);
+      return;
+    }
     checkpoints.put(
         stored.getFolderId(),
         Stream.concat(listCheckpoints(stored.getFolderId()).stream(), Stream.of(stored))
@@ -159,6 +177,10 @@ public final class CheckpointIndex {
 
   /** The base vector stays, because a base is dropped only under a base that covers it. */
   private void removeFromMemory(StoredCheckpoint stored) {
+    if (stored.parsed().checkpoint().isMilestone()) {
+      milestones.removeMilestone(stored);
+      return;
+    }
     checkpoints.put(
         stored.getFolderId(),
         listCheckpoints(stored.getFolderId()).stream()

@@ -1,6 +1,9 @@
 package no.flette.server.store;
 
 import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import no.flette.core.Hash;
 import no.flette.grid.FolderId;
 import no.flette.grid.trust.FolderInfo;
 import no.flette.grid.trust.Membership;
@@ -14,6 +17,7 @@ import no.flette.server.proto.ReceiptRow;
  */
 public final class Receipts {
   private static final long REDUCTION_DELAY_MILLIS = Duration.ofDays(1).toMillis();
+  private static final long RELEASE_DELAY_MILLIS = Duration.ofDays(1).toMillis();
   private static final long REDUCTION_KIND = 0;
   private static final long RETIREMENT_KIND = 1;
 
@@ -38,6 +42,7 @@ public final class Receipts {
       }
       var _ = getRetention(folder.id());
       var _ = getRetirementAgeMillis(folder.id());
+      var _ = listReleasedMilestones(folder.id());
     }
   }
 
@@ -60,6 +65,17 @@ public final class Receipts {
   public long getRetirementAgeMillis(FolderId folderId) {
     long timeMillis = membership.getMembership().getRetirementMillis(folderId);
     return timeMillis == 0 ? 0 : getAgeMillis(folderId, RETIREMENT_KIND, timeMillis);
+  }
+
+  /** Returns the milestones whose release this server has known for a day. */
+  public List<Hash> listReleasedMilestones(FolderId folderId) {
+    // The first word of a milestone's ID is the kind of its row.
+    return membership.getMembership().getMilestoneReleases(folderId).entrySet().stream()
+        .filter(release ->
+            getAgeMillis(folderId, release.getKey().word0(), release.getValue())
+                >= RELEASE_DELAY_MILLIS)
+        .map(Map.Entry::getKey)
+        .toList();
   }
 
   private void deleteRow(FolderId folderId, long kind) {

@@ -5,7 +5,7 @@ import no.flette.grid.FolderId;
 import no.flette.grid.format.ParsedCheckpoint;
 
 /**
- * A durable checkpoint.
+ * A durable checkpoint or milestone.
  *
  * @param arrivalMillis when it reached this server, on its wall clock
  * @param isBase whether this server may drop the segments that it covers
@@ -22,6 +22,11 @@ public record StoredCheckpoint(ParsedCheckpoint parsed, long arrivalMillis, bool
   /** An unverified base is from release 0.1.0, and the log that could check it is truncated. */
   public boolean isTrusted() {
     return isBase || parsed.checkpoint().isVerified();
+  }
+
+  /** Returns false for a draft, on which nothing depends yet. */
+  public boolean isSavedMilestone() {
+    return parsed.checkpoint().isMilestone() && parsed.checkpoint().isVerified();
   }
 
   public boolean supersedesCheckpoint(StoredCheckpoint other) {

@@ -252,14 +252,16 @@ class PointInTimeTest {
               id,
               0,
               ServerSet.EMPTY,
-              true);
+              true,
+              0);
       pagesByBase.put(
           new ParsedCheckpoint(
               signed,
               state.knowledge,
               List.of(),
               Collections.nCopies(pages.size(), List.of()),
-              Map.of()),
+              Map.of(),
+              List.of()),
           pages);
     }
 

@@ -1,0 +1,45 @@
+package no.flette.grid.backup;
+
+import java.io.IOException;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import no.flette.grid.milestone.Milestone;
+import no.flette.grid.milestone.MilestoneReader;
+import no.flette.platform.Scheduler;
+
+/** The milestones in one folder's backup. They stay there after they have ended on the grid. */
+public record BackupMilestones(BackupCatalog catalog) {
+
+  /** Opens the subtree at {@code path} of the milestone with the name or ID {@code selector}. */
+  public CompletableFuture<MilestoneReader> openReader(
+      Scheduler scheduler, String selector, String path) throws IOException {
+    Map<Milestone, BackupCatalog.MilestoneCopy> copies = new LinkedHashMap<>();
+    for (BackupCatalog.MilestoneCopy copy : catalog.milestonesById.values()) {
+      copies.put(
+          Milestone.describeMilestone(copy.pages().checkpoint(), copy.label(), null, null), copy);
+    }
+    List<Milestone> candidates =
+        copies.keySet().stream().filter(milestone -> milestone.overlapsPath(path)).toList();
+    BackupCatalog.MilestoneCopy selected;
+    try {
+      selected =
+          Objects.requireNonNull(copies.get(Milestone.selectMilestone(candidates, selector)));
+    } catch (IOException error) {
+      throw new IOException(
+          "%s; the backup has %s"
+              .formatted(error.getMessage(), candidates.stream().map(Milestone::name).toList()),
+          error);
+    }
+    HistoryReader reader = new BackupChunks(scheduler, catalog).createReader();
+    return reader
+        .readHeader(selected.pages())
+        .thenApply(parsed ->
+            new MilestoneReader(
+                selected.label(),
+                MilestoneReader.Query.ofSubtree(path),
+                index -> reader.readPage(parsed, index)));
+  }
+}

@@ -1,0 +1,406 @@
+package no.flette.testkit.scenario;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicLong;
+import no.flette.core.Hash;
+import no.flette.device.history.BackupRestore;
+import no.flette.device.history.HistoryApi;
+import no.flette.grid.backup.BackupCatalog;
+import no.flette.grid.backup.BackupWriter;
+import no.flette.grid.client.GridClient;
+import no.flette.grid.format.FormatException;
+import no.flette.grid.format.WireTypes;
+import no.flette.grid.history.FileScope;
+import no.flette.grid.inspect.GridStatus;
+import no.flette.grid.milestone.Milestone;
+import no.flette.grid.proto.Frame;
+import no.flette.grid.proto.Request;
+import no.flette.grid.trust.Administrator;
+import no.flette.grid.trust.Identity;
+import no.flette.server.config.ServerConfig;
+import no.flette.simulation.DelayRange;
+import no.flette.simulation.SimulatedNode;
+import no.flette.testkit.simulator.SimulatedCluster;
+import no.flette.testkit.simulator.SimulatedServer;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** What keeps the content of a milestone on the servers, and what ends it. */
+class MilestoneScenarioTest extends BaseMilestoneScenarioTest {
+  private static final int FILE_BYTES = 1_500_000;
+  private static final byte[] CONTENT = createRandomBytes(FILE_BYTES, 1);
+  private static final Map<String, Hash> EXPECTED = Map.of("plan", Hash.computeHash(CONTENT));
+
+  @Test
+  void restoresFromThreeServersAfterDeleteAndCollection() throws IOException {
+    alpha.getDisk().writeFile("unkept", createRandomBytes(FILE_BYTES, 2));
+    saveFile();
+    AtomicLong sentBytes = new AtomicLong();
+    cluster
+        .getWorld()
+        .getNetwork()
+        .addFrameObserver((sender, _, _, message) ->
+            sentBytes.addAndGet(
+                sender.equals(beta.getNode()) ? ((Frame) message).getSerializedSize() : 0));
+
+    Milestone milestone = createMilestone(beta, "set", "permit", YEAR);
+
+    assertThat(sentBytes.get()).isLessThan(FILE_BYTES / 20);
+    assertThat(milestone.byteCount()).isEqualTo(FILE_BYTES);
+    alpha.getDisk().deleteFile("unkept");
+    deleteAndCollect();
+    assertThat(listVersions(alpha, "set")).isEmpty();
+    assertThat(sumShareBytes()).isBetween(FILE_BYTES * 10L / 3, FILE_BYTES * 11L / 3);
+    assertReadableFromThreeHolders();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void survivesTheLossOfSevenDisksOrIndexesTwice(boolean keepsVolumes) throws IOException {
+    saveAndCollect(YEAR);
+    List<SimulatedServer> holders = listHolders();
+
+    for (List<SimulatedServer> wiped : List.of(holders.subList(0, 7), holders.subList(3, 10))) {
+      wiped.stream()
+          .map(SimulatedServer::getNode)
+          .forEach(keepsVolumes ? SimulatedNode::wipeStores : SimulatedNode::wipeDisks);
+      cluster.startServers();
+      runFor(COLLECTION_SECONDS);
+    }
+
+    assertReadableFromThreeHolders();
+  }
+
+  @Test
+  void substitutePinsTheShareOfAHolderThatIsDown() throws IOException {
+    saveFile();
+    listHolders().getFirst().getNode().crashNode();
+
+    createMilestone(alpha, "set", "permit", YEAR);
+
+    assertReadableFromThreeHolders();
+  }
+
+  @Test
+  void isNotListedIfItsContentIsCollectedBeforeItIsPinned() throws IOException {
+    saveFile();
+    AtomicBoolean isPaused = new AtomicBoolean();
+    cluster
+        .getWorld()
+        .getNetwork()
+        .addFrameObserver((sender, _, _, message) -> {
+          if (sender.equals(beta.getNode())
+              && isMilestoneUpload(((Frame) message).getRequest())
+              && !isPaused.getAndSet(true)) {
+            beta.getNode()
+                .setWorkDelay(DelayRange.of(Duration.ofSeconds(4), Duration.ofSeconds(5)));
+          }
+        });
+    CompletableFuture<Milestone> creation = startCreation(beta, "set", "permit", YEAR);
+    waitUntil(isPaused::get);
+
+    deleteAndCollect();
+
+    assertThatThrownBy(() -> beta.awaitResult(() -> creation))
+        .hasMessageContaining("fewer than 3 shares");
+    assertThat(listMilestones(alpha)).isEmpty();
+  }
+
+  @Test
+  void verifyReportsALostShareUntilASubstituteHasIt() throws IOException {
+    startGrid(
+        1, SERVER_COUNT, RETENTION, ServerConfig.DEFAULT.withRepairAfter(Duration.ofSeconds(30)));
+    saveAndCollect(YEAR);
+
+    listHolders().getLast().getNode().wipeDisks();
+
+    assertThat(verifyGrid().problems()).singleElement().asString().contains("in milestone");
+    runFor(60);
+    assertThat(verifyGrid().problems()).isEmpty();
+    assertReadableFromThreeHolders();
+  }
+
+  @Test
+  void serverIsDrainedOnlyOnceASubstituteHasItsShare() throws IOException {
+    saveAndCollect(YEAR);
+    List<SimulatedServer> holders = listHolders();
+    List<SimulatedServer> others =
+        cluster.getServers().stream().filter(server -> !holders.contains(server)).toList();
+    int number = cluster.getServers().indexOf(holders.getLast());
+    others.forEach(server ->
+        server.getDisk().setUsableBytes(ServerConfig.DEFAULT.reservedBytes() + FILE_BYTES / 10));
+
+    changeMembership(edit -> edit.setServerDraining(number, true));
+    runFor(10);
+
+    assertThat(readGridStatus().servers().get(number).state()).isEqualTo(GridStatus.State.DRAINING);
+    others.forEach(server -> server.getDisk().setUsableBytes(1L << 40));
+    runFor(COLLECTION_SECONDS);
+    assertThat(readGridStatus().servers().get(number).state()).isEqualTo(GridStatus.State.DRAINED);
+    holders.getLast().getNode().wipeDisks();
+    assertReadableFromThreeHolders();
+  }
+
+  @Test
+  void rebalancingMovesItsContent() throws IOException {
+    startGrid(1, 10, RETENTION, ServerConfig.DEFAULT);
+    alpha.getDisk().writeFile("set/model", createRandomBytes(2 * FILE_BYTES, 2));
+    saveAndCollect(YEAR);
+    List<SimulatedServer> formerHolders = listHolders();
+    formerHolders.forEach(server ->
+        server.getDisk().setUsableBytes(ServerConfig.DEFAULT.reservedBytes() + 2 * FILE_BYTES));
+
+    for (int count = 0; count < 10; count++) {
+      cluster.addServer(alpha).startProcess();
+    }
+    runFor(120);
+
+    assertThat(listHolders()).hasSize(10).doesNotContainAnyElementsOf(formerHolders);
+    formerHolders.forEach(server -> server.getNode().wipeDisks());
+    assertThat(readMilestone(gamma, "set", "permit")).hasSize(2).containsAllEntriesOf(EXPECTED);
+  }
+
+  @Test
+  void expiryFreesItsContentAlsoOnServersThatWereWiped() throws IOException {
+    saveAndCollect(Duration.ofSeconds(200));
+    wipeServersSequentially();
+    assertThat(listMilestones(beta)).hasSize(1);
+
+    runFor(150);
+
+    assertFreed();
+  }
+
+  @Test
+  void oneRightClockKeepsIt() throws IOException {
+    beta.getNode().shiftWallClock(YEAR.negated());
+    saveAndCollect(Duration.ofSeconds(400));
+
+    shiftClocks(cluster.getServers().subList(1, SERVER_COUNT), YEAR);
+    runFor(150);
+
+    assertReadableFromThreeHolders();
+  }
+
+  @Test
+  void survivesAJumpOfAllClocksThatIsCorrectedWithinTheGracePeriod() throws IOException {
+    saveAndCollect(YEAR);
+
+    for (int yearCount : List.of(2, -2)) {
+      shiftClocks(cluster.getServers(), YEAR.multipliedBy(yearCount));
+      runFor(150);
+    }
+
+    assertReadableFromThreeHolders();
+  }
+
+  @Test
+  void releaseNeedsADayOnMostServers() throws IOException {
+    saveAndCollect(YEAR);
+    setRelease(1);
+
+    shiftClocks(cluster.getServers(), Duration.ofHours(23));
+    shiftClocks(cluster.getServers().subList(0, SERVER_COUNT / 2), Duration.ofHours(1));
+    runFor(COLLECTION_SECONDS);
+
+    assertThat(listHolders()).hasSize(10);
+    assertThat(listMilestones(beta)).extracting(Milestone::releaseMillis).containsExactly(1L);
+    shiftClocks(List.of(cluster.getServers().getLast()), Duration.ofHours(1));
+    runFor(COLLECTION_SECONDS);
+    assertFreed();
+  }
+
+  @Test
+  void serversThatMissedTheCancellationOfAReleaseKeepIt() throws IOException {
+    saveAndCollect(YEAR);
+    setRelease(1);
+    List<SimulatedServer> absent = cluster.getServers().subList(5, SERVER_COUNT);
+    absent.forEach(server -> server.getNode().crashNode());
+
+    setRelease(0);
+    cluster.getServers().forEach(server -> server.getNode().shiftWallClock(Duration.ofDays(2)));
+    cluster.startServers();
+    runFor(COLLECTION_SECONDS);
+
+    assertReadableFromThreeHolders();
+  }
+
+  @Test
+  void archiveOutlastsAPurgeAndTheLossOfAllIndexes() throws IOException {
+    alpha.getDisk().writeFile("set/plan", createRandomBytes(FILE_BYTES, 2));
+    cluster.awaitSynced();
+    saveFile();
+    changeMembership(edit -> {
+      edit.addAdministrator();
+      edit.archiveFolder(getFolderId(), 1);
+    });
+    runFor(2);
+    Administrator administrator = cluster.getAdministrator();
+    Identity identity = administrator.deriveIdentity();
+    GridClient client =
+        new GridClient(
+            beta.getEnvironment(),
+            beta.getNode().getNetwork(identity.getFingerprint()),
+            identity,
+            administrator,
+            beta.getMembershipStore());
+    client.setOnline(true);
+    runFor(2);
+
+    beta.awaitResult(() ->
+        client
+            .openMilestones(getFolderId())
+            .createMilestone("permit", new FileScope(""), _ -> true, YEAR));
+    changeMembership(edit -> edit.purgeFolder(getFolderId()));
+    runFor(10);
+    cluster.getServers().forEach(server -> server.getNode().wipeStores());
+    cluster.startServers();
+    runFor(COLLECTION_SECONDS);
+
+    assertThatThrownBy(() -> createMilestone(alpha, "", "later", YEAR))
+        .hasMessageContaining("is archived");
+    assertThat(sumShareBytes()).isLessThan(FILE_BYTES * 11L / 3);
+    assertReadableFromThreeHolders();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void backupRestoresItWithoutAServer(boolean isArchived) throws IOException {
+    saveAndCollect(YEAR);
+    if (isArchived) {
+      changeMembership(edit -> edit.archiveFolder(getFolderId(), 1));
+      runFor(2);
+    }
+
+    assertThat(runBackup().addedByteCount()).isGreaterThan(FILE_BYTES);
+    assertThat(runBackup()).isEqualTo(new BackupWriter.Report(0, List.of(), List.of()));
+
+    cluster.getServers().forEach(server -> server.getNode().wipeDisks());
+    HistoryApi.Output output =
+        new HistoryApi.Output(gamma.getNode().getFileSystem(OUTPUT_DISK), "set");
+    gamma.awaitResult(() ->
+        BackupRestore.startRestore(
+                gamma.getEnvironment(),
+                loadBackup(),
+                "set",
+                new HistoryApi.MilestoneName("permit"),
+                output)
+            .awaitCompletion());
+    assertThat(gamma.getNode().getDisk(OUTPUT_DISK).readFile("set/plan")).isEqualTo(CONTENT);
+  }
+
+  private BackupCatalog loadBackup() throws IOException {
+    return BackupCatalog.loadCatalog(
+        gamma.getNode().getFileSystem("backup"),
+        getFolderId(),
+        cluster.getAdministrator().listFolders(cluster.getInitialMembership()).getFirst().keys());
+  }
+
+  private BackupWriter.Report runBackup() throws IOException {
+    BackupWriter.Settings settings =
+        new BackupWriter.Settings(
+            false,
+            BackupWriter.DEFAULT_VOLUME_BYTES,
+            BackupWriter.DEFAULT_LISTED_COMMIT_COUNT,
+            _ -> {});
+    GridClient client =
+        new GridClient(
+            gamma.getEnvironment(),
+            gamma.getNetwork(),
+            gamma.getIdentity(),
+            gamma.getMembershipStore());
+    client.setOnline(true);
+    return gamma.awaitResult(() ->
+        new BackupWriter(gamma.getEnvironment(), client, loadBackup(), settings)
+            .runBackup(SimulatedCluster.FOLDER));
+  }
+
+  private static boolean isMilestoneUpload(Request request) {
+    return request.hasPutShares()
+        && request.getPutShares().getSharesList().stream()
+            .anyMatch(share -> {
+              try {
+                return !WireTypes.fromProto(share.getRange()).packId().isForReclamation();
+              } catch (FormatException e) {
+                throw new UncheckedIOException(e);
+              }
+            });
+  }
+
+  private void saveFile() throws IOException {
+    alpha.getDisk().writeFile("set/plan", CONTENT);
+    cluster.awaitSynced();
+  }
+
+  private void deleteAndCollect() throws IOException {
+    alpha.getDisk().deleteRecursively("set");
+    runFor(COLLECTION_SECONDS);
+  }
+
+  private void saveAndCollect(Duration keepDuration) throws IOException {
+    saveFile();
+    createMilestone(beta, "set", "permit", keepDuration);
+    deleteAndCollect();
+  }
+
+  private void setRelease(long timeMillis) throws IOException {
+    Hash id =
+        beta.awaitResult(() -> getMilestones(beta).getMilestones().findMilestone("", "permit"))
+            .signed()
+            .id();
+    changeMembership(edit -> edit.setMilestoneRelease(getFolderId(), id, timeMillis));
+    runFor(5);
+  }
+
+  /** The restart makes each server compute its deadlines again. */
+  private static void shiftClocks(List<SimulatedServer> servers, Duration offset)
+      throws IOException {
+    for (SimulatedServer server : servers) {
+      server.getNode().shiftWallClock(offset);
+      server.restartProcess();
+    }
+  }
+
+  private GridStatus readGridStatus() throws IOException {
+    SimulatedServer host =
+        cluster.getServers().stream().filter(SimulatedServer::isRunning).findFirst().orElseThrow();
+    return host.awaitResult(() -> host.createInspector().readStatus());
+  }
+
+  private long sumShareBytes() throws IOException {
+    return readGridStatus().servers().stream().mapToLong(GridStatus.Server::shareBytes).sum();
+  }
+
+  private List<SimulatedServer> listHolders() throws IOException {
+    return readGridStatus().servers().stream()
+        .filter(server -> server.shareBytes() >= FILE_BYTES / 3)
+        .map(server -> cluster.getServer(server.number()))
+        .toList();
+  }
+
+  private void assertFreed() throws IOException {
+    assertThat(listMilestones(beta)).isEmpty();
+    assertThat(sumShareBytes()).isLessThan(FILE_BYTES / 100);
+  }
+
+  private void assertReadableFromThreeHolders() throws IOException {
+    List<SimulatedServer> holders = listHolders();
+    assertThat(holders).hasSize(10);
+    cluster.getServers().stream()
+        .filter(server -> !holders.subList(7, 10).contains(server))
+        .forEach(server -> server.getNode().wipeDisks());
+    gamma.getNode().wipeDisks();
+    gamma.startProcess();
+    assertThat(readMilestone(gamma, "set", "permit")).isEqualTo(EXPECTED);
+  }
+}
