@@ -83,7 +83,7 @@ confirmed cause. Scripts are in `regressions/`.
 | E1 | Loss | A save through a hidden handle to a replaced file is lost once such files exceed a tenth of the free space, or 250,000. | `RetainedFileLimitScenarioTest#*LowDiskSpace`, `#rebootFrees*` | Fixed: [kept until it is known to be closed](bugs/hidden-handle-after-many-installs.md) |
 | E2 | Loss | An application that shows no sign of an open document saves over a colleague's version with no conflict. | `StaleSaveScenarioTest`; `UndecidableCaseScenarioTest#staleSave*`, `#preview*`; never run on macOS or Windows | [Fixed](stale-saves.md) for the `lockless_types` on macOS and Windows. [Undecidable](stale-saves.md#what-stays-undecidable) for other types, after a preview, and without access times; awaiting refutation. |
 | E3 | Loss | So does one whose save leaves the name vacant for over 30 s. | `UndecidableCaseScenarioTest#longVacancy*` | [Undecidable](undecidable-cases.md#documents), [upheld](undecidable-cases.md#review) |
-| E4 | Loss | So does, except on Linux, one whose save drops its lock file for over 2 s. | `StaleSaveScenarioTest`; `UndecidableCaseScenarioTest#longGap*`; never run on macOS or Windows | [Fixed](stale-saves.md) on macOS. Open on Windows, where the daemon itself reads the installed file. [Undecidable](stale-saves.md#what-stays-undecidable) without access times. |
+| E4 | Loss | So does, except on Linux, one whose save drops its lock file for over 2 s. | `StaleSaveScenarioTest`; `UndecidableCaseScenarioTest#longGap*`; never run on macOS or Windows | [Fixed](stale-saves.md). [Undecidable](stale-saves.md#what-stays-undecidable) without access times. |
 | E5 | Loss | A rename over a file that a colleague renames replaces it if the source is unpublished or has another extension. | `UndecidableCaseScenarioTest#renameOverAFile*`; `RefutedCaseScenarioTest#renameOfAColleaguesFile*` | [Fixed](bugs/colleagues-file-taken-for-temporary.md) if another device wrote the source. Otherwise [undecidable](undecidable-cases.md#renames), [upheld](undecidable-cases.md#review). |
 | E6 | Loss | Without inode numbers and events, a renamed directory that is replaced at once loses files to a concurrent delete. | `ReplacedDirectoryScenarioTest#birthTimeReveals*`; `UndecidableCaseScenarioTest#recreatedDirectoryEqualsAnEmptied*` | [Fixed](bugs/replaced-directory-without-inodes.md) if the birth time differs. Otherwise [undecidable](undecidable-cases.md#renames), as the [review](undecidable-cases.md#review) found. |
 | E7 | Access | Local modes such as 0750 stay with the names if a colleague swaps two directories, or replaces an entry by a rename, within 1 s. | `RenamedAccessScenarioTest`: `#directoryThatReplacesADeletedOne*`, `#*ExchangedAtOnce*`, `#fileThatIsRenamedOver*` | Fixed: [the new node names its sources](bugs/overwriting-rename-loses-local-rights.md) |
@@ -155,7 +155,7 @@ confirmed cause. Scripts are in `regressions/`.
 | U10 | Lead | Seed 1548 on 867e405f: a directory that replaces a moved file publishes that file's delete before its new name. | `ReplacedDirectoryScenarioTest#directoryAtTheNameOfAMovedFile*` | Fixed: [three missing waits](bugs/delete-overtakes-new-name.md) |
 | U11 | Lead | Seeds 617 and 2946 on 867e405f: a file ends under the old name of a renamed directory. In 617 the renamer deleted the directory without having that file; in 2946 the rename was captured as one move per file. | [Simulator](#simulator) | Fixed: [2946](bugs/replaced-directory-without-inodes.md), [617](bugs/unseen-file-returns-to-old-directory.md) |
 | U12 | Lead | Read from the code: the migration drops a pending republication of an empty directory; a mass-delete notice may outlast a directory's second rename; a restore of over 150,000 paths ignores a conflict's peers on other pages; a lost segment of an earlier release repeats its saves but not its deletes; the queue accepts a chain beyond the path limits, which the codec then refuses. | `rename_against_delete_before_upgrade.py`; `MassDeleteScenarioTest#noticeEndsIf*`; `DirectoryRenameRaceTest#saveBelowMerged*` | The first, second and fifth are fixed: [1](bugs/old-rename-has-no-keep.md), [2](bugs/notice-outlasts-second-rename.md), [5](bugs/chain-beyond-path-limits.md). So is [the third](bugs/paged-restore-misplaces-files.md). The fourth is not reproduced: in `lost_prepared_segment.py upgrade`, the checkpoint that replaces the lost segment carries the delete, so a fix was written and dropped. |
-| U13 | Lead | `join --dry-run` failed in 1 of 3 runs with "the folder cannot be read completely". | `resolve_destroys_withheld_file.py` | Open until a test confirms the change. Servers collected a listed segment, and the preview now repeats such a read. |
+| U13 | Lead | `join --dry-run` failed in 1 of 3 runs with "the folder cannot be read completely". | `resolve_destroys_withheld_file.py` | Not reproduced in one run since the preview repeats a read whose listed segment the servers have collected. No test forces that race. |
 | U14 | Lead | A restored home rebuilt its index endlessly, because its journal's snapshot lacked a chain. That journal decodes since the fix, but the restore was not repeated. | `ChangeDuringRebuildScenarioTest#rebuildEnds*` | Not reproduced: 6 timings of a delete against a snapshot, each followed by a rebuild. They were not run without the fix of 867e405f. |
 | U15 | Lead | The other failing seeds of 039b8d41. The worst are 7427 and 3991. | [Simulator](#simulator) | Fixed, in the product or the oracle |
 | U16 | Lead | Untraced or partly traced seeds of the I10 and Rename checks. c805e981: 31087, 31539, 31879, 32115, 33786, 34038, 34808. 5f8cc25e: 36643, 37613, 37846, 39799, 40017, 40389, 44310, 44944. 8dc5638d: 45744, 47749, 48211, 49223, 49240, 49309. 93aa9c45: 51694, 52190, 52924, 53321, 54209, 54789. | None | Open. They precede the fixes of U7, U10 and U11, which may cover some. After those, on f4ffd958, a delete still precedes its new name in 56544, 58996 and 59055; 56548, 58060 and 59670 fail too. In 55224 a cloned device never publishes a new file, with a retention of 4 s. None is traced. |

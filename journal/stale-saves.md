@@ -14,9 +14,11 @@ it has one of the `lockless_types` and its predecessor was read. Whenever a fact
 | A volume may record no reads, so that every reload would conflict. | The first probe reads a scratch file, and checks its access time. |
 | A save by rename deletes the inode with the evidence. | A descriptor keeps it on macOS. On Windows that would block renames of its ancestors, so a hard link does. |
 | The daemon's own capture is a read. | The probe precedes it. |
+| Windows has no change time, so every event causes a read. The install's own event could arrive after the swap. | For such a file, events count as the install's until a cookie file shows that the watcher has caught up. |
 | An append needs no read. | A save that starts with the installed bytes is ordinary. |
 
-Polling the access time was rejected: a reload and a save between two polls would conflict.
+Polling the access time was rejected: a reload and a save between two polls would conflict. So was resetting it after the daemon's own read: an editor that
+reloads on the same event would conflict. The cookie has a cost too. Until its event, as during any swap, a write that keeps the installed size and modification time is not noticed.
 
 ## Access times for all types
 
@@ -35,8 +37,6 @@ The replaced version stays in the history. Only the identity of the processes di
 that a type's readers are editors.
 
 ## Not covered
-
-On the simulated Windows disk, the daemon reads a file again after installing it at the end of a hold, which destroys the evidence. The cause is not traced.
 
 A save while the daemon is stopped, a restart within the gap of a lock file, a rename between the install and the save, an install within 20 ms of the version's modification time
 (the daemon then reads the file itself), and more than 512 unread versions in a folder. All give an ordinary save.

@@ -7,6 +7,8 @@ import java.util.List;
 import java.util.Objects;
 import java.util.SequencedMap;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import no.flette.core.IgnoreRules;
 import no.flette.core.PathKeys;
 import no.flette.device.index.local.Journal;
@@ -42,6 +44,9 @@ public final class UnreadVersions {
     /** Whether a save has replaced the installed content while that was unread. */
     volatile boolean isOverwritten;
 
+    /** Whether the watcher has delivered the events of the install. Confined to the loop. */
+    boolean hasDeliveredEvents;
+
     Pin(LocalFile loaded, Snapshot installed, String diskPath, AccessProbe probe) {
       this.loaded = loaded;
       this.installed = installed;
@@ -55,6 +60,7 @@ public final class UnreadVersions {
   private final PathTable table;
   private final boolean hasReadEvents;
   private final String scratchPrefix;
+  private @Nullable Supplier<CompletableFuture<Void>> eventBarrier;
 
   /** Oldest first. This and the following fields are guarded by {@code this}. */
   private final SequencedMap<String, Pin> pinsByPath = new LinkedHashMap<>();
@@ -135,8 +141,32 @@ public final class UnreadVersions {
     }
   }
 
+  /** Sets the function whose result completes after all earlier watch events. */
+  public void setEventBarrier(Supplier<CompletableFuture<Void>> barrier) {
+    eventBarrier = barrier;
+  }
+
+  /**
+   * Returns whether an event at {@code path} counts as that of an install. A read to verify the
+   * content would set the access time. Call on the loop.
+   */
+  public boolean expectsInstallEvent(String path) {
+    Pin pin = findPin(path);
+    return eventBarrier != null && pin != null && !pin.hasDeliveredEvents;
+  }
+
+  private void awaitInstallEvents(List<Pin> pins) {
+    if (eventBarrier != null && !pins.isEmpty()) {
+      context
+          .getScheduler()
+          .observeFuture(
+              eventBarrier.get(), _ -> pins.forEach(pin -> pin.hasDeliveredEvents = true));
+    }
+  }
+
   /** Stores the pins for the next run, which knows of no former lock file. Call on the loop. */
   synchronized void storePins() {
+    awaitInstallEvents(changedPaths.stream().map(this::findPin).filter(Objects::nonNull).toList());
     for (String path : changedPaths) {
       Pin pin = findPin(path);
       if (pin != null && !wasLocked(path)) {
@@ -159,7 +189,11 @@ public final class UnreadVersions {
       String diskPath = context.index().getDiskPath(document.path());
       addPin(document.path(), diskPath, document.pinned(), installed);
     }
-    return findPin(document.path()) != null;
+    Pin pin = findPin(document.path());
+    if (pin != null) {
+      pin.hasDeliveredEvents = true;
+    }
+    return pin != null;
   }
 
   /** Ends the pin of the saved {@code path}, and returns the loaded row if the save is stale. */

@@ -9,15 +9,11 @@ import java.util.Map;
 import no.flette.platform.fs.FileHandle;
 import no.flette.platform.fs.FileSystem.OpenMode;
 import no.flette.simulation.FileSystemProfile;
-import no.flette.testkit.ExpectedFailure;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 /** Access times tell a save of {@code beta} over an unread version from an ordinary one. */
 class StaleSaveScenarioTest extends BaseScenarioTest {
-  private static final String LOCK_GAP_SCRIPT = "lock read install unlock lock replace unlock";
-
   private String installedText;
 
   @ParameterizedTest
@@ -36,6 +32,7 @@ class StaleSaveScenarioTest extends BaseScenarioTest {
     "a.psd, read install append, false",
     "a.psd, read install rewrite read save, false",
     "a.psd, read noatime install read save, false",
+    "a.dwg, lock read install unlock lock replace unlock, true",
     "a.dwg, lock read install unlock lock read replace unlock, false",
     "a.dwg, lock read install unlock save, false"
   })
@@ -46,20 +43,34 @@ class StaleSaveScenarioTest extends BaseScenarioTest {
     }
   }
 
-  @Test
-  void staleSaveAfterALockGapConflictsOnMacos() throws IOException {
-    assertOutcome(FileSystemProfile.MACOS, "a.dwg", LOCK_GAP_SCRIPT, true);
-  }
+  @ParameterizedTest
+  @CsvSource({"read install", "read install restart"})
+  void writeThatKeepsTheMetadataOfAnUnreadVersionIsPublished(String script) throws IOException {
+    runScript(FileSystemProfile.WINDOWS, "a.psd", script);
+    String text = "x".repeat(installedText.length());
+    try (FileHandle file = beta.getDisk().openFile("a.psd", OpenMode.READ_WRITE)) {
+      long modifiedNanos = file.getStat().modifiedNanos();
+      file.writeBytes(0, ByteBuffer.wrap(text.getBytes(UTF_8)));
+      file.setAttributes(modifiedNanos, false);
+    }
+    runFor(10);
 
-  @Test
-  @ExpectedFailure(messagePart = "files on d000")
-  void staleSaveAfterALockGapConflictsOnWindows() throws IOException {
-    assertOutcome(FileSystemProfile.WINDOWS, "a.dwg", LOCK_GAP_SCRIPT, true);
+    assertEverywhere(Map.of("a.psd", text));
   }
 
   private void assertOutcome(
       FileSystemProfile profile, String path, String script, boolean isConflict)
       throws IOException {
+    runScript(profile, path, script);
+
+    if (isConflict) {
+      assertConflictEverywhere(path, installedText, "from beta");
+    } else {
+      assertEverywhere(Map.of(path, script.endsWith("append") ? installedText + "!" : "from beta"));
+    }
+  }
+
+  private void runScript(FileSystemProfile profile, String path, String script) throws IOException {
     startCluster(1, SERVER_COUNT, profile);
     installedText = "from alpha";
     runAction("install", path);
@@ -67,12 +78,6 @@ class StaleSaveScenarioTest extends BaseScenarioTest {
     for (String action : script.split(" ", -1)) {
       runAction(action, path);
       runFor(action.equals("read") ? 0 : 10);
-    }
-
-    if (isConflict) {
-      assertConflictEverywhere(path, installedText, "from beta");
-    } else {
-      assertEverywhere(Map.of(path, script.endsWith("append") ? installedText + "!" : "from beta"));
     }
   }
 
