@@ -204,10 +204,21 @@ public final class RestoreDetector {
     }
   }
 
-  /** Returns the row that lets a running rebuild search the history for such a save. */
+  /**
+   * Returns the row that lets a running rebuild search the history for such a save. It also
+   * withholds the file of a withdrawn KEEP, whose reverted row would let the installer remove it.
+   */
   public @Nullable LocalFile takeUnmatchedRow(String path) {
     LocalFile row = collectedRowsByPath.remove(path);
-    return rebuild.scope().getPhase(path) == RebuildPhase.DONE ? null : row;
+    if (row == null || rebuild.scope().getPhase(path) != RebuildPhase.DONE) {
+      return row;
+    }
+    LocalFile reverted = context.index().getEntry(path).local();
+    return reverted != null
+            && !reverted.isUnpublished()
+            && reverted.snapshot().hasContentOf(row.snapshot())
+        ? reverted.withoutVersion()
+        : null;
   }
 
   /** Returns how long the task's save or delete must wait until it is read again. */

@@ -87,6 +87,12 @@ public record QueueEvents(
   }
 
   @Override
+  public boolean isRowInUse(String path) {
+    PathTask task = table.findTask(path);
+    return table.isSwapping(path) || (task != null && task.status == PathTask.Status.RUNNING);
+  }
+
+  @Override
   public void onSaveCollected(String path, Hash hash) {
     restoreDetector.addCollectedSave(path, hash);
   }

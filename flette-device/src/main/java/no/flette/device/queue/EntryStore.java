@@ -283,7 +283,8 @@ final class EntryStore {
       listRows(List.of(entry.getNode()))
           .forEach((path, row) -> {
             index.setLocal(path, RevertedRows.revertRow(row, entry));
-            if (row.base().containsDot(entry.getOperation().getProvisionalDot())) {
+            if (entry.isWithheld
+                || row.base().containsDot(entry.getOperation().getProvisionalDot())) {
               onReverted.accept(entry, path);
             }
           });

@@ -222,15 +222,16 @@ public final class ForgottenOperations {
    * before a restore, may have removed other versions than {@code operation} does.
    */
   private boolean removesLiveVersion(NodeOperation operation) {
-    StoredNode node = index.findNode(operation.getNode());
     return !(operation.change() instanceof Change.Save)
         && (operation.predecessors().listDots().stream().anyMatch(Dot::isProvisional)
-            || (node != null
-                && node.published().stream()
-                    .anyMatch(record -> operation.predecessors().containsDot(record.dot()))));
+            || listPublished(operation.getNode()).stream()
+                .anyMatch(record -> operation.predecessors().containsDot(record.dot())));
   }
 
-  /** A checkpoint has no replaced records, so an operation stays only if its effect is missing. */
+  /**
+   * A checkpoint has no replaced records, so an operation stays only if its effect is missing. The
+   * others may be unpublished too, so their files are withheld unless the grid has a successor.
+   */
   private void removeCollected(LatestDot latest) {
     if (!index.getKnowledge().containsDot(latest.dot())) {
       awaitCheckpoint(latest);
@@ -243,8 +244,7 @@ public final class ForgottenOperations {
     List<QueueEntry> collected = new ArrayList<>();
     for (QueueEntry entry : store.streamEntries().filter(this::isRemovable).toList()) {
       NodeOperation operation = entry.getOperation();
-      StoredNode node = index.findNode(entry.getNode());
-      List<LiveRecord> live = node == null ? List.of() : node.published();
+      List<LiveRecord> live = listPublished(entry.getNode());
       Optional<LiveRecord> published =
           live.stream()
               .filter(record ->
@@ -262,7 +262,8 @@ public final class ForgottenOperations {
       } else if (item != null) {
         collected.add(entry);
         String path = store.findLocalPath(entry);
-        if (path != null && Operations.isFileSave(operation)) {
+        if (path != null && mayHoldLastCopy(operation, live)) {
+          entry.isWithheld = true;
           scheduler.getListener().onSaveCollected(path, Snapshot.getHash(item));
         }
       }
@@ -271,6 +272,37 @@ public final class ForgottenOperations {
       scheduler.withdrawAutomatically(collected);
     }
     scheduler.retryUnits();
+  }
+
+  /** Returns whether the withdrawal of {@code operation} loses a version if it is unpublished. */
+  private boolean mayHoldLastCopy(NodeOperation operation, List<LiveRecord> live) {
+    if (!(operation.change() instanceof Change.Keep keep)) {
+      return Operations.isFileSave(operation);
+    }
+    return !(keep.version().item() instanceof Item.Directory)
+        && isEnabled(keep)
+        && live.stream()
+            .filter(record -> isEnabled(record.change()))
+            .map(LiveRecord::findVersion)
+            .filter(Objects::nonNull)
+            .noneMatch(version ->
+                version.hasContentOf(keep.version())
+                    || (version.editCount() > keep.version().editCount()
+                        && !keep.rivals().containsDot(version.dot())));
+  }
+
+  private boolean isEnabled(Change change) {
+    return !(change instanceof Change.Keep keep)
+        || keep.guard().isEmpty()
+        || !keep.guard().stream()
+            .allMatch(id ->
+                listPublished(id.node()).stream()
+                    .anyMatch(record -> record.dot().equals(id.dot())));
+  }
+
+  private List<LiveRecord> listPublished(FileId id) {
+    StoredNode node = index.findNode(id);
+    return node == null ? List.of() : node.published();
   }
 
   private boolean isRemovable(QueueEntry entry) {
@@ -284,9 +316,10 @@ public final class ForgottenOperations {
         && !(Operations.isFileSave(operation) && operation.timeMillis() > startMillis);
   }
 
+  /** A directory without live records may exist through its descendants. */
   private static boolean lacksEffect(NodeOperation operation, List<LiveRecord> live) {
     return live.stream().anyMatch(record -> operation.base().containsDot(record.dot()))
-        || (!live.isEmpty()
+        || ((!live.isEmpty() || Operations.isDirectoryMove(operation))
             && live.stream()
                 .allMatch(record ->
                     record.chain().link().moveCount() < operation.chain().link().moveCount()));

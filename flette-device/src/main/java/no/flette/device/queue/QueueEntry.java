@@ -39,6 +39,9 @@ final class QueueEntry {
   /** Set if the servers lack the stored content, which is then sent again. */
   boolean isContentMissing;
 
+  /** Whether its file must stay in the working copy after its withdrawal. */
+  boolean isWithheld;
+
   /** The directories under which {@link GuardedKeeps} has this entry. */
   List<FileId> guardNodes = List.of();
 

@@ -34,6 +34,11 @@ public interface QueueListener {
   /** Returns whether the log is being merged after an absence. That has a timeout. */
   boolean isCatchingUp();
 
-  /** Reports a file whose save is withdrawn, because an earlier run has probably published it. */
+  /** Returns whether a step is in progress that may overwrite the row of {@code path}. */
+  boolean isRowInUse(String path);
+
+  /**
+   * Reports a file whose SAVE or KEEP is withdrawn, because an earlier run may have published it.
+   */
   void onSaveCollected(String path, Hash hash);
 }

@@ -47,6 +47,8 @@ final class UnitScheduler implements SegmentLane.Listener, Outbox.Listener {
   /** A unit is reported, and no longer awaited, after this many failures of the local disk. */
   private static final int BLOCKED_FAILURE_COUNT = 4;
 
+  private static final Duration ROW_POLL_INTERVAL = Duration.ofMillis(100);
+
   private final FolderContext context;
   private final EntryStore store;
   private final LegacyEdits legacyEdits;
@@ -216,9 +218,7 @@ final class UnitScheduler implements SegmentLane.Listener, Outbox.Listener {
     return (backup == null
             ? CompletableFuture.<Void>completedFuture(null)
             : runBackup.apply(backup))
-        .thenRunAsync(
-            () -> withdrawEntries(entries.stream().filter(QueueEntry::isUnsealed).toList()),
-            context.getScheduler())
+        .thenComposeAsync(_ -> withdrawWhenIdle(entries), context.getScheduler())
         .whenComplete((_, error) -> {
           for (Unit unit : units) {
             if (unit.prerequisiteCount > 0) {
@@ -232,7 +232,10 @@ final class UnitScheduler implements SegmentLane.Listener, Outbox.Listener {
         });
   }
 
-  /** The same with an automatic backup. A failure is reported as one of the units. */
+  /**
+   * Like {@link #withdrawAfterBackup}, with an automatic backup. A failure is reported as one of
+   * the units.
+   */
   void withdrawAutomatically(List<QueueEntry> entries) {
     context
         .getScheduler()
@@ -240,6 +243,20 @@ final class UnitScheduler implements SegmentLane.Listener, Outbox.Listener {
             withdrawAfterBackup(entries, backup -> backups.runBackup(Lane.BULK, backup)),
             _ -> {},
             _ -> {});
+  }
+
+  /** The row that protects a withheld file must be set in the same task as the withdrawal. */
+  private CompletableFuture<Void> withdrawWhenIdle(List<QueueEntry> entries) {
+    if (entries.stream()
+        .filter(entry -> entry.isWithheld)
+        .map(store::findLocalPath)
+        .anyMatch(path -> path != null && getListener().isRowInUse(path))) {
+      CompletableFuture<Void> delay = new CompletableFuture<>();
+      context.getScheduler().scheduleTask(ROW_POLL_INTERVAL, () -> delay.complete(null));
+      return delay.thenCompose(_ -> withdrawWhenIdle(entries));
+    }
+    withdrawEntries(entries.stream().filter(QueueEntry::isUnsealed).toList());
+    return CompletableFuture.completedFuture(null);
   }
 
   /** Starts {@code unit} again after the loss of its segment. */
