@@ -52,6 +52,9 @@ public final class BackupVerifier {
 
   /** {@code onProgress} receives the bytes that have been read so far. */
   public CompletableFuture<Report> verifyBackup(LongConsumer onProgress) {
+    if (catalog.readableVolumes.isEmpty()) {
+      problems.addProblem("no volume is readable; the key may belong to another grid");
+    }
     return chunks
         .scrubVolumes(volumeBytes -> {
           byteCount += volumeBytes;

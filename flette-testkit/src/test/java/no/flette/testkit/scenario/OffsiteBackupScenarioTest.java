@@ -1,5 +1,7 @@
 package no.flette.testkit.scenario;
 
+import no.flette.grid.trust.Administrator;
+import no.flette.grid.coding.FolderKeys;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
 
@@ -228,6 +230,40 @@ class OffsiteBackupScenarioTest extends BaseScenarioTest {
     unreachable.forEach(server -> server.setIsolated(false));
     runBackup();
     assertAllTreesAreRestorable();
+  }
+
+  @Test
+  void copiesContentThatAnOutageWithheldInTheNextRun() throws IOException {
+    alpha.getDisk().writeFile("model", createRandomBytes(50_000_000, 1));
+    recordTree();
+    CompletableFuture<BackupWriter.Report> backup = startBackup(/* isRepair= */ false);
+    waitUntil(() -> !listVolumes().isEmpty());
+    cluster.getServers().subList(2, SERVER_COUNT).forEach(server -> server.getNode().crashNode());
+
+    assertThat(cluster.getWorld().awaitResult(backup).problems()).isNotEmpty();
+    assertThat(verifyBackup().warnings())
+        .singleElement()
+        .asString()
+        .contains("never copied: 'model'");
+
+    cluster.startServers();
+    assertThat(runBackup().addedByteCount()).isBetween(1L, 47_000_000L);
+    assertAllTreesAreRestorable();
+  }
+
+  @Test
+  void keyOfAnotherGridOpensNothing() throws IOException {
+    saveFiles(1);
+    runBackup();
+    FolderKeys keys =
+        Administrator.generateKeys(new SplittableRandom(99)).deriveReadKeys(getFolderId());
+    BackupCatalog catalog = BackupCatalog.loadCatalog(getBackupDisk(), getFolderId(), keys);
+    BackupVerifier verifier = new BackupVerifier(gamma.getEnvironment().scheduler(), catalog);
+
+    assertThat(gamma.awaitResult(() -> verifier.verifyBackup(_ -> {})).problems())
+        .first()
+        .asString()
+        .contains("another grid");
   }
 
   @Test
