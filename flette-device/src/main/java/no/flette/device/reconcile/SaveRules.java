@@ -2,6 +2,7 @@ package no.flette.device.reconcile;
 
 import java.time.Duration;
 import java.util.List;
+import no.flette.core.Permissions;
 import no.flette.device.filter.PathFilter;
 import no.flette.device.index.rows.LocalFile;
 import no.flette.device.work.BlockedPath;
@@ -56,6 +57,9 @@ final class SaveRules {
     boolean isUnmatched = facts.localState() instanceof LocalState.Unmatched;
     if (isUnmatched && present.recovery().postdatesRebuild() && present.needsCopy()) {
       return new Step.CopyDelayedSave(content);
+    } else if (file != null && isUnmatched && addsPermissionBits(file, content)) {
+      // The old row lets the capture find this chmod after the match.
+      return new Step.Wait(WaitCondition.HISTORY_SEARCH);
     } else if (present.recovery().phase() == RebuildPhase.HASHING
         && (file == null || file.view().isEmpty())) {
       return content.hash() == null ? new Step.Observe() : new Step.UpdateRow(createRow(present));
@@ -76,6 +80,18 @@ final class SaveRules {
                   .withRemoval(new LocalFile.Removal(0, file.removal().laterHashes())));
     }
     return null;
+  }
+
+  /** A removed bit does not count, because a restore creates its entries as owner-only. */
+  private static boolean addsPermissionBits(LocalFile file, DiskState.Present content) {
+    Permissions before = file.snapshot().stat().permissions();
+    Permissions after = content.stat().permissions();
+    return file.snapshot().stat().type() == content.stat().type()
+        && (file.isDirectory() || file.snapshot().hash().equals(content.hash()))
+        && !before.isPartial()
+        && !after.isPartial()
+        && before.bits() != after.bits()
+        && (before.bits() & ~after.bits()) == 0;
   }
 
   private static Step decideCapture(PathFacts facts, ChangeFacts.Present present) {

@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import no.flette.core.Permissions;
 import no.flette.device.journal.RecoveryJournal;
 import no.flette.simulation.DelayRange;
 import no.flette.simulation.FileSystemProfile;
@@ -13,6 +14,7 @@ import no.flette.simulation.SimulatedDisk;
 import no.flette.testkit.simulator.SimulatedCluster;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /**
@@ -41,6 +43,29 @@ class ChangeDuringRebuildScenarioTest extends BaseSpoolScenarioTest {
 
     reconnectGamma();
     assertEverywhere(Map.of("D/b.txt", "b"));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"D, false", "D/a.txt, false", "D, true", "D/a.txt, true"})
+  void offlineRestrictionInACopiedRootIsPublished(String path, boolean restartsDevice)
+      throws IOException {
+    writeAndSync(alpha, "D/a.txt", "a");
+    runFor(SETTLE_SECONDS);
+    gamma.wipeIndexOfCopiedRoot();
+    gamma.setIsolated(true);
+    gamma.startProcess();
+    runFor(SETTLE_SECONDS);
+    assertThat(gamma.isAdopting()).as("a rebuild is running").isTrue();
+
+    gamma.getDisk().setPermissions(path, Permissions.of(Permissions.OWNER_ONLY));
+    runFor(SETTLE_SECONDS);
+    if (restartsDevice) {
+      gamma.restartProcess();
+    }
+    reconnectGamma();
+
+    assertThat(alpha.listEntries())
+        .hasEntrySatisfying(path, stat -> assertThat(stat.permissions().isOwnerOnly()).isTrue());
   }
 
   @Test
