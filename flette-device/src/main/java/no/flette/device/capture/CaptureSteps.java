@@ -215,8 +215,11 @@ public record CaptureSteps(
     commitAction(action, Lane.INTERACTIVE, context.getGeneration(), content, List.of());
   }
 
-  /** Renames the directory that the projection has at {@code sourcePath}, and changes no row. */
-  public void captureProjectedRename(String sourcePath, String targetPath) {
+  /**
+   * Renames the directory that the projection has at {@code sourcePath}. If {@code isSourceReused},
+   * the local directory there is published as a new one.
+   */
+  public void captureProjectedRename(String sourcePath, String targetPath, boolean isSourceReused) {
     FolderIndex index = context.index();
     RowCapture action = beginAction(context.environment().clock().getWallMillis(), _ -> false);
     List<Entry> descendants = index.listDescendants(sourcePath, "", Integer.MAX_VALUE);
@@ -228,6 +231,12 @@ public record CaptureSteps(
         entry -> action.getCapture().keepDescendant(move, sourcePath, entry.path()));
     action.getCapture().finishDirectoryMove(move, sourcePath);
     commitAction(action, Lane.BULK, Generations.OLDEST);
+
+    LocalFile source = index.getEntry(sourcePath).local();
+    if (isSourceReused && source != null) {
+      table.setRow(sourcePath, LocalFile.ofUnpublished(source.snapshot(), source.diskName()));
+      table.requestRead(sourcePath, Lane.BULK, Generations.OLDEST);
+    }
   }
 
   /** See {@link RowTree} for {@code isActedOn}. No other action may begin before the commit. */

@@ -438,8 +438,9 @@ public final class FolderEngine {
   /**
    * Captures the rename of a directory whose files a rebuild has found below {@code targetPath}.
    */
-  public void captureUnrecordedRename(String sourcePath, String targetPath) {
-    components.captures.captureProjectedRename(sourcePath, targetPath);
+  public void captureUnrecordedRename(
+      String sourcePath, String targetPath, boolean isSourceReused) {
+    components.captures.captureProjectedRename(sourcePath, targetPath, isSourceReused);
   }
 
   /** Decides again for the paths that wait for one of {@code conditions}. */

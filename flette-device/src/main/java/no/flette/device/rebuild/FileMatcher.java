@@ -238,6 +238,11 @@ public final class FileMatcher {
 
   /** Omits a dot that a rename has left live at its old path. */
   private @Nullable Dot findShownDot(String path, LocalFile file) {
+    if (file.isDirectory()
+        && sourcesByTarget.containsValue(path)
+        && !sourcesByTarget.containsKey(path)) {
+      return null;
+    }
     Dot dot = records.getTable().findDot(path, file.snapshot());
     if (dot != null || sourcesByTarget.isEmpty()) {
       return dot;

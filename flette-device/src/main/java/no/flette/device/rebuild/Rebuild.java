@@ -11,7 +11,7 @@ public record Rebuild(
     LogReplay replay,
     FileMatcher matcher,
     HashingOrder hashing,
-    CreatedDirectories createdDirectories) {
+    CreatedEntries createdEntries) {
   public static Rebuild loadState(FolderIndex index, Clock clock) throws IOException {
     PreviousRecords records = new PreviousRecords(index);
     LogReplay replay = new LogReplay(index, clock);
@@ -23,6 +23,6 @@ public record Rebuild(
         replay,
         matcher,
         new HashingOrder(index, replay, clock),
-        new CreatedDirectories(index));
+        new CreatedEntries(index));
   }
 }

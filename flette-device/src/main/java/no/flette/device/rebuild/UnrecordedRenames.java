@@ -6,7 +6,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.function.BiConsumer;
 import java.util.stream.Stream;
 import no.flette.core.LiveRecord;
 import no.flette.core.PathKeys;
@@ -21,16 +20,30 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Finds the directories that were renamed while no index described them: a recorded directory is
- * missing, and an unknown one has its recorded files. Serves one search.
+ * missing or has none of its recorded entries, and an unknown one has its recorded files. Serves
+ * one search.
  */
 public final class UnrecordedRenames {
   /** More missing directories are a partial restore. Each costs one hash per unmatched file. */
   private static final int MAX_SOURCE_COUNT = 32;
 
+  /** Receives the renames. */
+  public interface MoveListener {
+    /** If {@code isSourceReused}, the user has created another directory at {@code sourcePath}. */
+    void onMove(String sourcePath, String targetPath, boolean isSourceReused);
+  }
+
   /** A missing directory, which a colleague may have renamed from {@code recordedPath}. */
   private record Source(String path, String recordedPath) {}
 
   private record Rename(Source source, String targetPath) {
+    boolean isPartOf(Rename other) {
+      return !equals(other)
+          && PathKeys.isWithin(source.path(), other.source.path())
+          && targetPath.equals(
+              PathKeys.replacePrefix(source.path(), other.source.path(), other.targetPath));
+    }
+
     boolean overlapsRename(Rename other) {
       return source.equals(other.source)
           || PathKeys.isWithin(targetPath, other.targetPath)
@@ -61,8 +74,11 @@ public final class UnrecordedRenames {
   public void addEntry(Entry entry) {
     if (sourcesByPath.size() <= MAX_SOURCE_COUNT
         && !records.isEmpty()
-        && isMissingDirectory(entry)
-        && PathKeys.findAncestor(entry.path(), sourcesByPath::containsKey) == null) {
+        && isSource(entry)
+        && PathKeys.findAncestor(
+                entry.path(),
+                path -> sourcesByPath.containsKey(path) && isMissingDirectory(index.getEntry(path)))
+            == null) {
       String recordedPath = findRecordedPath(entry);
       if (recordedPath != null) {
         sourcesByPath.put(entry.path(), new Source(entry.path(), recordedPath));
@@ -104,24 +120,45 @@ public final class UnrecordedRenames {
    * Reports the source and target of each unambiguous rename after the second pass. Returns whether
    * there was one.
    */
-  public boolean visitMoves(BiConsumer<String, String> onMove) {
-    List<Rename> candidates = matchCountsByRename.keySet().stream().filter(this::isLikely).toList();
+  public boolean visitMoves(MoveListener listener) {
+    List<Rename> likely = matchCountsByRename.keySet().stream().filter(this::isLikely).toList();
+    List<Rename> candidates =
+        likely.stream().filter(rename -> likely.stream().noneMatch(rename::isPartOf)).toList();
     boolean hasRename = false;
     for (Rename rename : candidates) {
       if (candidates.stream().filter(rename::overlapsRename).count() == 1 && canMove(rename)) {
 
         hasRename = true;
         rebuild.matcher().addMove(rename.source().recordedPath(), rename.targetPath());
-        onMove.accept(rename.source().path(), rename.targetPath());
+        Entry source = index.getEntry(rename.source().path());
+        listener.onMove(source.path(), rename.targetPath(), !wasAbsent(source));
       }
     }
     return hasRename;
   }
 
+  private boolean isSource(Entry entry) {
+    return isMissingDirectory(entry) || isReplacedDirectory(entry);
+  }
+
   private boolean isMissingDirectory(Entry entry) {
-    return entry.hasLiveDirectory()
-        && (entry.local() == null || rebuild.createdDirectories().containsPath(entry.path()))
-        && isSynced(entry.path());
+    return entry.hasLiveDirectory() && wasAbsent(entry) && isSynced(entry.path());
+  }
+
+  /** Returns whether the disk has a directory at this path with none of its recorded children. */
+  private boolean isReplacedDirectory(Entry entry) {
+    if (!entry.hasLiveDirectory() || !entry.isLocalDirectory() || !isSynced(entry.path())) {
+      return false;
+    }
+    List<Entry> recorded =
+        index.listChildren(entry.path()).stream()
+            .filter(child -> records.findUncheckedDot(child.path()) != null)
+            .toList();
+    return recorded.stream().anyMatch(Entry::isLive) && recorded.stream().allMatch(this::wasAbsent);
+  }
+
+  private boolean wasAbsent(Entry entry) {
+    return entry.local() == null || rebuild.createdEntries().containsPath(entry.path());
   }
 
   private boolean isUnknownDirectory(String path) {
@@ -186,7 +223,8 @@ public final class UnrecordedRenames {
 
   private boolean canMove(Rename rename) {
     Source source = rename.source();
-    return isMissingDirectory(index.getEntry(source.path()))
+    return isSource(index.getEntry(source.path()))
+        && !PathKeys.isWithin(rename.targetPath(), source.path())
         && isUnknownDirectory(rename.targetPath())
         && listTree(source.path()).stream()
             .noneMatch(entry -> PathKeys.findProblem(mapPath(rename, entry)).isPresent());

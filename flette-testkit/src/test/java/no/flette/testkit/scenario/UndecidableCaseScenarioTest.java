@@ -274,6 +274,9 @@ class UndecidableCaseScenarioTest extends BaseHistoryScenarioTest {
         new UserHistory(
             () -> {
               restoreBackup(".flette");
+              // An unrelated temporary file takes the same inode numbers.
+              beta.writeText("Temporary/file", "first");
+              beta.getDisk().deleteRecursively("Temporary");
               beta.startProcess();
             },
             "D/a=first"),

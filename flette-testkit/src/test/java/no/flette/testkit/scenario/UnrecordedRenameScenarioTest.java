@@ -95,6 +95,37 @@ class UnrecordedRenameScenarioTest extends BaseScenarioTest {
   }
 
   @ParameterizedTest
+  @CsvSource({
+    "RESTORED_BACKUP, true, 0",
+    "RESTORED_BACKUP, true, 200",
+    "RESTORED_BACKUP, false, 0",
+    "LOST_INDEX, true, 0",
+    "LOST_INDEX, true, 200",
+    "LOST_INDEX, false, 200"
+  })
+  void newDirectoryAtTheOldNameGetsNoRenamedFile(Fault fault, boolean hasFile, int workMillis)
+      throws IOException {
+    String deepPath = "e/".repeat(100) + "file";
+    writeAndSync(alpha, deepPath, "file");
+    makeGammaOutdated(fault);
+    gamma.getDisk().renamePath("Draft", "Final");
+    gamma.getDisk().createDirectories("Draft");
+    Map<String, String> expected = addPrefix("Final", NEW_FILES);
+    expected.put(deepPath, "file");
+    if (hasFile) {
+      gamma.writeText("Draft/next", "next");
+      expected.put("Draft/next", "next");
+    }
+
+    Duration workDelay = Duration.ofMillis(workMillis);
+    gamma.getNode().setWorkDelay(DelayRange.of(workDelay, workDelay));
+    startGamma();
+
+    assertEverywhere(expected);
+    assertThat(alpha.listEntries()).containsKey("Draft").doesNotContainKey("Draft/sub");
+  }
+
+  @ParameterizedTest
   @EnumSource
   void renameFollowsAColleaguesRename(Fault fault) throws IOException {
     makeGammaOutdated(fault);

@@ -34,14 +34,14 @@ public final class RebuildLookups {
   /** Records whether the rebuild has installed the directory at {@code path}. */
   public void setCreated(String path, boolean isCreated) {
     if (isCreated) {
-      store.putValue(Table.CREATED_DIRECTORIES.getKey(path), new byte[0]);
+      store.putValue(Table.CREATED_ENTRIES.getKey(path), new byte[0]);
     } else if (isCreated(path)) {
-      store.deleteKey(Table.CREATED_DIRECTORIES.getKey(path));
+      store.deleteKey(Table.CREATED_ENTRIES.getKey(path));
     }
   }
 
   public boolean isCreated(String path) {
-    return store.getValue(Table.CREATED_DIRECTORIES.getKey(path)) != null;
+    return store.getValue(Table.CREATED_ENTRIES.getKey(path)) != null;
   }
 
   /** Records that the previous index had the directory {@code targetPath} at {@code sourcePath}. */
@@ -58,7 +58,7 @@ public final class RebuildLookups {
   }
 
   public void clearTables() {
-    Table.CREATED_DIRECTORIES.clearRows(store);
+    Table.CREATED_ENTRIES.clearRows(store);
     Table.RECORDED_PATHS.clearRows(store);
     Table.UNMATCHED_HASHES.clearRows(store);
   }

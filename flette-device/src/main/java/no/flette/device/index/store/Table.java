@@ -46,7 +46,7 @@ public enum Table {
   FILE_MOVES('F'),
   UNMATCHED_COPIES('x'),
   UNMATCHED_HASHES('X'),
-  CREATED_DIRECTORIES('+'),
+  CREATED_ENTRIES('+'),
   RECORDED_PATHS('<'),
   INTENTS('i'),
   OUTBOX('o', Role.PERMANENT),
