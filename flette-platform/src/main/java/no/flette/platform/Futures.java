@@ -13,20 +13,21 @@ import org.jspecify.annotations.Nullable;
 /** Helpers for future chains. */
 public final class Futures {
   /** Starts asynchronous work. */
-public interface Operation<T extends @Nullable Object> {
- CompletableFuture<T> startWork() throws IOException;
-}
+  public interface Operation<T extends @Nullable Object> {
+    CompletableFuture<T> startWork() throws IOException;
+  }
 
-private Futures() {}
+  private Futures() {}
 
-/** Returns the future of {@code operation}, or a failed one if it throws an I/O failure. */
-public static <T extends @Nullable Object> CompletableFuture<T> startOperation(Operation<T> operation) {
- try {
-  return operation.startWork();
- } catch (IOException failure) {
-  return CompletableFuture.failedFuture(failure);
- }
-}
+  /** Returns the future of {@code operation}, or a failed one if it throws an I/O failure. */
+  public static <T extends @Nullable Object> CompletableFuture<T> startOperation(
+      Operation<T> operation) {
+    try {
+      return operation.startWork();
+    } catch (IOException failure) {
+      return CompletableFuture.failedFuture(failure);
+    }
+  }
 
   /** Runs {@code action}, which must not throw, if {@code future} is cancelled. */
   public static void onCancel(CompletableFuture<?> future, Runnable action) {

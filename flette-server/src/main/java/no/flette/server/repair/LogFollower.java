@@ -1,6 +1,5 @@
 package no.flette.server.repair;
 
-import static java.util.concurrent.CompletableFuture.completedFuture;
 import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.time.Duration;

@@ -1,7 +1,5 @@
 package no.flette.testkit.scenario;
 
-import no.flette.grid.trust.Administrator;
-import no.flette.grid.coding.FolderKeys;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
 
@@ -26,6 +24,8 @@ import no.flette.grid.backup.BackupCatalog;
 import no.flette.grid.backup.BackupVerifier;
 import no.flette.grid.backup.BackupWriter;
 import no.flette.grid.client.GridClient;
+import no.flette.grid.coding.FolderKeys;
+import no.flette.grid.trust.Administrator;
 import no.flette.grid.trust.FolderAccess;
 import no.flette.grid.trust.MembershipStore;
 import no.flette.platform.fs.FileStat;
