@@ -47,7 +47,7 @@ public enum Table {
   UNMATCHED_COPIES('x'),
   UNMATCHED_HASHES('X'),
   CREATED_ENTRIES('+'),
-  RECORDED_PATHS('<'),
+  RECORDED_PATHS('['),
   INTENTS('i'),
   OUTBOX('o', Role.PERMANENT),
   SIGNED_COMMITS('l'),
