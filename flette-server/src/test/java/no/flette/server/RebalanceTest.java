@@ -1,5 +1,15 @@
 package no.flette.server;
 
+import no.flette.grid.proto.CheckSegments;
+import no.flette.grid.proto.Request;
+import no.flette.grid.format.WireTypes;
+import no.flette.grid.placement.HolderSet;
+import no.flette.server.store.Assignment;
+import no.flette.server.store.CommitKey;
+import no.flette.grid.proto.Frame;
+import no.flette.grid.proto.Response;
+import no.flette.grid.format.SignedCommit;
+import java.util.IntSummaryStatistics;
 import static no.flette.server.TestGrid.CONFIG;
 import static no.flette.server.TestGrid.listRange;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -195,6 +205,44 @@ class RebalanceTest {
     }
 
     assertThat(moving.getReleasedBytes()).isEqualTo(8L * MovingGrid.SHARE_BYTES);
+  }
+
+  @Test
+  void moveYieldsToTheSavesOnItsSources() throws IOException {
+    assertThat(findLargestRead(/* hasSaves= */ false)).isEqualTo(1 << 20);
+    assertThat(findLargestRead(/* hasSaves= */ true)).isEqualTo(256 << 10);
+  }
+
+  /** Returns the longest range that the recipient of a large segment requests. */
+  private static int findLargestRead(boolean hasSaves) throws IOException {
+    MovingGrid moving = new MovingGrid(1, 10, CONFIG);
+    moving.writeSegment(1_500_000, TestGrid.FIRST_TEN);
+    moving.addServers(1);
+    moving.setCapacity(0, 3_000_000);
+    IntSummaryStatistics lengths = new IntSummaryStatistics();
+    moving.grid.world.getNetwork().addFrameObserver((_, _, _, message) ->
+        ((Frame) message).getRequest().getGetShares().getRangesList().forEach(range -> lengths.accept(range.getLength())));
+    for (int second = 0; second < 35; second++) {
+      if (hasSaves) { moving.writeSegment(100, TestGrid.FIRST_TEN); }
+      moving.runForSeconds(1);
+    }
+    assertThat(moving.listHolders(moving.listSegments().getFirst())).contains(10);
+    return lengths.getMax();
+  }
+
+  /** Otherwise a donor and a recipient that passes the slot back could release on each other's word. */
+  @Test
+  void holderConfirmsNothingUnderAnotherAssignment() throws IOException {
+    TestGrid grid = TestGrid.startGrid(10, CONFIG);
+    SignedCommit commit = grid.writeSegment(100, TestGrid.FIRST_TEN).commit();
+    Assignment initial = Assignment.createInitial(new HolderSet(grid.folderId, commit.holders()));
+
+    for (Assignment assignment : List.of(initial, initial.moveSlot(1, 10).moveSlot(10, 1))) {
+      CheckSegments.Builder check = CheckSegments.newBuilder().addKeys(CommitKey.of(commit).toProto()).setAssignment(assignment.toProto());
+      Response response = grid.reader.callServer(0, Request.newBuilder().setFolderId(grid.folderId.value()).setCheckSegments(check));
+
+      assertThat(response.getSegmentChecks().getSegmentIdsList().contains(WireTypes.toProto(commit.segmentId()))).isEqualTo(assignment.equals(initial));
+    }
   }
 
   private static void truncateLog(MovingGrid moving) throws IOException {

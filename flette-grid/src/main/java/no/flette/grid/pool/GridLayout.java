@@ -69,7 +69,10 @@ public final class GridLayout {
       long capacityBytes = getReport(number).getCapacityBytes();
       capacities.put(number, capacityBytes > 0 ? capacityBytes : medianBytes);
     }
-    return Placement.orderServers(folderId, group, Placement.computeProbabilities(capacities));
+    // After an addition, an old holder set may have moved to a new server. Writing to it again
+ // would give that server more than its part.
+ long saltedGroup = epoch == 0 ? group : group + (long) Placement.GROUP_COUNT * pool.getServerCount();
+ return Placement.orderServers(folderId, saltedGroup, Placement.computeProbabilities(capacities));
   }
 
   /** Returns the last known holders of {@code set}, without a request. */
