@@ -55,3 +55,29 @@ And a rename or an edit prefers its predecessor's holders, so it would have copi
 Ten servers have one holder set per folder, which cannot be divided among new servers. A server sees only pack ranges. Dividing by pack
 keeps 10 shares of each byte, but spreads a file over more than 10 servers, which breaks I4. A finer unit needs a bucket number in each
 commit, record and reference group, which was not built.
+
+## Results
+
+`bin/bench aged g7 --servers 18 --added-servers 6 --folders 4 --disk-mib 128`, one run, all 26 processes on 3 cores of a busy machine,
+with 14 saves a second. Levels are the file systems' own, so they include the index and garbage.
+
+| | Result |
+|---|---|
+| Levels after the import; after 43 MB of moves | 27-42%; 38-42% |
+| After adding 6 servers | 34-42%, after 132 s |
+| Moved; necessary at the time of the addition | 618 MB; 613 MB |
+| Save p50 before; during the moves | 43 ms; 112 ms |
+| Save p99 | 1.7 s; 2.7 s |
+
+The cores were saturated, so the latencies neither show nor refute that the key number at most doubles. A later test found that a
+recipient learned of its sources' saves only from their first answers, and so began each move at full speed. Its poll now carries that flag.
+The run above is from before that.
+
+| Check | Result |
+|---|---|
+| `RebalanceFaultTest`, seeds 10-69: crashes, power losses, lost indexes, wipes, rollbacks, partitions, full disks and collection | No live segment ever had fewer than 10 shares for another reason than a fault. Seed 24 ended with an orphan as an 11th, because the test's wake-up reached no server. |
+| `bin/simulate --seeds 100 --rebalancing` | 2,601 releases checked. Seed 98 was the oracle's error: it took an injected read error for a release. Seed 32 failed I10 on a device ("publishes the content without a user's action"), and is not traced. |
+| `bin/check-plan rebalancing`, one run | 41 moves of 82 MB beside 36 faults. One report of P4: a file was shown under its directory's former name in one scan after a sync. It is not traced. All other checks passed. |
+
+The simulator's share oracle runs only with the default retention, because it cannot tell which ranges have expired. The fault test
+covers collection, since it writes the checkpoints itself.

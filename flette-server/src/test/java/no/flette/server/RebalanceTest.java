@@ -1,15 +1,5 @@
 package no.flette.server;
 
-import no.flette.grid.proto.CheckSegments;
-import no.flette.grid.proto.Request;
-import no.flette.grid.format.WireTypes;
-import no.flette.grid.placement.HolderSet;
-import no.flette.server.store.Assignment;
-import no.flette.server.store.CommitKey;
-import no.flette.grid.proto.Frame;
-import no.flette.grid.proto.Response;
-import no.flette.grid.format.SignedCommit;
-import java.util.IntSummaryStatistics;
 import static no.flette.server.TestGrid.CONFIG;
 import static no.flette.server.TestGrid.listRange;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -17,10 +7,20 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.IntSummaryStatistics;
 import java.util.List;
+import no.flette.grid.format.SignedCommit;
+import no.flette.grid.format.WireTypes;
 import no.flette.grid.inspect.GridStatus;
 import no.flette.grid.inspect.GridStatus.Rebalancing.Phase;
+import no.flette.grid.placement.HolderSet;
+import no.flette.grid.proto.CheckSegments;
+import no.flette.grid.proto.Frame;
+import no.flette.grid.proto.Request;
+import no.flette.grid.proto.Response;
 import no.flette.server.config.ServerConfig;
+import no.flette.server.store.Assignment;
+import no.flette.server.store.CommitKey;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -220,17 +220,29 @@ class RebalanceTest {
     moving.addServers(1);
     moving.setCapacity(0, 3_000_000);
     IntSummaryStatistics lengths = new IntSummaryStatistics();
-    moving.grid.world.getNetwork().addFrameObserver((_, _, _, message) ->
-        ((Frame) message).getRequest().getGetShares().getRangesList().forEach(range -> lengths.accept(range.getLength())));
+    moving
+        .grid
+        .world
+        .getNetwork()
+        .addFrameObserver((_, _, _, message) ->
+            ((Frame) message)
+                .getRequest()
+                .getGetShares()
+                .getRangesList()
+                .forEach(range -> lengths.accept(range.getLength())));
     for (int second = 0; second < 35; second++) {
-      if (hasSaves) { moving.writeSegment(100, TestGrid.FIRST_TEN); }
+      if (hasSaves) {
+        moving.writeSegment(100, TestGrid.FIRST_TEN);
+      }
       moving.runForSeconds(1);
     }
     assertThat(moving.listHolders(moving.listSegments().getFirst())).contains(10);
     return lengths.getMax();
   }
 
-  /** Otherwise a donor and a recipient that passes the slot back could release on each other's word. */
+  /**
+   * Otherwise a donor and a recipient that passes the slot back could release on each other's word.
+   */
   @Test
   void holderConfirmsNothingUnderAnotherAssignment() throws IOException {
     TestGrid grid = TestGrid.startGrid(10, CONFIG);
@@ -238,10 +250,20 @@ class RebalanceTest {
     Assignment initial = Assignment.createInitial(new HolderSet(grid.folderId, commit.holders()));
 
     for (Assignment assignment : List.of(initial, initial.moveSlot(1, 10).moveSlot(10, 1))) {
-      CheckSegments.Builder check = CheckSegments.newBuilder().addKeys(CommitKey.of(commit).toProto()).setAssignment(assignment.toProto());
-      Response response = grid.reader.callServer(0, Request.newBuilder().setFolderId(grid.folderId.value()).setCheckSegments(check));
+      CheckSegments.Builder check =
+          CheckSegments.newBuilder()
+              .addKeys(CommitKey.of(commit).toProto())
+              .setAssignment(assignment.toProto());
+      Response response =
+          grid.reader.callServer(
+              0, Request.newBuilder().setFolderId(grid.folderId.value()).setCheckSegments(check));
 
-      assertThat(response.getSegmentChecks().getSegmentIdsList().contains(WireTypes.toProto(commit.segmentId()))).isEqualTo(assignment.equals(initial));
+      assertThat(
+              response
+                  .getSegmentChecks()
+                  .getSegmentIdsList()
+                  .contains(WireTypes.toProto(commit.segmentId())))
+          .isEqualTo(assignment.equals(initial));
     }
   }
 

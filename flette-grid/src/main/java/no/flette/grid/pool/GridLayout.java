@@ -70,9 +70,11 @@ public final class GridLayout {
       capacities.put(number, capacityBytes > 0 ? capacityBytes : medianBytes);
     }
     // After an addition, an old holder set may have moved to a new server. Writing to it again
- // would give that server more than its part.
- long saltedGroup = epoch == 0 ? group : group + (long) Placement.GROUP_COUNT * pool.getServerCount();
- return Placement.orderServers(folderId, saltedGroup, Placement.computeProbabilities(capacities));
+    // would give that server more than its part.
+    long saltedGroup =
+        epoch == 0 ? group : group + (long) Placement.GROUP_COUNT * pool.getServerCount();
+    return Placement.orderServers(
+        folderId, saltedGroup, Placement.computeProbabilities(capacities));
   }
 
   /** Returns the last known holders of {@code set}, without a request. */

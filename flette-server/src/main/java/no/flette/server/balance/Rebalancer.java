@@ -204,7 +204,10 @@ public final class Rebalancer {
                 .map(peer ->
                     peers
                         .sendRequest(peer, poll)
-                        .thenAccept(response -> peers.setSpace(peer, response.getSpace())))
+                        .thenAccept(response -> {
+                          peers.setSpace(peer, response.getSpace());
+                          repairServices.getPacer().observeSource(response);
+                        }))
                 .toList())
         .thenCompose(_ -> requestMove(listMoves(others).iterator(), /* hasBusyDonor= */ false))
         .thenApply(isActive -> {

@@ -57,10 +57,10 @@ public final class Rebuilder {
   private final Scheduler scheduler;
   private final Peers peers;
   private final ShareStore store;
-  private final SaveActivity sourceSaves;
+  private final TransferPacer pacer;
 
-  Rebuilder(Scheduler scheduler, Peers peers, ShareStore store, SaveActivity sourceSaves) {
-    this.sourceSaves = sourceSaves;
+  Rebuilder(Scheduler scheduler, Peers peers, ShareStore store, TransferPacer pacer) {
+    this.pacer = pacer;
     this.scheduler = scheduler;
     this.peers = peers;
     this.store = store;
@@ -174,9 +174,7 @@ public final class Rebuilder {
     return peers
         .sendRequest(source, request)
         .thenApply(response -> {
-          if (response.getIsServingSaves()) {
-            sourceSaves.recordSave();
-          }
+          pacer.observeSource(response);
           return response.getShares();
         })
         .exceptionally(error -> {

@@ -87,7 +87,7 @@ public final class RepairServices {
     milestoneImporter = new MilestoneImporter(clock, peers, store, checkpointLog.getMilestoneLog());
     setImporter = new HolderSetImporter(peers, store, importer);
     pacer = new TransferPacer(scheduler, clock, config.backgroundBytesPerSecond());
-    rebuilder = new Rebuilder(scheduler, peers, store, pacer.getSourceSaves());
+    rebuilder = new Rebuilder(scheduler, peers, store, pacer);
     RateLimiter scrubLimiter = new RateLimiter(scheduler, clock, config.backgroundBytesPerSecond());
     segmentRepairer = new SegmentRepairer(scheduler, peers, store, rebuilder, pacer);
     damageRepairer = new DamageRepairer(store, rebuilder, pacer.getRateLimiter());

@@ -3,6 +3,7 @@ package no.flette.server.repair;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
+import no.flette.grid.proto.Response;
 import no.flette.platform.Clock;
 import no.flette.platform.Scheduler;
 
@@ -36,8 +37,10 @@ public final class TransferPacer {
     return ownSaves;
   }
 
-  SaveActivity getSourceSaves() {
-    return sourceSaves;
+  public void observeSource(Response response) {
+    if (response.getIsServingSaves()) {
+      sourceSaves.recordSave();
+    }
   }
 
   RateLimiter getRateLimiter() {

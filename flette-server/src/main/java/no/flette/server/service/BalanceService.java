@@ -24,7 +24,11 @@ record BalanceService(ServerContext context, Member peer) {
     return context
         .rebalancer()
         .answerPoll(((ServerInfo) peer).number())
-        .thenApply(space -> Response.newBuilder().setSpace(space).build());
+        .thenApply(space ->
+            Response.newBuilder()
+                .setSpace(space)
+                .setIsServingSaves(context.repairServices().getPacer().getOwnSaves().isActive())
+                .build());
   }
 
   CompletableFuture<Response> grantMove(RequestMove request) {

@@ -9,10 +9,27 @@ import org.junit.jupiter.api.Test;
 
 class SimulationTest {
   private static final int SEED_COUNT = 200;
+  private static final int REBALANCING_SEED_COUNT = 16;
 
   @Test
   void fixedSeedsKeepEveryPromise() {
     LongStream.rangeClosed(1, SEED_COUNT).parallel().forEach(SimulationTest::requirePass);
+  }
+
+  @Test
+  void rebalancingKeepsEveryPromise() {
+    List<Simulation.Result> results =
+        LongStream.rangeClosed(1, REBALANCING_SEED_COUNT)
+            .parallel()
+            .mapToObj(seed -> Simulation.runSeed(seed, /* forcesRebalancing= */ true, null))
+            .toList();
+
+    assertThat(results)
+        .allSatisfy(result ->
+            assertThat(result.failure())
+                .as("replay with: %s --rebalancing", result.getReplayCommand())
+                .isNull())
+        .anyMatch(result -> result.releasedShareCount() > 0);
   }
 
   @Test
