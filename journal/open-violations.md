@@ -50,8 +50,8 @@ confirmed cause. Scripts are in `regressions/`.
 | A15 | Wrong | After an absence beyond the retention, an offline rename revives a conflict copy that a colleague deleted. | `RejectedVersionScenarioTest#offlineRenameRevives*` | Fixed: [capture](capture.md) |
 | A16 | Lead | Amid directory moves, a colleague deleted a version's conflict copy, and its author edited it 1.1 s later. It returned beside its successor on six devices. | `RejectedVersionScenarioTest#versionWhoseCopyWasDeleted*` | Not reproduced: [capture](capture.md) |
 | A17 | Lead | A laptop returned with offline saves of two versions of a conflict, and showed a version that it had replaced as a copy. | `RejectedVersionScenarioTest#offlineSavesOfBoth*` | Fixed: [capture](capture.md) |
-| A18 | Lead | Two replaced versions returned after racing renames and deletes of copies. | `RejectedVersionScenarioTest#replacedVersionsStayAbsent*` | Not reproduced in five timings of two renames against an edit and the delete of a copy. The original history was not replayed. |
-| A19 | Lead | After a colleague's rename and a sync wait, a device briefly showed a version that it had replaced. | `RejectedVersionScenarioTest#replacedVersionsStayAbsent*` | Not reproduced in five timings of two renames against an edit and the delete of a copy. The original history was not replayed. |
+| A18 | Lead | Two replaced versions returned after racing renames and deletes of copies. | `RejectedVersionScenarioTest#replacedVersionsStayAbsent*` | Not reproduced in five simulated timings of two renames against an edit and the delete of a copy, or in 24 random races of those on three real devices (edcc76df, gaps of 0 to 1.1 s, the editors' disks polled for their replaced versions). The original history was not replayed. |
+| A19 | Lead | After a colleague's rename and a sync wait, a device briefly showed a version that it had replaced. | `RejectedVersionScenarioTest#replacedVersionsStayAbsent*` | Not reproduced in five simulated timings of two renames against an edit and the delete of a copy, or in 24 random races of those on three real devices (edcc76df, gaps of 0 to 1.1 s, the editors' disks polled for their replaced versions). The original history was not replayed. |
 | A20 | Lead | A backup file stayed readable after a concurrent `chmod 600`. | `CompoundRenameScenarioTest#concurrentRestrictionOfEitherName*` | Fixed: [a save names its source](bugs/backup-over-backup-misses-restriction.md) |
 | A21 | Stall | After a resolved conflict, each directory rename delays an edit by another 30 s. | `RejectedVersionScenarioTest#renamesOfAResolved*` | Fixed: [capture](capture.md) |
 | A22 | Wrong | A rename that release 0.1.0 had queued is published as a new file and a delete, so the history has one save under both names. `ccf68664` published a move. | `upgrade_publishes_queued_saves_twice.py` | Fixed: [the migration pairs both names](bugs/old-queued-rename-is-a-new-file.md) |
@@ -61,13 +61,14 @@ confirmed cause. Scripts are in `regressions/`.
 | A26 | Access | After a `chmod 600` of a conflict copy, a main file with queued changes stays readable on its author. | `MissedRestrictionScenarioTest#restrictionOfACopyIsInstalled*` | Fixed: [the row keeps its mode](bugs/row-records-uninstalled-restriction.md) |
 | A27 | Access | After `chmod 600`, a save or rename, and a delete, a colleague's edit that is concurrent with all three is readable. | `tree-outcomes.txt`; `CaptureTest#deleteLeaves*` | Fixed: [only a `chmod` replaces a restriction](bugs/delete-removes-restriction.md) |
 | A28 | Wrong | One user deletes a directory, a second renames it and a third deletes a file in it, published in that order. The file survives. | `DirectoryRenameRaceTest#secondDelete*`; `three_device_races.py two_deletes_against_directory_rename` | [Undecidable](undecidable-cases.md#directory-renames-against-deletes), awaiting refutation |
-| A29 | Lead | ccf6866 had published a `chmod 600`, and another device had queued a new extension. After the upgrade the file had both names, and the new one was readable. | None; 2 of 36 random histories on ad22ff14 | Open |
+| A29 | Access | ccf6866 has published a `chmod 600`, and another device has queued a new extension or a rename over a file. After the upgrade the file has both names, and the new one is readable. A queued delete is undone. If the `chmod` was the queued change, there is one name, which is readable. | `races_at_upgrade.py chmod` | Open. An old `chmod` is read as a SAVE, and an old new file names no source. |
 | A30 | Lead | A file stayed readable after three concurrent changes: `chmod 600`, a rename of its directory, and its rename over another file. | `CompoundRenameScenarioTest#restrictionFollowsARenameOverAFile*` | Not reproduced: all 6 orders of publication, with 4 kinds of target. The fix of A25 probably covers it. |
 | A31 | Access | A file with a new extension stays readable if it arrives while its source's `chmod 600` settles, and the source changes again before its capture or has no change time. | `MissedRestrictionScenarioTest#restrictionOfAFileThatChangesAgain*` | Fixed: [the install examines the source](bugs/delayed-chmod-detaches-new-file.md) |
 | B1 | Wrong | A deleted file returns if a colleague renames its directory, and that directory once survived a delete. | `UndoneDeleteScenarioTest#deleteFollowsTheRename*`; `DirectoryRenameRaceTest#deleteOfAnImplied*` | Fixed once anything has changed in the directory since. Until then: [Undecidable](undecidable-cases.md#directory-renames-against-deletes), awaiting refutation |
 | B2 | Wrong | A file that is renamed over another stays at the old path if a colleague renames its directory and reuses the name. | `tree-outcomes.txt` | Fixed: [tree model](tree-model.md) |
 | B3 | Wrong | A directory that survived a delete vanishes with its last file. | `tree-outcomes.txt` | Fixed: [tree model](tree-model.md) |
 | B4 | Wrong | After a directory's rename against its delete, the files return under the old name for under 0.4 s. | `DirectoryRenameRaceTest#survivingFilesNever*` | Fixed: [a guarded KEEP of the directory](bugs/surviving-files-under-old-name.md). The cause is inferred; the promise checker's run was not traced. |
+| B5 | Wrong | While the delete of a renamed directory arrives, a device moves files back to its earlier name for a moment (P4). A second, concurrent delete briefly brings the directory back. | `deleted_directory_shows_earlier_name.py` | Open: [trace](bugs/deleted-directory-has-earlier-name.md) |
 | C1 | Wrong | A file that is deleted or renamed while the index is missing returns. | `UnrecordedChangeScenarioTest#deleteWhileTheIndexIsMissing*` | Fixed: [one journal](recovery-journal.md) |
 | C2 | Wrong | A file that arrived within 50 ms of the index's loss (150 ms with a power loss) returns or appears twice. | `UnrecordedChangeScenarioTest#collectedVersionThatArrived*` | Fixed: [one journal](recovery-journal.md) |
 | C3 | Wrong | A directory that is renamed while the index is missing keeps both names. | `RecoveryJournalScenarioTest#directoryThatIsRenamed*` | Fixed: [one journal](recovery-journal.md) |
@@ -98,6 +99,7 @@ confirmed cause. Scripts are in `regressions/`.
 | E16 | Loss | A conflict copy that is renamed over another file replaces that file although a colleague has renamed it. | `CompoundRenameScenarioTest#copyThatIsRenamedOverARenamed*` | Fixed: [the tree model](tree-model.md) |
 | E17 | Stall | Where handles are hidden, replaced and deleted files fill the disk until a reboot, and downloads stop. Caused by the fix of E1. | `RetainedFileLimitScenarioTest#macKeeps*`; never run on macOS or a network drive | Fixed: [a new listing proves a file closed](bugs/hidden-handle-after-many-installs.md). A local file that another user may have open still waits for a reboot. |
 | E18 | Wrong | Deleted files return if equal files have got each other's inode numbers. | `RenameCandidatesTest` | Fixed: [cause](bugs/reused-inode-counted-as-rename.md) |
+| E19 | Wrong | If two directories are exchanged within 1 s, a conflict copy in one becomes an ordinary file. The conflict is no longer flagged, and a concurrent edit of that version appears beside it. | `DirectoryRaceScenarioTest#conflictSurvives*` | Open. The exchange is captured as one rename per file, and so as the user's rename of the copy. |
 | F1 | Loss | Files that are restored without `.flette` are published as edits. | `UndecidableCaseScenarioTest#restoreWithout*` | [Undecidable](undecidable-cases.md#restores), [upheld](undecidable-cases.md#review) |
 | F2 | Loss | A restore with `--delete-before` publishes its deletes. | `UndecidableCaseScenarioTest#restoreThatDeletes*` | [Undecidable](undecidable-cases.md#restores), [upheld](undecidable-cases.md#review) |
 | F3 | Loss | A slow restore into a running folder publishes its files, possibly half-written. | `UndecidableCaseScenarioTest#stalledRestore*` | [Undecidable](undecidable-cases.md#restores), [upheld](undecidable-cases.md#review) |
@@ -124,7 +126,11 @@ confirmed cause. Scripts are in `regressions/`.
 | H6 | Lead | One `restore --at` differed from the recorded tree, on b7462c8. It did not recur in 11 snapshots on ccf6866. | None | Not reproduced: only those 11 snapshots were tried. |
 | H7 | Lead | One intermediate save that 0.1.0 had queued was missing from the history after the upgrade. | `queued_saves_before_upgrade.py` | Not reproduced: 12 offline saves, 3 s apart, are all in the history. |
 | H8 | Wrong | `restore --output` skips a version of a conflict, and exits with 1, if an edited copy has the name that it gives that version. | `output_collides_with_edited_copy.py` | Fixed: [another name for the copy](bugs/restored-copy-collides-with-edited-copy.md) |
-| H9 | Lead | `restore --remove-new` left an empty directory: the second target of two concurrent renames, which were unfinished at an upgrade. | None; one random history on ad22ff14 | Open |
+| H9 | Wrong | ccf6866 has published one rename of a directory, and another device has queued a second. After the upgrade the second target remains as an empty directory, and `restore --remove-new` keeps it. Two queued renames end correctly. | `races_at_upgrade.py renames` | Open. Probably because the published rename gives the directory another ID than the queued one names. |
+| H10 | Loss | A device gives a file a new extension, and a colleague uses the old name. The undo removes the renamed file, and restores nothing. | `DeviceUndoScenarioTest#reportsAFormerName*` | Fixed: [paired by content](bugs/undo-splits-a-rename.md) |
+| H11 | Access | An undo lifts a `chmod 600` that followed the device's new extension, or its rename over a file. | `DeviceUndoScenarioTest#liftsNoLater*` | Fixed: [paired by content](bugs/undo-splits-a-rename.md). Open if the undo is interrupted between the removal and the restore. |
+| H12 | Wrong | The undo of an edit reverts a colleague's later `chmod +x`. | `DeviceUndoScenarioTest#keepsPermissions*` | Fixed: [the present link](bugs/undo-reverts-later-chmod.md) |
+| H13 | Access | An undo returns a file to a readable directory, if its owner-only one has since been deleted by a colleague, renamed with its name reused, or replaced at once by the device. | `DeviceUndoScenarioTest#directoryThatAColleagueDeleted*` | Open. The undo knows only the modes in that device's chains, and a rename's source only by its path. |
 | I1 | Wrong | `wait --until synced` omits, with a warning, the saves that only written-off servers hold. | `RemovedServerScenarioTest#syncWaitIncludes*` | Fixed: [the wait fails](bugs/sync-wait-omits-written-off-servers.md) |
 | I2 | Wrong | It misses the newest saves in a cut-off site if a server was added elsewhere with `--force`, `--offline` or `--replace`. | `CutOffServersScenarioTest` | [Undecidable](undecidable-cases.md#servers), [upheld](undecidable-cases.md#review) |
 | I3 | Wrong | With only 3 servers reachable, a file has its old name if it was renamed while they were down. | `ThreeServersScenarioTest#holdersOfTheContent*` | [Undecidable](undecidable-cases.md#servers), [upheld](undecidable-cases.md#review) |
@@ -146,9 +152,9 @@ confirmed cause. Scripts are in `regressions/`.
 | U1 | Lead | Simulator seeds 378, 1142 and 1655 on a46bd17. | `SeedHistoryScenarioTest` | Not reproduced: each was [replayed](#seeds-of-commits-before-the-tree-model), and its reduced history passes. |
 | U2 | Lead | Simulator seeds 813274, 813841, 814548, 818319, 813382 and 818795 on ccf6866. | `SeedHistoryScenarioTest` | Not reproduced: each was [replayed](#seeds-of-commits-before-the-tree-model), and its reduced history passes. |
 | U3 | Lead | The untraced seeds of older commits. | `SeedHistoryScenarioTest` | Not reproduced: 34 were [replayed](#seeds-of-commits-before-the-tree-model), and the scenarios of their causes pass; 528154 has none. 178 were not, most of which have no recorded number. |
-| U4 | Lead | Versions that were briefly absent or shown too long, and deleted files that returned, in the promise checker's runs. | [One machine](#promise-checker), [several](#promise-checker-on-several-machines) | Open |
+| U4 | Lead | Versions that were briefly absent or shown too long, and deleted files that returned, in the promise checker's runs. | [One machine](#promise-checker), [several](#promise-checker-on-several-machines) | Open. The original records were not replayed. A new report of this kind is B5. The 24 races of A18 showed no replaced version. |
 | U5 | Lead | Late deliveries and acknowledgements in those runs, under load. | The same | Open |
-| U6 | Lead | The independent recorders' untraced reports. | [Other runs](#other-runs) | Open |
+| U6 | Lead | The independent recorders' untraced reports. | [Other runs](#other-runs) | Not reproduced; the original records were not replayed. On edcc76df, 96 random histories on three real devices (online, paused, SIGKILL, lost `state/`) lost no version, and ended with equal trees. They found E19. In one, a file was at two paths after an exchange of two files, a lost index and a colleague's rename of its directory; that was not traced. |
 | U7 | Lead | Simulator seed 5389 on 867e405f: a cloned device publishes an ATTRIBUTE without a user's action. | `PublicationOracleTest#waitCoversNoAction*` | Fixed: [the oracle's error](bugs/publication-oracle-missed-actions.md) |
 | U8 | Lead | Seed 2548 on 867e405f: a wait completed while both halves of a rename waited for each other. | `SeedHistoryScenarioTest` | Not reproduced: [replayed](#seeds-of-commits-before-the-tree-model). A path that waits for another delays no `flette wait` itself, so the omission needs a deadlock, and this one is fixed. |
 | U9 | Lead | Seed 1903 on 867e405f: the delete of a conflict copy published no KEEP, so opposite choices left one version. | `ClockStepScenarioTest#oppositeChoices*` | Fixed: [no clock decides a choice](bugs/choice-depended-on-the-clock.md) |

@@ -19,8 +19,10 @@ import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import no.flette.core.Dot;
+import no.flette.core.DotSet;
 import no.flette.core.FileId;
 import no.flette.core.Item;
+import no.flette.core.Link;
 import no.flette.core.PathKeys;
 import no.flette.core.Permissions;
 import no.flette.core.Projection;
@@ -60,6 +62,7 @@ final class DeviceUndo {
   private final Map<String, List<Restoration>> restorationsByPath = new TreeMap<>();
   private final Map<FileId, String> reasonsByChangedNode = new LinkedHashMap<>();
   private final Set<FileId> newNodes = new HashSet<>();
+  private final UndoRenamedFiles renamedFiles = new UndoRenamedFiles();
 
   /** {@code awaitSynced} publishes the working copy's changes, and fails if that takes too long. */
   DeviceUndo(
@@ -83,6 +86,7 @@ final class DeviceUndo {
     return awaitSynced
         .get()
         .thenCompose(_ -> tree.visitInPages(plan.moves(), tree::addMove))
+        .thenCompose(_ -> tree.visitInPages(plan.removals(), this::checkFormerPath))
         .thenCompose(_ -> tree.visitInPages(plan.edits(), this::undoEdit))
         // A new directory can have a renamed entry's former name, or contain renamed entries.
         .thenCompose(_ -> removeDirectories(_ -> {}))
@@ -101,6 +105,22 @@ final class DeviceUndo {
         .thenCompose(
             _ -> tree.visitInPages(reasonsByChangedNode.entrySet(), this::reportChangedNode))
         .thenCompose(_ -> context.index().getTransactions().syncStore(Lane.INTERACTIVE));
+  }
+
+  /** Records the versions of {@code removal} whose path a colleague has given to another file. */
+  private CompletableFuture<Void> checkFormerPath(Removal removal) {
+    FileId node = removal.chain().getNode();
+    if (removal.isResolution() || tree.findPath(node) != null) {
+      return completedFuture(null);
+    }
+    String path = tree.resolveNode(node);
+    List<Version> others = listOtherVersions(context.index().getEntry(path));
+    if (others.stream().anyMatch(other -> !tree.hasMove(other.node()))) {
+      listFormerVersions(removal.formerDots()).stream()
+          .filter(version -> others.stream().noneMatch(version::hasContentOf))
+          .forEach(version -> renamedFiles.addOccupiedPath(version, path));
+    }
+    return completedFuture(null);
   }
 
   private CompletableFuture<Void> undoEdit(Edit edit) {
@@ -126,23 +146,38 @@ final class DeviceUndo {
       return keepOtherVersions(edit, entry, others);
     }
     if (isNew) {
-      return report.observeChange(
-          Outcome.REMOVED,
-          path,
-          null,
-          replaceUndone(path, () -> restorations.removePath(path, Lane.BULK)));
+      return removeNewFile(entry);
     }
     overwrites.add(edit);
     return completedFuture(null);
   }
 
+  private CompletableFuture<Void> removeNewFile(Entry entry) {
+    String path = entry.path();
+    for (Version version : entry.getLive()) {
+      String formerPath = renamedFiles.findOccupiedPath(version);
+      if (formerPath != null) {
+        report.skipRename(path, formerPath);
+        return completedFuture(null);
+      }
+      if (entry.view().getPermissions().isOwnerOnly()) {
+        renamedFiles.addRestriction(version);
+      }
+    }
+    return report.observeChange(
+        Outcome.REMOVED,
+        path,
+        null,
+        replaceUndone(path, () -> restorations.removePath(path, Lane.BULK)));
+  }
+
+  private List<Version> listFormerVersions(DotSet dots) {
+    return dots.listDots().stream().map(formerVersions::get).filter(Objects::nonNull).toList();
+  }
+
   /** Resolves a conflict between {@code edit} and one colleague's concurrent version. */
   private CompletableFuture<Void> keepOtherVersions(Edit edit, Entry entry, List<Version> others) {
-    List<Version> former =
-        edit.formerDots().listDots().stream()
-            .map(formerVersions::get)
-            .filter(Objects::nonNull)
-            .toList();
+    List<Version> former = listFormerVersions(edit.formerDots());
     if (!entry.isConflict() || !entry.view().getVersionDots().containsDot(edit.dot())) {
       boolean isUndone = former.stream().anyMatch(others.getFirst()::hasContentOf);
       return isUndone
@@ -213,9 +248,10 @@ final class DeviceUndo {
   }
 
   private CompletableFuture<Void> addOverwrite(Edit edit) {
-    return tree.findPath(edit.chain().getNode()) == null
+    Link link = tree.findLink(edit.chain().getNode());
+    return link == null
         ? markChanged(edit.chain().getNode(), "deleted since")
-        : addRemoval(new Removal(edit.chain(), edit.formerDots(), false));
+        : addRemoval(new Removal(edit.chain().withLink(link), edit.formerDots(), false));
   }
 
   private CompletableFuture<Void> addRemoval(Removal removal) {
@@ -227,10 +263,11 @@ final class DeviceUndo {
       Version version = formerVersions.get(dot);
       if (version != null && !(version.item() instanceof Item.Symlink)) {
         // The link has the chmods since the former save. No restriction is lifted.
+        boolean isOwnerOnly =
+            version.item().permissions().isOwnerOnly() || renamedFiles.isRestricted(version);
         version =
             version.withPermissions(
-                Permissions.of(
-                    linkBits | (version.item().permissions().bits() & Permissions.OWNER_ONLY)));
+                Permissions.of(linkBits | (isOwnerOnly ? Permissions.OWNER_ONLY : 0)));
       }
       restored.add(new Restoration(node, version, removal.isResolution()));
     }

@@ -108,11 +108,7 @@ final class UndoMoves {
     if (!occupants.isEmpty()) {
       return finishRound(tree.visitInPages(occupants, this::vacatePath));
     }
-    stepsByPath
-        .values()
-        .forEach(step ->
-            report.skipPath(
-                step.path(), "its former path '%s' is in use".formatted(step.targetPath())));
+    stepsByPath.values().forEach(step -> report.skipRename(step.path(), step.targetPath()));
     return completedFuture(false);
   }
 
@@ -156,6 +152,10 @@ final class UndoMoves {
 
   private CompletableFuture<Void> runStep(Step step) {
     pendingMoves.remove(step.move().chain().getNode());
+    if (context.index().getEntry(step.targetPath()).local() != null) {
+      report.skipRename(step.path(), step.targetPath());
+      return completedFuture(null);
+    }
     return reportStep(
         step,
         tree.ensureParent(step.move().source(), step.targetPath())

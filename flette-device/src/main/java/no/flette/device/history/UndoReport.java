@@ -25,6 +25,10 @@ final class UndoReport {
     }
   }
 
+  void skipRename(String path, String formerPath) {
+    skipPath(path, "its former path '%s' is in use".formatted(formerPath));
+  }
+
   void skipPath(String path, String reason) {
     addOutcome(new PathOutcome(Outcome.SKIPPED, path, null, reason));
   }

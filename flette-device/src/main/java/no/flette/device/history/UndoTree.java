@@ -69,6 +69,10 @@ final class UndoTree {
     return completedFuture(null);
   }
 
+  boolean hasMove(FileId node) {
+    return movesByNode.containsKey(node);
+  }
+
   Collection<UndoPlan.Move> listMoves() {
     return movesByNode.values();
   }
@@ -95,10 +99,16 @@ final class UndoTree {
 
   /** Returns whether the node of {@code link} is shown, and that is still its latest rename. */
   boolean hasLink(Link link) {
-    StoredNode node = tree.findShownNode(link.node());
+    Link shown = findLink(link.node());
+    return shown != null && shown.moveId() == link.moveId();
+  }
+
+  /** Returns the present link of the node {@code id}, if a path shows it. */
+  @Nullable Link findLink(FileId id) {
+    StoredNode node = tree.findShownNode(id);
     NodeView view =
         node == null ? null : context.index().getEntry(node.path()).view().findNode(node.id());
-    return view != null && view.link().moveId() == link.moveId();
+    return view == null ? null : view.link();
   }
 
   /** Returns the path that shows {@code node}, or else the one at which it is restored. */

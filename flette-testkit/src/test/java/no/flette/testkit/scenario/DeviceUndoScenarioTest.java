@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.stream.Stream;
 import no.flette.core.PathKeys;
@@ -15,6 +16,7 @@ import no.flette.device.history.HistoryApi;
 import no.flette.device.history.UndoStatus;
 import no.flette.device.history.UndoStatus.Outcome;
 import no.flette.device.history.UndoStatus.PathOutcome;
+import no.flette.testkit.ExpectedFailure;
 import no.flette.testkit.simulator.SimulatedDevice;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
@@ -140,15 +142,53 @@ class DeviceUndoScenarioTest extends BaseHistoryScenarioTest {
                 .isEqualTo(restricted.contains(path)));
   }
 
-  @Test
-  void reportsAFormerNameThatAColleagueHasUsed() throws IOException {
+  /** A rename that changes the extension is published as a new file and a delete. */
+  @ParameterizedTest
+  @ValueSource(strings = {"z.dwg", "a.bak"})
+  void reportsAFormerNameThatAColleagueHasUsed(String targetPath) throws IOException {
     writeFiles(alpha, Map.of("a.dwg", "a"));
     long sinceMillis = markTime().timeMillis();
-    runCommands("mv a.dwg z.dwg; beta write a.dwg y");
+    runCommands("mv a.dwg %s; beta write a.dwg y".formatted(targetPath));
 
-    assertThat(listPaths(undoGamma(alpha, sinceMillis, false), Outcome.SKIPPED))
-        .containsExactly("z.dwg");
-    assertExactTree(Map.of("a.dwg", "y", "z.dwg", "a"));
+    UndoStatus status = undoGamma(alpha, sinceMillis, false);
+
+    assertExactTree(Map.of("a.dwg", "y", targetPath, "a"));
+    assertThat(status.paths())
+        .filteredOn(path -> path.outcome() == Outcome.SKIPPED)
+        .containsExactly(
+            new PathOutcome(
+                Outcome.SKIPPED, targetPath, null, "its former path 'a.dwg' is in use"));
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "mv A/a.dwg A/a.bak; beta restrict A/a.bak, A/a.dwg",
+    "mv A/a.dwg A/a.bak; restrict A/a.bak, A/a.dwg",
+    "replace A/a.dwg A/b.dwg; beta restrict A/b.dwg, A/a.dwg",
+    "write A/a.dwg x; beta restrict A/a.dwg, A/a.dwg"
+  })
+  void liftsNoLaterRestriction(String commands, String path) throws IOException {
+    undoCommands(commands);
+
+    assertExactTree(FILES);
+    assertThat(getPermissions(path).isOwnerOnly()).isTrue();
+  }
+
+  @Test
+  void keepsPermissionsThatAColleagueSetAfterTheEdit() throws IOException {
+    undoCommands("write A/a.dwg x; beta executable A/a.dwg");
+
+    assertExactTree(FILES);
+    assertThat(getPermissions("A/a.dwg")).isEqualTo(Permissions.of(Permissions.EXECUTABLE));
+  }
+
+  @Test
+  @ExpectedFailure(messagePart = "restriction of A/S")
+  void directoryThatAColleagueDeletedReturnsWithItsRestriction() throws IOException {
+    undoCommands("beta restrict A/S; mv A/S/s.dwg s.dwg; beta rm A/S");
+
+    assertExactTree(FILES);
+    assertThat(getPermissions("A/S").isOwnerOnly()).as("restriction of A/S").isTrue();
   }
 
   @ParameterizedTest
@@ -192,6 +232,17 @@ class DeviceUndoScenarioTest extends BaseHistoryScenarioTest {
     assertThat(gamma.readAllTexts().values()).contains("first", "second", "third", "fourth");
   }
 
+  private void undoCommands(String commands) throws IOException {
+    writeFiles(alpha, FILES);
+    long sinceMillis = markTime().timeMillis();
+    runCommands(commands);
+    undoGamma(alpha, sinceMillis, false);
+  }
+
+  private Permissions getPermissions(String path) {
+    return Objects.requireNonNull(beta.listEntries().get(path)).permissions();
+  }
+
   private UndoStatus undoGamma(SimulatedDevice device, long sinceMillis, boolean isDryRun)
       throws IOException {
     UndoStatus status =
@@ -228,6 +279,10 @@ class DeviceUndoScenarioTest extends BaseHistoryScenarioTest {
         case "mv" -> device.getDisk().renamePath(words[1], words[2]);
         case "replace" -> device.getDisk().renameReplacing(words[1], words[2]);
         case "rm" -> device.getDisk().deleteRecursively(words[1]);
+        case "restrict" ->
+            device.getDisk().setPermissions(words[1], Permissions.of(Permissions.OWNER_ONLY));
+        case "executable" ->
+            device.getDisk().setPermissions(words[1], Permissions.of(Permissions.EXECUTABLE));
         case "pause", "resume" -> setPaused(device, words[0].equals("pause"));
         default -> throw new IllegalArgumentException("unknown command: " + command);
       }
