@@ -16,3 +16,5 @@ and is still downloaded again, because the restore may have omitted it.
 | Replay the backup's journal | Its rows would turn every file that the restore omitted into a delete. |
 
 **Test.** `ChangeDuringRebuildScenarioTest#offline*`, and `LostQueueScenarioTest#changeAfterAnOfflineRecoveryIsPublished`, which runs each case after a replay and during a rebuild.
+
+With `awaitsRecordedBase` disabled, the five cases of offline saves, deletes and renames fail.

@@ -38,3 +38,5 @@ It now answers like the real one. The calls to libproc and a real network drive 
 Without a wait, a save to one of 250,000 files can take 41 minutes to be found. If the file was renamed meanwhile, the save can appear at the old name.
 
 **Test.** `RetainedFileLimitScenarioTest` and `RetentionBudgetTest`.
+
+`macKeepsClosedFilesOnlyWithinTheBudget` fails if the listing reports no file as closed.

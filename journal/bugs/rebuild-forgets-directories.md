@@ -9,3 +9,5 @@ no longer counted as missing. It also refused a directory with queued changes. T
 published as a new directory. The first attempt matched that row with the old record again, which moved the user's new files along.
 
 **Test.** `UnrecordedRenameScenarioTest`. Its power loss at every third step now requires the exact tree.
+
+The restart case and all six of `newDirectory*` fail with their fixes disabled. `queuedChanges*` still passes with the refusal put back, so it does not prove that part.

@@ -11,7 +11,10 @@ import no.flette.device.journal.RecoveryJournal;
 import no.flette.simulation.DelayRange;
 import no.flette.simulation.FileSystemProfile;
 import no.flette.simulation.SimulatedDisk;
+import no.flette.simulation.SimulatedNode;
+import no.flette.testkit.simulator.FileBackup;
 import no.flette.testkit.simulator.SimulatedCluster;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -50,12 +53,7 @@ class ChangeDuringRebuildScenarioTest extends BaseSpoolScenarioTest {
   void offlineRestrictionInACopiedRootIsPublished(String path, boolean restartsDevice)
       throws IOException {
     writeAndSync(alpha, "D/a.txt", "a");
-    runFor(SETTLE_SECONDS);
-    gamma.wipeIndexOfCopiedRoot();
-    gamma.setIsolated(true);
-    gamma.startProcess();
-    runFor(SETTLE_SECONDS);
-    assertThat(gamma.isAdopting()).as("a rebuild is running").isTrue();
+    startOfflineRebuildOfCopy();
 
     gamma.getDisk().setPermissions(path, Permissions.of(Permissions.OWNER_ONLY));
     runFor(SETTLE_SECONDS);
@@ -66,6 +64,32 @@ class ChangeDuringRebuildScenarioTest extends BaseSpoolScenarioTest {
 
     assertThat(alpha.listEntries())
         .hasEntrySatisfying(path, stat -> assertThat(stat.permissions().isOwnerOnly()).isTrue());
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "D, , b.txt=b",
+    "D, E, E/a.txt=a b.txt=b",
+    "D/a.txt, D/a.bak, D/a.bak=a b.txt=b",
+    "b.txt, D/a.txt, D/a.txt=b"
+  })
+  void offlineChangeVacatesItsSource(String source, @Nullable String target, String expectedFiles)
+      throws IOException {
+    writeFiles(alpha, Map.of("D/a.txt", "a", "b.txt", "b"));
+    startOfflineRebuildOfCopy();
+
+    if (target == null) {
+      gamma.getDisk().deleteRecursively(source);
+    } else {
+      gamma.getDisk().renameReplacing(source, target);
+    }
+    runFor(3);
+    gamma.setIsolated(false);
+    syncAfterDelay();
+
+    assertThat(alpha.readAllTexts().entrySet())
+        .map(Object::toString)
+        .containsExactlyInAnyOrder(expectedFiles.split(" ", -1));
   }
 
   @Test
@@ -171,6 +195,21 @@ class ChangeDuringRebuildScenarioTest extends BaseSpoolScenarioTest {
     gamma.setIsolated(true);
     gamma.startProcess();
     runFor(4000);
+    assertThat(gamma.isAdopting()).as("a rebuild is running").isTrue();
+  }
+
+  private void startOfflineRebuildOfCopy() throws IOException {
+    runFor(SETTLE_SECONDS);
+    FileBackup files = new FileBackup(gamma.getDisk());
+    SimulatedNode.Snapshot state = gamma.getNode().takeSnapshot();
+    gamma.restartProcess();
+    runFor(SETTLE_SECONDS);
+    gamma.getNode().restoreStores(state);
+    gamma.getDisk().replaceRoot();
+    files.restoreFiles(true);
+    gamma.setIsolated(true);
+    gamma.startProcess();
+    runFor(4);
     assertThat(gamma.isAdopting()).as("a rebuild is running").isTrue();
   }
 
