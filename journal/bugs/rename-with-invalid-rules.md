@@ -23,3 +23,6 @@ new name unindexed would spool none of its saves.
 A directory with no local file needed [another fix](empty-directory-renamed-under-invalid-rules.md).
 
 **Test.** `InvalidRuleRenameScenarioTest`. The oracle's exemption is gone.
+
+**A later case** (seed 8544 of 11c5e953). A save at the old name was copied during its first second, while it waited for its parent, and the next save published that copy as an
+edit of the renamed file. Only one of the four waits had the exception for postponed renames. It is now in the function that they share: `#repeatedSaveAtTheOldName*`.

@@ -1,4 +1,4 @@
-"""A queued chmod 600 restricts a colleague's edit, and a chmod 600 of a conflict copy restricts its version."""
+"""A queued chmod 600 restricts a colleague's edit, and a chmod 600 of a conflict copy restricts all its versions."""
 import os
 import time
 
@@ -29,7 +29,7 @@ def run_test(cluster: Cluster, laptop: Device, desktop: Device) -> None:
     cluster.wait_for_sync()
     for device in (laptop, desktop):
         check_equal(f"{device.name}: the conflict", read_modes(device, "offer*"),
-                    {b"from laptop": "0o644", b"from desktop": "0o600"})
+                    {b"from laptop": "0o600", b"from desktop": "0o600"})
         check_equal(f"{device.name}: the main file", read_file(device.root / "offer.txt"),
                     b"from laptop" if device is laptop else b"from desktop")
 
@@ -39,7 +39,7 @@ def run_test(cluster: Cluster, laptop: Device, desktop: Device) -> None:
     time.sleep(3)
     cluster.wait_for_sync()
     check_equal("the other conflict", read_modes(desktop, "bonus*"),
-                {b"from laptop": "0o600", b"from desktop": "0o644"})
+                {b"from laptop": "0o600", b"from desktop": "0o600"})
 
 
 os.umask(0o022)

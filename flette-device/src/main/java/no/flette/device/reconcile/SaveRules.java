@@ -104,8 +104,7 @@ final class SaveRules {
       Step wait =
           new Step.Wait(WaitCondition.IGNORE_RULES)
               .withBlockage(facts.path(), present.ignoreFileProblem(), BlockedPath.Kind.UNSAVED);
-      // A delayed copy belongs to the row, which a postponed rename will move.
-      return isNewPath ? copyBefore(wait, facts, present) : wait;
+      return copyBefore(wait, facts, present);
     }
     ChangeFacts.Recovery recovery = present.recovery();
     Step delay = recovery.restoreDelay().decideWait(facts.path(), HeuristicDelay.MAX_DELAY);
@@ -138,7 +137,15 @@ final class SaveRules {
 
   /** Returns {@code wait} once a later save can no longer destroy the bytes of this one. */
   private static Step copyBefore(Step wait, PathFacts facts, ChangeFacts.Present present) {
+    LocalFile file = facts.localState().file();
+    // A delayed copy belongs to the row, which a postponed rename will move.
+    boolean awaitsRename =
+        present.ignoreFileProblem() != null
+            && present.origin().mayHaveNewParent()
+            && file != null
+            && !file.hasUnknownBase();
     return present.needsCopy()
+            && !awaitsRename
             && present.hasNewBytes()
             && facts.verdict() != PathFilter.Verdict.IGNORED
         ? new Step.CopyDelayedSave(present.content())

@@ -187,6 +187,24 @@ class InvalidRuleRenameScenarioTest extends BaseSpoolScenarioTest {
     assertThat(alpha.readText("Draft/plan.dwg")).isEqualTo("save 3");
   }
 
+  @Test
+  void repeatedSaveAtTheOldNameDoesNotReplaceTheRenamedFile() throws IOException {
+    writeAndSync(alpha, "Draft/plan", "renamed");
+    runFor(3);
+    beta.writeText(".fletteignore", "Payroll\\*\n");
+    runFor(1);
+    beta.getDisk().renamePath("Draft", "Final");
+    beta.writeText("Draft/plan", "first");
+    runFor(2);
+    beta.writeText("Draft/plan", "second");
+    runFor(5);
+
+    assertThat(alpha.readText("Draft/plan")).isEqualTo("renamed");
+    beta.getDisk().deleteFile(".fletteignore");
+    runFor(10);
+    assertEverywhere(Map.of("Final/plan", "renamed", "Draft/plan", "second"));
+  }
+
   private void renameUnderInvalidRules() throws IOException {
     runFor(3);
     beta.writeText(".fletteignore", "Payroll\\*\n");
