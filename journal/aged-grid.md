@@ -35,7 +35,8 @@ counts are reliable. Calls and bytes include sockets. The grid is 40 times small
 The peers of the wiped server also wrote 109 kB per commit. That is probably compaction after their start, and then part of their reads is too.
 
 `ccf68664` was only run at 1,000 to 1,600 commits, to check rows `g1` to `g5`: 7.1 disk operations per save and holder on slow disks, 36 kB per
-folder for a reconnect, and 5.5 kB per commit for a catch-up. Row `g6` has not been run. What the index by holder set adds to a commit is not measured.
+folder for a reconnect, and 5.5 kB per commit for a catch-up. Row `g6` ran once, with the current
+code on that release's grid: a checkpoint took 4.1 s at 63 saves a second. What the index by holder set adds to a commit is not measured.
 
 ## Leads
 

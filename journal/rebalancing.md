@@ -76,7 +76,7 @@ The run above is from before that.
 | Check | Result |
 |---|---|
 | `RebalanceFaultTest`, seeds 10-69: crashes, power losses, lost indexes, wipes, rollbacks, partitions, full disks and collection | No live segment ever had fewer than 10 shares for another reason than a fault. Seed 24 ended with an orphan as an 11th, because the test's wake-up reached no server. |
-| `bin/simulate --seeds 100 --rebalancing` | 2,601 releases checked. Seed 98 was the oracle's error: it took an injected read error for a release. Seed 32 failed I10 on a device ("publishes the content without a user's action"), and is not traced. |
+| `bin/simulate --seeds 100 --rebalancing` | 2,601 releases checked. Seed 98 was the oracle's error: it took an injected read error for a release. Seed 32 failed I10 on a device ("publishes the content without a user's action"), and is not traced; later changes reshuffled it. |
 | `bin/check-plan rebalancing`, one run | 41 moves of 82 MB beside 36 faults. One report of P4: a file was shown under its directory's former name in one scan after a sync. It is not traced. All other checks passed. |
 
 The simulator's share oracle runs only with the default retention, because it cannot tell which ranges have expired. The fault test
