@@ -78,7 +78,7 @@ public enum Row {
 
   /** Returns whether the row reports the writer's traffic, which a proxy must then count. */
   public boolean countsTraffic() {
-    return this == S5 || this == S5R;
+    return this == S5 || this == S5R || this == S5P || this == S5D;
   }
 
   /** Starts the system and runs the workload. The caller verifies the result. */
