@@ -21,7 +21,7 @@ to 4 with its first change. They are frozen when `bin/create-fixture 0.2.0` runs
 
 ## Plan
 
-Only the first row is built. The others are designs.
+The first and the last row are built. The others are designs.
 
 | Feature | Wire | Stored | If it misses 0.2 |
 |---|---|---|---|
@@ -57,7 +57,7 @@ and the history.
 **Milestones.** A checkpoint of a subtree, with a name and an expiry, signed in a digest domain of its own so that it can never become a
 base. Home paths scatter a subtree, so its entry pages list the *projected* versions by shown path, each as one SAVE. Its reference pages
 are today's, and servers pin and repair their groups as they do a base's. It needs put, list and get requests. An early release is a
-membership fact, since only the administrator may sign it.
+membership fact, since only the administrator may sign it. [What was built](milestones.md) needs one request, and no new record or table.
 
 ## Decisions in segment 3
 

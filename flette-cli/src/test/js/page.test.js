@@ -699,10 +699,30 @@ test("the grid's picture shows a stopped server", async () => {
   await saveScreenshot("servers");
 });
 
+test("with too few servers, Servers and a restore say that changes are local", async () => {
+  stopServer("s005");
+  await page.getByText("New changes are only on this computer").waitFor();
+  await page.locator(".shares .warning").first().waitFor();
+  await saveScreenshot("too-few-servers");
+  await openTab("Files");
+  for (const name of [FOLDER, "Skole", "Romprogram.xlsx"]) {
+    await clickLink(name);
+  }
+  await page.getByRole("row", { name: "14 bytes" }).getByRole("button").click();
+  await page.getByText("The change is only on this computer").waitFor();
+  await page.getByText("The newest change is only on this computer").waitFor();
+  assert.equal(await page.getByText("Current", { exact: true }).count(), 0);
+  await saveScreenshot("local-restore");
+  runFlette("cluster", "up", cluster);
+  await page.getByRole("row", { name: "14 bytes Current" }).waitFor();
+  await page.getByRole("button", { name: "Close" }).last().click();
+});
+
 test("a milestone is listed, paged and restored to a directory and to the folder", async () => {
   for (let number = 100; number <= 300; number++) {
     writeFile("d001", `Innsendt/A-${number}.dwg`, `sheet ${number}`);
   }
+  syncDevices();
   runOnDevice(
     "d001",
     "milestone",
@@ -736,25 +756,6 @@ test("a milestone is listed, paged and restored to a directory and to the folder
   await page.getByText("Innsendt: restored 1 item").waitFor();
   syncDevices();
   assert.equal(readFile("d001", "Innsendt/A-300.dwg"), "sheet 300");
-});
-
-test("with too few servers, Servers and a restore say that changes are local", async () => {
-  stopServer("s005");
-  await page.getByText("New changes are only on this computer").waitFor();
-  await page.locator(".shares .warning").first().waitFor();
-  await saveScreenshot("too-few-servers");
-  await openTab("Files");
-  for (const name of [FOLDER, "Skole", "Romprogram.xlsx"]) {
-    await clickLink(name);
-  }
-  await page.getByRole("row", { name: "14 bytes" }).getByRole("button").click();
-  await page.getByText("The change is only on this computer").waitFor();
-  await page.getByText("The newest change is only on this computer").waitFor();
-  assert.equal(await page.getByText("Current", { exact: true }).count(), 0);
-  await saveScreenshot("local-restore");
-  runFlette("cluster", "up", cluster);
-  await page.getByRole("row", { name: "14 bytes Current" }).waitFor();
-  await page.getByRole("button", { name: "Close" }).last().click();
 });
 
 test("an edit in a read-only folder needs attention and is not shown as syncing", async () => {

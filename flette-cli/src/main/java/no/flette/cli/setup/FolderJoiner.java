@@ -39,7 +39,7 @@ public record FolderJoiner(Home home) {
   /**
    * A folder that is shared with the device or in its configuration.
    *
-   * @param access {@code read-write}, {@code read-only} or {@code none}
+   * @param access {@code read-write}, {@code read-only}, {@code archived} or {@code none}
    * @param directory null unless the device has joined the folder
    */
   public record FolderState(String name, String access, @Nullable String directory) {}
@@ -52,7 +52,10 @@ public record FolderJoiner(Home home) {
   public record FolderList(List<FolderState> folders, @Nullable String warning) {}
 
   private record SharedFolders(
-      List<FolderAccess> folders, List<String> retiredNames, Optional<String> failure) {}
+      List<FolderAccess> folders,
+      List<String> retiredNames,
+      List<String> archivedNames,
+      Optional<String> failure) {}
 
   public FolderList listFolders() throws IOException {
     Map<String, FolderState> folders = new TreeMap<>();
@@ -68,6 +71,10 @@ public record FolderJoiner(Home home) {
               folder.name(),
               folder.canWrite() ? "read-write" : "read-only",
               root == null ? null : root.toString()));
+    }
+    for (String name : shared.archivedNames()) {
+      Path root = roots.get(name);
+      folders.put(name, new FolderState(name, "archived", root == null ? null : root.toString()));
     }
     return new FolderList(List.copyOf(folders.values()), shared.failure().orElse(null));
   }
@@ -224,6 +231,11 @@ public record FolderJoiner(Home home) {
   private FolderAccess getSharedFolder(String name) throws IOException {
     SharedFolders shared = fetchSharedFolders();
     List<String> names = shared.folders().stream().map(FolderAccess::name).toList();
+    if (!names.contains(name) && shared.archivedNames().contains(name)) {
+      throw new IOException(
+          "folder '%s' is archived; 'flette restore --milestone archive --output' reads it"
+              .formatted(name));
+    }
     if (!names.contains(name) && shared.retiredNames().contains(name)) {
       throw new IOException("folder '%s' is retired".formatted(name));
     }
@@ -242,9 +254,14 @@ public record FolderJoiner(Home home) {
   private SharedFolders fetchSharedFolders() throws IOException {
     try (GridConnection connection = new GridConnection(home)) {
       MembershipExchange.Result result = connection.exchangeStatements(Map.of());
+      Membership membership = connection.getMembership();
       return new SharedFolders(
-          connection.getMembership().listFolders(connection.getIdentity()),
-          connection.getMembership().listRetiredNames(connection.getIdentity()),
+          membership.listFolders(connection.getIdentity()),
+          membership.listRetiredNames(connection.getIdentity()),
+          membership.listFoldersWithArchives(connection.getIdentity()).stream()
+              .filter(folder -> membership.isArchived(folder.id()))
+              .map(FolderAccess::name)
+              .toList(),
           result.reachedServers().isEmpty()
               ? Optional.of(
                   GridConnection.describeFailure("no server admitted this device", result))

@@ -70,6 +70,8 @@ class MilestoneCommandTest {
       assertThat(device.runFlette("folder", "leave", FOLDER, "--delete-archived").requireSuccess())
           .contains("kept notes");
       assertThat(drawings).doesNotExist();
+      assertThat(device.runFlette("folder", "list").requireSuccess())
+          .contains("a: access archived, not joined");
       assertThat(drawings.resolveSibling("notes")).hasContent("later");
 
       device.runFlette(adminHome, "admin", "purge-folder", FOLDER, "--force").requireSuccess();

@@ -7,9 +7,16 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Function;
+import no.flette.core.Hash;
 import no.flette.core.Permissions;
+import no.flette.core.ServerSet;
 import no.flette.device.history.HistoryApi;
+import no.flette.grid.format.SignedCheckpoint;
 import no.flette.grid.milestone.Milestone;
+import no.flette.grid.trust.Checkpoints;
+import no.flette.grid.trust.FolderPermissions;
+import no.flette.grid.trust.Membership;
 import org.junit.jupiter.api.Test;
 
 /** What a milestone records, and what its restore does to a working copy. */
@@ -160,6 +167,27 @@ class MilestoneRestoreScenarioTest extends BaseMilestoneScenarioTest {
     assertThatThrownBy(() -> createMilestone(beta, "set", "m", YEAR))
         .hasMessageContaining("writing requires 10");
     assertThat(listMilestones(beta)).extracting(Milestone::name).containsExactly("unaffected");
+  }
+
+  @Test
+  void isNoCheckpointAndOnlyTheAdministratorsKeySignsAnArchive() throws IOException {
+    FolderPermissions permissions =
+        new FolderPermissions(alpha.getIdentity(), alpha.getMembershipStore(), getFolderId());
+    Function<String, SignedCheckpoint> signAs =
+        writer ->
+            permissions.signMilestone(
+                new Checkpoints.Draft(
+                    getFolderId(), writer, 0, new Hash(0, 0, 0, 0), 0, ServerSet.EMPTY, true),
+                YEAR);
+    SignedCheckpoint milestone = signAs.apply(alpha.getDeviceName());
+    SignedCheckpoint archive = signAs.apply(Checkpoints.ADMINISTRATOR_NAME);
+    Membership membership = permissions.getMembership();
+
+    Checkpoints.verifyMilestone(milestone, membership);
+    assertThatThrownBy(() -> Checkpoints.verifyCheckpoint(milestone, membership))
+        .hasMessageContaining("expected a checkpoint");
+    assertThatThrownBy(() -> Checkpoints.verifyMilestone(archive, membership))
+        .hasMessageContaining("not signed by the administrator");
   }
 
   private static void assertComplete(HistoryApi.RestoreStatus status) {

@@ -19,6 +19,8 @@ import java.util.concurrent.Future;
 import java.util.stream.LongStream;
 import no.flette.core.Hash;
 import no.flette.grid.milestone.Milestone;
+import no.flette.grid.proto.Frame;
+import no.flette.grid.proto.Request;
 import no.flette.platform.Futures;
 import no.flette.server.config.ServerConfig;
 import no.flette.simulation.DelayRange;
@@ -46,10 +48,11 @@ class MilestoneSweepTest extends BaseMilestoneScenarioTest {
   private final List<String> savedNames = new ArrayList<>();
   private final Set<SimulatedServer> lostDisks = new HashSet<>();
   private Random random = new Random(0);
+  private int requestCount;
 
   static LongStream listSeeds() {
     long firstSeed = Long.getLong("milestones.firstSeed", 1);
-    return LongStream.range(firstSeed, firstSeed + Long.getLong("milestones.seedCount", 3));
+    return LongStream.range(firstSeed, firstSeed + Long.getLong("milestones.seedCount", 5));
   }
 
   @BeforeEach
@@ -65,6 +68,16 @@ class MilestoneSweepTest extends BaseMilestoneScenarioTest {
         10 + random.nextInt(5),
         Duration.ofSeconds(1 + random.nextInt(4)),
         ServerConfig.DEFAULT.withRepairAfter(Duration.ofSeconds(3 + random.nextInt(20))));
+    cluster
+        .getWorld()
+        .getNetwork()
+        .addFrameObserver((sender, _, _, message) -> {
+          Request request = ((Frame) message).getRequest();
+          if (sender.equals(beta.getNode())
+              && (request.hasPutShares() || request.hasListMilestones())) {
+            requestCount++;
+          }
+        });
     for (int round = 0; round < ROUND_COUNT; round++) {
       runRound("round " + round);
     }
@@ -96,12 +109,15 @@ class MilestoneSweepTest extends BaseMilestoneScenarioTest {
     SimulatedNode.Snapshot snapshot = restored.getNode().takeSnapshot();
     cluster.startServers();
     runFor(3);
-    // A slow writer lets the collection of its content overtake it.
+    // A slow writer spreads its steps over the faults.
     beta.getNode()
         .setWorkDelay(
             DelayRange.of(Duration.ofMillis(1), Duration.ofMillis(2L << random.nextInt(11))));
     int firstIndex = hashesByPath.values().iterator().next().size() - 1;
     CompletableFuture<Milestone> creation = startCreation(beta, "set", name, YEAR.multipliedBy(10));
+    if (random.nextBoolean()) {
+      collectDuring(creation);
+    }
     for (int step = 0; step < 12; step++) {
       cluster.getWorld().runFor(Duration.ofMillis(random.nextInt(10 << random.nextInt(10))));
       injectFault();
@@ -127,6 +143,19 @@ class MilestoneSweepTest extends BaseMilestoneScenarioTest {
     hashesByPath.forEach((path, hashes) ->
         allowed.put(path, List.copyOf(hashes.subList(firstIndex, hashes.size()))));
     allowedHashesByName.put(name, allowed);
+  }
+
+  /** Stalls the writer after a random request, for about as long as a collection takes. */
+  private void collectDuring(CompletableFuture<Milestone> creation) throws IOException {
+    int stallCount = requestCount + 1 + random.nextInt(50);
+    waitUntil(() -> requestCount >= stallCount || creation.isDone());
+    int stallSeconds = 3 + random.nextInt(12);
+    beta.getNode()
+        .setWorkDelay(
+            DelayRange.of(Duration.ofSeconds(stallSeconds), Duration.ofSeconds(stallSeconds + 1)));
+    overwriteFiles();
+    runFor(stallSeconds);
+    beta.getNode().setWorkDelay(SimulatedNode.DEFAULT_WORK_DELAY);
   }
 
   private void injectFault() throws IOException {
