@@ -76,7 +76,7 @@ final class Oracle {
     for (Write older : versions) {
       for (Write newer : versions) {
         if (!older.isRepeatable
-            && !older.isDuplicated
+            && older.duplicatePaths.isEmpty()
             && newer.hasCertainAncestor(older)
             && (newer.isEditOf(older) || !survivesByChoice(older))) {
           throw new Violation(
@@ -119,7 +119,7 @@ final class Oracle {
             && !RenameRules.survivesAsCopy(history, write, key.path())
             && !survivesByChoice(write)
             && !RenameRules.survivesUnselected(history, write, key.path())
-            && !write.isDuplicated
+            && !RenameRules.survivesAsDuplicate(history, write, key.path())
             && history.findVersions(key).stream()
                 .allMatch(version -> replaced.contains(version) && !version.isRepeatable)) {
           throw new Violation(

@@ -39,7 +39,9 @@ record PublicationOracle(
     List<Write> versions = listWrites(write -> contentIds.contains(write.contentId));
     List<Write> saves = versions.stream().filter(this::isQueued).toList();
     saves.forEach(write -> markPublished(write, path));
-    versions.forEach(write -> write.isDuplicated |= followsForgottenRename(write, path));
+    versions.stream()
+        .filter(write -> followsForgottenRename(write, path))
+        .forEach(write -> write.duplicatePaths.add(path));
     if (versions.stream()
         .anyMatch(write -> write.isRepeatable || followsForgottenRename(write, path))) {
       return;
@@ -114,7 +116,8 @@ record PublicationOracle(
   /** The kept bytes may exist nowhere any more, but the other versions stay rejected. */
   private boolean isOverwrittenResolution(Write write) {
     return write.isResolution
-        && write.possibleChildren.stream().anyMatch(child -> child.machine.equals(machine));
+        && write.possibleChildren.stream()
+            .anyMatch(child -> !child.isDelete() && child.machine.equals(machine));
   }
 
   /** Checks a KEEP without a move. Its user must have removed another version of a conflict. */

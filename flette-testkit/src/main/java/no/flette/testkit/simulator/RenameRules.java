@@ -76,6 +76,12 @@ final class RenameRules {
             .anyMatch(target -> history.renames.listNewPaths(target, "").contains(path));
   }
 
+  /** A duplicate of {@code version} is a new file, which follows only the renames of its path. */
+  static boolean survivesAsDuplicate(History history, Write version, String path) {
+    return version.duplicatePaths.stream()
+        .anyMatch(target -> history.renames.listNewPaths(target, "").contains(path));
+  }
+
   /** The delete of a copy alone is a resolution, which no rename undoes. */
   private static boolean losesToOwnerRename(
       History history, Write version, Write change, String path) {

@@ -3,7 +3,9 @@ package no.flette.testkit.simulator;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import no.flette.simulation.SimulatedDisk.Action;
 import no.flette.testkit.simulator.Violation.Invariant;
 
@@ -26,12 +28,16 @@ final class ScriptedPhase {
 
   private final RunContext context;
   private final long initialStoredBytes;
+  private final Set<Workstation> restartedActors = new HashSet<>();
 
   ScriptedPhase(RunContext context) {
     this.context = context;
     actors = new ArrayList<>(context.workstations);
     Collections.shuffle(actors, context.random);
     initialStoredBytes = context.publications.getStoredBytes();
+    for (Workstation actor : actors) {
+      actor.device.getNode().addExitListener(() -> restartedActors.add(actor));
+    }
   }
 
   static String getPath(String relativePath) {
@@ -62,7 +68,12 @@ final class ScriptedPhase {
   }
 
   void releaseSavesOfClones() {
-    actors.stream().filter(Workstation::hasClone).forEach(Workstation::publishWithheldFiles);
+    listRestartedClones().forEach(Workstation::publishWithheldFiles);
+  }
+
+  /** Only an operation that precedes the daemon's start can be mistaken for a disk image's. */
+  List<Workstation> listRestartedClones() {
+    return actors.stream().filter(restartedActors::contains).filter(Workstation::hasClone).toList();
   }
 
   /** Bounds the shares that devices have stored during this phase. */

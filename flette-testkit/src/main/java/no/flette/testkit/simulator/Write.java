@@ -83,8 +83,8 @@ final class Write {
   /** Whether a restored or cloned device may publish the write a second time. */
   boolean isRepeatable;
 
-  /** Whether a device has published it again, after losing the index of an unpublished rename. */
-  boolean isDuplicated;
+  /** Where a device has published it again, after losing the index of an unpublished rename. */
+  final Set<String> duplicatePaths = new HashSet<>();
 
   /** Whether it was made before the daemon had created its present index. */
   boolean precedesIndex;

@@ -7,14 +7,12 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import no.flette.core.Permissions;
-import no.flette.testkit.ExpectedFailure;
 import org.junit.jupiter.api.Test;
 
 /** Counterexamples to arguments that a bug was undecidable. */
 class RefutedCaseScenarioTest extends BaseHistoryScenarioTest {
   @Test
-  @ExpectedFailure(messagePart = "files without the renamer")
-  void partlyCommittedRenameKeepsAllFilesOrNoneAgainstADelete() throws IOException {
+  void partlyCommittedRenameKeepsEachCommittedFileAgainstADelete() throws IOException {
     int fileCount = 2500;
     for (int index = 0; index < fileCount; index++) {
       alpha.writeText("Draft/" + index % 20 + "/" + index, "");
@@ -27,20 +25,24 @@ class RefutedCaseScenarioTest extends BaseHistoryScenarioTest {
     waitUntil(() -> gamma.getFolderStatus().downloadCount() > 1);
     alpha.getNode().crashNode();
     runFor(42);
-    assertThat(listVersions(gamma, "Final"))
-        .as("committed renames")
-        .hasSizeBetween(2, fileCount - 1);
+    List<String> committedPaths =
+        listVersions(gamma, "Final").stream()
+            .map(version -> version.path())
+            .filter(path -> path.matches("Final/[0-9]+/[0-9]+"))
+            .toList();
+    assertThat(committedPaths).hasSizeBetween(1, fileCount - 1);
 
     setPaused(beta, false);
 
     runFor(60);
-    int interimCount = gamma.readAllTexts().size();
+    assertThat(gamma.readAllTexts())
+        .as("files without the renamer")
+        .containsOnlyKeys(committedPaths);
     alpha.startProcess();
     syncAfterDelay();
     assertThat(gamma.readAllTexts().keySet())
         .hasSize(fileCount)
         .allMatch(path -> path.startsWith("Final/"));
-    assertThat(interimCount).as("files without the renamer").isIn(0, fileCount);
   }
 
   @Test

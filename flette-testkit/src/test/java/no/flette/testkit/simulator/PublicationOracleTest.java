@@ -43,12 +43,14 @@ class PublicationOracleTest {
   void editAtARenameTargetIsRepublishedOnlyAfterAnIndexLoss() {
     history.addWrite("x", KEY, List.of());
     Write target = renameFile();
-    history.addWrite("x", new VersionKey("a.dwg", 2), List.of(KEY));
+    Write edit = history.addWrite("x", new VersionKey("a.dwg", 2), List.of(KEY));
     assertUnexplained(() -> createOracle("y").checkEdit("b.dwg", List.of(2)));
+    assertThat(edit.duplicatePaths).isEmpty();
     history.forgetBase(target);
     createOracle("y").checkEdit("b.dwg", List.of(2));
     assertUnexplained(() -> createOracle("y").checkEdit("a.dwg", List.of(2)));
     assertUnexplained(() -> createOracle("z").checkEdit("b.dwg", List.of(2)));
+    assertThat(edit.duplicatePaths).containsExactly("b.dwg");
   }
 
   @Test
@@ -219,6 +221,13 @@ class PublicationOracleTest {
     assertUnexplained(() -> createOracle("x").checkDelete("a.dwg", false));
     history.addWrite("x", new VersionKey("a.dwg", 2), List.of(KEY));
     createOracle("x").checkDelete("a.dwg", false);
+  }
+
+  @Test
+  void resolutionExcusesNoDeleteBeforeTheNewNameOfItsFile() {
+    history.addWrite("y", KEY, List.of()).isResolution = true;
+    renameFile();
+    assertViolation(Invariant.RENAME, () -> createOracle("y").checkDelete("a.dwg", false));
   }
 
   @Test

@@ -242,6 +242,38 @@ class RenameOracleTest {
     assertRejected(Invariant.P2_REPLACED, ORIGINAL);
   }
 
+  @Test
+  void predecessorConflictsWithASaveOnlyIfItIsSparedAndChosenAgainstADelete() {
+    Write original = history.getWrites().getFirst();
+    Write edit = changeOriginal("x", 2);
+    Write save = history.addWrite("x", new VersionKey(PATH, 3), List.of(edit.getKey()));
+    Runnable check = () -> oracle.checkConflictIsConcurrent("r", List.of(ORIGINAL, save.getKey()));
+    save.sparedVersions.add(original);
+    assertViolation(Invariant.P2_REPLACED, check);
+    addChoice(original);
+    assertViolation(Invariant.P2_REPLACED, check);
+
+    changeOriginal("z", Write.NO_CONTENT);
+    check.run();
+
+    save.sparedVersions.clear();
+    assertViolation(Invariant.P2_REPLACED, check);
+  }
+
+  @Test
+  void replacedVersionSurvivesOnlyWhereItsDuplicateWasPublished() {
+    Write edit = changeOriginal("y", 2);
+    history.addWrite("y", new VersionKey(PATH, 3), List.of(edit.getKey()));
+    renamePath("x", PATH, "b.dwg");
+    VersionKey successor = new VersionKey("b.dwg", 3);
+    assertRejected(Invariant.P2_REPLACED, new VersionKey("b.dwg", 2), successor);
+
+    edit.duplicatePaths.add("b.dwg");
+
+    assertAccepted(new VersionKey("b.dwg", 2), successor);
+    assertRejected(Invariant.P2_REPLACED, edit.getKey(), successor);
+  }
+
   private void addChoice(Write version) {
     version.choices.add(
         history.addWrite("y", new VersionKey(version.path, Write.NO_CONTENT), List.of()));
