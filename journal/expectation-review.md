@@ -123,3 +123,42 @@ take such a folder for complete. A separate exit code would let one accept it; t
 **A plain edit of the rules withholds files after a long absence (G2): keep it.** It needs an absence beyond the retention, `status` names the files, and one command publishes
 them, whereas a leak cannot be undone. But waits succeed meanwhile, unlike for other withheld files, and a file that was published before can stay outdated (G6).
 A counter in the ignore file's SAVE, which its writer raises for a restore, would survive a checkpoint. With the node ID, which shows a delete, it would remove the guess and the history search.
+
+## After the tree model
+
+Another model that wrote none of the code read every hunk that removes a line from a test, an oracle, a regression script or `bin/plant-faults`, from 65d648f to 659e5de.
+It did not run the scripts or the planted faults.
+
+### Accepted
+
+| Change | Reason |
+|---|---|
+| `concurrent_moves.py`, `TreeChangeTest`, `large_edited_copy_against_edit.py`, `simultaneous_choice_is_withdrawn.py`, `renamed_version_with_sibling.py` | Listed outcomes and rule 6, with exact trees. |
+| A wait fails in three scripts; `restore --version` replaces a recreated file; a row of `tree-outcomes.txt` keeps its `chmod` | Fixes of C11, H4 and A27. The other removed rows have only moved. |
+| `savedBundleFollowsTheRename` writes all names | E15. A bundle that loses a file in a save now keeps both directories, which the changelog says. |
+| `damagedLastRecordChangesNoOutcome` | A lost index equals a crash, so a colleague's delete applies. The bytes must be in `.flette/discarded`. |
+| `orderlyStopCausesNoRewrite` | The inode, its generation and the byte prefix prove that nothing was rewritten. |
+| Real rebuilds in 9 classes, the mutants of the core, `CheckedIndex`, `TreeOracle`, `checkMove`, `DeleteScripts`, the removal of `shareParents`, `ThreeServersScenarioTest`, `CheckerTest`, five former expected failures | Stricter. |
+| `powerLossAtAnyStep*` makes its rename durable | An exact tree needs that: a power loss could undo the rename itself. |
+| `bin/plant-faults` | Each fault follows its code. `link-parent-by-path` replaces `no-follow-up`. |
+| Oracle: choices by a rename, `survivesAsEdit`, `allowRevertedName`, ignored actions, `reusesIndexedName` | The rules decide each, and a test rejects a similar history. |
+
+### Tightened
+
+| Check | It also accepted | Now |
+|---|---|---|
+| Overwritten resolve | The delete of a resolved file's old name before its new name, because a rename counted as an overwrite. | Only a save counts. A resolve that is overwritten without a crash is still excused; its user had seen every removed version. |
+| Duplicate after a lost journal | The replaced version at any of its paths. | Only where the duplicate was published, or has moved since. |
+| A clone's withheld saves | Any save of any cloned device, for the whole script. | Only after that device has restarted within the script. |
+| Spared versions | Nothing more, but no test showed it. | A test removes each of its three conditions. |
+| `partlyCommittedRename*` | Any partial tree, as an expected failure. | Exactly the files whose KEEPs are committed. The reviewer made this change, so it is not independently reviewed. |
+
+### Still looser
+
+| Check | Gap |
+|---|---|
+| `RetentionBudgetTest#noLimitExpiresAFileBeforeAReboot` is deleted | The fix of E17 deletes files on a listing that omits some handles. That trade is right, but it reopens E1 for those. |
+| Ordinary seeds, and one test each in `FullServerTest` and `RetentionTest`, disable rebalancing | The assertions are the same, but servers have it enabled. Only `--rebalancing` simulates their configuration. |
+| `renamed_save_is_published_twice.py` | It no longer requires the rename to overtake the save, so it can pass without that race. |
+| `survivesUnselected` | It also accepts a file whose tree was deleted before the rename, and seen to be. |
+| Duplicates | One stays excused after a user has deleted it. |

@@ -35,7 +35,7 @@ confirmed cause. Scripts are in `regressions/`.
 |---|---|---|---|---|
 | A1 | Loss | Two users choose different versions of a conflict, and one changes the extension. The other's version vanishes. | `CopyChangeScenarioTest#choiceWhileStoppedSurvives*`, `tree-outcomes.txt` | Fixed: [tree model](tree-model.md) |
 | A2 | Loss | The kept version of a renamed conflict vanishes against a delete of the whole conflict. | `CopyChangeScenarioTest#copyKeptAfterARenameSurvivesADeleteThatArrives*`, `tree-outcomes.txt` | Fixed: [tree model](tree-model.md) |
-| A3 | Loss | A rename of over 1,024 entries is interrupted, and loses files to a concurrent delete until the renamer returns. | `DirectoryRenameRaceTest#interruptedRename*`; `RefutedCaseScenarioTest#partlyCommittedRename*` | [Undecidable](undecidable-cases.md#directory-renames-against-deletes), awaiting refutation. The [review](undecidable-cases.md#review) refuted a first argument, and its test still fails. |
+| A3 | Loss | A rename of over 1,024 entries is interrupted, and loses files to a concurrent delete until the renamer returns. | `DirectoryRenameRaceTest#interruptedRename*`; `RefutedCaseScenarioTest#partlyCommittedRename*` | [Undecidable](undecidable-cases.md#directory-renames-against-deletes), [upheld](undecidable-cases.md#second-review) |
 | A4 | Wrong | An offline delete of a conflict copy brings back the kept version beside its edit. | `ConcurrentRepublicationScenarioTest#offlineCopyDeleteYieldsToAThirdUsersEdit*`, `tree-outcomes.txt` | Fixed: [tree model](tree-model.md) |
 | A5 | Wrong | A version that is renamed out of a conflict, and then over another file, also stays at the intermediate name. | `CompoundRenameScenarioTest#copyThatIsRenamedTwice*` | Open. Four timings pass, and so did 180 combinations of version, extension, delay, restart and concurrent action. All pass on ccf6866 too, so they miss the trigger. |
 | A6 | Wrong | A deleted conflict copy returns after two concurrent renames or `chmod`s. | `tree-outcomes.txt` | Fixed: [tree model](tree-model.md) |
@@ -44,7 +44,7 @@ confirmed cause. Scripts are in `regressions/`.
 | A9 | Access | A `chmod 600` is lost against an edit with a new extension and a restart or, for a conflict copy, against a new extension. | `MissedRestrictionScenarioTest#editedFileWithANewExtension*AfterARestart`; `CompoundRenameScenarioTest#concurrentRestrictionFollowsACopy*` | Fixed: [the tree model](tree-model.md) |
 | A10 | Wrong | A `chmod 600` that a colleague lifted with an edit stays after a restart or a checkpoint. | `MissedRestrictionScenarioTest#liftThat*` | Fixed: [tree model](tree-model.md) |
 | A11 | Wrong | An edit conflicts with its predecessor after two users removed the same version of a conflict. | `tree-outcomes.txt` | Fixed: [tree model](tree-model.md) |
-| A12 | Wrong | An edit that release 0.1.0 saved stays at the old name of a concurrently renamed file, and its predecessor at the new one. | `rename_against_edit_before_upgrade.py` | [Fixed](bugs/rename-against-edit-before-upgrade.md), also after a restart. With a checkpoint it is [undecidable](undecidable-cases.md#renames), [upheld](undecidable-cases.md#review). |
+| A12 | Wrong | An edit that release 0.1.0 saved stays at the old name of a concurrently renamed file, and its predecessor at the new one. | `rename_against_edit_before_upgrade.py` | [Fixed](bugs/rename-against-edit-before-upgrade.md), also after a restart. Open with a checkpoint: the [argument](undecidable-cases.md#renames) holds, but [no test shows equal evidence](undecidable-cases.md#second-review). |
 | A13 | Wrong | A deleted conflict copy returns after a colleague's directory rename. Deleting it again gives a lasting false conflict. | `RejectedVersionScenarioTest#copyThatIsDeletedDuring*` | Fixed: [capture](capture.md) |
 | A14 | Wrong | While a copy's delete settles, a colleague's edit appears as a conflict with its predecessor. | `RejectedVersionScenarioTest#editIsNotShownBeside*` | Fixed: [capture](capture.md) |
 | A15 | Wrong | After an absence beyond the retention, an offline rename revives a conflict copy that a colleague deleted. | `RejectedVersionScenarioTest#offlineRenameRevives*` | Fixed: [capture](capture.md) |
@@ -55,16 +55,16 @@ confirmed cause. Scripts are in `regressions/`.
 | A20 | Lead | A backup file stayed readable after a concurrent `chmod 600`. | `CompoundRenameScenarioTest#concurrentRestrictionOfEitherName*` | Fixed: [a save names its source](bugs/backup-over-backup-misses-restriction.md) |
 | A21 | Stall | After a resolved conflict, each directory rename delays an edit by another 30 s. | `RejectedVersionScenarioTest#renamesOfAResolved*` | Fixed: [capture](capture.md) |
 | A22 | Wrong | A rename that release 0.1.0 had queued is published as a new file and a delete, so the history has one save under both names. `ccf68664` published a move. | `upgrade_publishes_queued_saves_twice.py` | Fixed: [the migration pairs both names](bugs/old-queued-rename-is-a-new-file.md) |
-| A23 | Loss | An earlier release published both a rename and a concurrent delete, and the renaming device merges the delete only after its upgrade. The file is then only in the history. | `rename_against_delete_before_upgrade.py` | Fixed: [the migration stores the KEEPs](bugs/old-rename-has-no-keep.md). Open if the device returns after the retention. |
+| A23 | Loss | An earlier release published both a rename and a concurrent delete, and the renaming device merges the delete only after its upgrade. The file is then only in the history. | `rename_against_delete_before_upgrade.py` | Fixed: [the migration stores the KEEPs](bugs/old-rename-has-no-keep.md). Open if the device returns after the retention, or the delete arrives after its first barrier; [a fix is possible](undecidable-cases.md#second-review). |
 | A24 | Access | After `chmod 600` and a new extension, a concurrent edit or another new extension is readable. | `MissedRestrictionScenarioTest#restrictionBeforeANewExtension*` | Fixed: [a delete keeps the restriction](bugs/delete-removes-restriction.md) |
 | A25 | Access | A `chmod 600` misses a file with a new extension that is installed before the `chmod` is captured. | `MissedRestrictionScenarioTest#restrictionOnAPausedDevice*` | Fixed: [change times](bugs/delayed-chmod-detaches-new-file.md) |
 | A26 | Access | After a `chmod 600` of a conflict copy, a main file with queued changes stays readable on its author. | `MissedRestrictionScenarioTest#restrictionOfACopyIsInstalled*` | Fixed: [the row keeps its mode](bugs/row-records-uninstalled-restriction.md) |
 | A27 | Access | After `chmod 600`, a save or rename, and a delete, a colleague's edit that is concurrent with all three is readable. | `tree-outcomes.txt`; `CaptureTest#deleteLeaves*` | Fixed: [only a `chmod` replaces a restriction](bugs/delete-removes-restriction.md) |
-| A28 | Wrong | One user deletes a directory, a second renames it and a third deletes a file in it, published in that order. The file survives. | `DirectoryRenameRaceTest#secondDelete*`; `three_device_races.py two_deletes_against_directory_rename` | [Undecidable](undecidable-cases.md#directory-renames-against-deletes), awaiting refutation |
+| A28 | Wrong | One user deletes a directory, a second renames it and a third deletes a file in it, published in that order. The file survives. | `DirectoryRenameRaceTest#secondDelete*`; `three_device_races.py two_deletes_against_directory_rename` | [Undecidable](undecidable-cases.md#directory-renames-against-deletes), [upheld](undecidable-cases.md#second-review) |
 | A29 | Access | ccf6866 has published a `chmod 600`, and another device has queued a new extension or a rename over a file. After the upgrade the file has both names, and the new one is readable. A queued delete is undone. If the `chmod` was the queued change, there is one name, which is readable. | `races_at_upgrade.py chmod` | Open. An old `chmod` is read as a SAVE, and an old new file names no source. |
 | A30 | Lead | A file stayed readable after three concurrent changes: `chmod 600`, a rename of its directory, and its rename over another file. | `CompoundRenameScenarioTest#restrictionFollowsARenameOverAFile*` | Not reproduced: all 6 orders of publication, with 4 kinds of target. The fix of A25 probably covers it. |
 | A31 | Access | A file with a new extension stays readable if it arrives while its source's `chmod 600` settles, and the source changes again before its capture or has no change time. | `MissedRestrictionScenarioTest#restrictionOfAFileThatChangesAgain*` | Fixed: [the install examines the source](bugs/delayed-chmod-detaches-new-file.md) |
-| B1 | Wrong | A deleted file returns if a colleague renames its directory, and that directory once survived a delete. | `UndoneDeleteScenarioTest#deleteFollowsTheRename*`; `DirectoryRenameRaceTest#deleteOfAnImplied*` | Fixed once anything has changed in the directory since. Until then: [Undecidable](undecidable-cases.md#directory-renames-against-deletes), awaiting refutation |
+| B1 | Wrong | A deleted file returns if a colleague renames its directory, and that directory once survived a delete. | `UndoneDeleteScenarioTest#deleteFollowsTheRename*`; `DirectoryRenameRaceTest#deleteOfAnImplied*` | Fixed once anything has changed in the directory since. Until then: [Undecidable](undecidable-cases.md#directory-renames-against-deletes), [upheld](undecidable-cases.md#second-review) |
 | B2 | Wrong | A file that is renamed over another stays at the old path if a colleague renames its directory and reuses the name. | `tree-outcomes.txt` | Fixed: [tree model](tree-model.md) |
 | B3 | Wrong | A directory that survived a delete vanishes with its last file. | `tree-outcomes.txt` | Fixed: [tree model](tree-model.md) |
 | B4 | Wrong | After a directory's rename against its delete, the files return under the old name for under 0.4 s. | `DirectoryRenameRaceTest#survivingFilesNever*` | Fixed: [a guarded KEEP of the directory](bugs/surviving-files-under-old-name.md). The cause is inferred; the promise checker's run was not traced. |
@@ -81,10 +81,10 @@ confirmed cause. Scripts are in `regressions/`.
 | C10 | Wrong | A file that is emptied, or cut to a multiple of 512 bytes, while the index is missing conflicts with its predecessor. | `UnrecordedChangeScenarioTest#fileThatIsEmptied*` | Fixed: [one journal](recovery-journal.md) |
 | C11 | Loss | Copying a home to a new disk after an absence beyond the retention withholds its offline saves. No conflict is flagged, and both waits exit with 0. | `CollectedQueueScenarioTest#copied*` | Fixed: [evidence instead of times](bugs/saves-withheld-without-evidence.md) |
 | C12 | Lead | A conflict copy was edited and deleted, and the index was lost before the acknowledgement. The file returned. | `LostResolutionScenarioTest#indexLoss*` | Fixed: [one journal](recovery-journal.md) |
-| E1 | Loss | A save through a hidden handle to a replaced file is lost once such files exceed a tenth of the free space, or 250,000. | `RetainedFileLimitScenarioTest#*LowDiskSpace`, `#rebootFrees*` | Fixed: [kept until it is known to be closed](bugs/hidden-handle-after-many-installs.md) |
-| E2 | Loss | An application that shows no sign of an open document saves over a colleague's version with no conflict. | `StaleSaveScenarioTest`; `UndecidableCaseScenarioTest#staleSave*`, `#preview*`; never run on macOS or Windows | [Fixed](stale-saves.md) for the `lockless_types` on macOS and Windows. [Undecidable](stale-saves.md#what-stays-undecidable) for other types, after a preview, and without access times; awaiting refutation. |
+| E1 | Loss | A save through a hidden handle to a replaced file is lost once such files exceed a tenth of the free space, or 250,000. | `RetainedFileLimitScenarioTest#*LowDiskSpace`, `#rebootFrees*` | Fixed: [kept until it is known to be closed](bugs/hidden-handle-after-many-installs.md). Open for a handle that the listing of E17's fix omits: root's or a mapping on macOS, and another user's on a network drive. |
+| E2 | Loss | An application that shows no sign of an open document saves over a colleague's version with no conflict. | `StaleSaveScenarioTest`; `UndecidableCaseScenarioTest#staleSave*`, `#preview*`; never run on macOS or Windows | [Fixed](stale-saves.md) for the `lockless_types` on macOS and Windows. [Undecidable](stale-saves.md#what-stays-undecidable) for other types, after a preview, and without access times, [upheld](undecidable-cases.md#second-review). Open for the cases that the access time [does not cover](stale-saves.md#not-covered). |
 | E3 | Loss | So does one whose save leaves the name vacant for over 30 s. | `UndecidableCaseScenarioTest#longVacancy*` | [Undecidable](undecidable-cases.md#documents), [upheld](undecidable-cases.md#review) |
-| E4 | Loss | So does, except on Linux, one whose save drops its lock file for over 2 s. | `StaleSaveScenarioTest`; `UndecidableCaseScenarioTest#longGap*`; never run on macOS or Windows | [Fixed](stale-saves.md). [Undecidable](stale-saves.md#what-stays-undecidable) without access times. |
+| E4 | Loss | So does, except on Linux, one whose save drops its lock file for over 2 s. | `StaleSaveScenarioTest`; `UndecidableCaseScenarioTest#longGap*`; never run on macOS or Windows | [Fixed](stale-saves.md). [Undecidable](stale-saves.md#what-stays-undecidable) without access times, [upheld](undecidable-cases.md#second-review). Open if the daemon restarts within the gap. |
 | E5 | Loss | A rename over a file that a colleague renames replaces it if the source is unpublished or has another extension. | `UndecidableCaseScenarioTest#renameOverAFile*`; `RefutedCaseScenarioTest#renameOfAColleaguesFile*` | [Fixed](bugs/colleagues-file-taken-for-temporary.md) if another device wrote the source. Otherwise [undecidable](undecidable-cases.md#renames), [upheld](undecidable-cases.md#review). |
 | E6 | Loss | Without inode numbers and events, a renamed directory that is replaced at once loses files to a concurrent delete. | `ReplacedDirectoryScenarioTest#birthTimeReveals*`; `UndecidableCaseScenarioTest#recreatedDirectoryEqualsAnEmptied*` | [Fixed](bugs/replaced-directory-without-inodes.md) if the birth time differs. Otherwise [undecidable](undecidable-cases.md#renames), as the [review](undecidable-cases.md#review) found. |
 | E7 | Access | Local modes such as 0750 stay with the names if a colleague swaps two directories, or replaces an entry by a rename, within 1 s. | `RenamedAccessScenarioTest`: `#directoryThatReplacesADeletedOne*`, `#*ExchangedAtOnce*`, `#fileThatIsRenamedOver*` | Fixed: [the new node names its sources](bugs/overwriting-rename-loses-local-rights.md) |
@@ -95,7 +95,7 @@ confirmed cause. Scripts are in `regressions/`.
 | E12 | Access | On macOS, a replaced file loses its inherited ACL entries. Read from the code. | Two in `MacFileSystemOnLinuxTest`; never run on macOS | Fixed: [cause](bugs/macos-inherited-acl.md) |
 | E13 | Stall | At the inotify watch limit, each save rescans every unwatched directory. | `RetryCostScenarioTest#saveAtTheWatchLimit*` | Fixed: [cause](bugs/watch-limit-rescans.md) |
 | E14 | Lead | After `mv E D/T; mv D Q; cp -a Q D` within 1 s, a file got a time from before the move. | `CompoundRenameScenarioTest#copyOfAMovedTree*` | Not reproduced: pauses of 0, 20 and 300 ms, online and offline, on the tree model. |
-| E15 | Loss | One reused file name makes a replaced directory count as a saved bundle. A concurrently renamed directory then loses its files. | `ReplacedDirectoryScenarioTest#directoryThatLacks*`; `UndecidableCaseScenarioTest#recreatedDirectoryWithAllFormerNames*` | [Fixed](bugs/reused-name-made-a-bundle.md) if a former name is missing. With all the names it is [undecidable](undecidable-cases.md#renames), awaiting refutation. |
+| E15 | Loss | One reused file name makes a replaced directory count as a saved bundle. A concurrently renamed directory then loses its files. | `ReplacedDirectoryScenarioTest#directoryThatLacks*`; `UndecidableCaseScenarioTest#recreatedDirectoryWithAllFormerNames*` | [Fixed](bugs/reused-name-made-a-bundle.md) if a former name is missing. With all the names it is [undecidable](undecidable-cases.md#renames), [upheld](undecidable-cases.md#second-review). |
 | E16 | Loss | A conflict copy that is renamed over another file replaces that file although a colleague has renamed it. | `CompoundRenameScenarioTest#copyThatIsRenamedOverARenamed*` | Fixed: [the tree model](tree-model.md) |
 | E17 | Stall | Where handles are hidden, replaced and deleted files fill the disk until a reboot, and downloads stop. Caused by the fix of E1. | `RetainedFileLimitScenarioTest#macKeeps*`; never run on macOS or a network drive | Fixed: [a new listing proves a file closed](bugs/hidden-handle-after-many-installs.md). A local file that another user may have open still waits for a reboot. |
 | E18 | Wrong | Deleted files return if equal files have got each other's inode numbers. | `RenameCandidatesTest` | Fixed: [cause](bugs/reused-inode-counted-as-rename.md) |
@@ -104,11 +104,11 @@ confirmed cause. Scripts are in `regressions/`.
 | F2 | Loss | A restore with `--delete-before` publishes its deletes. | `UndecidableCaseScenarioTest#restoreThatDeletes*` | [Undecidable](undecidable-cases.md#restores), [upheld](undecidable-cases.md#review) |
 | F3 | Loss | A slow restore into a running folder publishes its files, possibly half-written. | `UndecidableCaseScenarioTest#stalledRestore*` | [Undecidable](undecidable-cases.md#restores), [upheld](undecidable-cases.md#review) |
 | F4 | Loss | Removing the root at up to 100 files in 30 s deletes those files elsewhere. | `UndecidableCaseScenarioTest#slowRemoval*` | [Undecidable](undecidable-cases.md#restores), [upheld](undecidable-cases.md#review) |
-| F5 | Wrong | A directory that is renamed between a restore and the daemon's start can keep both names. | `UnrecordedRenameScenarioTest#oldName*`, `#newDirectory*`, `#queuedChanges*`, `#powerLoss*`; `UndecidableCaseScenarioTest#renameAndRewrite*` | [Fixed](bugs/rebuild-forgets-directories.md) with queued changes, a restart, or a new directory at the old name. [Undecidable](undecidable-cases.md#restores) if most files changed; awaiting refutation. Open if the new directory also reuses a child's name, which looks like a copy and an edit. |
+| F5 | Wrong | A directory that is renamed between a restore and the daemon's start can keep both names. | `UnrecordedRenameScenarioTest#oldName*`, `#newDirectory*`, `#queuedChanges*`, `#powerLoss*`; `UndecidableCaseScenarioTest#renameAndRewrite*` | [Fixed](bugs/rebuild-forgets-directories.md) with queued changes, a restart, or a new directory at the old name. [Undecidable](undecidable-cases.md#restores) if most files changed, [upheld](undecidable-cases.md#second-review). Open if the new directory also reuses a child's name, which looks like a copy and an edit. |
 | F6 | Wrong | A backup that is older than the retention publishes its queued saves again if it is restored without modification times, and otherwise withholds saves that were never published. | `CollectedQueueScenarioTest#oldBackup*` | Fixed: [evidence instead of times](bugs/saves-withheld-without-evidence.md) |
 | F7 | Loss | After the restore of an old backup, a new file with an old modification time is withheld, and a wait exits with 0. | `CollectedQueueScenarioTest#oldBackup*` | Fixed: [evidence instead of times](bugs/saves-withheld-without-evidence.md) |
 | F8 | Wrong | A restore that keeps birth times, as Robocopy's does, is not recognized. Read from the code. | Two in `RootEvidenceTest`; never run on Windows | Fixed: [cause](bugs/copy-kept-birth-time.md) |
-| F9 | Lead | A delete that was made while the daemon was down had no effect, amid a rename over a file and a restored backup. | `UndecidableCaseScenarioTest#deleteAfterARestore*` | [Undecidable](undecidable-cases.md#restores): a delete between a restore and the start equals a partial restore; awaiting refutation. The original run was not replayed. |
+| F9 | Lead | A delete that was made while the daemon was down had no effect, amid a rename over a file and a restored backup. | `UndecidableCaseScenarioTest#deleteAfterARestore*` | [Undecidable](undecidable-cases.md#restores): a delete between a restore and the start equals a partial restore, [upheld](undecidable-cases.md#second-review). The original run was not replayed. |
 | F10 | Wrong | A save during the offline rebuild after a restored backup conflicts with its predecessor. It did not on ccf6866. | `ChangeDuringRebuildScenarioTest#offlineSaves*` | Fixed: [the change waits for its base](bugs/change-before-the-match.md) |
 | F11 | Wrong | A file that is deleted during such a rebuild returns, and a renamed one gets both names. | `ChangeDuringRebuildScenarioTest#offlineDelete*`, `#offlineRename*`; `LostQueueScenarioTest#changeAfter*` | Fixed: [the change waits for its base](bugs/change-before-the-match.md) |
 | F12 | Wrong | A restored home that merges a checkpoint publishes its queued changes again. Old saves conflict with their successors, and a deleted file returns. The script passes on ccf6866. | `restored_home_repeats_queue.py`, which passes with `control` | Fixed: [compared with checkpoints too](recovery-journal.md#wrong-guesses) |
@@ -208,7 +208,7 @@ the fix and passed; the others were classified from their traces. The other chec
 
 ### Errors of the oracle
 
-Each correction accepts one history that [the rules](tree-model.md) decide. `RenameOracleTest` pairs those of the first five rows with a similar history that is still rejected.
+Each correction accepts one history that [the rules](tree-model.md) decide. `RenameOracleTest` and `ScriptedPhaseTest` pair each with a similar history that is still rejected.
 
 | Seeds | The oracle did not know that |
 |---|---|

@@ -13,7 +13,7 @@ history, for the retention. The column "Kept" says which.
 Four items had been called unavoidable and were not. E1 can wait for a reboot, E8 can keep the restriction, G2 can withhold the file, and I1 can fail the wait.
 In each, the evidence was ambiguous, but one answer was safe for both histories.
 
-The sections below are the original arguments. The [review](#review) refuted seven of them.
+The sections below are the original arguments. The [review](#review) refuted seven of them, and a [second review](#second-review) judged their successors.
 
 ## Documents
 
@@ -72,7 +72,7 @@ directory takes effect until it returns. All files then have the new name. One r
 
 ## Directory renames against deletes
 
-These were written after the review, and await refutation. `DirectoryRenameRaceTest` runs both histories of a row and requires equal checkpoints, with equal knowledge.
+These were written after the first review. `DirectoryRenameRaceTest` runs both histories of a row and requires equal checkpoints, with equal knowledge.
 After the retention, that is all that the servers have. A log must project like its checkpoint, so the outcome cannot differ earlier either.
 
 | Item | First history | Second history | Outcome |
@@ -86,8 +86,8 @@ checkpoints until then, and only move the case to a renamer who is absent for lo
 would depend on the order of arrival, and the first deletes of an `rm -r` would remove renamed files.
 
 **A3 and its review.** The review asks for all files or none. All is impossible, as the pair shows, so its fix gives none: 0 of 2,500 files in place of 108. That hides versions
-which the servers have and a user has kept, permanently if the renamer never returns. One KEEP whose servers are down would also hide all others. The fix was therefore not built, and the
-review's test stays an expected failure. Its merit is that an empty directory is not mistaken for a complete one; an interrupted import has no such guarantee either.
+which the servers have and a user has kept, permanently if the renamer never returns. One KEEP whose servers are down would also hide all others. The fix was therefore not built.
+Its merit is that an empty directory is not mistaken for a complete one; an interrupted import has no such guarantee either.
 
 ## Review
 
@@ -116,3 +116,30 @@ The equal digests prove little. Six of the 14 pairs pass one action twice, and t
 | I2 | Requiring a majority would fail the wait on every grid that has lost most servers. |
 | I3 | No reachable server has the rename. |
 | A12 with a checkpoint | Consecutive dots would prove an edit, but one unrelated record in between makes the histories equal. The script does not show that. |
+
+## Second review
+
+Another model that wrote none of the code tried to refute the later arguments, by reading them and their tests. The standard is that of the first review.
+
+| Upheld | Attempt, and why it fails |
+|---|---|
+| A3 | The pair is equal only as a checkpoint. In the log, the segment's context shows whether the renamer had `b`, so one record could protect the whole tree. But if the delete was collected before the rename, no server has `b`, so that only narrows the case. The rename is unacknowledged, and the deleter had seen each file, so P4 and P6 hold. "All or none" keeps fewer versions, so the first review's demand is withdrawn. |
+| A28 | A flag could tell `rm D/a` from a part of `rm -r D`, but it would have to outlive the REMOVE for any absence. And a slow `rm -r` is a series of single deletes. Every version is kept. |
+| B1 | The directory needs a live record that its delete replaces. Publishing one when a merge implies it breaks I10, and leaves the time before that record. A SAVE of the directory with each file would enable the guards at every save. Every version is kept. |
+| E2, E4 | The first review wanted reads tracked for all types. But P2 counts a version in the working copy as seen unless the document is open, and `cat` followed by a later `echo` makes the same calls as an editor. The process's identity would not help: an exporter can run for as long. Types that only lockless editors write, such as `.kra`, belong in the default list; that moves the boundary only. |
+| E15 | The calls are equal, and the contents are opaque. Keeping both directories would leave the predecessor of every saved bundle at the new name. The user had seen and deleted each replaced version. |
+| F5 | The test changes all files, and the claim is about most. But an unchanged minority can be a copy from a template, and equal names prove nothing. Both directories stay. |
+| F9 | A directory's new modification time suggests a delete, but an interrupted restore leaves one too. I7 then requires that the file returns. |
+
+| Still open | Why | Fix |
+|---|---|---|
+| E2 and E4, where the access time [is not used](stale-saves.md#not-covered) | No argument covers a restart, a rename or the 513th document. The access time is still on the disk. | Store the unread versions in the index, move them with their rows, and probe them before the first scan. Only a save by rename while the daemon is stopped destroys the evidence. |
+| A12 with a checkpoint | The argument holds, but the script compares outcomes. Its two checkpoints even differ, by the dot of the delete. | A test of the core that adds one unrelated record to the edit's history, and requires equal checkpoints. |
+| A23 after the retention | The returning device has the bytes and the stored KEEP, and the live location shows that the deleter had not seen the rename. So the evidence and the data both exist. | Hold the removal of a path with a stored KEEP until `LegacyKeeps` has run. The KEEP then uploads the content again, like any other. |
+
+**`LegacyKeeps` is acceptable as a step of the migration.** It breaks the rule that a merge causes no publication, but only once, for renames that a user made, and from a table that
+only the migration fills. Its KEEPs have an empty base, so they replace nothing, and repeating one is harmless. Without it a renamed file is lost. It has three costs:
+
+- Every device that had the renamed version may publish a KEEP, not only the renamer. One of those can undo a concurrent delete of the revived file.
+- The table is dropped at the first barrier, also without write access. A delete that arrives later, from an outbox of the old release, still wins.
+- The whole table is read in one step of the event loop.
