@@ -44,7 +44,7 @@ confirmed cause. Scripts are in `regressions/`.
 | A9 | Access | A `chmod 600` is lost against an edit with a new extension and a restart or, for a conflict copy, against a new extension. | `MissedRestrictionScenarioTest#editedFileWithANewExtension*AfterARestart`; `CompoundRenameScenarioTest#concurrentRestrictionFollowsACopy*` | Fixed: [the tree model](tree-model.md) |
 | A10 | Wrong | A `chmod 600` that a colleague lifted with an edit stays after a restart or a checkpoint. | `MissedRestrictionScenarioTest#liftThat*` | Fixed: [tree model](tree-model.md) |
 | A11 | Wrong | An edit conflicts with its predecessor after two users removed the same version of a conflict. | `tree-outcomes.txt` | Fixed: [tree model](tree-model.md) |
-| A12 | Wrong | An edit that release 0.1.0 saved stays at the old name of a concurrently renamed file, and its predecessor at the new one. | `rename_against_edit_before_upgrade.py` | [Fixed](bugs/rename-against-edit-before-upgrade.md), also after a restart. Open with a checkpoint: the [argument](undecidable-cases.md#renames) holds, but [no test shows equal evidence](undecidable-cases.md#second-review). |
+| A12 | Wrong | An edit that release 0.1.0 saved stays at the old name of a concurrently renamed file, and its predecessor at the new one. | `rename_against_edit_before_upgrade.py`; `LegacyRecordsTest#editInFormat1*` | [Fixed](bugs/rename-against-edit-before-upgrade.md), also after a restart. With a checkpoint it is [undecidable](undecidable-cases.md#renames), [upheld](undecidable-cases.md#second-review). |
 | A13 | Wrong | A deleted conflict copy returns after a colleague's directory rename. Deleting it again gives a lasting false conflict. | `RejectedVersionScenarioTest#copyThatIsDeletedDuring*` | Fixed: [capture](capture.md) |
 | A14 | Wrong | While a copy's delete settles, a colleague's edit appears as a conflict with its predecessor. | `RejectedVersionScenarioTest#editIsNotShownBeside*` | Fixed: [capture](capture.md) |
 | A15 | Wrong | After an absence beyond the retention, an offline rename revives a conflict copy that a colleague deleted. | `RejectedVersionScenarioTest#offlineRenameRevives*` | Fixed: [capture](capture.md) |

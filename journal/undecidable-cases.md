@@ -124,6 +124,7 @@ Another model that wrote none of the code tried to refute the later arguments, b
 | Upheld | Attempt, and why it fails |
 |---|---|
 | A3 | The pair is equal only as a checkpoint. In the log, the segment's context shows whether the renamer had `b`, so one record could protect the whole tree. But if the delete was collected before the rename, no server has `b`, so that only narrows the case. The rename is unacknowledged, and the deleter had seen each file, so P4 and P6 hold. "All or none" keeps fewer versions, so the first review's demand is withdrawn. |
+| A12 with a checkpoint | The script compared only outcomes, which was not enough. `LegacyRecordsTest#editInFormat1*` now requires equal checkpoints. Release 0.1.0 has written no more evidence, and both files stay. |
 | A28 | A flag could tell `rm D/a` from a part of `rm -r D`, but it would have to outlive the REMOVE for any absence. And a slow `rm -r` is a series of single deletes. Every version is kept. |
 | B1 | The directory needs a live record that its delete replaces. Publishing one when a merge implies it breaks I10, and leaves the time before that record. A SAVE of the directory with each file would enable the guards at every save. Every version is kept. |
 | E2, E4 | The first review wanted reads tracked for all types. But P2 counts a version in the working copy as seen unless the document is open, and `cat` followed by a later `echo` makes the same calls as an editor. The process's identity would not help: an exporter can run for as long. Types that only lockless editors write, such as `.kra`, belong in the default list; that moves the boundary only. |
@@ -134,7 +135,6 @@ Another model that wrote none of the code tried to refute the later arguments, b
 | Still open | Why | Fix |
 |---|---|---|
 | E2 and E4, where the access time [is not used](stale-saves.md#not-covered) | No argument covers a restart, a rename or the 513th document. The access time is still on the disk. | Store the unread versions in the index, move them with their rows, and probe them before the first scan. Only a save by rename while the daemon is stopped destroys the evidence. |
-| A12 with a checkpoint | The argument holds, but the script compares outcomes. Its two checkpoints even differ, by the dot of the delete. | A test of the core that adds one unrelated record to the edit's history, and requires equal checkpoints. |
 | A23 after the retention | The returning device has the bytes and the stored KEEP, and the live location shows that the deleter had not seen the rename. So the evidence and the data both exist. | Hold the removal of a path with a stored KEEP until `LegacyKeeps` has run. The KEEP then uploads the content again, like any other. |
 
 **`LegacyKeeps` is acceptable as a step of the migration.** It breaks the rule that a merge causes no publication, but only once, for renames that a user made, and from a table that

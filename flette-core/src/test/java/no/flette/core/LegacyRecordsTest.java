@@ -78,6 +78,35 @@ class LegacyRecordsTest {
     assertPaths("c", save, rename);
   }
 
+  /** A concurrent rename must carry the edit, and must not carry the new file. */
+  @Test
+  void editInFormat1AndARecreatedFileHaveEqualCheckpoints() {
+    ModelFolder edited = createFormat1Checkpoint("save a", "save b", "rm b", "save a");
+    ModelFolder recreated = createFormat1Checkpoint("save a", "save a", "rm a", "save a");
+
+    assertThat(edited.getKnowledge()).isEqualTo(recreated.getKnowledge());
+    assertThat(edited.getCanonicalStates())
+        .containsOnlyKeys("a")
+        .isEqualTo(recreated.getCanonicalStates());
+  }
+
+  /** In format 1, each save creates a node and replaces the live records of its path. */
+  private static ModelFolder createFormat1Checkpoint(String... commands) {
+    ModelFolder folder = new ModelFolder();
+    for (int index = 0; index < commands.length; index++) {
+      TreeCommand command = TreeCommand.parseCommand(commands[index]);
+      Dot dot = new Dot(1, index + 1);
+      NodeOperation operation =
+          Fixtures.createOperation(
+              new FileId(command.path(), dot),
+              command.verb() == TreeCommand.Verb.SAVE ? FILE : null,
+              DotSet.ofDots(folder.getLiveDots(command.path())),
+              1000L * index);
+      folder.commitOperations(dot, List.of(operation));
+    }
+    return folder.createCheckpoint();
+  }
+
   private static void assertPaths(String expectedPaths, LiveRecord... live) {
     assertThat(String.join(" ", projectRecords(live).listPaths())).isEqualTo(expectedPaths);
   }
