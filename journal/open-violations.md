@@ -68,7 +68,7 @@ confirmed cause. Scripts are in `regressions/`.
 | B2 | Wrong | A file that is renamed over another stays at the old path if a colleague renames its directory and reuses the name. | `tree-outcomes.txt` | Fixed: [tree model](tree-model.md) |
 | B3 | Wrong | A directory that survived a delete vanishes with its last file. | `tree-outcomes.txt` | Fixed: [tree model](tree-model.md) |
 | B4 | Wrong | After a directory's rename against its delete, the files return under the old name for under 0.4 s. | `DirectoryRenameRaceTest#survivingFilesNever*` | Fixed: [a guarded KEEP of the directory](bugs/surviving-files-under-old-name.md). The cause is inferred; the promise checker's run was not traced. |
-| B5 | Wrong | While the delete of a renamed directory arrives, a device moves files back to its earlier name for a moment (P4). A second, concurrent delete briefly brings the directory back. | `deleted_directory_shows_earlier_name.py` | Open: [trace](bugs/deleted-directory-has-earlier-name.md) |
+| B5 | Wrong | While the delete of a renamed directory arrives, a device moves files back to its earlier name for a moment (P4). A second, concurrent delete briefly brings the directory back. | `deleted_directory_shows_earlier_name.py` | The earlier name is fixed: [KEEPs were collected too early](bugs/deleted-directory-has-earlier-name.md). The second delete is open: it was not run again. |
 | C1 | Wrong | A file that is deleted or renamed while the index is missing returns. | `UnrecordedChangeScenarioTest#deleteWhileTheIndexIsMissing*` | Fixed: [one journal](recovery-journal.md) |
 | C2 | Wrong | A file that arrived within 50 ms of the index's loss (150 ms with a power loss) returns or appears twice. | `UnrecordedChangeScenarioTest#collectedVersionThatArrived*` | Fixed: [one journal](recovery-journal.md) |
 | C3 | Wrong | A directory that is renamed while the index is missing keeps both names. | `RecoveryJournalScenarioTest#directoryThatIsRenamed*` | Fixed: [one journal](recovery-journal.md) |
