@@ -26,3 +26,6 @@ A directory with no local file needed [another fix](empty-directory-renamed-unde
 
 **A later case** (seed 8544 of 11c5e953). A save at the old name was copied during its first second, while it waited for its parent, and the next save published that copy as an
 edit of the renamed file. Only one of the four waits had the exception for postponed renames. It is now in the function that they share: `#repeatedSaveAtTheOldName*`.
+
+In seed 3367 a delayed save was captured after a restart, so its version was younger than the new directory, and its file stayed at the old name. A file's change time
+now takes precedence over its version's time. This has no scenario.

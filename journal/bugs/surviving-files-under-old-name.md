@@ -11,3 +11,6 @@ rename. Sealing the last record first if the guard is dead was rejected, because
 **Limit.** A reader that has a later segment of the rename, and not its first, can still show the old name until the gap closes.
 
 **Test.** `DirectoryRenameRaceTest#survivingFilesNeverHaveTheOldName`.
+
+**Regression.** That KEEP was an action of its own at first, and so was committed before the files' KEEPs, which pin their content. A renamer that lost power in between left an
+empty directory (`RepublicationScenarioTest#moveSurvivesADeleteWithoutItsDevice`). It now belongs to the first slice of descendants.

@@ -218,6 +218,13 @@ public final class Capture {
    * it, and then {@link #finishDirectoryMove}. Each call may use another instance.
    */
   public DirectoryMove beginDirectoryMove(String sourcePath, String targetPath) {
+    DirectoryMove move = prepareDirectoryMove(sourcePath, targetPath);
+    keepDirectory(move, sourcePath);
+    return move;
+  }
+
+  /** The first half of {@link #beginDirectoryMove}. {@link #keepDirectory} is the second. */
+  public DirectoryMove prepareDirectoryMove(String sourcePath, String targetPath) {
     buffer.saveDerivedAncestors(sourcePath);
     buffer.saveDerivedAncestors(targetPath);
     buffer.saveCycleMembers(sourcePath);
@@ -232,12 +239,17 @@ public final class Capture {
         }
       }
     }
-    DirectoryMove move =
-        new DirectoryMove(sourcePath, targetPath, List.copyOf(chains), List.copyOf(guard));
-    for (int index = 0; index < nodes.size(); index++) {
-      buffer.addGuardedLink(move, nodes.get(index), chains.get(index));
+    return new DirectoryMove(sourcePath, targetPath, List.copyOf(chains), List.copyOf(guard));
+  }
+
+  /** Gives the directory at {@code root} its new name in case it is deleted concurrently. */
+  public void keepDirectory(DirectoryMove move, String root) {
+    for (Chain chain : move.chains()) {
+      NodeView node = buffer.getView(root).findNode(chain.getNode());
+      if (node != null) {
+        buffer.addGuardedLink(move, root, node, chain);
+      }
     }
-    return move;
   }
 
   /**

@@ -161,7 +161,7 @@ final class CaptureBuffer {
    * enables the KEEPs below it under the old name. Its view retains the old link until the move
    * finishes.
    */
-  void addGuardedLink(DirectoryMove move, NodeView node, Chain chain) {
+  void addGuardedLink(DirectoryMove move, String root, NodeView node, Chain chain) {
     if (move.guard().isEmpty() || node.versions().isEmpty()) {
       return;
     }
@@ -172,8 +172,7 @@ final class CaptureBuffer {
             .getProvisionalDot();
     List<BaseRecord> records = new ArrayList<>(node.records());
     records.add(BaseRecord.of(dot, keep, false));
-    String path = move.sourcePath();
-    setView(path, getView(path).withNode(node.withContents(node.versions(), records)));
+    setView(root, getView(root).withNode(node.withContents(node.versions(), records)));
   }
 
   void addChmod(String path, NodeView node, Chain chain) {

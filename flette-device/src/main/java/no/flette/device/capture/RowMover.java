@@ -140,7 +140,7 @@ public final class RowMover {
       action.getTree().overrideView(sourcePath, getRow(targetPath).view());
       action.getTree().overrideView(targetPath, PathView.EMPTY);
     }
-    DirectoryMove move = action.getCapture().beginDirectoryMove(sourcePath, targetPath);
+    DirectoryMove move = action.getCapture().prepareDirectoryMove(sourcePath, targetPath);
     commitAction(action, Lane.INTERACTIVE, request);
     if (!isResumed) {
       followRename(request);
@@ -200,6 +200,10 @@ public final class RowMover {
           action.addSettledPath(movedPaths.getLast());
         }
       }
+    }
+    if (afterPath.isEmpty()) {
+      // In an action of its own, this KEEP would be committed before any file.
+      action.getCapture().keepDirectory(move, move.targetPath());
     }
     movedPaths.forEach(path -> action.getCapture().keepDescendant(move, move.targetPath(), path));
     movedPaths.stream()

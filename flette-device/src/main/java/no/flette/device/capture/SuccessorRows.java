@@ -78,8 +78,13 @@ final class SuccessorRows {
         && (TimeUnit.NANOSECONDS.toMillis(row.snapshot().stat().changeNanos()) >= birthMillis
             || entry.getLive().stream()
                 .filter(version ->
-                    version.author().equals(context.deviceName())
+                    (version.author().equals(context.deviceName()) && !hasChangeTime(row))
                         || (row.isDirectory() && row.base().containsDot(version.dot())))
                 .anyMatch(version -> version.timeMillis() >= birthMillis));
+  }
+
+  /** A delayed save can be captured after the birth, so its file's change time takes precedence. */
+  private static boolean hasChangeTime(LocalFile row) {
+    return row.snapshot().isFile() && row.snapshot().stat().changeNanos() != 0;
   }
 }
