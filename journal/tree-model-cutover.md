@@ -43,4 +43,4 @@ The third run of 93345f94 exceeded the limit of 150 s for both rows, and left no
 | Save among 25 files, median, ms | 27.0, 25.4, 25.3 | 30.1, 28.2, 29.9 |
 
 All miss their targets, which are 25% for the rename and 10% otherwise. The writer's profile is flat, but it projects and stores each new file twice: when it is queued, and when it is sealed.
-[The queue](operation-queue.md) and [the projection](incremental-projection.md) name fixes that are not tried yet.
+[tree-model-cost.md](tree-model-cost.md) continues from here.

@@ -1,15 +1,13 @@
-# A new or far-behind device misses the 60 s (open)
+# A new or far-behind device misses the 60 s (partly open)
 
 **Found by.** The promise checker, and an independent tester (a model).
 
 **Symptom.** A rebuilding device showed a change after 80 s on saturated cores, and a new one needed 54 s for a folder whose
-checkpoint had 125,000 entries.
+checkpoint had 125,000 entries. [Recent saves](saves-before-a-start.md) now precede the backlog. Imports and deletes remained (I4).
 
-**Cause.** Only commits that are written after the subscription overtake the backlog. A version that was acknowledged a second
-earlier is merged after everything that precedes it.
-
-**Fix.** None. No order meets the limit if the metadata acknowledged within one minute needs longer than that on the device's
-link. For smaller cases, servers would have to announce recent saves as live, and a rebuild could no longer assume that its
-working copy has never seen a live version ([catching-up.md](../catching-up.md)). That was not attempted.
-
-**Test.** `BacklogDeadlineScenarioTest`, which is expected to fail.
+| Case | Cause | State | `BacklogDeadlineScenarioTest` |
+|---|---|---|---|
+| Deleted files stay during an import | Bulk removals shared one queue and budget with the downloads, although they need no link. | Fixed: they have their own queue. `RemovalSweep` finds them beyond the budget of 120,000 tasks, which no test reaches. | `deletesDoNotWait*`, which failed before |
+| An import's names need over 60 s on the link | 9,000 random names are 66 s at 16 KiB/s. | No order can help; nobody else has reviewed that. All arrive after 160 s, with the link busy throughout, for 2.5 times the names' bytes. | `importWhoseNames*` |
+| A shared downlink of 4 KiB/s | Not traced. A new device received 1.6 MB in 390 s, and showed none of 3,000 such files. Its reads probably time out and are repeated. | Open | None |
+| A join or a restored backup keeps deleted files | The history is searched only after all files are hashed. | Open; not reproduced again | None |
