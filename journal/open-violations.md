@@ -81,6 +81,7 @@ confirmed cause. Scripts are in `regressions/`.
 | C10 | Wrong | A file that is emptied, or cut to a multiple of 512 bytes, while the index is missing conflicts with its predecessor. | `UnrecordedChangeScenarioTest#fileThatIsEmptied*` | Fixed: [one journal](recovery-journal.md) |
 | C11 | Loss | Copying a home to a new disk after an absence beyond the retention withholds its offline saves. No conflict is flagged, and both waits exit with 0. | `CollectedQueueScenarioTest#copied*` | Fixed: [evidence instead of times](bugs/saves-withheld-without-evidence.md) |
 | C12 | Lead | A conflict copy was edited and deleted, and the index was lost before the acknowledgement. The file returned. | `LostResolutionScenarioTest#indexLoss*` | Fixed: [one journal](recovery-journal.md) |
+| C13 | Wrong | Index and journal are lost under an unpublished directory rename. A conflict copy in that directory does not get the new name. | None; seed 1473 on 98c4c63f, which the oracle [now excuses](expectation-review.md#later-changes) | Open. The rebuild matches a copy by its name. |
 | E1 | Loss | A save through a hidden handle to a replaced file is lost once such files exceed a tenth of the free space, or 250,000. | `RetainedFileLimitScenarioTest#*LowDiskSpace`, `#rebootFrees*` | Fixed: [kept until it is known to be closed](bugs/hidden-handle-after-many-installs.md). Open for a handle that the listing of E17's fix omits: root's or a mapping on macOS, and another user's on a network drive. |
 | E2 | Loss | An application that shows no sign of an open document saves over a colleague's version with no conflict. | `StaleSaveScenarioTest`; `UndecidableCaseScenarioTest#staleSave*`, `#preview*`; never run on macOS or Windows | [Fixed](stale-saves.md) for the `lockless_types` on macOS and Windows. [Undecidable](stale-saves.md#what-stays-undecidable) for other types, after a preview, and without access times, [upheld](undecidable-cases.md#second-review). Open for the cases that the access time [does not cover](stale-saves.md#not-covered). |
 | E3 | Loss | So does one whose save leaves the name vacant for over 30 s. | `UndecidableCaseScenarioTest#longVacancy*` | [Undecidable](undecidable-cases.md#documents), [upheld](undecidable-cases.md#review) |
@@ -136,7 +137,7 @@ confirmed cause. Scripts are in `regressions/`.
 | I1 | Wrong | `wait --until synced` omits, with a warning, the saves that only written-off servers hold. | `RemovedServerScenarioTest#syncWaitIncludes*` | Fixed: [the wait fails](bugs/sync-wait-omits-written-off-servers.md) |
 | I2 | Wrong | It misses the newest saves in a cut-off site if a server was added elsewhere with `--force`, `--offline` or `--replace`. | `CutOffServersScenarioTest` | [Undecidable](undecidable-cases.md#servers), [upheld](undecidable-cases.md#review) |
 | I3 | Wrong | With only 3 servers reachable, a file has its old name if it was renamed while they were down. | `ThreeServersScenarioTest#holdersOfTheContent*` | [Undecidable](undecidable-cases.md#servers), [upheld](undecidable-cases.md#review) |
-| I4 | Stall | A new, far-behind or rebuilding device, or one whose disk an import saturates, takes over 60 s to show an older import or to remove deleted files. | `BacklogDeadlineScenarioTest` | [Fixed for deletes behind an import](bugs/backlog-misses-deadline.md). Open for a rebuild, and at 4 KiB/s. |
+| I4 | Stall | A new, far-behind or rebuilding device, or one whose disk an import saturates, takes over 60 s to show an older import or to remove deleted files. | `BacklogDeadlineScenarioTest` | [Fixed for deletes behind an import](bugs/backlog-misses-deadline.md). Names that exceed the link are [undecidable, upheld](undecidable-cases.md#second-review). Open for a rebuild, and at 4 KiB/s. No test has a saturated disk. |
 | I5 | Stall | A new file at a renamed file's old name waits for such a backlog. The renamed file is missing if its rename stays unreadable for 30 s. | `InstallOrderScenarioTest#renamedFileAndItsSuccessor*` | Fixed: [an incoming copy](bugs/renamed-file-missing-behind-backlog.md) |
 | I6 | Stall | When 30,000 unreadable files become readable, an unrelated save is missing after 200 s. | `RetryCostScenarioTest#filesThatHaveFailed*` | Fixed: [cause](bugs/failed-files-uploaded-alone.md) |
 | I7 | Stall | A version that cannot be installed is downloaded again every 15 s. | `RetryCostScenarioTest#versionThatCannotBeInstalled*` | Fixed: [cause](bugs/failed-install-repeats-download.md) |

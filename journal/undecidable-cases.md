@@ -131,6 +131,7 @@ Another model that wrote none of the code tried to refute the later arguments, b
 | E15 | The calls are equal, and the contents are opaque. Keeping both directories would leave the predecessor of every saved bundle at the new name. The user had seen and deleted each replaced version. |
 | F5 | The test changes all files, and the claim is about most. But an unchanged minority can be a copy from a template, and equal names prove nothing. Both directories stay. |
 | F9 | A directory's new modification time suggests a delete, but an interrupted restore leaves one too. I7 then requires that the file returns. |
+| I4, for names that exceed the link | 9,000 names of 120 random bytes are 1.08 MB after any compression, and 60 s at 16 KiB/s carry 0.98 MB. That excuses 66 s of the measured 160 s, and none of I4's other cases. |
 
 | Still open | Why | Fix |
 |---|---|---|
