@@ -73,6 +73,7 @@ Single runs on the 6 shared cores:
 | | `ccf68664` | `f99f2605` |
 |---|---|---|
 | `s5f`: 20,000 renames; 100,000 deletes, s | 13.1; 47.6 | 13.8; 48.5 |
+| `s5p`; `s5d`, with 30 servers, in overlapping runs | | 36.4 s; 52.3 s |
 
 An earlier report had 123 s and 181 s for the flat directory on `ccf68664`. `s5f` does not reproduce that in memory, and was not run on a disk.
 
