@@ -134,6 +134,10 @@ confirmed cause. Scripts are in `regressions/`.
 | H11 | Access | An undo lifts a `chmod 600` that followed the device's new extension, or its rename over a file. | `DeviceUndoScenarioTest#liftsNoLater*` | Fixed: [paired by content](bugs/undo-splits-a-rename.md). Open if the undo is interrupted between the removal and the restore. |
 | H12 | Wrong | The undo of an edit reverts a colleague's later `chmod +x`. | `DeviceUndoScenarioTest#keepsPermissions*` | Fixed: [the present link](bugs/undo-reverts-later-chmod.md) |
 | H13 | Access | An undo returns a file to a readable directory, if its owner-only one has since been deleted by a colleague, renamed with its name reused, or replaced at once by the device. | `DeviceUndoScenarioTest#directoryThatAColleagueDeleted*` | Open. The undo knows only the modes in that device's chains, and a rename's source only by its path. |
+| H14 | Wrong | `backup restore` of an archived folder omits the changes between the last run and the archive, and exits with 0. | `OffsiteBackupTest` | Fixed: [cause](bugs/backup-restore-ignored-archive.md) |
+| H15 | Wrong | With the home of a backup device that has no daemon, `backup verify` and `restore` lack the folders' keys. | `OffsiteBackupTest` | Fixed: [cause](bugs/backup-run-discarded-membership.md) |
+| H16 | Wrong | `backup verify` does not report a folder whose whole directory is missing from the backup. | None. Back up two folders, remove one of the backup's subdirectories, verify. | Open |
+| H17 | Text | `backup verify` calls a lost volume repaired, and exits with 0, although the tree of that run can no longer be restored. After a first run on a full disk, `verify` and `restore` suspect the key. | None. Run, edit, run, wait beyond the retention, run; delete the second run's volume; run, verify, and restore `--at` a time just before the second run. | Open |
 | I1 | Wrong | `wait --until synced` omits, with a warning, the saves that only written-off servers hold. | `RemovedServerScenarioTest#syncWaitIncludes*` | Fixed: [the wait fails](bugs/sync-wait-omits-written-off-servers.md) |
 | I2 | Wrong | It misses the newest saves in a cut-off site if a server was added elsewhere with `--force`, `--offline` or `--replace`. | `CutOffServersScenarioTest` | [Undecidable](undecidable-cases.md#servers), [upheld](undecidable-cases.md#review) |
 | I3 | Wrong | With only 3 servers reachable, a file has its old name if it was renamed while they were down. | `ThreeServersScenarioTest#holdersOfTheContent*` | [Undecidable](undecidable-cases.md#servers), [upheld](undecidable-cases.md#review) |
@@ -145,6 +149,7 @@ confirmed cause. Scripts are in `regressions/`.
 | I9 | Lead | One server was unreachable for 60 s, once, at a load average of 150. | `undo_revives_rejected_conflict_versions.py` | Open. One more run passed, at a load average of 85. |
 | I10 | Lead | `refusedPageKeys` is volatile, so a full server that restarts often may block collection. Read from the code. | `FailingServerTest#restartsOfAFullServer*` | Fixed: [stored tasks count at the start](bugs/full-holder-after-truncation.md) |
 | I11 | Lead | Deletes that were queued shortly before `retire-folder` were undone once. Five directed variants kept them. | `AccessLapseScenarioTest#deleteThatIsStillSettling*` | Fixed: [a settling delete](bugs/settling-delete-at-retirement.md) |
+| I12 | Stall | While one server is `full`, another one can stop donating, and the phase stays `MOVING`. It stayed at 70% beside 19 to 33% for 3 minutes, and continued 25 s after the full disk was enlarged. | None; seen once, not reduced. Of 15 servers, shrink one disk below its reserve and three to 64 MiB, drain one, wipe 7. | Open. A guess: `Trimmer#isCandidate` counts a full server as a substitute that never confirms, so `isReleasingMove` stays true. |
 | J1 | Wrong | A root in quotes or with `$HOME` is taken literally. A no-break space in a folder's name gives "not shared". | `DeviceSettingsTest`, `PastedNameScenarioTest` | Fixed: [pasted text](bugs/pasted-rules-and-paths.md) |
 | J2 | Wrong | The folder index loses its SQLite lock, so another client unlinks its WAL. | `SqliteStoreTest#readingTheBirthTime*` | Fixed: [cause](bugs/birth-time-released-index-lock.md) |
 | J3 | Wrong | The start-up cache runs old classes after a jar changes. | `InstallationTest#startUpCacheRuns*` | Fixed: [cause](bugs/start-up-cache-ran-old-classes.md) |

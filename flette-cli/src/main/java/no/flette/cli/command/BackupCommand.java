@@ -12,6 +12,7 @@ import no.flette.cli.setup.CommandLoop;
 import no.flette.cli.setup.GridConnection;
 import no.flette.grid.FolderId;
 import no.flette.grid.backup.BackupCatalog;
+import no.flette.grid.backup.BackupMilestones;
 import no.flette.grid.backup.BackupVerifier;
 import no.flette.grid.backup.BackupWriter;
 import no.flette.grid.trust.FolderAccess;
@@ -45,6 +46,7 @@ final class BackupCommand {
     void runCommand() throws IOException {
       try (GridConnection connection = new GridConnection(getHome())) {
         List<FolderAccess> folders = BackupRunner.listFolders(connection);
+        BackupRunner.saveMembership(connection, getHome());
         Membership membership = connection.getMembership();
         long folderCount =
             membership.listFolders().stream()
@@ -126,6 +128,9 @@ final class BackupCommand {
               .formatted(
                   GridText.formatBytes(report.byteCount()),
                   endMillis == null ? "none" : Times.formatTime(endMillis, ZoneId.systemDefault()));
+      if (new BackupMilestones(catalog).findFinalArchive(Long.MAX_VALUE).isPresent()) {
+        summary += "; the folder's archive is newer";
+      }
       printReport(this, name, summary, report.warnings(), report.problems());
       return report.problems().isEmpty();
     }

@@ -14,6 +14,8 @@ import no.flette.device.history.HistoryApi;
 import no.flette.device.history.HistoryApi.RestoreStatus;
 import no.flette.grid.FolderId;
 import no.flette.grid.backup.BackupCatalog;
+import no.flette.grid.backup.BackupMilestones;
+import no.flette.grid.milestone.Milestone;
 import no.flette.grid.trust.Names;
 import no.flette.platform.Environment;
 import no.flette.platform.Scheduler;
@@ -67,6 +69,13 @@ final class BackupRestoreCommand extends BackupReadCommand {
     String root = PathKeys.normalizePath(path).replaceAll("^\\.?/+|/+$", "");
     BackupCatalog catalog = loadCatalog(findFolder());
     catalog.listDamage(/* isRepaired= */ false).forEach(this::printWarning);
+    String selector =
+        milestone != null
+            ? milestone
+            : new BackupMilestones(catalog)
+                .findFinalArchive(timeMillis)
+                .map(Milestone::id)
+                .orElse(null);
     RestoreStatus status;
     try (CommandLoop loop = new CommandLoop();
         ProgressBar bar = createProgressBar()) {
@@ -74,14 +83,10 @@ final class BackupRestoreCommand extends BackupReadCommand {
       status =
           loop.runOperation(() -> {
             HistoryApi.Restore restore =
-                milestone == null
+                selector == null
                     ? BackupRestore.startRestore(environment, catalog, root, source, target)
                     : BackupRestore.startRestore(
-                        environment,
-                        catalog,
-                        root,
-                        new HistoryApi.MilestoneName(milestone),
-                        target);
+                        environment, catalog, root, new HistoryApi.MilestoneName(selector), target);
             showProgress(environment.scheduler(), restore, bar);
             return restore.awaitCompletion();
           });

@@ -9,6 +9,8 @@ import java.nio.file.StandardOpenOption;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import no.flette.cli.home.Home;
+import no.flette.cli.home.HomeLock;
 import no.flette.grid.backup.BackupCatalog;
 import no.flette.grid.backup.BackupWriter;
 import no.flette.grid.client.GridClient;
@@ -56,6 +58,13 @@ public final class BackupRunner implements Closeable {
       throw new IOException("--home must be the home of a device with which a folder is shared");
     }
     return folders;
+  }
+
+  /** Stores the current folder keys and server addresses in {@code home}, unless a daemon does. */
+  public static void saveMembership(GridConnection connection, Home home) throws IOException {
+    if (HomeLock.findDaemon(home).isEmpty()) {
+      NodeInitializer.mergeMembership(home, connection.getMembership());
+    }
   }
 
   public BackupWriter.Report copyFolder(FolderAccess folder, BackupWriter.Settings settings)

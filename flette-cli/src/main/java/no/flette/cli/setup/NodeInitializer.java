@@ -85,11 +85,18 @@ public record NodeInitializer(Home home, Membership invitation) {
       throw new IOException(
           home + " belongs to a grid with another administrator key; choose a new --home");
     }
-    if (!invitation.listStatementsExcept(known.listStatementIds()).isEmpty()) {
+    mergeMembership(home, invitation);
+  }
+
+  /** Adds {@code membership} to the home's. Fails if that is a change and a daemon is running. */
+  static void mergeMembership(Home home, Membership membership) throws IOException {
+    FileSystem files = FileSystems.openRoot(home.directory());
+    Membership known = MembershipStore.loadMembership(files);
+    if (!membership.listStatementsExcept(known.listStatementIds()).isEmpty()) {
       try (var _ = HomeLock.lockHome(home)) {
         MembershipStore.createStore(
             files,
-            MembershipStore.loadMembership(files).mergeStatements(invitation.listStatements()));
+            MembershipStore.loadMembership(files).mergeStatements(membership.listStatements()));
       }
     }
   }

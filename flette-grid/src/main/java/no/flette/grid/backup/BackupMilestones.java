@@ -1,17 +1,40 @@
 package no.flette.grid.backup;
 
 import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import no.flette.grid.milestone.Milestone;
 import no.flette.grid.milestone.MilestoneReader;
+import no.flette.grid.trust.Checkpoints;
 import no.flette.platform.Scheduler;
 
 /** The milestones in one folder's backup. They stay there after they have ended on the grid. */
 public record BackupMilestones(BackupCatalog catalog) {
+
+  /**
+   * Returns the newest archive up to {@code timeMillis} that follows every complete run. No run can
+   * read an archived folder's log, so only that archive has the last changes.
+   */
+  public Optional<Milestone> findFinalArchive(long timeMillis) throws IOException {
+    List<Milestone> archives = new ArrayList<>();
+    for (BackupCatalog.MilestoneCopy copy : catalog.milestonesById.values()) {
+      long archiveMillis = copy.pages().checkpoint().timeMillis();
+      if (copy.pages().checkpoint().device().equals(Checkpoints.ADMINISTRATOR_NAME)
+          && archiveMillis <= timeMillis
+          && catalog.runs.stream()
+              .allMatch(run -> run.isPartial() || run.timeMillis() < archiveMillis)) {
+        archives.add(
+            Milestone.describeMilestone(copy.pages().checkpoint(), copy.label(), null, null));
+      }
+    }
+    return archives.stream().max(Comparator.comparingLong(Milestone::timeMillis));
+  }
 
   /** Opens the subtree at {@code path} of the milestone with the name or ID {@code selector}. */
   public CompletableFuture<MilestoneReader> openReader(

@@ -59,6 +59,23 @@ class OffsiteBackupTest {
       current = TreeSnapshot.readTree(root);
       assertThat(backupDevice.runFlette("backup", "run", getPath("backup")).requireSuccess())
           .contains("Rådhus: added 1.9 MiB");
+      // No daemon has stored the rotated key in this home.
+      backupDevice.runFlette("backup", "verify", getPath("backup")).requireSuccess();
+
+      backupDevice.runFlette("backup", "run", getPath("second-backup")).requireSuccess();
+      Files.writeString(root.resolve("final.txt"), "saved between the last run and the archive");
+      writer.waitUntil(WaitCondition.ACKNOWLEDGED, TIMEOUT);
+      runAdmin("archive-folder", FOLDER, "--keep=1y");
+      backupDevice.runFlette("backup", "run", getPath("second-backup")).requireSuccess();
+      backupDevice
+          .runFlette(
+              "backup",
+              "restore",
+              getPath("second-backup"),
+              FOLDER,
+              "--output=" + getPath("archived"))
+          .requireSuccess();
+      TreeSnapshot.readTree(root).verifyTree(directory.resolve("archived"));
     }
     Directories.deleteRecursively(clusterDirectory);
 
