@@ -41,7 +41,7 @@ public final class PreviousRecords {
     }
   }
 
-  boolean isReplaced(String path) {
+  public boolean isReplaced(String path) {
     return replacedSlots.get(table.findSlot(path));
   }
 
