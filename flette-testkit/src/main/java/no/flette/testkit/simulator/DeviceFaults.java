@@ -227,7 +227,7 @@ final class DeviceFaults {
         write.isOptional = true;
       }
       // A rebuild matches a conflict copy by its name, so the copy does not follow its directory.
-      write.isOptional |=
+      write.mayKeepOldName |=
           write.rename != null
               && write.rename.isDirectory
               && files.stream()

@@ -182,7 +182,8 @@ final class Oracle {
     }
     Set<Write> oldNames = RenameGraph.listOldNames(write);
     for (Write alias : RenameGraph.listAliases(write)) {
-      if (!oldNames.contains(alias) && shown.stream().anyMatch(key -> isShownAs(alias, key))) {
+      if ((write.mayKeepOldName || !oldNames.contains(alias))
+          && shown.stream().anyMatch(key -> isShownAs(alias, key))) {
         return true;
       }
       for (Write child : alias.possibleChildren) {
