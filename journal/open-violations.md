@@ -172,7 +172,7 @@ confirmed cause. Scripts are in `regressions/`.
 | U13 | Lead | `join --dry-run` failed in 1 of 3 runs with "the folder cannot be read completely". | `resolve_destroys_withheld_file.py` | Not reproduced in one run since the preview repeats a read whose listed segment the servers have collected. No test forces that race. |
 | U14 | Lead | A restored home rebuilt its index endlessly, because its journal's snapshot lacked a chain. That journal decodes since the fix, but the restore was not repeated. | `ChangeDuringRebuildScenarioTest#rebuildEnds*` | Not reproduced: 6 timings of a delete against a snapshot, each followed by a rebuild. They were not run without the fix of 867e405f. |
 | U15 | Lead | The other failing seeds of 039b8d41. The worst are 7427 and 3991. | [Simulator](#simulator) | Fixed, in the product or the oracle |
-| U16 | Lead | Untraced or partly traced seeds of the I10 and Rename checks. c805e981: 31087, 31539, 31879, 32115, 33786, 34038, 34808. 5f8cc25e: 36643, 37613, 37846, 39799, 40017, 40389, 44310, 44944. 8dc5638d: 45744, 47749, 48211, 49223, 49240, 49309. 93aa9c45: 51694, 52190, 52924, 53321, 54209, 54789. | None | Open. They precede the fixes of U7, U10 and U11, which may cover some. After those, on f4ffd958, a delete still precedes its new name in 56544, 58996 and 59055; 56548, 58060 and 59670 fail too. In 55224 a cloned device never publishes a new file, with a retention of 4 s. None is traced. |
+| U16 | Lead | Untraced or partly traced seeds of the I10 and Rename checks. c805e981: 31087, 31539, 31879, 32115, 33786, 34038, 34808. 5f8cc25e: 36643, 37613, 37846, 39799, 40017, 40389, 44310, 44944. 8dc5638d: 45744, 47749, 48211, 49223, 49240, 49309. 93aa9c45: 51694, 52190, 52924, 53321, 54209, 54789. | None | Open. They precede the fixes of U7, U10 and U11, which may cover some. In 55224 of f4ffd958 a cloned device never publishes a new file. Traced and open, in the product: a delete precedes its new name if that is in an unscanned directory that replaces a file (11c5e953 7253, f4ffd958 59055), or after a restart (edcc76df 64399, where `capturedTargets` is lost; f4ffd958 56544); a file's postponed rename overtakes its directory's, so a conflict copy becomes a new file (11c5e953 4362); an ignore rule withdraws an overwriting SAVE but not its REMOVE (edcc76df 63502); a leftover directory is published (64629). Probably in the oracle: a rename over one version of a conflict is a choice (11c5e953 4841); a save or touch just before a rename without inodes (f4ffd958 58996, 59670); a lost or restored index (56548; edcc76df 62154, 63049). Untraced: bcdcfc28 65056, 65972, 66413, 67176, 67697. Fixed: a delayed save at a renamed directory's old name followed it (11c5e953 7109; `InvalidRuleRenameScenarioTest`). |
 | U17 | Lead | Seed 46185 on 8dc5638d: a clone renames a file that its twin deletes. A checkpoint shows the twin's records, so `ForgottenOperations` withdraws the KEEP as collected, and the file is lost. | `CollectedRenameScenarioTest` | Fixed: [the file is withheld](bugs/withdrawn-rename-loses-last-copy.md) |
 
 ## Simulator

@@ -157,7 +157,8 @@ public final class RowMover {
     queue
         .getDelayedSaves()
         .movePaths(
-            request::mapPath,
+            // A file at the old name of a directory was saved after the rename.
+            path -> request.isDirectory() && path.equals(sourcePath) ? path : request.mapPath(path),
             request.successor() == null ? Long.MAX_VALUE : request.successor().getBirthMillis());
     retainedFiles.movePaths(sourcePath, request::mapPath);
     context.filterLoader().followRename(sourcePath, request::mapPath);

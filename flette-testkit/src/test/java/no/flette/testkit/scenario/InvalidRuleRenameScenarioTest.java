@@ -205,6 +205,17 @@ class InvalidRuleRenameScenarioTest extends BaseSpoolScenarioTest {
     assertEverywhere(Map.of("Final/plan", "renamed", "Draft/plan", "second"));
   }
 
+  @Test
+  void fileAtTheOldNameOfADirectoryStaysThere() throws IOException {
+    writeFiles(alpha, Map.of("Draft/plan", "plan"));
+    renameUnderInvalidRules();
+    saveTexts(beta, "Draft", List.of("new file"));
+    correctRules(Restart.NEVER);
+
+    assertEverywhere(Map.of("Final/plan", "plan", "Draft", "new file"));
+    assertThat(readHistoryTexts("")).containsOnlyOnce("new file");
+  }
+
   private void renameUnderInvalidRules() throws IOException {
     runFor(3);
     beta.writeText(".fletteignore", "Payroll\\*\n");
