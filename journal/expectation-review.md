@@ -168,4 +168,4 @@ It did not run the scripts or the planted faults.
 From 659e5de to 1393e27, `queued_chmod_stays_local.py` takes a listed outcome, a test of the page has only moved, and the other tests are as strict or stricter.
 
 **One exemption is not accepted.** After a loss of index and journal, `DeviceFaults.recordIndexLoss` makes the unpublished directory rename of a conflict copy optional. No rule gives that outcome,
-so it is C13. And the rename's delete accounts for the old name, so the oracle no longer notices if that version vanishes altogether. It should require the version under one of the two names.
+so it is C13. And the rename's delete accounts for the old name, so the oracle no longer notices if that version vanishes altogether. It should require the version under one of the two names. Its author has since made it do so (`mayKeepOldName`), which nobody has reviewed.

@@ -36,6 +36,6 @@ with Cluster("retention-after-applied-reduction", 16000, server_count=10, device
     assert "retention 7d" in run_command("admin", "list", "--home", home).stdout
     assert run_admin(home, "set-retention", "a", "14d")
     line = next(line for line in run_command("admin", "list", "--home", home).stdout.splitlines() if line.startswith("folder a"))
-    if "90d" in line:
+    if " 90d" in line:  # Without the space, the random folder ID can match.
         violations.append(f"after a raise from 7d to 14d, admin list shows: {line}")
     exit_with_result(violations + cluster.list_exited_nodes())
