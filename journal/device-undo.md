@@ -23,6 +23,7 @@ rename detector to guess, as it must for an editor's save. The price is a tempor
 
 A record has its source only as a path. The planner follows that path through the device's later renames and deletes to find the
 directory's node. A field for the former parent would be simpler, at about 12 bytes per rename.
+That path is now used only for nodes without an earlier link in the log: a third pass [reads all devices' links](bugs/undo-knows-only-own-links.md).
 
 ## Wrong guesses
 

@@ -131,9 +131,9 @@ confirmed cause. Scripts are in `regressions/`.
 | H8 | Wrong | `restore --output` skips a version of a conflict, and exits with 1, if an edited copy has the name that it gives that version. | `output_collides_with_edited_copy.py` | Fixed: [another name for the copy](bugs/restored-copy-collides-with-edited-copy.md) |
 | H9 | Wrong | ccf6866 has published one rename of a directory, and another device has queued a second. After the upgrade the second target remains as an empty directory, and `restore --remove-new` keeps it. Two queued renames end correctly. | `races_at_upgrade.py renames` | Open. Probably because the published rename gives the directory another ID than the queued one names. |
 | H10 | Loss | A device gives a file a new extension, and a colleague uses the old name. The undo removes the renamed file, and restores nothing. | `DeviceUndoScenarioTest#reportsAFormerName*` | Fixed: [paired by content](bugs/undo-splits-a-rename.md) |
-| H11 | Access | An undo lifts a `chmod 600` that followed the device's new extension, or its rename over a file. | `DeviceUndoScenarioTest#liftsNoLater*` | Fixed: [paired by content](bugs/undo-splits-a-rename.md). Open if the undo is interrupted between the removal and the restore. |
+| H11 | Access | An undo lifts a `chmod 600` that followed the device's new extension, or its rename over a file. | `DeviceUndoScenarioTest`: `#liftsNoLater*`, `#interruptedUndo*` | Fixed: [paired by content](bugs/undo-splits-a-rename.md). |
 | H12 | Wrong | The undo of an edit reverts a colleague's later `chmod +x`. | `DeviceUndoScenarioTest#keepsPermissions*` | Fixed: [the present link](bugs/undo-reverts-later-chmod.md) |
-| H13 | Access | An undo returns a file to a readable directory, if its owner-only one has since been deleted by a colleague, renamed with its name reused, or replaced at once by the device. | `DeviceUndoScenarioTest#directoryThatAColleagueDeleted*` | Open. The undo knows only the modes in that device's chains, and a rename's source only by its path. |
+| H13 | Access | An undo returns a file to a readable directory, if its owner-only one has since been deleted by a colleague, renamed with its name reused, or replaced at once by the device. | `DeviceUndoScenarioTest`: `#directoryThatAColleagueDeleted*`, `#fileReturnsToIts*` | Fixed: [it reads all devices' links](bugs/undo-knows-only-own-links.md). |
 | H14 | Wrong | `backup restore` of an archived folder omits the changes between the last run and the archive, and exits with 0. | `OffsiteBackupTest` | Fixed: [cause](bugs/backup-restore-ignored-archive.md) |
 | H15 | Wrong | With the home of a backup device that has no daemon, `backup verify` and `restore` lack the folders' keys. | `OffsiteBackupTest` | Fixed: [cause](bugs/backup-run-discarded-membership.md) |
 | H16 | Wrong | `backup verify` does not report a folder whose whole directory is missing from the backup. | None. Back up two folders, remove one of the backup's subdirectories, verify. | Open |

@@ -9,6 +9,6 @@
 **Fix.** `UndoRenamedFiles` pairs them by content. The new file stays, and is reported, if the old path is in use; otherwise its restriction passes to the restored file.
 The link's `sources` would pair fewer: they omit a source that is already restricted. Restoring the file as a copy after the removal was rejected, because a crash in between would lose it again.
 
-**Limit.** The restriction is held in memory, so an undo that is repeated after a crash between the two steps lacks it. Read from the code, not run.
+An undo that is repeated after a crash between the two steps reads the restriction [from the log](undo-knows-only-own-links.md).
 
 **Tests.** `DeviceUndoScenarioTest#reportsAFormerNameThatAColleagueHasUsed`, `#liftsNoLaterRestriction`.

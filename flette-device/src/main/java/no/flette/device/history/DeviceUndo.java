@@ -83,6 +83,8 @@ final class DeviceUndo {
 
   CompletableFuture<Void> applyPlan(boolean isDryRun) {
     List<Move> moves = new ArrayList<>();
+    // An interrupted undo may have removed these files already.
+    listFormerVersions(plan.collectRestrictedDots()).forEach(renamedFiles::addRestriction);
     return awaitSynced
         .get()
         .thenCompose(_ -> tree.visitInPages(plan.moves(), tree::addMove))
@@ -264,7 +266,9 @@ final class DeviceUndo {
       if (version != null && !(version.item() instanceof Item.Symlink)) {
         // The link has the chmods since the former save. No restriction is lifted.
         boolean isOwnerOnly =
-            version.item().permissions().isOwnerOnly() || renamedFiles.isRestricted(version);
+            version.item().permissions().isOwnerOnly()
+                || plan.isRestricted(node)
+                || renamedFiles.isRestricted(version);
         version =
             version.withPermissions(
                 Permissions.of(linkBits | (isOwnerOnly ? Permissions.OWNER_ONLY : 0)));

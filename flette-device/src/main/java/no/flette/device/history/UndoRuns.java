@@ -45,7 +45,9 @@ final class UndoRuns {
         .observeFuture(
             UndoQueries.readPlan(search, context.getScheduler(), device, sinceMillis)
                 .thenCompose(plan ->
-                    UndoQueries.readVersions(search, plan.collectFormerDots())
+                    UndoQueries.readVersions(
+                            search,
+                            plan.collectFormerDots().computeUnion(plan.collectRestrictedDots()))
                         .thenCompose(versions ->
                             new DeviceUndo(
                                     context,

@@ -14,6 +14,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import no.flette.core.Dot;
 import no.flette.core.FileId;
 import no.flette.core.Item;
@@ -65,7 +66,7 @@ final class UndoTree {
       locations.putIfAbsent(parent, new Location(null, directory, null));
       source = new Location(parent, PathKeys.getName(source.path()), null);
     }
-    movesByNode.put(move.chain().getNode(), new UndoPlan.Move(move.chain(), source));
+    movesByNode.put(move.chain().getNode(), move.withSource(source));
     return completedFuture(null);
   }
 
@@ -140,12 +141,8 @@ final class UndoTree {
     for (Location level : listMissingLevels(location)) {
       directory = level.path().isEmpty() ? directory : PathKeys.getParent(directory);
       FileId parent = level.parent();
-      Dot dot = parent == null ? null : getLocation(parent).restrictionDot();
-      if (parent != null && dot != null && findPath(parent) == null) {
-        Item item = new Item.Directory(Permissions.of(Permissions.OWNER_ONLY));
-        restricted.put(
-            directory,
-            new Version(dot, context.deviceName(), 0, 0, item, ServerSet.EMPTY, parent, 0));
+      if (parent != null && findPath(parent) == null) {
+        restricted.computeIfAbsent(directory, _ -> findRestrictedVersion(parent));
       }
     }
     return ensureDirectory(PathKeys.getParent(path), restricted);
@@ -161,17 +158,36 @@ final class UndoTree {
     CompletableFuture<Boolean> isCreated =
         path.isEmpty() ? completedFuture(false) : directoriesByPath.get(path);
     if (isCreated == null) {
+      Version version =
+          restricted.containsKey(path) ? restricted.get(path) : findShownRestriction(path);
       isCreated =
           ensureDirectory(PathKeys.getParent(path), restricted)
               .thenCompose(_ ->
                   BusyRetry.runAttempts(
-                      context,
-                      () -> restorations.restorePath(path, restricted.get(path), true, Lane.BULK)))
+                      context, () -> restorations.restorePath(path, version, true, Lane.BULK)))
               .thenApply(isChanged ->
                   (isChanged && createdDirectories.add(path)) || createdDirectories.contains(path));
       directoriesByPath.put(path, isCreated);
     }
     return isCreated;
+  }
+
+  /** A directory that is replaced before its delete settles can be published as a chmod. */
+  private @Nullable Version findShownRestriction(String path) {
+    return context.index().getEntry(path).view().listDirectories().stream()
+        .flatMap(node -> Stream.ofNullable(findRestrictedVersion(node.getId())))
+        .findFirst()
+        .orElse(null);
+  }
+
+  /** Returns an owner-only version of {@code directory}, if the plan has its restriction. */
+  private @Nullable Version findRestrictedVersion(FileId directory) {
+    Location location = locations.get(directory);
+    Dot dot = location == null ? null : location.restrictionDot();
+    Item item = new Item.Directory(Permissions.of(Permissions.OWNER_ONLY));
+    return dot == null
+        ? null
+        : new Version(dot, context.deviceName(), 0, 0, item, ServerSet.EMPTY, directory, 0);
   }
 
   /** Returns {@code location}, and then the locations of its ancestors that no path shows. */

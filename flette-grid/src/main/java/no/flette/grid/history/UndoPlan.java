@@ -2,6 +2,7 @@ package no.flette.grid.history;
 
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.stream.Stream;
 import no.flette.core.Chain;
 import no.flette.core.Dot;
@@ -13,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  * The net effect of one device's records since some time. It does not depend on the current tree.
  *
  * @param undoneDots the dots of those records
- * @param locations for each node in their chains, where it belongs if no path shows it
+ * @param locations for each node in their chains and sources, where it belongs if no path shows it
  */
 public record UndoPlan(
     DotSet undoneDots,
@@ -36,8 +37,16 @@ public record UndoPlan(
    */
   public record Removal(Chain chain, DotSet formerDots, boolean isResolution) {}
 
-  /** Consecutive renames of one node, from {@code source} to {@code chain}. */
-  public record Move(Chain chain, Location source) {}
+  /**
+   * Consecutive renames of one node, from {@code source} to {@code chain}.
+   *
+   * @param firstMoveCount that of the node's link after the first of them
+   */
+  public record Move(Chain chain, Location source, long firstMoveCount) {
+    public Move withSource(Location newSource) {
+      return new Move(chain, newSource, firstMoveCount);
+    }
+  }
 
   /**
    * A position that follows the renames of its directory.
@@ -46,6 +55,20 @@ public record UndoPlan(
    * @param restrictionDot a record whose chain has the node as owner-only, if any
    */
   public record Location(@Nullable FileId parent, String path, @Nullable Dot restrictionDot) {}
+
+  /** Returns the versions of the new nodes that are owner-only, or were so until their delete. */
+  public DotSet collectRestrictedDots() {
+    return DotSet.ofDots(
+        edits.stream()
+            .filter(edit -> edit.formerDots().isEmpty() && isRestricted(edit.chain().getNode()))
+            .map(Edit::dot)
+            .toList());
+  }
+
+  /** Returns whether {@code node} is owner-only, but for the undone records. */
+  public boolean isRestricted(FileId node) {
+    return Objects.requireNonNull(locations.get(node)).restrictionDot() != null;
+  }
 
   /** Returns the versions that the undo may restore. */
   public DotSet collectFormerDots() {

@@ -155,9 +155,12 @@ final class UndoPlanner {
     String sourceDirectory = PathKeys.getParent(sourcePath);
     Move previous = moves.get(action.getNode());
     Move move =
-        new Move(
-            action.chain(),
-            previous != null ? previous.source() : new Location(null, sourcePath, null));
+        previous != null
+            ? new Move(action.chain(), previous.source(), previous.firstMoveCount())
+            : new Move(
+                action.chain(),
+                new Location(null, sourcePath, null),
+                action.chain().link().moveCount());
     moves.put(action.getNode(), move);
     if (previous == null) {
       boolean keepsDirectory = sourceDirectory.equals(PathKeys.getParent(targetPath));
@@ -189,7 +192,7 @@ final class UndoPlanner {
 
   private void setSource(Move move, @Nullable FileId parent, String directory) {
     String path = PathKeys.joinPath(directory, PathKeys.getName(move.source().path()));
-    Move updated = new Move(move.chain(), new Location(parent, path, null));
+    Move updated = move.withSource(new Location(parent, path, null));
     moves.put(move.chain().getNode(), updated);
     if (!directory.isEmpty()) {
       movesBySourceDirectory.computeIfAbsent(directory, _ -> new ArrayList<>()).add(updated);

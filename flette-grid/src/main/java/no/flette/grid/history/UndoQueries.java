@@ -42,7 +42,23 @@ public final class UndoQueries {
             history -> new ActionReader(history, device, sinceMillis).readActions())
         .thenCompose(Result::requireComplete)
         .thenCompose(
-            actions -> scheduler.offloadWork(Lane.BULK, () -> UndoPlanner.createPlan(actions)));
+            actions -> scheduler.offloadWork(Lane.BULK, () -> UndoPlanner.createPlan(actions)))
+        .thenCompose(plan -> readLinks(search, plan, device, sinceMillis));
+  }
+
+  private static CompletableFuture<UndoPlan> readLinks(
+      LogSearch search, UndoPlan plan, String device, long sinceMillis) {
+    if (plan.moves().isEmpty() && plan.collectFormerDots().isEmpty()) {
+      return CompletableFuture.completedFuture(plan);
+    }
+    return RetainedHistory.runQuery(
+            search,
+            new FileScope(""),
+            history ->
+                new UndoLinkReader(plan, device, sinceMillis)
+                    .readPlan(history)
+                    .thenApply(completed -> new Result<>(completed, history.listProblems())))
+        .thenCompose(Result::requireComplete);
   }
 
   /** Returns the versions with {@code dots}, without those that have expired. */

@@ -16,7 +16,6 @@ import no.flette.device.history.HistoryApi;
 import no.flette.device.history.UndoStatus;
 import no.flette.device.history.UndoStatus.Outcome;
 import no.flette.device.history.UndoStatus.PathOutcome;
-import no.flette.testkit.ExpectedFailure;
 import no.flette.testkit.simulator.SimulatedDevice;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
@@ -182,13 +181,77 @@ class DeviceUndoScenarioTest extends BaseHistoryScenarioTest {
     assertThat(getPermissions("A/a.dwg")).isEqualTo(Permissions.of(Permissions.EXECUTABLE));
   }
 
-  @Test
-  @ExpectedFailure(messagePart = "restriction of A/S")
-  void directoryThatAColleagueDeletedReturnsWithItsRestriction() throws IOException {
-    undoCommands("beta restrict A/S; mv A/S/s.dwg s.dwg; beta rm A/S");
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "beta restrict A/S; mv A/S/s.dwg s.dwg; beta rm A/S",
+        "rm A/S/s.dwg; beta restrict A/S; beta rm A/S"
+      })
+  void directoryThatAColleagueDeletedReturnsWithItsRestriction(String commands) throws IOException {
+    undoCommands(commands);
 
     assertExactTree(FILES);
     assertThat(getPermissions("A/S").isOwnerOnly()).as("restriction of A/S").isTrue();
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "mv B/c.dwg c.dwg; beta mv B C; beta write B/n.dwg n, C",
+    "mv B/c.dwg c.dwg; beta mv B C; beta rm C, C",
+    "mv B/c.dwg c.dwg; beta rm B; beta write B/n.dwg n, B",
+    "mv B/c.dwg c.dwg && rm B && write B/n.dwg n, B",
+    "mv B/c.dwg c.dwg && rm B && mv A B, B",
+    "rm B && write B/n.dwg n, B",
+    "rm B && write B/n.dwg n; beta write B/m.dwg m, B",
+    "rm B && write B/c.dwg x, B",
+    "rm B && mv A B, B",
+    "rm A && mv B A, B",
+    "mv A T && mv B A && mv T B, B"
+  })
+  void fileReturnsToItsRestrictedDirectory(String commands, String directory) throws IOException {
+    undoCommands("beta restrict B; " + commands);
+
+    cluster.awaitSynced();
+    Map<String, String> expected = new TreeMap<>(FILES);
+    expected.put(directory + "/c.dwg", expected.remove("B/c.dwg"));
+    assertThat(beta.readAllTexts()).containsAllEntriesOf(expected);
+    assertThat(beta.readAllTexts().values()).containsOnlyOnce("c");
+    assertThat(getPermissions(directory).isOwnerOnly()).as("restriction").isTrue();
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "mv B/c.dwg c.dwg; beta unrestrict B; beta rm B",
+        "write B/c.dwg x; beta unrestrict B"
+      })
+  void restrictionThatAColleagueLiftedDoesNotReturn(String commands) throws IOException {
+    undoCommands("beta restrict B; " + commands);
+
+    assertExactTree(FILES);
+    assertThat(getPermissions("B").isOwnerOnly()).isFalse();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"mv, A/a.bak", "replace, A/b.dwg"})
+  void interruptedUndoLiftsNoLaterRestriction(String command, String path) throws IOException {
+    writeFiles(alpha, FILES);
+    long sinceMillis = markTime().timeMillis();
+    // The undo reverts the rename of B between the removal and the restore.
+    runCommands("mv B Z; %s A/a.dwg %s; beta restrict %s".formatted(command, path, path));
+    alpha.awaitResult(() ->
+        completedFuture(
+            getHistory(alpha).startDeviceUndo(gamma.getDeviceName(), sinceMillis, false)));
+    waitUntil(() -> !beta.listEntries().containsKey(path));
+    alpha.getNode().crashNode();
+    assertThat(alpha.listEntries()).doesNotContainKey("A/a.dwg");
+    alpha.startProcess();
+    cluster.awaitSynced();
+
+    undoGamma(alpha, sinceMillis, false);
+
+    assertExactTree(FILES);
+    assertThat(getPermissions("A/a.dwg").isOwnerOnly()).as("restriction").isTrue();
   }
 
   @ParameterizedTest
@@ -270,24 +333,32 @@ class DeviceUndoScenarioTest extends BaseHistoryScenarioTest {
             path -> expected.keySet().stream().anyMatch(file -> PathKeys.isWithin(file, path)));
   }
 
+  /** No time passes between commands that "&&" joins. */
   private void runCommands(String commands) throws IOException {
-    for (String command : commands.split("; ", -1)) {
-      SimulatedDevice device = command.startsWith("beta ") ? beta : gamma;
-      String[] words = command.replace("beta ", "").split(" ", -1);
-      switch (words[0]) {
-        case "write" -> device.writeText(words[1], words[2]);
-        case "mv" -> device.getDisk().renamePath(words[1], words[2]);
-        case "replace" -> device.getDisk().renameReplacing(words[1], words[2]);
-        case "rm" -> device.getDisk().deleteRecursively(words[1]);
-        case "restrict" ->
-            device.getDisk().setPermissions(words[1], Permissions.of(Permissions.OWNER_ONLY));
-        case "executable" ->
-            device.getDisk().setPermissions(words[1], Permissions.of(Permissions.EXECUTABLE));
-        case "pause", "resume" -> setPaused(device, words[0].equals("pause"));
-        default -> throw new IllegalArgumentException("unknown command: " + command);
+    for (String group : commands.split("; ", -1)) {
+      for (String command : group.split(" && ", -1)) {
+        runCommand(command);
       }
       runFor(40);
     }
     cluster.awaitSynced();
+  }
+
+  private void runCommand(String command) throws IOException {
+    SimulatedDevice device = command.startsWith("beta ") ? beta : gamma;
+    String[] words = command.replace("beta ", "").split(" ", -1);
+    switch (words[0]) {
+      case "write" -> device.writeText(words[1], words[2]);
+      case "mv" -> device.getDisk().renamePath(words[1], words[2]);
+      case "replace" -> device.getDisk().renameReplacing(words[1], words[2]);
+      case "rm" -> device.getDisk().deleteRecursively(words[1]);
+      case "restrict" ->
+          device.getDisk().setPermissions(words[1], Permissions.of(Permissions.OWNER_ONLY));
+      case "unrestrict" -> device.getDisk().setPermissions(words[1], Permissions.DEFAULT);
+      case "executable" ->
+          device.getDisk().setPermissions(words[1], Permissions.of(Permissions.EXECUTABLE));
+      case "pause", "resume" -> setPaused(device, words[0].equals("pause"));
+      default -> throw new IllegalArgumentException("unknown command: " + command);
+    }
   }
 }
