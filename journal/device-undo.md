@@ -36,3 +36,7 @@ That path is now used only for nodes without an earlier link in the log: a third
 
 A file that both the device and a colleague deleted returns. Telling that apart needs every device's deletes, and the error keeps a version.
 A `chmod` is not reverted, because that could widen access.
+
+## Size
+
+`HistoryTest#undoesTheDamageOf5000Files` passed on real processes. The undo's own time was not measured: the whole test, with the start of 18 daemons on 4 busy cores, took 132 s.

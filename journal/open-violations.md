@@ -190,6 +190,20 @@ Any change of a device's I/O changes which seeds fail, so replay a seed on its o
 | 93aa9c45 | 50,001 to 55,000 | 10 | 2 |
 | f4ffd958 | 55,001 to 60,000 | 8 | 2 |
 | edcc76df | 60,001 to 65,000 | 6 | 1 |
+| bcdcfc28 | 65,001 to 70,000 | 7 | 2 |
+| 11c5e953 | 1 to 10,000 | 8 | 4 |
+| 4a735c36 | 1 to 10,000 | 6 | 1 |
+| 7852c43e | 1 to 10,000 | 5 | 1 |
+
+The last two rows follow fixes of those very seeds, so they understate the rate. On unused seeds it is about 1 in 1,000, and nearly every failure has its own cause.
+These fail on 7852c43e:
+
+| Seeds | Check | Finding |
+|---|---|---|
+| 1234 | I10 | A device with a full disk keeps a replaced version, loses its index and withholds the file. Its user releases it. The oracle does not excuse that; which of the two is wrong is not traced. |
+| 4317 | P2 | A file replaces a directory and is deleted, while a colleague renames their parent. The file returns. Probably the installer copies it first, so that its delete counts as a duplicate's. |
+| 4841, 7253 | Rename | A delete precedes its new name. |
+| 7081 | Rename | Index and journal are lost before a rename's last KEEP. A new file under the new name ends under the old one. Probably the rebuild matches the directory with its guarded KEEP. |
 
 The next two tables have the failures of P1 to P6, and of the race of opposite choices. Those of 039b8d41, except 617, were replayed with
 the fix and passed; the others were classified from their traces. The other checks' failures are in U7, U10, U11, U16 and U17, and in

@@ -44,3 +44,21 @@ The third run of 93345f94 exceeded the limit of 150 s for both rows, and left no
 
 All miss their targets, which are 25% for the rename and 10% otherwise. The writer's profile is flat, but it projects and stores each new file twice: when it is queued, and when it is sealed.
 [tree-model-cost.md](tree-model-cost.md) continues from here.
+
+## The regression scripts
+
+The `long` and `open` groups first ran on the tree model on dd24edb0. The cases that failed or were not reached ran again on 4406a45f, and one after its correction. So each has
+passed, but not all on one commit.
+
+| Failures | Cause |
+|---|---|
+| 5 scripts | They expected an outcome that the changelog lists as changed. |
+| 2 | They waited for success beside a withheld file. |
+| `renamed_save_is_published_twice.py` | Its setup required a rename to overtake the file's save, which one queue does not do. |
+| `offline_rebuild_undoes_changes.py`, `resolve_destroys_withheld_file.py` | F11 and U13 |
+| `rename_large_directory.py` | KEEPs exceeded its limit of a tenth of the import. The [format](formats-of-0.2.md#decisions-in-segment-3) changed, and the limit did not. |
+| 4 large scripts | They timed out when four ran on four cores, and passed on twenty. |
+| `stale_index_page.py`, `unchanged_timestamps.py` | A setup condition failed once, and `mkfs.exfat` was missing. |
+
+Running only the related tests before each commit let two errors through, which the whole suite found: two new tables with one key prefix, and
+[a KEEP in a commit of its own](bugs/surviving-files-under-old-name.md). Running Error Prone on the changed files alone, with the others on the source path, took no less CPU time.
