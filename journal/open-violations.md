@@ -114,7 +114,7 @@ confirmed cause. Scripts are in `regressions/`.
 | F11 | Wrong | A file that is deleted during such a rebuild returns, and a renamed one gets both names. | `ChangeDuringRebuildScenarioTest#offlineDelete*`, `#offlineRename*`; `LostQueueScenarioTest#changeAfter*` | Fixed: [the change waits for its base](bugs/change-before-the-match.md) |
 | F12 | Wrong | A restored home that merges a checkpoint publishes its queued changes again. Old saves conflict with their successors, and a deleted file returns. The script passes on ccf6866. | `restored_home_repeats_queue.py`, which passes with `control` | Fixed: [compared with checkpoints too](recovery-journal.md#wrong-guesses) |
 | F13 | Access | A chmod during the offline rebuild of a copied home is never published. | `ChangeDuringRebuildScenarioTest#offlineRestriction*` | [Fixed](bugs/chmod-before-the-match.md) for a restriction that follows the first scan. Not repeated on real processes. |
-| F14 | Wrong | On real processes, 4 s after a copied home starts with its servers stopped: `rm -r A` is undone, `mv A Z` and `mv f.txt f.bak` keep both names, and `mv j f` conflicts. | `ChangeDuringRebuildScenarioTest#offlineChange*` | [Fixed](bugs/change-before-the-first-scan.md) for this history. Open beyond 100,000 entries, after a restore in place, or if the daemon restarts or reaches a server before the hashing ends. |
+| F14 | Wrong | On real processes, 4 s after a copied home starts with its servers stopped: `rm -r A` is undone, `mv A Z` and `mv f.txt f.bak` keep both names, and `mv j f` conflicts. | `ChangeDuringRebuildScenarioTest#offlineChangeVacates*` passes, so it lacks the cause. | Open |
 | G1 | Leak | Ignore rules with an absolute path, an invisible character or another tool's prefix match nothing, and their files are published. | `PathFilterTest` | Fixed: [pasted text](bugs/pasted-rules-and-paths.md) |
 | G2 | Leak | A colleague restores or deletes `.fletteignore`, and then edits it. A device that is absent beyond the retention publishes a file that the earlier rules ignored. | `UncoveredFileScenarioTest#editAfterARestoreReleasesNothingAfterTheRetention` | Fixed: [a collected history proves no edit](bugs/restore-hidden-by-merge-order.md) |
 | G3 | Wrong | Outside the selection, a save conflicts with its predecessor if the file was closed between them. | `UndecidableCaseScenarioTest#secondSave*` | [Undecidable](undecidable-cases.md#documents), [upheld](undecidable-cases.md#review) |

@@ -29,3 +29,6 @@ Shortening the wait was rejected: it leaves the hashing's interval, and exposes 
 - The backup was restored over the present `.flette`.
 
 `mv A Z` alone never failed here. The original run had 40 changed trees at once, which probably exceeded the 32 missing directories of `UnrecordedRenames`.
+
+**Reverted.** With this fix (d1e3ba95), a wait in `CollectedQueueScenarioTest#oldBackupWithholds*` named only one of two withheld files. That is not traced, so the
+fix and its tests are out, and F14 is open.

@@ -35,7 +35,6 @@ import no.flette.device.index.rows.Entry;
 import no.flette.device.index.rows.LocalFile;
 import no.flette.device.journal.IndexRecovery;
 import no.flette.device.journal.RecoveryJournal;
-import no.flette.device.recovery.RestoredEntries;
 import no.flette.device.transfer.FolderTransfers;
 import no.flette.device.transfer.TransferProgress;
 import no.flette.device.transfer.TransferSlots;
@@ -94,7 +93,6 @@ final class Folder implements Closeable {
   private final CompletableFuture<FolderWaits> started = new CompletableFuture<>();
   private FolderIndex index;
   private MassDeletes massDeletes;
-  private RestoredEntries restoredEntries = new RestoredEntries();
   private @Nullable RecoveryJournal journal;
   private @Nullable FolderSync sync;
   private @Nullable FolderHistory history;
@@ -152,9 +150,8 @@ final class Folder implements Closeable {
     Scheduler scheduler = shared.environment().scheduler();
     RecoveryJournal opened = new RecoveryJournal(scheduler, root, access.name(), index.getMirror());
     journal = opened;
-    restoredEntries = new RestoredEntries();
     scheduler.observeFuture(
-        new FolderOpener(shared.environment(), root, access, index, opened, restoredEntries)
+        new FolderOpener(shared.environment(), root, access, index, opened)
             .openWorkingCopy(reason -> problem = reason),
         this::applyFormerSelections,
         error -> {
@@ -322,7 +319,6 @@ final class Folder implements Closeable {
     try {
       sync =
           new FolderSync(
-              restoredEntries,
               context,
               shared.grid().openSearch(access.id()),
               shared.uploadSlots(),

@@ -4,7 +4,6 @@ import java.io.UncheckedIOException;
 import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -22,7 +21,6 @@ import no.flette.device.disk.SharedFileSystem;
 import no.flette.device.disk.WorkingCopy;
 import no.flette.device.index.FolderIndex;
 import no.flette.device.index.merged.IndexMetadata;
-import no.flette.device.index.rows.LocalFile;
 import no.flette.device.index.rows.SpooledFile;
 import no.flette.device.journal.RecoveryJournal;
 import no.flette.device.journal.StoredJournal;
@@ -30,7 +28,6 @@ import no.flette.device.recovery.LegacyLogs;
 import no.flette.device.recovery.MarkerRotation;
 import no.flette.device.recovery.PreviousState;
 import no.flette.device.recovery.RestoreCompletion;
-import no.flette.device.recovery.RestoredEntries;
 import no.flette.grid.trust.FolderAccess;
 import no.flette.platform.Environment;
 import no.flette.platform.Lane;
@@ -48,16 +45,13 @@ final class FolderOpener {
   private final FolderIndex index;
   private final IndexMetadata metadata;
   private final RecoveryJournal journal;
-  private final RestoredEntries restoredEntries;
 
   FolderOpener(
       Environment environment,
       FileSystem root,
       FolderAccess folder,
       FolderIndex index,
-      RecoveryJournal journal,
-      RestoredEntries restoredEntries) {
-    this.restoredEntries = restoredEntries;
+      RecoveryJournal journal) {
     this.journal = journal;
     this.environment = environment;
     this.scheduler = environment.scheduler();
@@ -78,22 +72,20 @@ final class FolderOpener {
         .thenCompose(evidence -> {
           Optional<String> sign = evidence.findRestoreSign(metadata);
           if (sign.isEmpty() || metadata.getRootMarkers().isEmpty()) {
-            return attachRoot(evidence, sign.isPresent(), false);
+            return attachRoot(evidence, sign.isPresent());
           }
           LoggerFactory.getLogger(FolderOpener.class)
               .warn(
                   "folder {}: rebuilding the index after a restore: {}", folder.name(), sign.get());
           if (evidence.isNewerThan(metadata.getRootBinding())) {
-            return attachRoot(evidence, true, false);
+            return attachRoot(evidence, true);
           }
           onDelay.accept("a backup was restored; syncing resumes when its files stop changing");
-          return RestoreCompletion.awaitCompletion(environment, root, restoredEntries)
+          return RestoreCompletion.awaitCompletion(environment, root)
               .thenCompose(_ -> readEvidence())
               .thenCompose(restored ->
                   attachRoot(
-                      restored,
-                      restored.identity() != null || !restored.markerNames().isEmpty(),
-                      restored.equals(evidence)));
+                      restored, restored.identity() != null || !restored.markerNames().isEmpty()));
         });
   }
 
@@ -113,11 +105,7 @@ final class FolderOpener {
         });
   }
 
-  /**
-   * {@code isListed} tells whether the restored entries were listed under this {@code evidence}.
-   */
-  private CompletableFuture<WorkingCopy> attachRoot(
-      RootEvidence evidence, boolean isRestored, boolean isListed) {
+  private CompletableFuture<WorkingCopy> attachRoot(RootEvidence evidence, boolean isRestored) {
     // An index that has recorded no file cannot take an empty root for a delete.
     if (!isRestored
         && evidence.markerNames().isEmpty()
@@ -129,22 +117,7 @@ final class FolderOpener {
         ? resumeIndex(evidence)
         : scheduler
             .offloadWork(Lane.INTERACTIVE, () -> StoredJournal.readJournal(root))
-            .thenCompose(stored ->
-                readVanishedRows(evidence, stored, isListed)
-                    .thenCompose(rows -> rebuildIndex(evidence, stored, rows)));
-  }
-
-  /** Only a journal that was copied with the marker lists what the restore would not delete. */
-  private CompletableFuture<Map<String, LocalFile>> readVanishedRows(
-      RootEvidence evidence, @Nullable StoredJournal stored, boolean isListed) {
-    return isListed && stored != null && evidence.isCurrentCopyOf(stored.getRootBinding())
-        ? scheduler.offloadWork(
-            Lane.INTERACTIVE,
-            () -> {
-              restoredEntries.readRecords(stored);
-              return restoredEntries.readVanishedRows(root);
-            })
-        : CompletableFuture.completedFuture(Map.of());
+            .thenCompose(stored -> rebuildIndex(evidence, stored));
   }
 
   /** The journal must have the marker's next name before the rename, like the index. */
@@ -158,9 +131,7 @@ final class FolderOpener {
 
   /** The previous journal stays until the index durably has what the rebuild needs from it. */
   private CompletableFuture<WorkingCopy> rebuildIndex(
-      RootEvidence evidence,
-      @Nullable StoredJournal stored,
-      Map<String, LocalFile> vanishedRowsByPath) {
+      RootEvidence evidence, @Nullable StoredJournal stored) {
     return scheduler
         .offloadWork(Lane.INTERACTIVE, () -> PreviousState.readState(root, stored))
         .thenCompose(previous -> {
@@ -171,7 +142,6 @@ final class FolderOpener {
               evidence,
               isOutdated ? previous.keepIgnoreRows() : previous,
               stored != null && !isOutdated);
-          vanishedRowsByPath.forEach(index::setLocal);
           return rotateMarker(evidence, false, newName, delayedPaths);
         })
         .thenCompose(

@@ -18,7 +18,6 @@ import no.flette.device.queue.Activity;
 import no.flette.device.rebuild.PreviousRecords;
 import no.flette.device.rebuild.Rebuild;
 import no.flette.device.reconcile.WaitCondition;
-import no.flette.device.recovery.RestoredEntries;
 import no.flette.device.scan.ChangeMonitor;
 import no.flette.device.transfer.TransferProgress;
 import no.flette.device.transfer.TransferSlots;
@@ -48,7 +47,6 @@ final class FolderSync implements Closeable {
   private final CompletableFuture<Void> recovered;
 
   FolderSync(
-      RestoredEntries restoredEntries,
       FolderContext context,
       LogSearch search,
       TransferSlots uploadSlots,
@@ -74,7 +72,6 @@ final class FolderSync implements Closeable {
         new IndexRebuild(
             context,
             rebuildState,
-            restoredEntries,
             engine,
             scans,
             search,

@@ -9,7 +9,6 @@ import no.flette.device.index.FolderIndex;
 import no.flette.device.index.rows.Counter;
 import no.flette.device.rebuild.Rebuild;
 import no.flette.device.reconcile.WaitCondition;
-import no.flette.device.recovery.RestoredEntries;
 import no.flette.device.work.BlockedPath;
 import no.flette.device.work.FolderContext;
 import no.flette.device.work.Generations;
@@ -35,7 +34,6 @@ final class IndexRebuild {
   private final Scheduler scheduler;
   private final FolderIndex index;
   private final Rebuild rebuild;
-  private final RestoredEntries restoredEntries;
   private final FolderEngine engine;
   private final ScanQueue scans;
   private final MatchProposer proposer;
@@ -49,7 +47,6 @@ final class IndexRebuild {
   IndexRebuild(
       FolderContext context,
       Rebuild rebuild,
-      RestoredEntries restoredEntries,
       FolderEngine engine,
       ScanQueue scans,
       LogSearch search,
@@ -58,7 +55,6 @@ final class IndexRebuild {
     this.scheduler = context.getScheduler();
     this.index = context.index();
     this.rebuild = rebuild;
-    this.restoredEntries = restoredEntries;
     this.engine = engine;
     this.scans = scans;
     this.listUnsaved = listUnsaved;
@@ -122,35 +118,12 @@ final class IndexRebuild {
         .awaitWork(Generations.Kind.EXAMINATION)
         .thenCompose(_ -> {
           if (!rebuild.hashing().hasPostponedFiles()) {
-            return addVanishedRows().thenCompose(_ -> finishReadRoots()).thenApply(_ -> false);
+            return finishReadRoots().thenApply(_ -> false);
           }
           rebuild.hashing().finishFirstScan();
           postponedFilesFound = new CompletableFuture<>();
           return postponedFilesFound.thenApply(_ -> true);
         });
-  }
-
-  /** Indexes the restored entries that vanished before their hashing. */
-  private CompletableFuture<Void> addVanishedRows() {
-    if (!restoredEntries.hasRecords() || hasMergedRecords()) {
-      restoredEntries.clearEntries();
-      return CompletableFuture.completedFuture(null);
-    }
-    return scheduler
-        .offloadWork(
-            Lane.BULK, () -> restoredEntries.readVanishedRows(context.workingCopy().fileSystem()))
-        .thenAccept(rowsByPath -> {
-          restoredEntries.clearEntries();
-          if (!rowsByPath.isEmpty() && !hasMergedRecords()) {
-            rowsByPath.forEach(engine::addVanishedRow);
-            scans.scanTree("", Lane.BULK, Generations.OLDEST);
-          }
-        });
-  }
-
-  /** After a merge, an install may have removed an entry. */
-  private boolean hasMergedRecords() {
-    return index.isMergingCheckpoint() || !index.getKnowledge().isEmpty();
   }
 
   private void pollHashing() {

@@ -261,11 +261,6 @@ public final class FolderEngine {
     components.localRows.addDirectory(table.requireTask(path, lane), stat, diskName, generation);
   }
 
-  /** Indexes an entry that vanished before a rebuild had hashed it. The caller scans it. */
-  public void addVanishedRow(String path, LocalFile row) {
-    components.localRows.addVanishedRow(path, row);
-  }
-
   /** Reports a completed wait. No tool that removes the root waits between two files. */
   public void reportCompletedWait() {
     components.deleteBurst.getSeries().resetIfPaused(context.getMonotonicNanos());

@@ -41,7 +41,7 @@ public final class PreviousRecords {
     }
   }
 
-  public boolean isReplaced(String path) {
+  boolean isReplaced(String path) {
     return replacedSlots.get(table.findSlot(path));
   }
 

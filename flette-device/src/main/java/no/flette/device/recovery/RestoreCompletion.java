@@ -50,20 +50,16 @@ public final class RestoreCompletion {
   private final Scheduler scheduler;
   private final FileSystem root;
   private final long startNanos;
-  private final RestoredEntries entries;
   private final CompletableFuture<Void> completed = new CompletableFuture<>();
 
-  private RestoreCompletion(Environment environment, FileSystem root, RestoredEntries entries) {
+  private RestoreCompletion(Environment environment, FileSystem root) {
     this.scheduler = environment.scheduler();
     this.root = root;
-    this.entries = entries;
     this.startNanos = TimeUnit.MILLISECONDS.toNanos(environment.clock().getWallMillis());
   }
 
-  /** Adds what it lists to {@code entries}. */
-  public static CompletableFuture<Void> awaitCompletion(
-      Environment environment, FileSystem root, RestoredEntries entries) {
-    RestoreCompletion completion = new RestoreCompletion(environment, root, entries);
+  public static CompletableFuture<Void> awaitCompletion(Environment environment, FileSystem root) {
+    RestoreCompletion completion = new RestoreCompletion(environment, root);
     completion.compareTree(null, 0);
     return completion.completed;
   }
@@ -97,7 +93,6 @@ public final class RestoreCompletion {
         if (stat == null || stat.isMountPoint()) {
           continue;
         }
-        entries.addEntry(path, stat);
         if (stat.type() == FileStat.Type.DIRECTORY) {
           directories.push(path);
         }

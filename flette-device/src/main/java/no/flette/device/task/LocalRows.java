@@ -1,12 +1,10 @@
 package no.flette.device.task;
 
-import no.flette.core.PathKeys;
 import no.flette.device.index.rows.Entry;
 import no.flette.device.index.rows.LocalFile;
 import no.flette.device.index.rows.Snapshot;
 import no.flette.device.queue.OperationQueue;
 import no.flette.device.rebuild.Rebuild;
-import no.flette.device.reconcile.DiskState;
 import no.flette.device.reconcile.LocalState;
 import no.flette.device.reconcile.RebuildPhase;
 import no.flette.device.work.FolderContext;
@@ -28,23 +26,11 @@ public record LocalRows(
   }
 
   public RebuildPhase getRebuildPhase(PathTask task, Entry entry) {
-    if (wasReplacedBeforeRebuild(task, entry)) {
-      // The hashing would overwrite the row, whose match is the base of the replacement.
-      return RebuildPhase.SEARCHING;
-    }
     RenameSource source = task.getChange().renamedFrom;
     // A matched file under a new name is new there. Without inodes, it may be an old equal one.
     return source != null && source.file().snapshot().stat().inode() != 0 && entry.local() == null
         ? RebuildPhase.DONE
         : rebuild.scope().getPhase(task.path);
-  }
-
-  private boolean wasReplacedBeforeRebuild(PathTask task, Entry entry) {
-    return getLocalState(entry) instanceof LocalState.Unmatched(var file)
-        && task.getChange().getState() instanceof DiskState.Present present
-        && present.stat().inode() != file.snapshot().stat().inode()
-        && rebuild.hashing().predatesRebuild(present.stat())
-        && rebuild.matcher().findRecordedBase(task.path, file) != null;
   }
 
   public boolean isUnmatched(String path) {
@@ -70,21 +56,6 @@ public record LocalRows(
   public boolean isUsableDirectory(String path) {
     LocalFile file = path.isEmpty() ? null : context.index().getEntry(path).local();
     return path.isEmpty() || (file != null && file.isDirectory() && !file.isRemoved());
-  }
-
-  /** Sets {@code row} if {@code path} has no row, or only that of an unmatched replacement. */
-  public void addVanishedRow(String path, LocalFile row) {
-    LocalFile current = context.index().getEntry(path).local();
-    PathTask task = table.findTask(path);
-    String parent = PathKeys.getParent(path);
-    if ((current == null
-            || (current.hasUnknownBase() && !current.isDirectory() && !row.isDirectory()))
-        && (task == null || task.status != PathTask.Status.RUNNING)
-        && !table.isSwapping(path)
-        && !rebuild.records().isReplaced(path)
-        && (parent.isEmpty() || context.index().isLocalDirectory(parent))) {
-      table.setRow(path, row);
-    }
   }
 
   /** Indexes a new directory at once, so that its children need not wait until it is published. */
