@@ -19,7 +19,7 @@ import no.flette.bench.workload.Trial;
 import no.flette.testkit.process.TestFiles;
 
 /** Generates the office import and the ordinary saves, with real file sizes. */
-final class OfficeFiles {
+public final class OfficeFiles {
   static final int MEGABYTE = 1_000_000;
   static final int MEDIAN_SAVE_BYTES = 100_000;
   static final int MAX_SAVE_BYTES = MEGABYTE;
@@ -41,7 +41,7 @@ final class OfficeFiles {
   }
 
   /** Returns the sizes of an import's drawings by file index. */
-  static Map<Integer, Integer> drawDrawingSizes(int fileCount, int maxBytes, long seed) {
+  public static Map<Integer, Integer> drawDrawingSizes(int fileCount, int maxBytes, long seed) {
     SplittableRandom random = new SplittableRandom(seed);
     Map<Integer, Integer> sizesByIndex = new TreeMap<>();
     while (sizesByIndex.size() < fileCount * DRAWING_PERCENT / 100) {
@@ -73,11 +73,12 @@ final class OfficeFiles {
   }
 
   SaveLoad createOrdinaryLoad(double savesPerSecond) throws IOException {
-    return createLoad(
-        savesPerSecond,
-        trial.listDevices(),
-        random ->
-            TestFiles.drawLogNormalSize(random, MEDIAN_SAVE_BYTES, SAVE_SIGMA, MAX_SAVE_BYTES));
+    return createLoad(savesPerSecond, trial.listDevices(), OfficeFiles::drawSaveSize);
+  }
+
+  /** Draws the size of an ordinary save. */
+  public static int drawSaveSize(RandomGenerator random) {
+    return TestFiles.drawLogNormalSize(random, MEDIAN_SAVE_BYTES, SAVE_SIGMA, MAX_SAVE_BYTES);
   }
 
   /**

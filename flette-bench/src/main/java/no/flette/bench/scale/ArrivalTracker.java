@@ -48,6 +48,10 @@ final class ArrivalTracker {
         : 0;
   }
 
+  int getPendingFileCount() {
+    return pendingByFile.size();
+  }
+
   Map<Integer, Long> getArrivalMicros() {
     return arrivalMicros;
   }

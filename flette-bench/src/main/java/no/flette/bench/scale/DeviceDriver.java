@@ -12,11 +12,17 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Stream;
 import no.flette.bench.scale.HostRecord.DeviceRecord;
 import no.flette.bench.scale.Workload.Save;
+import no.flette.bench.scale.Workload.Transfer;
+import no.flette.bench.workload.FileStamp;
 
 /** Acts as the user of one device for a round, and verifies the device afterwards. */
 final class DeviceDriver {
   private static final Duration SAVE_POLL_INTERVAL = Duration.ofMillis(1);
-  private static final Duration IMPORT_POLL_INTERVAL = Duration.ofMillis(50);
+
+  /** Keeps the polling of a backlog to a small part of a core. */
+  private static final int FILES_PER_POLL_INTERVAL = 25;
+
+  private static final Duration TRANSFER_POLL_INTERVAL = Duration.ofMillis(50);
   private static final String PROBE_DIRECTORY = "probe";
   private static final String EDITED_NAME = "edited.txt";
   private static final String DELETED_NAME = "deleted.txt";
@@ -29,7 +35,7 @@ final class DeviceDriver {
   private final List<Integer> folders;
   private final ArrivalTracker arrivals;
   private final Map<Integer, Long> closeMicros = new ConcurrentHashMap<>();
-  private final Map<Phase, Long> importMicros = new ConcurrentHashMap<>();
+  private final Map<String, Long> transferMicros = new ConcurrentHashMap<>();
   private volatile long reconnectMicros;
 
   DeviceDriver(Host host, Workload workload, SharedClock clock, int device) {
@@ -50,12 +56,12 @@ final class DeviceDriver {
 
   /** Returns the concurrent activities of the round. */
   List<Task> listTasks() {
-    List<Task> tasks =
-        new ArrayList<>(List.of(this::writeSaves, this::trackArrivals, this::reconnectDevice));
-    for (Phase phase : Workload.IMPORT_PHASES) {
-      if (folders.contains(workload.getImportFolder(phase))) {
-        List<GeneratedFile> files = workload.listImportFiles(phase);
-        tasks.add(() -> runImport(phase, files));
+    List<Task> tasks = new ArrayList<>(List.of(this::writeSaves, this::trackArrivals));
+    tasks.add(this::createProbes);
+    tasks.add(plan.scenario() == Scenario.F1 ? this::leaveAndReturn : this::reconnectDevice);
+    for (Transfer transfer : workload.listTransfers()) {
+      if (folders.contains(transfer.folder())) {
+        tasks.add(() -> runTransfer(transfer));
       }
     }
     return tasks;
@@ -82,7 +88,7 @@ final class DeviceDriver {
 
   DeviceRecord toRecord() {
     return new DeviceRecord(
-        device, closeMicros, arrivals.getArrivalMicros(), importMicros, reconnectMicros);
+        device, closeMicros, arrivals.getArrivalMicros(), transferMicros, reconnectMicros);
   }
 
   private void writeSaves() throws IOException, InterruptedException {
@@ -95,38 +101,68 @@ final class DeviceDriver {
 
   private void trackArrivals() throws IOException, InterruptedException {
     while (!arrivals.isComplete()) {
-      sleepBeforePoll(SAVE_POLL_INTERVAL, "saves");
+      sleepBeforePoll(
+          SAVE_POLL_INTERVAL.multipliedBy(
+              1L + arrivals.getPendingFileCount() / FILES_PER_POLL_INTERVAL),
+          "saves");
       clock.sleepUntil(arrivals.getNextPollMicros());
       arrivals.pollFiles();
     }
   }
 
-  private void runImport(Phase phase, List<GeneratedFile> files)
-      throws IOException, InterruptedException {
-    Path root = getRoot(workload.getImportFolder(phase));
-    boolean isImporter = device == workload.getImporter(phase);
-    clock.sleepUntil(phase.getStartMicros(plan));
-    for (GeneratedFile file : files) {
-      if (isImporter) {
+  private void runTransfer(Transfer transfer) throws IOException, InterruptedException {
+    Path root = getRoot(transfer.folder());
+    clock.sleepUntil(transfer.timeMicros());
+    for (GeneratedFile file : transfer.files()) {
+      if (device == workload.getWriter(transfer)) {
         file.writeTo(root);
       }
-      while (!Files.exists(root.resolve(file.path()))) {
-        sleepBeforePoll(IMPORT_POLL_INTERVAL, file.path());
+      while (FileStamp.findStamp(root, file.path())
+          .filter(stamp -> stamp.size() == file.size())
+          .isEmpty()) {
+        sleepBeforePoll(TRANSFER_POLL_INTERVAL, file.path());
       }
     }
-    importMicros.put(phase, clock.getMicros());
+    transferMicros.put(transfer.name(), clock.getMicros());
   }
 
-  /** While they are paused, two devices per folder edit one file, and device 0 deletes another. */
   private void reconnectDevice() throws IOException, InterruptedException {
+    clock.sleepUntil(Phase.RECONNECT.getStartMicros(plan));
+    host.getClient(device).setPaused(true);
+    changeProbes();
+    clock.sleepUntil(Phase.RECONNECT.getEventMicros(plan));
+    host.getClient(device).setPaused(false);
+    host.waitUntilSynced(device);
+    reconnectMicros = clock.getMicros();
+  }
+
+  /** The user of a returning device keeps saving while its daemon is off. */
+  private void leaveAndReturn() throws IOException, InterruptedException {
+    clock.sleepUntil(Phase.FAULT.getStartMicros(plan));
+    if (workload.isReturning(device)) {
+      host.stopNodes(List.of(host.getDevice(device)));
+    }
+    clock.sleepUntil(Phase.FAULT.getEventMicros(plan));
+    changeProbes();
+    if (workload.isReturning(device)) {
+      clock.sleepUntil(Phase.RETURN.getStartMicros(plan));
+      Host.startNodes(List.of(host.getDevice(device)));
+      host.waitUntilSynced(device);
+      reconnectMicros = clock.getMicros();
+    }
+  }
+
+  private void createProbes() throws IOException, InterruptedException {
     clock.sleepUntil(0);
     if (device == 0) {
       for (int folder : folders) {
         Files.writeString(Files.createDirectories(getProbe(folder)).resolve(DELETED_NAME), "old");
       }
     }
-    clock.sleepUntil(Phase.RECONNECT.getStartMicros(plan));
-    host.getClient(device).setPaused(true);
+  }
+
+  /** Two devices per folder that cannot sync now edit one file, and device 0 deletes another. */
+  private void changeProbes() throws IOException {
     for (int folder : folders) {
       if (listProbeEditors(folder).contains(device)) {
         Files.writeString(
@@ -136,10 +172,6 @@ final class DeviceDriver {
         Files.delete(getProbe(folder).resolve(DELETED_NAME));
       }
     }
-    clock.sleepUntil(Phase.RECONNECT.getEventMicros(plan));
-    host.getClient(device).setPaused(false);
-    host.waitUntilSynced(device);
-    reconnectMicros = clock.getMicros();
   }
 
   private void verifyProbe(int folder) throws IOException {
@@ -159,7 +191,7 @@ final class DeviceDriver {
 
   private void sleepBeforePoll(Duration interval, String awaited)
       throws IOException, InterruptedException {
-    if (clock.getMicros() > Phase.FAULT.getEndMicros(plan) + host.timeout().toMillis() * 1000) {
+    if (clock.getMicros() > plan.getRoundMicros() + host.timeout().toMillis() * 1000) {
       throw new IOException(
           "device %d lacks %s %s after the round".formatted(device, awaited, host.timeout()));
     }
@@ -167,7 +199,7 @@ final class DeviceDriver {
   }
 
   private List<Integer> listProbeEditors(int folder) {
-    return workload.listDevices(folder).subList(0, 2);
+    return List.of(0, workload.listDevices(folder).getLast());
   }
 
   private boolean isWriter(Save save) {

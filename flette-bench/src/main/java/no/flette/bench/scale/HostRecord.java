@@ -13,21 +13,23 @@ record HostRecord(
     Round round,
     long clockOffsetMicros,
     double clockErrorMicros,
+    double linkMegabits,
+    List<String> failures,
     List<DeviceRecord> devices,
     List<Usage> usages) {
   /**
-   * The observations on one device, which verified its working copies afterwards.
+   * The observations on one device.
    *
    * @param closeMicros of its own saves, by save index
    * @param arrivalMicros of the other devices' saves, by save index
-   * @param importMicros when the last file of each import in its folders was present
-   * @param reconnectMicros when it was synced again after resuming
+   * @param transferMicros when the last file of each transfer in its folders was present, by name
+   * @param reconnectMicros when it was synced again after resuming or returning
    */
   record DeviceRecord(
       int device,
       Map<Integer, Long> closeMicros,
       Map<Integer, Long> arrivalMicros,
-      Map<Phase, Long> importMicros,
+      Map<String, Long> transferMicros,
       long reconnectMicros) {}
 
   /** The CPU time of one daemon in one phase, and its resident memory at the end of that. */

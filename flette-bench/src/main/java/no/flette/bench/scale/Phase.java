@@ -1,7 +1,5 @@
 package no.flette.bench.scale;
 
-import java.util.Arrays;
-
 /** The consecutive parts of a round. Saves continue at the same rate through all of them. */
 enum Phase {
   WARM_UP(2),
@@ -11,7 +9,9 @@ enum Phase {
   RECONNECT(3),
   IMPORT(6),
   /** A second import. Seven servers fail after one step. */
-  FAULT(6);
+  FAULT(6),
+  /** The laptops that were off during the last phase start at once. The servers are still down. */
+  RETURN(3);
 
   private final int stepCount;
 
@@ -25,8 +25,8 @@ enum Phase {
 
   long getStartMicros(Plan plan) {
     return getStepMicros(plan)
-        * Arrays.stream(values())
-            .filter(phase -> phase.compareTo(this) < 0)
+        * plan.scenario().listPhases().stream()
+            .takeWhile(phase -> phase != this)
             .mapToInt(phase -> phase.stepCount)
             .sum();
   }

@@ -16,12 +16,14 @@ import no.flette.cli.home.Json;
  * @param phaseMillis the duration of a phase with an import; the others are fractions of it
  */
 record Plan(
+    Scenario scenario,
     long seed,
     int serverCount,
     int deviceCount,
     int folderCount,
     int filesPerFolder,
     int importFileCount,
+    int largeSaveBytes,
     double savesPerSecond,
     long phaseMillis,
     int basePort,
@@ -42,9 +44,11 @@ record Plan(
     return String.format(Locale.ROOT, "f%02d", folder);
   }
 
-  /** Returns the lowest device count at which every folder is on two devices. */
+  /**
+   * Returns the lowest device count at which every folder is on two devices, and in F1 on three.
+   */
   int getMinDeviceCount() {
-    return 1 + Math.ceilDiv(folderCount, FOLDERS_PER_DEVICE);
+    return 1 + (scenario == Scenario.F1 ? 2 : 1) * Math.ceilDiv(folderCount, FOLDERS_PER_DEVICE);
   }
 
   List<Integer> listFolders(int device) {
@@ -84,8 +88,12 @@ record Plan(
         .toList();
   }
 
-  /** Returns the UDP port on which the host of device 0 serves the reference time. */
-  int getClockPort() {
+  long getRoundMicros() {
+    return scenario.listPhases().getLast().getEndMicros(this);
+  }
+
+  /** Returns the port of the reference time (UDP), and of each host's {@link LinkProbe} (TCP). */
+  int getProbePort() {
     return basePort + serverCount;
   }
 }

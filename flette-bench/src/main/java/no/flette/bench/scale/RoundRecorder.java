@@ -35,7 +35,7 @@ final class RoundRecorder {
   static HostRecord recordRound(Host host, Round round, Instant startTime)
       throws IOException, InterruptedException {
     String referenceHost = host.plan().getDeviceHost(0);
-    InetSocketAddress reference = new InetSocketAddress(referenceHost, host.plan().getClockPort());
+    InetSocketAddress reference = new InetSocketAddress(referenceHost, host.plan().getProbePort());
     try (SharedClock clock =
         new SharedClock(startTime, reference, referenceHost.equals(host.name()))) {
       return new RoundRecorder(host, new Workload(host.plan(), round), clock).runTasks();
@@ -49,25 +49,31 @@ final class RoundRecorder {
             .toList();
     List<Task> tasks =
         new ArrayList<>(List.of(this::checkClock, this::sampleUsage, this::failServers));
+    LinkProbe linkProbe = new LinkProbe(host, round, clock);
+    tasks.addAll(linkProbe.listTasks());
     drivers.forEach(driver -> tasks.addAll(driver.listTasks()));
     if (clock.getMicros() > Phase.WARM_UP.getEndMicros(plan) / 2) {
       throw new IOException("--start-time passed %d ms ago".formatted(clock.getMicros() / 1000));
     }
-    Task.runConcurrently(tasks);
+    List<String> failures = new ArrayList<>(Task.runConcurrently(tasks));
     if (round.fault() == Round.Fault.KILL) {
       Host.startNodes(listFailedServers());
     }
-    for (DeviceDriver driver : drivers) {
-      driver.verifyDevice();
-    }
+    List<Task> checks = new ArrayList<>();
+    drivers.forEach(driver -> checks.add(driver::verifyDevice));
+    failures.addAll(Task.runConcurrently(checks));
     for (NodeProcess node : host.listNodes(round.onlineCount())) {
-      Host.requireProcess(node);
+      if (node.findProcess().isEmpty()) {
+        failures.add(node.getName() + " has exited; see " + node.home().getLogFile());
+      }
     }
     return new HostRecord(
         host.name(),
         round,
         clock.getOffsetMicros(),
         clock.getMaxErrorMicros(),
+        linkProbe.getMegabitsPerSecond(),
+        failures,
         drivers.stream().map(DeviceDriver::toRecord).toList(),
         usages);
   }
@@ -77,20 +83,22 @@ final class RoundRecorder {
     if (!clock.isSynchronized()) {
       throw new IOException(
           "%s does not answer on UDP port %d"
-              .formatted(plan.getDeviceHost(0), plan.getClockPort()));
+              .formatted(plan.getDeviceHost(0), plan.getProbePort()));
     }
   }
 
   private void sampleUsage() throws IOException, InterruptedException {
-    Map<String, Long> lastCpuMillis = new HashMap<>();
-    for (Phase phase : Phase.values()) {
-      clock.sleepUntil(phase.getEndMicros(plan));
+    Map<ProcessHandle, Long> lastCpuMillis = new HashMap<>();
+    for (Phase phase : plan.scenario().listPhases()) {
+      // The next phase begins by stopping or starting daemons.
+      clock.sleepUntil(phase.getEndMicros(plan) - Phase.getStepMicros(plan) / 10);
       for (NodeProcess node : host.listNodes(round.onlineCount())) {
         Optional<ProcessHandle> process = node.findProcess();
         if (process.isPresent()) {
           long cpuMillis = process.get().info().totalCpuDuration().orElse(Duration.ZERO).toMillis();
-          Long previousMillis = lastCpuMillis.put(node.getName(), cpuMillis);
-          if (previousMillis != null) {
+          long previousMillis = lastCpuMillis.getOrDefault(process.get(), 0L);
+          lastCpuMillis.put(process.get(), cpuMillis);
+          if (phase != Phase.WARM_UP) {
             usages.add(
                 new Usage(
                     node.getName(),
@@ -109,7 +117,7 @@ final class RoundRecorder {
       host.stopNodes(listFailedServers());
     } else {
       signalFailedServers("STOP");
-      clock.sleepUntil(Phase.FAULT.getEndMicros(plan) + Phase.getStepMicros(plan));
+      clock.sleepUntil(plan.getRoundMicros() + Phase.getStepMicros(plan));
       signalFailedServers("CONT");
     }
   }

@@ -10,55 +10,80 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.function.Predicate;
 import no.flette.bench.row.Figures;
+import no.flette.bench.scale.Deliveries.Sample;
 import no.flette.bench.scale.HostRecord.DeviceRecord;
 import no.flette.bench.scale.HostRecord.Usage;
-import no.flette.bench.scale.Workload.Save;
+import no.flette.bench.scale.Workload.Transfer;
 
 /** Joins the records of all hosts into the figures of a round. */
 final class RoundReport {
   private static final double P5_LIMIT_MILLIS = 60_000;
 
-  /** A save's latency on each of its readers. */
-  private record Sample(Save save, List<Double> readerMillis) {
-    double getSlowestMillis() {
-      return Collections.max(readerMillis);
-    }
-  }
-
   private final Workload workload;
   private final Plan plan;
   private final List<HostRecord> hosts;
   private final Map<Integer, DeviceRecord> devices = new HashMap<>();
-  private final List<Sample> samples = new ArrayList<>();
+  private final Deliveries deliveries;
 
-  /** Fails if a save is missing on any reader, or misses P5. */
+  /** Fails if a save is missing on any reader. */
   RoundReport(Workload workload, List<HostRecord> hosts) throws IOException {
     this.workload = workload;
     this.plan = workload.getPlan();
     this.hosts = hosts;
     hosts.forEach(host -> host.devices().forEach(device -> devices.put(device.device(), device)));
-    for (Save save : workload.listSaves()) {
-      Sample sample = createSample(save);
-      if (sample.getSlowestMillis() > P5_LIMIT_MILLIS) {
-        throw new IOException(
-            "P5 is missed: %s took %.0f ms".formatted(save, sample.getSlowestMillis()));
-      }
-      samples.add(sample);
+    try {
+      deliveries = new Deliveries(workload, this::getDevice);
+    } catch (IOException error) {
+      throw new IOException(error.getMessage() + "; " + listHostFailures(), error);
     }
+  }
+
+  /** Fails if a host's verification failed, or a save missed P5. */
+  void requireValid() throws IOException {
+    List<String> failures = new ArrayList<>(listHostFailures());
+    Sample slowest = deliveries.getSlowestSample();
+    if (slowest.getSlowestMillis() > P5_LIMIT_MILLIS) {
+      failures.add(
+          "P5 is missed: %s took %.0f ms".formatted(slowest.save(), slowest.getSlowestMillis()));
+    }
+    if (!failures.isEmpty()) {
+      throw new IOException(String.join("\n", failures));
+    }
+  }
+
+  Deliveries getDeliveries() {
+    return deliveries;
   }
 
   List<String> formatLines() {
     List<String> lines = new ArrayList<>();
     Round round = workload.getRound();
     lines.add(
-        "S8 round %d, %d devices, %s: %s seed=%d"
+        "%s round %d, %d devices, %s: %s seed=%d"
             .formatted(
-                round.number(), round.onlineCount(), round.fault(), summarizeRun(), plan.seed()));
-    for (Phase phase : List.of(Phase.STEADY, Phase.RECONNECT, Phase.IMPORT, Phase.FAULT)) {
+                plan.scenario(),
+                round.number(),
+                round.onlineCount(),
+                round.fault(),
+                summarizeRun(),
+                plan.seed()));
+    List<Phase> phases = plan.scenario().listPhases();
+    for (Phase phase : phases.subList(1, phases.size())) {
       lines.add("  " + phase.name().toLowerCase(Locale.ROOT) + ": " + summarizeLatency(phase));
       lines.add("    servers: " + summarizeUsage(phase, node -> node.startsWith("s")));
       lines.add("    devices: " + summarizeUsage(phase, node -> node.matches("d(?!000$).*")));
       lines.add("    device 0: " + summarizeUsage(phase, "d000"::equals));
+    }
+    if (plan.scenario() == Scenario.F1) {
+      long faultMicros = Phase.FAULT.getEventMicros(plan);
+      lines.add("  returning devices: " + summarizeSamples(deliveries.listReturningSamples()));
+      lines.add(
+          "  before the faults: "
+              + summarizeSamples(
+                  deliveries.listSamples(Phase.STEADY.getStartMicros(plan), faultMicros)));
+      lines.add(
+          "  during the faults: "
+              + summarizeSamples(deliveries.listSamples(faultMicros, plan.getRoundMicros())));
     }
     return lines;
   }
@@ -69,44 +94,35 @@ final class RoundReport {
         listSamples(phase).stream().map(Sample::getSlowestMillis).toList(), percent);
   }
 
-  /** A save made while the devices are paused is timed from when they resume. */
-  private Sample createSample(Save save) throws IOException {
-    int writer = workload.getWriter(save);
-    long startMicros = requireTime(getDevice(writer).closeMicros(), save, writer);
-    if (startMicros >= Phase.RECONNECT.getStartMicros(plan)) {
-      startMicros = Math.max(startMicros, Phase.RECONNECT.getEventMicros(plan));
-    }
-    List<Double> readerMillis = new ArrayList<>();
-    for (int reader : workload.listDevices(save.folder())) {
-      if (reader != writer) {
-        long arrivalMicros = requireTime(getDevice(reader).arrivalMicros(), save, reader);
-        readerMillis.add((arrivalMicros - startMicros) / 1e3);
-      }
-    }
-    return new Sample(save, readerMillis);
+  private List<String> listHostFailures() {
+    return hosts.stream()
+        .flatMap(host -> host.failures().stream().map(failure -> host.host() + ": " + failure))
+        .toList();
   }
 
   /**
-   * An import's samples end with the import. The pause can delay the saves of the step before it,
-   * so those belong to no phase, although P5 applies to them.
+   * An import's samples end with the import. The next phase can delay the last steady saves, so
+   * those belong to no phase, although P5 applies to them.
    */
   private List<Sample> listSamples(Phase phase) {
     long endMicros =
         switch (phase) {
-          case IMPORT, FAULT -> Math.min(phase.getEndMicros(plan), getImportEndMicros(phase));
+          case IMPORT, FAULT ->
+              Math.min(
+                  phase.getEndMicros(plan), deliveries.getEndMicros(workload.getImport(phase)));
           case STEADY -> phase.getEndMicros(plan) - Phase.getStepMicros(plan) / 2;
-          case WARM_UP, RECONNECT -> phase.getEndMicros(plan);
+          case WARM_UP, RECONNECT, RETURN -> phase.getEndMicros(plan);
         };
-    return samples.stream()
-        .filter(sample -> sample.save().timeMicros() >= phase.getStartMicros(plan))
-        .filter(sample -> sample.save().timeMicros() < endMicros)
-        .toList();
+    return deliveries.listSamples(phase.getStartMicros(plan), endMicros);
   }
 
   private Figures summarizeRun() {
+    List<Double> linkMegabits = hosts.stream().map(HostRecord::linkMegabits).toList();
     return new Figures()
         .addFigure("files", plan.folderCount() * (double) plan.filesPerFolder())
         .addFigure("hosts", hosts.size())
+        .addFigure("link_min_mbit", Collections.min(linkMegabits))
+        .addFigure("link_p50_mbit", Figures.computeMedian(linkMegabits))
         .addFigure(
             "max_write_delay_ms",
             workload.listSaves().stream()
@@ -127,26 +143,42 @@ final class RoundReport {
             hosts.stream().mapToDouble(HostRecord::clockErrorMicros).max().orElse(0) / 1e3);
   }
 
-  private Figures summarizeLatency(Phase phase) {
-    List<Sample> selected = listSamples(phase);
-    Figures figures = new Figures().addFigure("saves", selected.size());
-    if (selected.isEmpty()) {
+  private static Figures summarizeSamples(List<Sample> samples) {
+    Figures figures = new Figures().addFigure("saves", samples.size());
+    if (samples.isEmpty()) {
       return figures;
     }
-    List<Double> deliveries =
-        selected.stream().flatMap(sample -> sample.readerMillis().stream()).toList();
-    figures
-        .addFigure("p50_ms", computeLatencyMillis(phase, 50))
-        .addFigure("p99_ms", computeLatencyMillis(phase, 99))
-        .addFigure("max_ms", computeLatencyMillis(phase, 100))
-        .addFigure("any_reader_p50_ms", Figures.computePercentile(deliveries, 50))
-        .addFigure("any_reader_p99_ms", Figures.computePercentile(deliveries, 99));
-    if (phase == Phase.RECONNECT) {
+    List<Double> slowestMillis = samples.stream().map(Sample::getSlowestMillis).toList();
+    List<Double> readerMillis =
+        samples.stream().flatMap(sample -> sample.millisByReader().values().stream()).toList();
+    return figures
+        .addFigure("p50_ms", Figures.computePercentile(slowestMillis, 50))
+        .addFigure("p99_ms", Figures.computePercentile(slowestMillis, 99))
+        .addFigure("max_ms", Collections.max(slowestMillis))
+        .addFigure("any_reader_p50_ms", Figures.computePercentile(readerMillis, 50))
+        .addFigure("any_reader_p99_ms", Figures.computePercentile(readerMillis, 99));
+  }
+
+  private Figures summarizeLatency(Phase phase) {
+    Figures figures = summarizeSamples(listSamples(phase));
+    long startMicros = phase.getStartMicros(plan);
+    if (phase == Phase.RECONNECT || phase == Phase.RETURN) {
       long syncedMicros =
           devices.values().stream().mapToLong(DeviceRecord::reconnectMicros).max().orElseThrow();
-      figures.addFigure("all_synced_s", (syncedMicros - phase.getEventMicros(plan)) / 1e6);
+      long resumeMicros = phase == Phase.RETURN ? startMicros : phase.getEventMicros(plan);
+      figures.addFigure("all_synced_s", (syncedMicros - resumeMicros) / 1e6);
     } else if (Workload.IMPORT_PHASES.contains(phase)) {
-      figures.addFigure("import_s", (getImportEndMicros(phase) - phase.getStartMicros(plan)) / 1e6);
+      Transfer transfer = workload.getImport(phase);
+      figures
+          .addFigure("import_s", (deliveries.getEndMicros(transfer) - startMicros) / 1e6)
+          .addFigure(
+              "import_mb", transfer.files().stream().mapToLong(GeneratedFile::size).sum() / 1e6);
+    }
+    for (Transfer save : workload.listLargeSaves()) {
+      if (save.timeMicros() >= startMicros && save.timeMicros() < phase.getEndMicros(plan)) {
+        figures.addFigure(
+            "large_save_s", (deliveries.getEndMicros(save) - save.timeMicros()) / 1e6);
+      }
     }
     return figures;
   }
@@ -157,6 +189,9 @@ final class RoundReport {
             .flatMap(host -> host.usages().stream())
             .filter(usage -> usage.phase() == phase && isSelected.test(usage.node()))
             .toList();
+    if (usages.isEmpty()) {
+      return new Figures();
+    }
     double phaseMillis = (phase.getEndMicros(plan) - phase.getStartMicros(plan)) / 1e3;
     List<Double> cpuPercents =
         usages.stream().map(usage -> 100 * usage.cpuMillis() / phaseMillis).toList();
@@ -175,23 +210,7 @@ final class RoundReport {
         : figures;
   }
 
-  private long getImportEndMicros(Phase phase) {
-    return workload.listDevices(workload.getImportFolder(phase)).stream()
-        .mapToLong(device -> Objects.requireNonNull(getDevice(device).importMicros().get(phase)))
-        .max()
-        .orElseThrow();
-  }
-
   private DeviceRecord getDevice(int device) {
     return Objects.requireNonNull(devices.get(device), "no record of device " + device);
-  }
-
-  private static long requireTime(Map<Integer, Long> microsByIndex, Save save, int device)
-      throws IOException {
-    Long micros = microsByIndex.get(save.index());
-    if (micros == null) {
-      throw new IOException("device %d has no record of %s".formatted(device, save));
-    }
-    return micros;
   }
 }

@@ -6,7 +6,9 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
+import java.util.Locale;
 import java.util.Objects;
 import java.util.concurrent.Callable;
 import no.flette.bench.row.Figures;
@@ -21,17 +23,16 @@ import picocli.CommandLine.Parameters;
 import picocli.CommandLine.ScopeType;
 import picocli.CommandLine.Spec;
 
-/** The command behind {@code bin/bench s8}. */
+/** The command behind {@code bin/bench s8} and {@code bin/bench f1}. */
 @Command(
-    name = "bench s8",
     sortOptions = false,
     description = {
-      "Compares 10 devices with all devices on this machine. The subcommands do the same on several"
-          + " machines. See docs/benchmarks.md."
+      "Runs a round on this machine, and in S8 another with 10 devices. The subcommands do the same"
+          + " on several machines. See docs/benchmarks.md."
     })
 public final class ScaleCommand implements Callable<Integer> {
   private static final int REFERENCE_DEVICE_COUNT = 10;
-  private static final Duration LOCAL_START_DELAY = Duration.ofSeconds(2);
+  private static final Duration LOCAL_START_DELAY = LinkProbe.LEAD_TIME.plusSeconds(5);
 
   /** Selects one host's part of a plan. */
   static final class HostOptions {
@@ -81,18 +82,28 @@ public final class ScaleCommand implements Callable<Integer> {
 
   @Spec private @Nullable CommandSpec spec;
 
-  public static void main(String[] arguments) {
-    System.exit(createCommandLine().execute(arguments));
+  private final Scenario scenario;
+
+  private ScaleCommand(Scenario scenario) {
+    this.scenario = scenario;
   }
 
-  static CommandLine createCommandLine() {
-    return new CommandLine(new ScaleCommand())
+  /** The first of {@code arguments} names the scenario. */
+  public static void main(String[] arguments) {
+    Scenario scenario = Scenario.valueOf(arguments[0].toUpperCase(Locale.ROOT));
+    System.exit(
+        createCommandLine(scenario).execute(Arrays.copyOfRange(arguments, 1, arguments.length)));
+  }
+
+  static CommandLine createCommandLine(Scenario scenario) {
+    return new CommandLine(new ScaleCommand(scenario))
+        .setCommandName("bench " + scenario.name().toLowerCase(Locale.ROOT))
         .setCaseInsensitiveEnumValuesAllowed(true)
         .setExecutionExceptionHandler((error, commandLine, _) -> {
           if (!(error instanceof IOException)) {
             throw error;
           }
-          commandLine.getErr().println("S8: no valid figure: " + error);
+          commandLine.getErr().println(scenario + ": no valid figure: " + error);
           return CommandLine.ExitCode.SOFTWARE;
         });
   }
@@ -100,7 +111,7 @@ public final class ScaleCommand implements Callable<Integer> {
   /** A failed run keeps its files and logs. */
   @Override
   public Integer call() throws IOException, InterruptedException {
-    Plan plan = planOptions.createPlan();
+    Plan plan = planOptions.createPlan(scenario);
     Path directory =
         Files.createTempDirectory(Files.createDirectories(parentDirectory), "flette-bench-");
     Host.createCluster(directory, plan);
@@ -109,11 +120,13 @@ public final class ScaleCommand implements Callable<Integer> {
         Math.clamp(REFERENCE_DEVICE_COUNT, plan.getMinDeviceCount(), plan.deviceCount());
     try {
       RoundReport large = runLocalRound(host, new Round(1, plan.deviceCount(), fault));
-      RoundReport small = runLocalRound(host, new Round(2, smallCount, fault));
-      double ratio =
-          large.computeLatencyMillis(Phase.IMPORT, 99)
-              / small.computeLatencyMillis(Phase.IMPORT, 99);
-      printLine("S8: " + new Figures().addFigure("import_p99_ratio", ratio));
+      if (scenario == Scenario.S8) {
+        RoundReport small = runLocalRound(host, new Round(2, smallCount, fault));
+        double ratio =
+            large.computeLatencyMillis(Phase.IMPORT, 99)
+                / small.computeLatencyMillis(Phase.IMPORT, 99);
+        printLine("S8: " + new Figures().addFigure("import_p99_ratio", ratio));
+      }
     } finally {
       host.stopNodes(host.listNodes(plan.deviceCount()));
     }
@@ -124,7 +137,7 @@ public final class ScaleCommand implements Callable<Integer> {
   @Command(name = "init", description = "Creates the plan and the homes. Copy them to each host.")
   void createPlan(@Parameters(paramLabel = "DIRECTORY") Path directory, @Mixin PlanOptions options)
       throws IOException {
-    Host.createCluster(directory, options.createPlan());
+    Host.createCluster(directory, options.createPlan(scenario));
   }
 
   @Command(
@@ -144,7 +157,11 @@ public final class ScaleCommand implements Callable<Integer> {
       throws IOException, InterruptedException {
     Host host = options.openHost(getTimeout());
     Round round = new Round(number, options.getOnlineCount(host.plan()), fault);
-    RoundRecorder.recordRound(host, round, Instant.ofEpochSecond(startTime)).writeTo(records);
+    HostRecord record = RoundRecorder.recordRound(host, round, Instant.ofEpochSecond(startTime));
+    record.writeTo(records);
+    if (!record.failures().isEmpty()) {
+      throw new IOException(String.join("\n", record.failures()));
+    }
   }
 
   @Command(name = "report", description = "Prints a round's figures from the records of all hosts.")
@@ -159,7 +176,11 @@ public final class ScaleCommand implements Callable<Integer> {
     for (String name : plan.listHosts(round.onlineCount())) {
       hosts.add(HostRecord.readFrom(records, number, name));
     }
-    new RoundReport(new Workload(plan, round), hosts).formatLines().forEach(this::printLine);
+    RoundReport report = new RoundReport(new Workload(plan, round), hosts);
+    Files.write(
+        records.resolve("round-" + number + "-saves.tsv"), report.getDeliveries().formatTable());
+    report.formatLines().forEach(this::printLine);
+    report.requireValid();
   }
 
   @Command(name = "stop", description = "Kills this host's nodes.")
@@ -174,7 +195,7 @@ public final class ScaleCommand implements Callable<Integer> {
       @Option(names = "--failure", defaultValue = "none", description = "${COMPLETION-CANDIDATES}.")
           CostSimulation.Failure failure)
       throws IOException {
-    new CostSimulation(options.createPlan()).measureCosts(failure).forEach(this::printLine);
+    new CostSimulation(options.createPlan(scenario)).measureCosts(failure).forEach(this::printLine);
   }
 
   private RoundReport runLocalRound(Host host, Round round)
@@ -184,6 +205,7 @@ public final class ScaleCommand implements Callable<Integer> {
         RoundRecorder.recordRound(host, round, Instant.now().plus(LOCAL_START_DELAY));
     RoundReport report = new RoundReport(new Workload(host.plan(), round), List.of(record));
     report.formatLines().forEach(this::printLine);
+    report.requireValid();
     return report;
   }
 

@@ -12,8 +12,12 @@ import java.util.concurrent.Future;
 interface Task {
   void run() throws IOException, InterruptedException;
 
-  /** Runs all {@code tasks} to their end, so that one failure does not change the others' load. */
-  static void runConcurrently(List<Task> tasks) throws IOException, InterruptedException {
+  /**
+   * Runs all {@code tasks} to their end, so that one failure does not change the others' load, and
+   * returns the failures.
+   */
+  static List<String> runConcurrently(List<Task> tasks) throws InterruptedException {
+    List<String> failures = new ArrayList<>();
     List<Future<Boolean>> results = new ArrayList<>();
     try (ExecutorService executor = Executors.newCachedThreadPool()) {
       for (Task task : tasks) {
@@ -23,11 +27,14 @@ interface Task {
               return true;
             }));
       }
-      for (Future<Boolean> result : results) {
-        result.get();
-      }
-    } catch (ExecutionException error) {
-      throw new IOException(error.getMessage(), error);
     }
+    for (Future<Boolean> result : results) {
+      try {
+        result.get();
+      } catch (ExecutionException error) {
+        failures.add(String.valueOf(error.getCause()));
+      }
+    }
+    return failures;
   }
 }

@@ -8,6 +8,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
+import no.flette.bench.office.OfficeFiles;
 import no.flette.bench.workload.ZipfSampler;
 import no.flette.testkit.process.TestFiles;
 
@@ -17,6 +18,7 @@ final class Workload {
   static final List<Phase> IMPORT_PHASES = List.of(Phase.IMPORT, Phase.FAULT);
   static final int FAILED_SERVER_COUNT = 7;
   private static final int BASE_FILE_BYTES = 64;
+  private static final double RETURNING_FRACTION = 20.0 / 130;
 
   /** Makes the versions of a file distinguishable by their bytes. */
   private static final int MIN_SAVE_BYTES = 16;
@@ -24,9 +26,13 @@ final class Workload {
   /** A save, at {@code timeMicros} after the start. Its {@code index} orders those of a round. */
   record Save(int index, long timeMicros, int folder, GeneratedFile file) {}
 
+  /** An import or a large save: new files that one device writes from {@code timeMicros} on. */
+  record Transfer(String name, long timeMicros, int folder, List<GeneratedFile> files) {}
+
   private final Plan plan;
   private final Round round;
   private final List<List<Save>> savesByRound = new ArrayList<>();
+  private final List<List<Transfer>> transfersByRound = new ArrayList<>();
   private final List<List<Integer>> devicesByFolder;
 
   Workload(Plan plan, Round round) {
@@ -43,6 +49,7 @@ final class Workload {
             random);
     for (int number = 1; number <= round.number(); number++) {
       savesByRound.add(drawSaves(files, random));
+      transfersByRound.add(drawTransfers(number));
     }
   }
 
@@ -78,16 +85,29 @@ final class Workload {
         .toList();
   }
 
-  int getImportFolder(Phase phase) {
-    return getImportFolder(round.number(), phase);
+  List<Transfer> listTransfers() {
+    return transfersByRound.getLast();
   }
 
-  int getImporter(Phase phase) {
-    return listDevices(getImportFolder(phase)).get(1);
+  Transfer getImport(Phase phase) {
+    return listTransfers().get(IMPORT_PHASES.indexOf(phase));
   }
 
-  List<GeneratedFile> listImportFiles(Phase phase) {
-    return listImportFiles(round.number(), phase);
+  List<Transfer> listLargeSaves() {
+    return listTransfers().subList(IMPORT_PHASES.size(), listTransfers().size());
+  }
+
+  int getWriter(Transfer transfer) {
+    return listDevices(transfer.folder()).get(1);
+  }
+
+  /** Returns whether {@code device} is off during {@link Phase#FAULT}. Each folder has one. */
+  boolean isReturning(int device) {
+    long count =
+        Math.max(
+            Math.round(round.onlineCount() * RETURNING_FRACTION),
+            Math.ceilDiv(plan.folderCount(), Plan.FOLDERS_PER_DEVICE));
+    return plan.scenario() == Scenario.F1 && device >= round.onlineCount() - count;
   }
 
   List<Integer> listFailedServers() {
@@ -105,23 +125,27 @@ final class Workload {
       savesByRound.get(number - 1).stream()
           .filter(save -> save.folder() == folder)
           .forEach(save -> files.put(save.file().path(), save.file()));
-      for (Phase phase : IMPORT_PHASES) {
-        if (getImportFolder(number, phase) == folder) {
-          listImportFiles(number, phase).forEach(file -> files.put(file.path(), file));
-        }
-      }
+      transfersByRound.get(number - 1).stream()
+          .filter(transfer -> transfer.folder() == folder)
+          .flatMap(transfer -> transfer.files().stream())
+          .forEach(file -> files.put(file.path(), file));
     }
     return files;
   }
 
   private List<Save> drawSaves(ZipfSampler<Integer> files, SplittableRandom random) {
     List<Save> saves = new ArrayList<>();
-    long endMicros = Phase.FAULT.getEndMicros(plan);
+    long endMicros = plan.getRoundMicros();
     for (long micros = 0;
         micros < endMicros;
         micros += Math.round(random.nextExponential() * 1e6 / plan.savesPerSecond())) {
       int file = files.drawItem();
-      int size = Math.max(MIN_SAVE_BYTES, TestFiles.drawFileSize(random));
+      int size =
+          Math.max(
+              MIN_SAVE_BYTES,
+              plan.scenario() == Scenario.F1
+                  ? OfficeFiles.drawSaveSize(random)
+                  : TestFiles.drawFileSize(random));
       saves.add(
           new Save(
               saves.size(),
@@ -132,23 +156,45 @@ final class Workload {
     return saves;
   }
 
-  /** Consecutive imports go to different devices, so that no disk collects them all. */
-  private int getImportFolder(int roundNumber, Phase phase) {
-    int importIndex = (roundNumber - 1) * IMPORT_PHASES.size() + IMPORT_PHASES.indexOf(phase);
-    return importIndex * (Plan.FOLDERS_PER_DEVICE + 1) % plan.folderCount();
+  private List<Transfer> drawTransfers(int roundNumber) {
+    List<Transfer> transfers = new ArrayList<>();
+    IMPORT_PHASES.forEach(phase -> transfers.add(drawImport(roundNumber, phase)));
+    if (plan.scenario() == Scenario.F1) {
+      SplittableRandom random = createRandom(plan, roundNumber, IMPORT_PHASES.size());
+      for (long micros = Phase.STEADY.getStartMicros(plan);
+          micros < plan.getRoundMicros();
+          micros += plan.phaseMillis() * 1000) {
+        String path = "large-%d-%d.bin".formatted(roundNumber, transfers.size());
+        GeneratedFile file = new GeneratedFile(path, plan.largeSaveBytes(), random.nextLong());
+        transfers.add(
+            new Transfer(path, micros, random.nextInt(plan.folderCount()), List.of(file)));
+      }
+    }
+    return transfers;
   }
 
-  private List<GeneratedFile> listImportFiles(int roundNumber, Phase phase) {
-    int importIndex = IMPORT_PHASES.indexOf(phase);
-    SplittableRandom random = createRandom(plan, roundNumber, importIndex);
-    String prefix = "import-" + roundNumber + "-" + importIndex + "/";
-    return IntStream.range(0, plan.importFileCount())
-        .mapToObj(index ->
-            new GeneratedFile(
-                prefix + TestFiles.getImportPath(index),
-                TestFiles.drawFileSize(random),
-                random.nextLong()))
-        .toList();
+  /** Consecutive imports go to different devices, so that no disk collects them all. */
+  private Transfer drawImport(int roundNumber, Phase phase) {
+    int phaseIndex = IMPORT_PHASES.indexOf(phase);
+    int importIndex = (roundNumber - 1) * IMPORT_PHASES.size() + phaseIndex;
+    SplittableRandom random = createRandom(plan, roundNumber, phaseIndex);
+    Map<Integer, Integer> drawingSizes =
+        plan.scenario() == Scenario.F1
+            ? OfficeFiles.drawDrawingSizes(
+                plan.importFileCount(), plan.largeSaveBytes() / 2, random.nextLong())
+            : Map.of();
+    String name = "import-" + roundNumber + "-" + phaseIndex;
+    return new Transfer(
+        name,
+        phase.getStartMicros(plan),
+        importIndex * (Plan.FOLDERS_PER_DEVICE + 1) % plan.folderCount(),
+        IntStream.range(0, plan.importFileCount())
+            .mapToObj(index ->
+                new GeneratedFile(
+                    name + "/" + TestFiles.getImportPath(index),
+                    drawingSizes.getOrDefault(index, TestFiles.drawFileSize(random)),
+                    random.nextLong()))
+            .toList());
   }
 
   private static String getBasePath(int index) {

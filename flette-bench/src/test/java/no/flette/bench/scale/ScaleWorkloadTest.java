@@ -11,6 +11,8 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.ToLongBiFunction;
+import java.util.stream.IntStream;
 import no.flette.bench.scale.HostRecord.DeviceRecord;
 import no.flette.bench.scale.Workload.Save;
 import org.junit.jupiter.api.Test;
@@ -18,7 +20,20 @@ import org.junit.jupiter.api.io.TempDir;
 
 class ScaleWorkloadTest {
   private static final Plan PLAN =
-      new Plan(1, 17, 5, 6, 20, 10, 20, 3000, 7000, List.of("s"), List.of("a", "b", "c"));
+      new Plan(
+          Scenario.S8,
+          1,
+          17,
+          5,
+          6,
+          20,
+          10,
+          0,
+          20,
+          3000,
+          7000,
+          List.of("s"),
+          List.of("a", "b", "c"));
   private static final Round ROUND = new Round(1, PLAN.deviceCount(), Round.Fault.KILL);
 
   private final Workload workload = new Workload(PLAN, ROUND);
@@ -74,8 +89,48 @@ class ScaleWorkloadTest {
     RoundReport report = new RoundReport(workload, List.of(createRecord(40_000)));
 
     assertThat(report.computeLatencyMillis(Phase.STEADY, 100)).isEqualTo(40);
-    assertThatThrownBy(() -> new RoundReport(workload, List.of(createRecord(61_000_000))))
+    assertThatThrownBy(
+            () -> new RoundReport(workload, List.of(createRecord(61_000_000))).requireValid())
         .hasMessageContaining("P5 is missed");
+  }
+
+  @Test
+  void returningDevicesAreTimedSeparatelyFromTheirReturn() throws IOException {
+    Plan plan =
+        new Plan(
+            Scenario.F1,
+            1,
+            30,
+            130,
+            15,
+            20,
+            100,
+            1000,
+            2,
+            60_000,
+            7000,
+            List.of("s"),
+            List.of("a"));
+    Workload firm = new Workload(plan, new Round(1, 130, Round.Fault.KILL));
+    long leaveMicros = Phase.FAULT.getStartMicros(plan);
+    long returnMicros = Phase.RETURN.getStartMicros(plan);
+    HostRecord record =
+        createRecord(
+            firm,
+            List.of("other bytes"),
+            (save, device) ->
+                save.timeMicros() >= leaveMicros
+                        && (firm.isReturning(device) || firm.isReturning(firm.getWriter(save)))
+                    ? Math.max(save.timeMicros(), returnMicros) + 5_000_000
+                    : save.timeMicros() + 1000);
+
+    RoundReport report = new RoundReport(firm, List.of(record));
+
+    assertThat(IntStream.range(0, 130).filter(firm::isReturning)).hasSize(20);
+    assertThat(report.formatLines())
+        .anyMatch(line -> line.matches("  returning devices: .* p50_ms=5000 .* max_ms=5000 .*"))
+        .anyMatch(line -> line.matches("  during the faults: .* max_ms=1 .*"));
+    assertThatThrownBy(report::requireValid).hasMessage("a: other bytes");
   }
 
   @Test
@@ -95,16 +150,28 @@ class ScaleWorkloadTest {
 
   /** Device 0 sees each save after {@code slowMicros}, and the others after 1 ms. */
   private HostRecord createRecord(long slowMicros) {
+    return createRecord(
+        workload,
+        List.of(),
+        (save, device) -> save.timeMicros() + (device == 0 ? slowMicros : 1000));
+  }
+
+  private static HostRecord createRecord(
+      Workload workload, List<String> failures, ToLongBiFunction<Save, Integer> getArrivalMicros) {
+    Map<String, Long> transferMicros = new HashMap<>();
+    workload
+        .listTransfers()
+        .forEach(transfer -> transferMicros.put(transfer.name(), transfer.timeMicros()));
     List<DeviceRecord> devices = new ArrayList<>();
-    for (int device = 0; device < PLAN.deviceCount(); device++) {
+    for (int device = 0; device < workload.getPlan().deviceCount(); device++) {
       Map<Integer, Long> closeMicros = new HashMap<>();
       Map<Integer, Long> arrivalMicros = new HashMap<>();
       for (Save save : workload.listSaves()) {
         closeMicros.put(save.index(), save.timeMicros());
-        arrivalMicros.put(save.index(), save.timeMicros() + (device == 0 ? slowMicros : 1000));
+        arrivalMicros.put(save.index(), getArrivalMicros.applyAsLong(save, device));
       }
-      devices.add(new DeviceRecord(device, closeMicros, arrivalMicros, Map.of(), 0));
+      devices.add(new DeviceRecord(device, closeMicros, arrivalMicros, transferMicros, 0));
     }
-    return new HostRecord("a", ROUND, 0, 0, devices, List.of());
+    return new HostRecord("a", workload.getRound(), 0, 0, 0, failures, devices, List.of());
   }
 }
