@@ -37,7 +37,7 @@ confirmed cause. Scripts are in `regressions/`.
 | A2 | Loss | The kept version of a renamed conflict vanishes against a delete of the whole conflict. | `CopyChangeScenarioTest#copyKeptAfterARenameSurvivesADeleteThatArrives*`, `tree-outcomes.txt` | Fixed: [tree model](tree-model.md) |
 | A3 | Loss | A rename of over 1,024 entries is interrupted, and loses files to a concurrent delete until the renamer returns. | `DirectoryRenameRaceTest#interruptedRename*`; `RefutedCaseScenarioTest#partlyCommittedRename*` | [Undecidable](undecidable-cases.md#directory-renames-against-deletes), [upheld](undecidable-cases.md#second-review) |
 | A4 | Wrong | An offline delete of a conflict copy brings back the kept version beside its edit. | `ConcurrentRepublicationScenarioTest#offlineCopyDeleteYieldsToAThirdUsersEdit*`, `tree-outcomes.txt` | Fixed: [tree model](tree-model.md) |
-| A5 | Wrong | A version that is renamed out of a conflict, and then over another file, also stays at the intermediate name. | `CompoundRenameScenarioTest#copyThatIsRenamedTwice*` | Open. Four timings pass, and so did 180 combinations of version, extension, delay, restart and concurrent action. All pass on ccf6866 too, so they miss the trigger. |
+| A5 | Wrong | A version that is renamed out of a conflict, and then over another file, also stays at the intermediate name. | `CompoundRenameScenarioTest#copyThatIsRenamedTwice*` | Not reproduced. The report has no seed, script or steps, so it is a lead. 184 fixed timings pass, also on ccf6866, and so did 300 random ones with crashes, lost indexes, isolation and concurrent changes. If the renamed file was the main one, the conflict's *other* version follows it and stays at the intermediate name. That is intended, and may be what was seen. |
 | A6 | Wrong | A deleted conflict copy returns after two concurrent renames or `chmod`s. | `tree-outcomes.txt` | Fixed: [tree model](tree-model.md) |
 | A7 | Access | A `chmod 600` of a conflict's version stays local if another device has kept that version or changed its mode. | `QueuedRestrictionScenarioTest#chmodOfACopyAppliesTo*`, `tree-outcomes.txt` | Fixed: [tree model](tree-model.md) |
 | A8 | Access | A `chmod 600` stays local if a colleague renames another file over that file. | `CompoundRenameScenarioTest#concurrentRestrictionOfEitherName*` | Fixed: [the tree model](tree-model.md) |
@@ -68,7 +68,7 @@ confirmed cause. Scripts are in `regressions/`.
 | B2 | Wrong | A file that is renamed over another stays at the old path if a colleague renames its directory and reuses the name. | `tree-outcomes.txt` | Fixed: [tree model](tree-model.md) |
 | B3 | Wrong | A directory that survived a delete vanishes with its last file. | `tree-outcomes.txt` | Fixed: [tree model](tree-model.md) |
 | B4 | Wrong | After a directory's rename against its delete, the files return under the old name for under 0.4 s. | `DirectoryRenameRaceTest#survivingFilesNever*` | Fixed: [a guarded KEEP of the directory](bugs/surviving-files-under-old-name.md). The cause is inferred; the promise checker's run was not traced. |
-| B5 | Wrong | While the delete of a renamed directory arrives, a device moves files back to its earlier name for a moment (P4). A second, concurrent delete briefly brings the directory back. | `deleted_directory_shows_earlier_name.py` | The earlier name is fixed: [KEEPs were collected too early](bugs/deleted-directory-has-earlier-name.md). The second delete is open: it was not run again. |
+| B5 | Wrong | While the delete of a renamed directory arrives, a device moves files back to its earlier name for a moment (P4). A second, concurrent delete briefly brings the directory back. | `deleted_directory_shows_earlier_name.py`; `DeleteOrderScenarioTest#renamedDirectory*` | Fixed: [KEEPs were collected too early](bugs/deleted-directory-has-earlier-name.md), and [the second delete saved the directory](bugs/second-delete-saves-the-directory.md) |
 | C1 | Wrong | A file that is deleted or renamed while the index is missing returns. | `UnrecordedChangeScenarioTest#deleteWhileTheIndexIsMissing*` | Fixed: [one journal](recovery-journal.md) |
 | C2 | Wrong | A file that arrived within 50 ms of the index's loss (150 ms with a power loss) returns or appears twice. | `UnrecordedChangeScenarioTest#collectedVersionThatArrived*` | Fixed: [one journal](recovery-journal.md) |
 | C3 | Wrong | A directory that is renamed while the index is missing keeps both names. | `RecoveryJournalScenarioTest#directoryThatIsRenamed*` | Fixed: [one journal](recovery-journal.md) |
@@ -172,8 +172,9 @@ confirmed cause. Scripts are in `regressions/`.
 | U13 | Lead | `join --dry-run` failed in 1 of 3 runs with "the folder cannot be read completely". | `resolve_destroys_withheld_file.py` | Not reproduced in one run since the preview repeats a read whose listed segment the servers have collected. No test forces that race. |
 | U14 | Lead | A restored home rebuilt its index endlessly, because its journal's snapshot lacked a chain. That journal decodes since the fix, but the restore was not repeated. | `ChangeDuringRebuildScenarioTest#rebuildEnds*` | Not reproduced: 6 timings of a delete against a snapshot, each followed by a rebuild. They were not run without the fix of 867e405f. |
 | U15 | Lead | The other failing seeds of 039b8d41. The worst are 7427 and 3991. | [Simulator](#simulator) | Fixed, in the product or the oracle |
-| U16 | Lead | Untraced or partly traced seeds of the I10 and Rename checks. c805e981: 31087, 31539, 31879, 32115, 33786, 34038, 34808. 5f8cc25e: 36643, 37613, 37846, 39799, 40017, 40389, 44310, 44944. 8dc5638d: 45744, 47749, 48211, 49223, 49240, 49309. 93aa9c45: 51694, 52190, 52924, 53321, 54209, 54789. | None | Open. They precede the fixes of U7, U10 and U11, which may cover some. In 55224 of f4ffd958 a cloned device never publishes a new file. Traced and open, in the product: a delete precedes its new name if that is in an unscanned directory that replaces a file (11c5e953 7253, f4ffd958 59055), or after a restart (edcc76df 64399, where `capturedTargets` is lost; f4ffd958 56544); a file's postponed rename overtakes its directory's, so a conflict copy becomes a new file (11c5e953 4362); an ignore rule withdraws an overwriting SAVE but not its REMOVE (edcc76df 63502); a leftover directory is published (64629). Probably in the oracle: a rename over one version of a conflict is a choice (11c5e953 4841); a save or touch just before a rename without inodes (f4ffd958 58996, 59670); a lost or restored index (56548; edcc76df 62154, 63049). Untraced: bcdcfc28 65056, 65972, 66413, 67176, 67697. Fixed: a delayed save at a renamed directory's old name followed it (11c5e953 7109; `InvalidRuleRenameScenarioTest`). |
+| U16 | Lead | Untraced or partly traced seeds of the I10 and Rename checks. c805e981: 31087, 31539, 31879, 32115, 33786, 34038, 34808. 5f8cc25e: 36643, 37613, 37846, 39799, 40017, 40389, 44310, 44944. 8dc5638d: 45744, 47749, 48211, 49223, 49240, 49309. 93aa9c45: 51694, 52190, 52924, 53321, 54209, 54789. | None | Open. They precede the fixes of U7, U10 and U11, which may cover some. In 55224 of f4ffd958 a cloned device never publishes a new file. Traced and open, in the product: a file's postponed rename overtakes its directory's, so a conflict copy becomes a new file (11c5e953 4362); an ignore rule withdraws an overwriting SAVE but not its REMOVE (edcc76df 63502). Probably in the oracle: a save or touch just before a rename without inodes (f4ffd958 58996, 59670); a lost or restored index (56548; edcc76df 62154, 63049). Untraced: bcdcfc28 65056, 65972, 66413, 67176, 67697. Fixed: a delayed save at a renamed directory's old name followed it (11c5e953 7109; `InvalidRuleRenameScenarioTest`). |
 | U17 | Lead | Seed 46185 on 8dc5638d: a clone renames a file that its twin deletes. A checkpoint shows the twin's records, so `ForgottenOperations` withdraws the KEEP as collected, and the file is lost. | `CollectedRenameScenarioTest` | Fixed: [the file is withheld](bugs/withdrawn-rename-loses-last-copy.md) |
+| U18 | Wrong | Seeds 4841, 7253, 56544, 59055, 64399 and 64629 of U16: a delete precedes its new name, or a leftover directory is published. | `DeleteOrderScenarioTest` | Fixed: [the order of an action](bugs/overwritten-version-goes-before-its-successor.md), [an unscanned directory](bugs/unscanned-successor-hides-new-name.md), [a restart](bugs/restart-forgets-queued-new-name.md), [the leftover](bugs/action-publishes-leftover-directory.md) |
 
 ## Simulator
 

@@ -164,10 +164,17 @@ public final class Capture {
   /** Captures the delete of the versions {@code removed} of a file, and keeps its other ones. */
   public void removeVersions(String path, DotSet removed) {
     List<NodeView> files = buffer.getView(path).listFiles();
-    for (NodeView node : files) {
-      buffer.saveDerivedAncestors(path);
-      Chain chain = setPermissions(buffer.getChain(path, node), getPermissions(files));
-      keepRemainingVersions(path, files, node, chain, removed, null);
+    // An action is split between KEEPs with different holders, and its SAVE joins the last part.
+    Comparator<NodeView> unchangedFirst =
+        Comparator.comparing(node -> !node.getBase().intersect(removed).isEmpty());
+    for (NodeView node : files.stream().sorted(unchangedFirst).toList()) {
+      buffer.saveRemainingAncestors(path);
+      Chain chain =
+          removed.containsAll(Version.collectDots(node.versions()))
+              ? buffer.getRemovalChain(path, node)
+              : buffer.getChain(path, node);
+      keepRemainingVersions(
+          path, files, node, setPermissions(chain, getPermissions(files)), removed, null);
     }
   }
 
@@ -194,8 +201,8 @@ public final class Capture {
     PathView view = buffer.getView(path).selectDirectories();
     collectAppliedKeeps(view);
     for (NodeView node : view.nodes()) {
-      buffer.saveDerivedAncestors(path);
-      addRemove(path, node, buffer.getChain(path, node), false);
+      buffer.saveRemainingAncestors(path);
+      addRemove(path, node, buffer.getRemovalChain(path, node), false);
     }
   }
 

@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.BiConsumer;
+import java.util.function.Function;
 import java.util.function.LongSupplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -56,21 +57,41 @@ final class CaptureBuffer {
 
   /** Returns the chain of {@code node}, which stays at {@code path}. */
   Chain getChain(String path, NodeView node) {
+    return getChain(path, node, this::getDirectoryChain);
+  }
+
+  private Chain getChain(
+      String path, NodeView node, Function<String, @Nullable Chain> getDirectoryChain) {
     FileId parentId = node.parent();
     String parentPath = PathKeys.getParent(path);
     if (parentId == null) {
       // A row that was matched by its content alone names no parent, at any depth.
-      return new Chain(getDirectoryChain(parentPath), node.link());
+      return new Chain(getDirectoryChain.apply(parentPath), node.link());
     }
     NodeView parent = parentPath.isEmpty() ? null : getView(parentPath).findNode(parentId);
-    Chain parentChain = parent == null ? tree.findChain(parentId) : getChain(parentPath, parent);
+    Chain parentChain =
+        parent == null ? tree.findChain(parentId) : getChain(parentPath, parent, getDirectoryChain);
     if (parentChain != null && parentChain.findPrefix(node.getId()) == null) {
       return new Chain(parentChain, node.link());
     }
     // A partial install has left the node without its parent, or above it.
-    Chain directory = getDirectoryChain(parentPath);
+    Chain directory = getDirectoryChain.apply(parentPath);
     Chain own = directory == null ? null : directory.findPrefix(node.getId());
     return new Chain(own == null ? directory : own.parent(), node.link().applyDisplacement());
+  }
+
+  /** Like {@link #getChain}, for a REMOVE. It does not save an ancestor that is deleted already. */
+  Chain getRemovalChain(String path, NodeView node) {
+    return getChain(path, node, this::getFormerDirectoryChain);
+  }
+
+  private @Nullable Chain getFormerDirectoryChain(String path) {
+    if (path.isEmpty() || !tree.hasVanished(path) || !getView(path).listDirectories().isEmpty()) {
+      return getDirectoryChain(path);
+    }
+    return new Chain(
+        getFormerDirectoryChain(PathKeys.getParent(path)),
+        Link.ofNewNode(FileId.ofRandom(path, random.getAsLong()), PathKeys.getName(path)));
   }
 
   /** Returns the chain of {@code node} after its rename. Of concurrent renames, the latest wins. */
@@ -200,6 +221,17 @@ final class CaptureBuffer {
       if (!isAlias) {
         saveIfDerived(parent, node);
       }
+    }
+  }
+
+  /** The same for a delete. A SAVE of a vanished ancestor would undo a concurrent delete of it. */
+  void saveRemainingAncestors(String path) {
+    String parent = PathKeys.getParent(path);
+    if (!parent.isEmpty() && tree.hasVanished(parent)) {
+      saveCycleMembers(parent);
+      saveRemainingAncestors(parent);
+    } else {
+      saveDerivedAncestors(path);
     }
   }
 

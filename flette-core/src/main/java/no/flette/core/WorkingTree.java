@@ -11,6 +11,11 @@ public interface WorkingTree {
   /** Returns the permissions of the local directory {@code path}, which has no node yet. */
   Permissions getDirectoryPermissions(String path);
 
+  /** Returns whether the directory {@code path} has left the disk, so that its delete follows. */
+  default boolean hasVanished(String path) {
+    return false;
+  }
+
   /** Returns whether {@code path} is the home of a node that has live records and is not there. */
   boolean isHomeOfAbsentNode(String path);
 

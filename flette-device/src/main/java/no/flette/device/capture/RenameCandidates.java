@@ -19,6 +19,7 @@ import java.util.TreeMap;
 import java.util.stream.Stream;
 import no.flette.core.BackupNames;
 import no.flette.core.Item;
+import no.flette.core.NodeOperation;
 import no.flette.core.PathKeys;
 import no.flette.core.Version;
 import no.flette.device.filter.PathFilter;
@@ -174,6 +175,14 @@ public final class RenameCandidates {
     capturedTargets.putLast(Key.of(stat, ""), new CapturedTarget(path, stat, sequence));
     if (capturedTargets.size() > MAX_CAPTURED_TARGET_COUNT) {
       capturedTargets.pollFirstEntry();
+    }
+  }
+
+  /** The same for the queued {@code save} of an earlier run, whose old name may be uncaptured. */
+  public void addQueuedTarget(NodeOperation save) {
+    for (String path : index.listLocalPaths(save.getNode())) {
+      LocalFile row = Objects.requireNonNull(index.getEntry(path).local());
+      addCapturedTarget(path, row.snapshot().stat(), save.sequence());
     }
   }
 

@@ -101,6 +101,7 @@ public final class FolderEngine {
 
   /** Resumes the intents, commits, spooled saves and installs of earlier runs. */
   public void resumeWork() {
+    components.queue.streamFileSaves().forEach(components.renameCandidates::addQueuedTarget);
 
     components.queue.startPublishing(
         new QueueEvents(

@@ -108,6 +108,12 @@ public final class RowTree implements WorkingTree {
   }
 
   @Override
+  public boolean hasVanished(String path) {
+    LocalFile row = index.getEntry(path).getMain();
+    return row != null && row.isRemoved();
+  }
+
+  @Override
   public boolean isHomeOfAbsentNode(String path) {
     return index.isHomeOfAbsentNode(path);
   }
@@ -219,7 +225,8 @@ public final class RowTree implements WorkingTree {
             .min(Comparator.comparing(shown -> !shown.dot().equals(dot)))
             .orElse(null);
     if (own.isEmpty()) {
-      return row.markUnpublished(own);
+      // A directory that a merged move has left behind had no node before the action either.
+      return row.isDirectory() && row.view().isEmpty() ? row : row.markUnpublished(own);
     }
     LocalFile updated = row.withView(own, version).markPublished();
     return row.version() == null

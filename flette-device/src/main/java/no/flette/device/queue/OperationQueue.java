@@ -145,6 +145,11 @@ public final class OperationQueue {
     return entries.isEmpty() ? null : entries.getLast().getSequence();
   }
 
+  /** Returns the unacknowledged saves of files, oldest first. */
+  public Stream<NodeOperation> streamFileSaves() {
+    return store.streamEntries().map(QueueEntry::getOperation).filter(Operations::isFileSave);
+  }
+
   public boolean isUnacknowledged(FileId node) {
     return !store.listEntries(node).isEmpty();
   }

@@ -25,6 +25,8 @@ final class SaveRules {
           : copyBefore(children, facts, present);
     } else if (facts.verdict() == PathFilter.Verdict.IGNORED) {
       return new Step.UpdateRow(file == null ? null : getIgnoredRow(file, present));
+    } else if (file != null && file.isPublished() && replacesFile(file, content)) {
+      return indexDirectory(file, present);
     } else if (present.origin().awaitsScans()
         && present.age().compareTo(HeuristicDelay.MAX_DELAY) < 0) {
       return copyIfOld(new Step.Wait(WaitCondition.DETECTION_BARRIER, COPY_DELAY), facts, present);
@@ -68,18 +70,25 @@ final class SaveRules {
       return file.snapshot().hash().equals(content.hash())
           ? new Step.UpdateRow(createRow(present))
           : new Step.Wait(WaitCondition.HISTORY_SEARCH);
-    } else if (content.isDirectory()
-        && (file == null || (!file.isDirectory() && file.copy() == null))) {
-      // Only an indexed directory is scanned, and it may contain the new name of a deleted file.
-      LocalFile directory = createRow(present);
-      return new Step.UpdateRow(
-          file == null
-              ? directory
-              : directory
-                  .withView(file.view(), file.version())
-                  .withRemoval(new LocalFile.Removal(0, file.removal().laterHashes())));
+    } else if (content.isDirectory() && (file == null || replacesFile(file, content))) {
+      return indexDirectory(file, present);
     }
     return null;
+  }
+
+  private static boolean replacesFile(LocalFile file, DiskState.Present content) {
+    return content.isDirectory() && !file.isDirectory() && file.copy() == null;
+  }
+
+  /** Only an indexed directory is scanned, and it may contain the new name of a deleted file. */
+  private static Step indexDirectory(@Nullable LocalFile file, ChangeFacts.Present present) {
+    LocalFile directory = createRow(present);
+    return new Step.UpdateRow(
+        file == null
+            ? directory
+            : directory
+                .withView(file.view(), file.version())
+                .withRemoval(new LocalFile.Removal(0, file.removal().laterHashes())));
   }
 
   /** A removed bit does not count, because a restore creates its entries as owner-only. */
