@@ -81,7 +81,7 @@ confirmed cause. Scripts are in `regressions/`.
 | C10 | Wrong | A file that is emptied, or cut to a multiple of 512 bytes, while the index is missing conflicts with its predecessor. | `UnrecordedChangeScenarioTest#fileThatIsEmptied*` | Fixed: [one journal](recovery-journal.md) |
 | C11 | Loss | Copying a home to a new disk after an absence beyond the retention withholds its offline saves. No conflict is flagged, and both waits exit with 0. | `CollectedQueueScenarioTest#copied*` | Fixed: [evidence instead of times](bugs/saves-withheld-without-evidence.md) |
 | C12 | Lead | A conflict copy was edited and deleted, and the index was lost before the acknowledgement. The file returned. | `LostResolutionScenarioTest#indexLoss*` | Fixed: [one journal](recovery-journal.md) |
-| C13 | Wrong | Index and journal are lost under an unpublished directory rename. A conflict copy in that directory does not get the new name. | None; seed 1473 on 98c4c63f, which the oracle [now excuses](expectation-review.md#later-changes) | Open. The rebuild matches a copy by its name. |
+| C13 | Wrong | Index and journal are lost under an unpublished directory rename. A conflict copy in that directory does not get the new name. | `LostJournalRenameScenarioTest#conflictExists*`; the oracle's exemption is deleted | Fixed: [the copy is published with its owner](bugs/rebuild-without-journal-splits-rename.md) |
 | E1 | Loss | A save through a hidden handle to a replaced file is lost once such files exceed a tenth of the free space, or 250,000. | `RetainedFileLimitScenarioTest#*LowDiskSpace`, `#rebootFrees*` | Fixed: [kept until it is known to be closed](bugs/hidden-handle-after-many-installs.md). Open for a handle that the listing of E17's fix omits: root's or a mapping on macOS, and another user's on a network drive. |
 | E2 | Loss | An application that shows no sign of an open document saves over a colleague's version with no conflict. | `StaleSaveScenarioTest`; `UndecidableCaseScenarioTest#staleSave*`, `#preview*`; never run on macOS or Windows | [Fixed](stale-saves.md) for the `lockless_types` on macOS and Windows. [Undecidable](stale-saves.md#what-stays-undecidable) for other types, after a preview, and without access times, [upheld](undecidable-cases.md#second-review). Open for the cases that the access time [does not cover](stale-saves.md#not-covered). |
 | E3 | Loss | So does one whose save leaves the name vacant for over 30 s. | `UndecidableCaseScenarioTest#longVacancy*` | [Undecidable](undecidable-cases.md#documents), [upheld](undecidable-cases.md#review) |
@@ -105,7 +105,7 @@ confirmed cause. Scripts are in `regressions/`.
 | F2 | Loss | A restore with `--delete-before` publishes its deletes. | `UndecidableCaseScenarioTest#restoreThatDeletes*` | [Undecidable](undecidable-cases.md#restores), [upheld](undecidable-cases.md#review) |
 | F3 | Loss | A slow restore into a running folder publishes its files, possibly half-written. | `UndecidableCaseScenarioTest#stalledRestore*` | [Undecidable](undecidable-cases.md#restores), [upheld](undecidable-cases.md#review) |
 | F4 | Loss | Removing the root at up to 100 files in 30 s deletes those files elsewhere. | `UndecidableCaseScenarioTest#slowRemoval*` | [Undecidable](undecidable-cases.md#restores), [upheld](undecidable-cases.md#review) |
-| F5 | Wrong | A directory that is renamed between a restore and the daemon's start can keep both names. | `UnrecordedRenameScenarioTest#oldName*`, `#newDirectory*`, `#queuedChanges*`, `#powerLoss*`; `UndecidableCaseScenarioTest#renameAndRewrite*` | [Fixed](bugs/rebuild-forgets-directories.md) with queued changes, a restart, or a new directory at the old name. [Undecidable](undecidable-cases.md#restores) if most files changed, [upheld](undecidable-cases.md#second-review). Open if the new directory also reuses a child's name, which looks like a copy and an edit. |
+| F5 | Wrong | A directory that is renamed between a restore and the daemon's start can keep both names. | `UnrecordedRenameScenarioTest#oldName*`, `#newDirectory*`, `#queuedChanges*`, `#powerLoss*`; `UndecidableCaseScenarioTest#renameAndRewrite*` | [Fixed](bugs/rebuild-forgets-directories.md) with queued changes, a restart, or a new directory at the old name. [Undecidable](undecidable-cases.md#restores) if most files changed, [upheld](undecidable-cases.md#second-review). Fixed if the new directory reuses a subdirectory's name. [Undecidable](undecidable-cases.md#restores) if it reuses a file's path (`#renameAndReuse*`), awaiting refutation. |
 | F6 | Wrong | A backup that is older than the retention publishes its queued saves again if it is restored without modification times, and otherwise withholds saves that were never published. | `CollectedQueueScenarioTest#oldBackup*` | Fixed: [evidence instead of times](bugs/saves-withheld-without-evidence.md) |
 | F7 | Loss | After the restore of an old backup, a new file with an old modification time is withheld, and a wait exits with 0. | `CollectedQueueScenarioTest#oldBackup*` | Fixed: [evidence instead of times](bugs/saves-withheld-without-evidence.md) |
 | F8 | Wrong | A restore that keeps birth times, as Robocopy's does, is not recognized. Read from the code. | Two in `RootEvidenceTest`; never run on Windows | Fixed: [cause](bugs/copy-kept-birth-time.md) |
@@ -204,7 +204,7 @@ These fail on 7852c43e:
 | 1234 | I10 | A device with a full disk keeps a replaced version, loses its index and withholds the file. Its user releases it. The oracle does not excuse that; which of the two is wrong is not traced. |
 | 4317 | P2 | A file replaces a directory and is deleted, while a colleague renames their parent. The file returns. Probably the installer copies it first, so that its delete counts as a duplicate's. |
 | 4841, 7253 | Rename | A delete precedes its new name. |
-| 7081 | Rename | Index and journal are lost before a rename's last KEEP. A new file under the new name ends under the old one. Probably the rebuild matches the directory with its guarded KEEP. |
+| 7081 | Rename | Index and journal are lost before a rename's last KEEP. A new file under the new name ends under the old one. [Fixed](bugs/rebuild-without-journal-splits-rename.md): the rebuild completes the rename. |
 
 The next two tables have the failures of P1 to P6, and of the race of opposite choices. Those of 039b8d41, except 617, were replayed with
 the fix and passed; the others were classified from their traces. The other checks' failures are in U7, U10, U11, U16 and U17, and in

@@ -48,6 +48,7 @@ withhold ordinary work.
 | F3 | A program truncates a file that it keeps open, and a restore follows. | A restore stalls inside that file. | History | Waiting for the close would never publish a database or a log. |
 | F4 | A user deletes files one by one, and then removes the root. | A slow `rm -r` or move of the root that reaches `.flette` last. | History | Undoing the deletes once the marker vanishes would revive deliberately deleted files. [Earlier attempts](bugs/slow-root-removal.md). |
 | F5 | A restore omits a directory's files, and the user creates another directory. | After a whole restore, the user renames the directory and rewrites its files. | Both directories | A restore gives new inodes, so only content links the two. Taking equal names for a rename would overwrite files on every device. |
+| F5 | A user extracts `D` from the backup as `E`, restores `D` too, and edits `D/a`. A colleague's edit must conflict with it. | After a whole restore: `mv D E`, and a new `D/a`. The colleague's edit should move to `E/a`. | Both directories, and a conflict | `E` is older than `D` in both, so inodes and times are equal. Files that `D` lacks prove nothing (F9). Taking it for a rename would move the colleague's edit into a mere copy, with no conflict. |
 | F9 | A restore omits a file. | After a whole restore, and before the start, the user deletes it. | The file | A time of the directory could show a later change, but not which. |
 
 ## The writer probe

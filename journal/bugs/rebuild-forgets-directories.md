@@ -5,7 +5,7 @@ no longer counted as missing. It also refused a directory with queued changes. T
 
 **Fix.** Both sets are tables of the index, and the refusal is deleted.
 
-**A new directory at the old name.** It hid the rename too. A directory with none of its recorded children now counts as missing, for which the table also lists downloaded files. Its row is then
+**A new directory at the old name.** It hid the rename too. A directory with none of its recorded files, at any depth, now counts as missing, for which the table also lists downloaded files. Its row is then
 published as a new directory. The first attempt matched that row with the old record again, which moved the user's new files along.
 
 **Test.** `UnrecordedRenameScenarioTest`. Its power loss at every third step now requires the exact tree.

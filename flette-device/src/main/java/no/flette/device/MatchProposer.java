@@ -3,6 +3,7 @@ package no.flette.device;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -77,14 +78,47 @@ final class MatchProposer {
               rebuild.matcher().addEntry(entry);
               proposeMatch(entry.path(), rebuild.matcher().findMatch(entry));
             }))
+        .thenCompose(
+            _ -> matchAfterMoves(renames.visitInterruptedMoves(engine::captureUnrecordedRename)))
         .thenCompose(_ -> history.visitVersions())
         .thenCompose(startMillis ->
             awaitProposals()
                 .thenCompose(_ -> recoverRenames(renames))
-                .thenRun(() -> movedCopiesByPath.forEach(this::proposeMatch))
-                .thenCompose(_ -> awaitProposals())
+                .thenCompose(_ -> matchMovedCopies(movedCopiesByPath))
                 .thenCompose(
-                    _ -> visitIndex(entry -> decideUnmatchedFile(entry, edits, startMillis))));
+                    _ -> visitIndex(entry -> decideUnmatchedFile(entry, edits, startMillis))))
+        .thenCompose(_ -> awaitProposals())
+        .thenCompose(_ -> matchMovedCopies(movedCopiesByPath))
+        .thenRun(() -> movedCopiesByPath.forEach(this::publishCopy));
+  }
+
+  /** Proposes and removes the matches of the copies whose owners are known. */
+  private CompletableFuture<Void> matchMovedCopies(Map<String, Step.Match> matchesByPath) {
+    for (String path : List.copyOf(matchesByPath.keySet())) {
+      if (!rebuild.matcher().hasUnknownOwner(Objects.requireNonNull(matchesByPath.get(path)))) {
+        proposeMatch(path, matchesByPath.remove(path));
+      }
+    }
+    return awaitProposals();
+  }
+
+  private void publishCopy(String path, Step.Match match) {
+    LocalFile row = index.getEntry(path).local();
+    if (row != null
+        && row.hasUnknownBase()
+        && row.snapshot().equals(match.file().snapshot())
+        && rebuild.scope().getPhase(path) != RebuildPhase.DONE) {
+      engine.captureCopiedConflict(path, match.file());
+    }
+  }
+
+  private CompletableFuture<Void> matchAfterMoves(boolean hasMove) {
+    return hasMove
+        ? index
+            .awaitProjection()
+            .thenCompose(_ ->
+                visitIndex(entry -> proposeMatch(entry.path(), rebuild.matcher().findMatch(entry))))
+        : CompletableFuture.completedFuture(null);
   }
 
   private CompletableFuture<Void> recoverRenames(UnrecordedRenames renames) {
@@ -92,11 +126,7 @@ final class MatchProposer {
       return CompletableFuture.completedFuture(null);
     }
     return visitIndex(renames::compareEntry)
-        .thenCompose(_ ->
-            renames.visitMoves(engine::captureUnrecordedRename)
-                ? visitIndex(
-                    entry -> proposeMatch(entry.path(), rebuild.matcher().findMatch(entry)))
-                : CompletableFuture.completedFuture(null))
+        .thenCompose(_ -> matchAfterMoves(renames.visitMoves(engine::captureUnrecordedRename)))
         .thenCompose(_ -> awaitProposals());
   }
 

@@ -216,10 +216,11 @@ public record CaptureSteps(
   }
 
   /**
-   * Renames the directory that the projection has at {@code sourcePath}. If {@code isSourceReused},
-   * the local directory there is published as a new one.
+   * Renames the directory that the projection has at {@code sourcePath}. The local directories
+   * {@code reusedPaths} at or below it are published as new ones.
    */
-  public void captureProjectedRename(String sourcePath, String targetPath, boolean isSourceReused) {
+  public void captureProjectedRename(
+      String sourcePath, String targetPath, List<String> reusedPaths) {
     FolderIndex index = context.index();
     RowCapture action = beginAction(context.environment().clock().getWallMillis(), _ -> false);
     List<Entry> descendants = index.listDescendants(sourcePath, "", Integer.MAX_VALUE);
@@ -232,11 +233,31 @@ public record CaptureSteps(
     action.getCapture().finishDirectoryMove(move, sourcePath);
     commitAction(action, Lane.BULK, Generations.OLDEST);
 
-    LocalFile source = index.getEntry(sourcePath).local();
-    if (isSourceReused && source != null) {
-      table.setRow(sourcePath, LocalFile.ofUnpublished(source.snapshot(), source.diskName()));
-      table.requestRead(sourcePath, Lane.BULK, Generations.OLDEST);
+    for (String path : reusedPaths) {
+      LocalFile row = Objects.requireNonNull(index.getEntry(path).local());
+      table.setRow(path, LocalFile.ofUnpublished(row.snapshot(), row.diskName()));
+      table.requestRead(path, Lane.BULK, Generations.OLDEST);
     }
+  }
+
+  /**
+   * Publishes the version of {@code copy}, the conflict copy at {@code path}, as a new file at its
+   * owner's path. It is then in conflict with the owner again.
+   */
+  public void captureCopiedConflict(String path, LocalFile copy) {
+    String ownerPath = copy.getOwnerPath(path);
+    Version version = Objects.requireNonNull(copy.version());
+    Permissions permissions =
+        Permissions.of(
+            version.item().permissions().bits() | copy.snapshot().stat().permissions().bits());
+    RowCapture action = beginAction(context.environment().clock().getWallMillis(), _ -> false);
+    action
+        .getCapture()
+        .createNode(ownerPath, version.withPermissions(permissions).item(), copy.view());
+    PathView view = action.getView(ownerPath).selectVersions(action.getSavedDots());
+    table.setRow(path, copy.withView(view, view.listVersions().getFirst()));
+    commitAction(action, Lane.BULK, Generations.OLDEST);
+    table.requestInstall(path, Lane.BULK, Generations.OLDEST);
   }
 
   /** See {@link RowTree} for {@code isActedOn}. No other action may begin before the commit. */

@@ -440,8 +440,13 @@ public final class FolderEngine {
    * Captures the rename of a directory whose files a rebuild has found below {@code targetPath}.
    */
   public void captureUnrecordedRename(
-      String sourcePath, String targetPath, boolean isSourceReused) {
-    components.captures.captureProjectedRename(sourcePath, targetPath, isSourceReused);
+      String sourcePath, String targetPath, List<String> reusedPaths) {
+    components.captures.captureProjectedRename(sourcePath, targetPath, reusedPaths);
+  }
+
+  /** Publishes the unmatched file at {@code path}, which is {@code copy} of an unknown owner. */
+  public void captureCopiedConflict(String path, LocalFile copy) {
+    components.captures.captureCopiedConflict(path, copy);
   }
 
   /** Decides again for the paths that wait for one of {@code conditions}. */

@@ -167,6 +167,19 @@ public final class FileMatcher {
     }
   }
 
+  /**
+   * Returns whether {@code match} of {@link #findMovedCopies} is a conflict copy whose owner or
+   * directory will be published as a new one.
+   */
+  public boolean hasUnknownOwner(Step.Match match) {
+    Entry owner = index.getEntry(Objects.requireNonNull(match.file().copy()).ownerPath());
+    LocalFile row =
+        owner.local() != null
+            ? owner.local()
+            : index.getEntry(PathKeys.getParent(owner.path())).local();
+    return match.file().isConflictCopy() && !owner.isLive() && row != null && row.hasUnknownBase();
+  }
+
   /** Returns whether the file of {@code entry} has no match and may be a collected version. */
   public boolean mustWithhold(Entry entry, long historyStartMillis) {
     LocalFile file = entry.local();
@@ -236,11 +249,16 @@ public final class FileMatcher {
         : snapshot.withPermissions(flags.permissions());
   }
 
+  /** Returns whether {@code file} is a directory at a path that a rename has vacated. */
+  private boolean isNewDirectory(String path, LocalFile file) {
+    return file.isDirectory()
+        && PathKeys.findAncestor(path, sourcesByTarget::containsValue) != null
+        && PathKeys.findAncestor(path, sourcesByTarget::containsKey) == null;
+  }
+
   /** Omits a dot that a rename has left live at its old path. */
   private @Nullable Dot findShownDot(String path, LocalFile file) {
-    if (file.isDirectory()
-        && sourcesByTarget.containsValue(path)
-        && !sourcesByTarget.containsKey(path)) {
+    if (isNewDirectory(path, file)) {
       return null;
     }
     Dot dot = records.getTable().findDot(path, file.snapshot());
@@ -288,7 +306,10 @@ public final class FileMatcher {
       BiConsumer<String, Step.Match> onMatch) {
     Entry entry = index.getEntry(path);
     LocalFile file = entry.local();
-    if (file != null && file.hasUnknownBase() && file.snapshot().hasContentOf(version.item())) {
+    if (file != null
+        && file.hasUnknownBase()
+        && file.snapshot().hasContentOf(version.item())
+        && !isNewDirectory(path, file)) {
       if (copy != null && !copy.isIncoming()) {
         conflictCopyDots.add(version.dot());
       }

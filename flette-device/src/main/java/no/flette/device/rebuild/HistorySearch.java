@@ -182,6 +182,9 @@ public final class HistorySearch {
 
   /** {@code formerPath} is a path that the node had before {@code record} moved it. */
   private void visitRecord(LiveRecord record, @Nullable String formerPath) {
+    if (isPartOfInterruptedRename(record)) {
+      return;
+    }
     Chain chain = record.chain();
     String sourcePath =
         record.change() instanceof Change.Location location ? location.sourcePath() : formerPath;
@@ -198,6 +201,18 @@ public final class HistorySearch {
       Version shown = version.withPermissions(Link.combinePermissions(List.of(chain.link())));
       listShownPaths(chain).forEach(path -> onVersion.accept(path, createView(path, chain, shown)));
     }
+  }
+
+  /** A match with such a record would move its user's file back to the directory's old name. */
+  private boolean isPartOfInterruptedRename(LiveRecord record) {
+    return record.getGuard().stream()
+        .anyMatch(guard -> {
+          Chain shown = index.findChain(guard.node());
+          Chain renamed = record.chain().findPrefix(guard.node());
+          return shown != null
+              && renamed != null
+              && Link.MOVE_ORDER.compare(shown.link(), renamed.link()) < 0;
+        });
   }
 
   /** A row at another path of a moved node must not publish a name that it never had. */

@@ -3,10 +3,14 @@ package no.flette.device.rebuild;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.stream.Stream;
+import no.flette.core.Chain;
+import no.flette.core.FileId;
 import no.flette.core.LiveRecord;
 import no.flette.core.PathKeys;
 import no.flette.device.filter.PathFilter;
@@ -14,14 +18,15 @@ import no.flette.device.index.FolderIndex;
 import no.flette.device.index.rows.Entry;
 import no.flette.device.index.rows.LocalFile;
 import no.flette.device.index.rows.StoredNode;
+import no.flette.device.reconcile.RebuildPhase;
 import no.flette.device.recovery.ShownVersionTable;
 import no.flette.device.work.FolderContext;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Finds the directories that were renamed while no index described them: a recorded directory is
- * missing or has none of its recorded entries, and an unknown one has its recorded files. Serves
- * one search.
+ * missing or has none of its recorded files, and an unknown one has them. Also finds the renames
+ * that a lost index had published in part. Serves one search.
  */
 public final class UnrecordedRenames {
   /** More missing directories are a partial restore. Each costs one hash per unmatched file. */
@@ -29,8 +34,8 @@ public final class UnrecordedRenames {
 
   /** Receives the renames. */
   public interface MoveListener {
-    /** If {@code isSourceReused}, the user has created another directory at {@code sourcePath}. */
-    void onMove(String sourcePath, String targetPath, boolean isSourceReused);
+    /** The user has created the directories {@code reusedPaths} at or below {@code sourcePath}. */
+    void onMove(String sourcePath, String targetPath, List<String> reusedPaths);
   }
 
   /** A missing directory, which a colleague may have renamed from {@code recordedPath}. */
@@ -57,6 +62,7 @@ public final class UnrecordedRenames {
   private final ShownVersionTable records;
 
   private final Map<String, Source> sourcesByPath = new LinkedHashMap<>();
+  private final Set<Rename> interruptedRenames = new LinkedHashSet<>();
   private final Map<String, Integer> fileCountsByTarget = new HashMap<>();
   private final Map<Rename, Integer> matchCountsByRename = new LinkedHashMap<>();
 
@@ -72,6 +78,7 @@ public final class UnrecordedRenames {
 
   /** The first pass, parents first: reports each entry after the hashing. */
   public void addEntry(Entry entry) {
+    addInterruptedRenames(entry);
     if (sourcesByPath.size() <= MAX_SOURCE_COUNT
         && !records.isEmpty()
         && isSource(entry)
@@ -84,6 +91,49 @@ public final class UnrecordedRenames {
         sourcesByPath.put(entry.path(), new Source(entry.path(), recordedPath));
       }
     }
+  }
+
+  /** The guarded KEEPs of a directory's rename precede its last record, and have its new name. */
+  private void addInterruptedRenames(Entry entry) {
+    for (StoredNode node : entry.listNodes()) {
+      for (LiveRecord record : node.published()) {
+        if (node.unappliedKeeps().containsDot(record.dot())
+            && record.author().equals(context.deviceName())) {
+          record.getGuard().forEach(guard -> addInterruptedRename(guard.node(), record.chain()));
+        }
+      }
+    }
+  }
+
+  private void addInterruptedRename(FileId directory, Chain keptChain) {
+    Chain source = index.findChain(directory);
+    Chain target = keptChain.findPrefix(directory);
+    if (source != null && target != null) {
+      interruptedRenames.add(
+          new Rename(new Source(source.getPath(), source.getPath()), target.getPath()));
+    }
+  }
+
+  /**
+   * Reports, after the first pass, each rename whose last record was never published. Returns
+   * whether there was one.
+   */
+  public boolean visitInterruptedMoves(MoveListener listener) {
+    boolean hasRename = false;
+    for (Rename rename : interruptedRenames) {
+      Entry source = index.getEntry(rename.source().path());
+      if (index.getMetadata().isRebuilding()
+          && rebuild.scope().getPhase(source.path()) == RebuildPhase.SEARCHING
+          && source.hasLiveDirectory()
+          && isSynced(source.path())
+          && listTree(source.path()).stream()
+              .noneMatch(entry -> wasFile(entry) && !isUnmatched(entry))
+          && canMove(rename)) {
+        hasRename = true;
+        reportMove(rename, listener);
+      }
+    }
+    return hasRename;
   }
 
   /** Returns whether the second pass can find a rename. An unread directory may still exist. */
@@ -126,15 +176,26 @@ public final class UnrecordedRenames {
         likely.stream().filter(rename -> likely.stream().noneMatch(rename::isPartOf)).toList();
     boolean hasRename = false;
     for (Rename rename : candidates) {
-      if (candidates.stream().filter(rename::overlapsRename).count() == 1 && canMove(rename)) {
-
+      if (candidates.stream().filter(rename::overlapsRename).count() == 1
+          && isSource(index.getEntry(rename.source().path()))
+          && canMove(rename)) {
         hasRename = true;
-        rebuild.matcher().addMove(rename.source().recordedPath(), rename.targetPath());
-        Entry source = index.getEntry(rename.source().path());
-        listener.onMove(source.path(), rename.targetPath(), !wasAbsent(source));
+        reportMove(rename, listener);
       }
     }
     return hasRename;
+  }
+
+  private void reportMove(Rename rename, MoveListener listener) {
+    String sourcePath = rename.source().path();
+    rebuild.matcher().addMove(rename.source().recordedPath(), rename.targetPath());
+    listener.onMove(
+        sourcePath,
+        rename.targetPath(),
+        listTree(sourcePath).stream()
+            .filter(entry -> entry.isLocalDirectory() && !wasAbsent(entry))
+            .map(Entry::path)
+            .toList());
   }
 
   private boolean isSource(Entry entry) {
@@ -145,16 +206,36 @@ public final class UnrecordedRenames {
     return entry.hasLiveDirectory() && wasAbsent(entry) && isSynced(entry.path());
   }
 
-  /** Returns whether the disk has a directory at this path with none of its recorded children. */
+  /** Returns whether the disk has a directory at this path with none of its recorded files. */
   private boolean isReplacedDirectory(Entry entry) {
     if (!entry.hasLiveDirectory() || !entry.isLocalDirectory() || !isSynced(entry.path())) {
       return false;
     }
-    List<Entry> recorded =
-        index.listChildren(entry.path()).stream()
-            .filter(child -> records.findUncheckedDot(child.path()) != null)
-            .toList();
-    return recorded.stream().anyMatch(Entry::isLive) && recorded.stream().allMatch(this::wasAbsent);
+    return !hadRecordedFile(entry) && lackedRecordedEntry(entry);
+  }
+
+  private boolean lackedRecordedEntry(Entry directory) {
+    return index.listChildren(directory.path()).stream()
+        .filter(child -> child.isLive() && isRecorded(child))
+        .anyMatch(child -> wasAbsent(child) || lackedRecordedEntry(child));
+  }
+
+  private boolean hadRecordedFile(Entry directory) {
+    return index.listChildren(directory.path()).stream()
+        .filter(child -> isRecorded(child) && !wasAbsent(child))
+        .anyMatch(child -> wasFile(child) || hadRecordedFile(child));
+  }
+
+  private boolean isRecorded(Entry entry) {
+    return records.findUncheckedDot(entry.path()) != null;
+  }
+
+  private static boolean isUnmatched(Entry entry) {
+    return entry.local() != null && entry.local().hasUnknownBase();
+  }
+
+  private boolean wasFile(Entry entry) {
+    return !wasAbsent(entry) && !entry.isLocalDirectory();
   }
 
   private boolean wasAbsent(Entry entry) {
@@ -223,8 +304,7 @@ public final class UnrecordedRenames {
 
   private boolean canMove(Rename rename) {
     Source source = rename.source();
-    return isSource(index.getEntry(source.path()))
-        && !PathKeys.isWithin(rename.targetPath(), source.path())
+    return !PathKeys.isWithin(rename.targetPath(), source.path())
         && isUnknownDirectory(rename.targetPath())
         && listTree(source.path()).stream()
             .noneMatch(entry -> PathKeys.findProblem(mapPath(rename, entry)).isPresent());

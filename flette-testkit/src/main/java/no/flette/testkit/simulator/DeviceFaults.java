@@ -226,13 +226,6 @@ final class DeviceFaults {
         }
         write.isOptional = true;
       }
-      // A rebuild matches a conflict copy by its name, so the copy does not follow its directory.
-      write.mayKeepOldName |=
-          write.rename != null
-              && write.rename.isDirectory
-              && files.stream()
-                  .anyMatch(file ->
-                      file.key().equals(write.getKey()) && !file.diskPath().equals(write.path));
     }
     if (context.scenario.hasShortRetention()) {
       excuseCollectedVersions(workstation, listUnrecordedFiles(workstation.disk, files));

@@ -182,8 +182,7 @@ final class Oracle {
     }
     Set<Write> oldNames = RenameGraph.listOldNames(write);
     for (Write alias : RenameGraph.listAliases(write)) {
-      if ((write.mayKeepOldName || !oldNames.contains(alias))
-          && shown.stream().anyMatch(key -> isShownAs(alias, key))) {
+      if (!oldNames.contains(alias) && shown.stream().anyMatch(key -> isShownAs(alias, key))) {
         return true;
       }
       for (Write child : alias.possibleChildren) {

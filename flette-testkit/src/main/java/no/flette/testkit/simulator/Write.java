@@ -80,9 +80,6 @@ final class Write {
   /** Whether the write may never take effect, such as an unacknowledged one on a wiped disk. */
   boolean isOptional;
 
-  /** Whether its rename may be forgotten. One of its names must still show the version. */
-  boolean mayKeepOldName;
-
   /** Whether a restored or cloned device may publish the write a second time. */
   boolean isRepeatable;
 

@@ -130,20 +130,6 @@ class LostChangesScenarioTest extends BaseScenarioTest {
   }
 
   @Test
-  void renameThatIsLostWithTheJournalPublishesNoConflictCopy() throws IOException {
-    createConflict("old/plan.dwg");
-    gamma.wipeIndexAndJournal();
-    gamma.getDisk().renamePath("old", "new");
-
-    startGamma();
-
-    assertThat(alpha.readAllTexts().keySet())
-        .hasSize(3)
-        .filteredOn(path -> path.startsWith("new/"))
-        .containsExactly("new/plan.dwg");
-  }
-
-  @Test
   void editBeforeTheHashingReachesItsFileIsNoConflict() throws IOException {
     String path = "d/".repeat(100) + "plan";
     writeAndSync(alpha, path, "1");

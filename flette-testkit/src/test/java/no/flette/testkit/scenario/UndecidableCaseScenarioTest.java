@@ -268,6 +268,36 @@ class UndecidableCaseScenarioTest extends BaseHistoryScenarioTest {
   }
 
   @Test
+  void renameAndReuseAfterARestoreEqualsACopyAndAnEdit() throws IOException {
+    compareHistories(
+        () -> {
+          takeBackupAndLoseRoot();
+          alpha.writeText("D/a", "second");
+        },
+        new UserHistory(
+            () -> {
+              // The user extracts a copy of D from the backup, restores D itself, and edits that.
+              restoreBackup(".flette");
+              beta.writeText("E/a", "first");
+              restoreBackup("D");
+              saveBuffer("D/a");
+              beta.startProcess();
+            },
+            "D/a=second",
+            "D/a=third",
+            "E/a=first"),
+        new UserHistory(
+            () -> {
+              restoreBackup("");
+              beta.getDisk().renamePath("D", "E");
+              saveBuffer("D/a");
+              beta.startProcess();
+            },
+            "D/a=third",
+            "E/a=second"));
+  }
+
+  @Test
   void deleteAfterARestoreEqualsAPartialRestore() throws IOException {
     compareHistories(
         this::takeBackupAndLoseRoot,

@@ -127,6 +127,19 @@ class UnrecordedRenameScenarioTest extends BaseScenarioTest {
 
   @ParameterizedTest
   @EnumSource
+  void newDirectoryMayReuseTheNameOfASubdirectory(Fault fault) throws IOException {
+    makeGammaOutdated(fault);
+    gamma.getDisk().renamePath("Draft", "Final");
+    gamma.writeText("Draft/sub/next", "next");
+    startGamma();
+
+    Map<String, String> expected = addPrefix("Final", NEW_FILES);
+    expected.put("Draft/sub/next", "next");
+    assertEverywhere(expected);
+  }
+
+  @ParameterizedTest
+  @EnumSource
   void renameFollowsAColleaguesRename(Fault fault) throws IOException {
     makeGammaOutdated(fault);
     alpha.getDisk().renamePath("Draft", "Issued");
