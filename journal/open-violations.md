@@ -100,7 +100,7 @@ confirmed cause. Scripts are in `regressions/`.
 | E16 | Loss | A conflict copy that is renamed over another file replaces that file although a colleague has renamed it. | `CompoundRenameScenarioTest#copyThatIsRenamedOverARenamed*` | Fixed: [the tree model](tree-model.md) |
 | E17 | Stall | Where handles are hidden, replaced and deleted files fill the disk until a reboot, and downloads stop. Caused by the fix of E1. | `RetainedFileLimitScenarioTest#macKeeps*`; never run on macOS or a network drive | Fixed: [a new listing proves a file closed](bugs/hidden-handle-after-many-installs.md). A local file that another user may have open still waits for a reboot. |
 | E18 | Wrong | Deleted files return if equal files have got each other's inode numbers. | `RenameCandidatesTest` | Fixed: [cause](bugs/reused-inode-counted-as-rename.md) |
-| E19 | Wrong | If two directories are exchanged within 1 s, a conflict copy in one becomes an ordinary file. The conflict is no longer flagged, and a concurrent edit of that version appears beside it. | `DirectoryRaceScenarioTest#conflictSurvives*` | Open. The exchange is captured as one rename per file, and so as the user's rename of the copy. |
+| E19 | Wrong | If two directories are exchanged within 1 s, a conflict copy in one becomes an ordinary file. The conflict is no longer flagged, and a concurrent edit of that version appears beside it. | `ExchangedDirectoryScenarioTest` | [Fixed](bugs/moved-copy-left-its-conflict.md), with seed 4362 of 11c5e953 |
 | F1 | Loss | Files that are restored without `.flette` are published as edits. | `UndecidableCaseScenarioTest#restoreWithout*` | [Undecidable](undecidable-cases.md#restores), [upheld](undecidable-cases.md#review) |
 | F2 | Loss | A restore with `--delete-before` publishes its deletes. | `UndecidableCaseScenarioTest#restoreThatDeletes*` | [Undecidable](undecidable-cases.md#restores), [upheld](undecidable-cases.md#review) |
 | F3 | Loss | A slow restore into a running folder publishes its files, possibly half-written. | `UndecidableCaseScenarioTest#stalledRestore*` | [Undecidable](undecidable-cases.md#restores), [upheld](undecidable-cases.md#review) |
@@ -172,7 +172,7 @@ confirmed cause. Scripts are in `regressions/`.
 | U13 | Lead | `join --dry-run` failed in 1 of 3 runs with "the folder cannot be read completely". | `resolve_destroys_withheld_file.py` | Not reproduced in one run since the preview repeats a read whose listed segment the servers have collected. No test forces that race. |
 | U14 | Lead | A restored home rebuilt its index endlessly, because its journal's snapshot lacked a chain. That journal decodes since the fix, but the restore was not repeated. | `ChangeDuringRebuildScenarioTest#rebuildEnds*` | Not reproduced: 6 timings of a delete against a snapshot, each followed by a rebuild. They were not run without the fix of 867e405f. |
 | U15 | Lead | The other failing seeds of 039b8d41. The worst are 7427 and 3991. | [Simulator](#simulator) | Fixed, in the product or the oracle |
-| U16 | Lead | Untraced or partly traced seeds of the I10 and Rename checks. c805e981: 31087, 31539, 31879, 32115, 33786, 34038, 34808. 5f8cc25e: 36643, 37613, 37846, 39799, 40017, 40389, 44310, 44944. 8dc5638d: 45744, 47749, 48211, 49223, 49240, 49309. 93aa9c45: 51694, 52190, 52924, 53321, 54209, 54789. | None | Open. They precede the fixes of U7, U10 and U11, which may cover some. In 55224 of f4ffd958 a cloned device never publishes a new file. Traced and open, in the product: a file's postponed rename overtakes its directory's, so a conflict copy becomes a new file (11c5e953 4362); an ignore rule withdraws an overwriting SAVE but not its REMOVE (edcc76df 63502). Probably in the oracle: a save or touch just before a rename without inodes (f4ffd958 58996, 59670); a lost or restored index (56548; edcc76df 62154, 63049). Untraced: bcdcfc28 65056, 65972, 66413, 67176, 67697. Fixed: a delayed save at a renamed directory's old name followed it (11c5e953 7109; `InvalidRuleRenameScenarioTest`). |
+| U16 | Lead | Untraced or partly traced seeds of the I10 and Rename checks. c805e981: 31087, 31539, 31879, 32115, 33786, 34038, 34808. 5f8cc25e: 36643, 37613, 37846, 39799, 40017, 40389, 44310, 44944. 8dc5638d: 45744, 47749, 48211, 49223, 49240, 49309. 93aa9c45: 51694, 52190, 52924, 53321, 54209, 54789. | None | Open. They precede the fixes of U7, U10 and U11, which may cover some. In 55224 of f4ffd958 a cloned device never publishes a new file. Traced and open, in the product: an ignore rule withdraws an overwriting SAVE but not its REMOVE (edcc76df 63502). Probably in the oracle: a save or touch just before a rename without inodes (f4ffd958 58996, 59670); a lost or restored index (56548; edcc76df 62154, 63049). Untraced: bcdcfc28 65056, 65972, 66413, 67176, 67697. Fixed: a delayed save at a renamed directory's old name followed it (11c5e953 7109; `InvalidRuleRenameScenarioTest`). |
 | U17 | Lead | Seed 46185 on 8dc5638d: a clone renames a file that its twin deletes. A checkpoint shows the twin's records, so `ForgottenOperations` withdraws the KEEP as collected, and the file is lost. | `CollectedRenameScenarioTest` | Fixed: [the file is withheld](bugs/withdrawn-rename-loses-last-copy.md) |
 | U18 | Wrong | Seeds 4841, 7253, 56544, 59055, 64399 and 64629 of U16: a delete precedes its new name, or a leftover directory is published. | `DeleteOrderScenarioTest` | Fixed: [the order of an action](bugs/overwritten-version-goes-before-its-successor.md), [an unscanned directory](bugs/unscanned-successor-hides-new-name.md), [a restart](bugs/restart-forgets-queued-new-name.md), [the leftover](bugs/action-publishes-leftover-directory.md) |
 
@@ -202,7 +202,7 @@ These fail on 7852c43e:
 | Seeds | Check | Finding |
 |---|---|---|
 | 1234 | I10 | A device with a full disk keeps a replaced version, loses its index and withholds the file. Its user releases it. The oracle does not excuse that; which of the two is wrong is not traced. |
-| 4317 | P2 | A file replaces a directory and is deleted, while a colleague renames their parent. The file returns. Probably the installer copies it first, so that its delete counts as a duplicate's. |
+| 4317 | P2 | A file replaces a directory and is deleted, while a colleague renames their parent. The file returns. [Fixed](bugs/directory-row-taken-for-duplicate.md). |
 | 4841, 7253 | Rename | A delete precedes its new name. |
 | 7081 | Rename | Index and journal are lost before a rename's last KEEP. A new file under the new name ends under the old one. [Fixed](bugs/rebuild-without-journal-splits-rename.md): the rebuild completes the rename. |
 
@@ -225,7 +225,7 @@ the fix and passed; the others were classified from their traces. The other chec
 | 53471 | [A directory's delete collects a KEEP too early](bugs/directory-delete-collects-a-pending-keep.md) | Fixed |
 | 55678 | [A lapse of write access withdraws half of a rename](bugs/lapse-withdraws-overwritten-target.md) | Fixed |
 | 45710 | A clone restarts with the queued rename of an implied directory, and merges a checkpoint with its original's dots. It takes the rename for a collected one, so the files return to the old name. Read from the trace and the code. | Open (U17) |
-| 47051 | `mv d r; mv r/e s`, and a new `d/e/c` within 1 s, are captured file by file, so conflict copies become ordinary files. | Open |
+| 47051 | `mv d r; mv r/e s`, and a new `d/e/c` within 1 s, are captured file by file, so conflict copies become ordinary files. | [Fixed](bugs/moved-copy-left-its-conflict.md) |
 
 ### Errors of the oracle
 

@@ -53,7 +53,16 @@ public final class Capture {
    * @param source the files that it was made from or was renamed over; normally empty
    */
   public void createNode(String path, Item item, PathView source) {
-    addCreation(path, item, source, DotSet.EMPTY);
+    addCreation(path, item, source, DotSet.EMPTY, wallMillis);
+  }
+
+  /** Like {@link #createNode}, for a version that ranks below the others at {@code path}. */
+  public void createConflictCopy(String path, Item item, PathView source) {
+    long minRank =
+        buffer.getView(path).listVersions().stream()
+            .mapToLong(Version::rank)
+            .reduce(wallMillis, Math::min);
+    addCreation(path, item, source, DotSet.EMPTY, minRank - 1);
   }
 
   /** Captures a new directory that has the entries of the directories {@code sources}. */
@@ -66,13 +75,14 @@ public final class Capture {
 
   /** Captures the restore of a version of a deleted file. The history links the two nodes. */
   public void restoreNode(String path, Item item, Dot restoredDot) {
-    addCreation(path, item, PathView.EMPTY, DotSet.of(restoredDot));
+    addCreation(path, item, PathView.EMPTY, DotSet.of(restoredDot), wallMillis);
   }
 
-  private void addCreation(String path, Item item, PathView source, DotSet predecessors) {
+  private void addCreation(
+      String path, Item item, PathView source, DotSet predecessors, long rank) {
     buffer.saveDerivedAncestors(path);
     Chain chain = buffer.createNodeChain(path, item.permissions());
-    Change save = new Change.Save(item, wallMillis);
+    Change save = new Change.Save(item, rank);
     buffer.addOperation(
         path, addSources(chain, item, source), save, DotSet.EMPTY, predecessors, null);
   }

@@ -37,7 +37,11 @@ public final class RecordSealer {
           case Change.Attribute _, Change.Collect _, Change.Location _ -> false;
         };
     if (change instanceof Change.Save save) {
-      change = save.withRank(raiseRank(Math.max(save.rank(), wallMillis), home, colocated));
+      // Only a moved conflict copy ranks below its time, so that it stays a copy.
+      change =
+          save.rank() < operation.timeMillis()
+              ? save
+              : save.withRank(raiseRank(Math.max(save.rank(), wallMillis), home, colocated));
     } else if (change instanceof Change.Remove remove) {
       change =
           new Change.Remove(

@@ -310,7 +310,7 @@ public record CaptureSteps(
     }
   }
 
-  private void storeRow(String path, @Nullable LocalFile row, Lane lane, long generation) {
+  void storeRow(String path, @Nullable LocalFile row, Lane lane, long generation) {
     LocalFile previous = getRow(path);
     PathTask task = table.findTask(path);
     if (task != null) {

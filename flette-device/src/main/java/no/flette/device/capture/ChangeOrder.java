@@ -38,6 +38,8 @@ public record ChangeOrder(
             && row != null
             && row.isUnpublished()
             && !row.view().listFiles().isEmpty();
+    RenameSource renamedFrom = task.getChange().renamedFrom;
+    String ownerPath = renamedFrom == null ? null : renamedFrom.findOwnerPathBeside(task.path);
     return new ChangeFacts.Origin(
         task.getChange().isRenamed(present)
             || task.getChange().hasRecreatedAncestor
@@ -63,7 +65,27 @@ public record ChangeOrder(
                         task, source -> PathKeys.isWithin(PathKeys.getParent(task.path), source))
                     .findAny()
                     .isPresent(),
-        (deletesFile || isReplacedFile) && !hasPassedBarrier);
+        (deletesFile || isReplacedFile || ownerPath != null) && !hasPassedBarrier,
+        renamedFrom == null || ownerPath == null
+            ? null
+            : findMovingOwner(task, renamedFrom, ownerPath));
+  }
+
+  /** Returns the uncaptured change that may bring the main file of {@code copy} beside it. */
+  private @Nullable String findMovingOwner(PathTask task, RenameSource copy, String ownerPath) {
+    Entry formerOwner = context.index().getEntry(copy.file().getOwnerPath(copy.path()));
+    return Stream.concat(
+            Stream.ofNullable(table.findTask(ownerPath)),
+            renameCandidates.listTargets(formerOwner).stream())
+        .filter(other ->
+            other.change != null
+                && PathKeys.getParent(other.path).equals(PathKeys.getParent(task.path))
+                && !other.equals(task)
+                && !other.isStalled()
+                && !table.awaitsTask(/* task= */ other, /* other= */ task))
+        .map(other -> other.path)
+        .findFirst()
+        .orElse(null);
   }
 
   /** Returns the new name of the task's absent entry. */

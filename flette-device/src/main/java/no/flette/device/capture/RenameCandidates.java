@@ -295,7 +295,30 @@ public final class RenameCandidates {
         source == null ? null : source.file(),
         task.getChange().hasSettledDelete
             || task.getChange().hasRecreatedAncestor
-            || (row != null && source != null && isReplacement(source, task.path, row)));
+            || (row != null && source != null && isReplacement(source, task.path, row)),
+        source == null || row != null ? null : findOwner(source, task.path, snapshot));
+  }
+
+  /** Returns the main file with which the unchanged copy {@code source} has moved, if any. */
+  private @Nullable String findOwner(RenameSource source, String path, Snapshot snapshot) {
+    String ownerPath = source.findOwnerPathBeside(path);
+    LocalFile main = ownerPath == null ? null : index.getEntry(ownerPath).getMain();
+    Snapshot former = source.file().snapshot();
+    if (ownerPath == null
+        || main == null
+        || !main.isPublished()
+        || !former.hasContentOf(snapshot)) {
+      return null;
+    }
+    String formerOwnerPath = source.file().getOwnerPath(source.path());
+    // Only the rename of an ancestor leaves the change time as it is.
+    long changeNanos = snapshot.stat().changeNanos();
+    return (changeNanos != 0 && changeNanos == former.stat().changeNanos())
+            || ownerPath.equals(formerOwnerPath)
+            || streamSources(ownerPath, main.snapshot().stat())
+                .anyMatch(other -> other.path().equals(formerOwnerPath))
+        ? ownerPath
+        : null;
   }
 
   /**

@@ -121,6 +121,7 @@ public final class RowMover {
     commitAction(recreations, Lane.INTERACTIVE, request);
     if (!request.isDirectory()) {
       followRename(request);
+      followMovedCopies(request);
       LocalFile row = getRow(sourcePath);
       RowCapture action = beginAction(sourcePath::equals);
       action.addFileMove(sourcePath, targetPath, request.diskName());
@@ -162,6 +163,33 @@ public final class RowMover {
             request.successor() == null ? Long.MAX_VALUE : request.successor().getBirthMillis());
     retainedFiles.movePaths(sourcePath, request::mapPath);
     context.filterLoader().followRename(sourcePath, request::mapPath);
+  }
+
+  /**
+   * Blocking. Moves the rows of the copies that have entered the file's new directory with it, so
+   * that they stay in its conflict.
+   */
+  private void followMovedCopies(Request request) {
+    String directory = PathKeys.getParent(request.move().targetPath());
+    for (String path : index.getEntry(request.move().sourcePath()).copyPaths()) {
+      String targetPath = PathKeys.joinPath(directory, PathKeys.getName(path));
+      if (index.getEntry(targetPath).local() == null && hasMoved(path, targetPath)) {
+        LocalFile row = getRow(path).markPresent();
+        captures.storeRow(path, null, Lane.INTERACTIVE, request.generation());
+        captures.storeRow(targetPath, row, Lane.INTERACTIVE, request.generation());
+        scans.scanPath(targetPath, Lane.INTERACTIVE, request.generation());
+      }
+    }
+  }
+
+  private boolean hasMoved(String path, String targetPath) {
+    FileSystem fileSystem = context.getFileSystem();
+    try {
+      return fileSystem.statPath(index.getDiskPath(path)) == null
+          && fileSystem.statPath(index.getDiskPath(targetPath, getRow(path).diskName())) != null;
+    } catch (IOException _) {
+      return false; // The task of the path reports the error.
+    }
   }
 
   /** Gives a directory that the rebuild has yet to match the nodes at its path. */

@@ -119,6 +119,10 @@ public final class RowCapture {
       addAttributes(row, save);
       return;
     }
+    if (save.ownerPath() != null) {
+      addConflictCopy(save, save.ownerPath());
+      return;
+    }
     LocalFile main = index.getEntry(path).getMain();
     PathView view =
         save.item() instanceof Item.Directory ? saveDirectory(main, save) : saveFile(main, save);
@@ -214,6 +218,22 @@ public final class RowCapture {
     }
   }
 
+  /** Adds a new node at {@code ownerPath}, which conflicts with the main file there. */
+  private void addConflictCopy(Save save, String ownerPath) {
+    capture.createConflictCopy(
+        ownerPath, save.item(), Objects.requireNonNull(save.source()).view());
+    PathView view = getView(ownerPath).selectVersions(getSavedDots());
+    ownRowsByPath.put(
+        save.path(),
+        LocalFile.ofView(
+                new LocalFile.Copy(ownerPath, /* isIncoming= */ false),
+                view,
+                view.listVersions().getFirst(),
+                save.snapshot(),
+                save.diskName())
+            .deferRestriction(save.item().permissions()));
+  }
+
   private static boolean changesOnlyAttributes(LocalFile row, Save save) {
     return !row.isUnpublished()
         && !row.view().isEmpty()
@@ -290,7 +310,7 @@ public final class RowCapture {
     if (source != null && source.isConflictCopy() && source.getOwnerPath("").equals(path)) {
       replaced = replaced.computeUnion(source.base());
     } else if (main != null && save.isReplacement()) {
-      if (!isDuplicate(index, path, main)) {
+      if (main.isDirectory() || !isDuplicate(index, path, main)) {
         removeVersions(path, main);
       }
       replaced = DotSet.EMPTY;

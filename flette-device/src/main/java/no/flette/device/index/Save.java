@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
  * @param diskName the name on disk, if it is not in NFC
  * @param source the row that the same inode had at another path
  * @param isReplacement whether it is another file than the indexed one, and so no edit of that
+ * @param ownerPath set if {@code source} is a conflict copy that is still beside its main file
  */
 public record Save(
     String path,
@@ -18,4 +19,5 @@ public record Save(
     Snapshot snapshot,
     @Nullable String diskName,
     @Nullable LocalFile source,
-    boolean isReplacement) {}
+    boolean isReplacement,
+    @Nullable String ownerPath) {}

@@ -75,11 +75,14 @@ public record MoveView(
   private @Nullable String findRemovedSource(Operation operation) {
     LocalFile.Copy copy = operation.target() == null ? null : operation.target().copy();
     String sourcePath = copy == null ? null : index.findSource(index.getEntry(copy.ownerPath()));
-    return sourcePath != null
-            && !index.isLocalDirectory(sourcePath)
-            && localRows.getLocalState(index.getEntry(sourcePath)) instanceof LocalState.Removed
-        ? sourcePath
-        : null;
+    return sourcePath != null && hasRemovedFile(sourcePath) ? sourcePath : null;
+  }
+
+  /** The row of a removed directory also has the overwritten saves of a file that replaced it. */
+  private boolean hasRemovedFile(String path) {
+    return localRows.getLocalState(index.getEntry(path))
+            instanceof LocalState.Removed(LocalFile row)
+        && !(row.isDirectory() && row.view().listFiles().isEmpty());
   }
 
   private Move getOwnerMove(PathTask task, Entry entry) {
@@ -140,16 +143,15 @@ public record MoveView(
   private Move getIncoming(PathTask task, Entry entry) {
     String sourcePath = index.findSource(entry);
     if (sourcePath == null
-        || index.isLocalDirectory(sourcePath)
         || context.filter().classifyEntry(index.getEntry(sourcePath))
             == PathFilter.Verdict.IGNORED) {
       return new Move.None();
     }
     PathTask source = table.findTask(sourcePath);
     LocalState local = localRows.getLocalState(index.getEntry(sourcePath));
-    if (local instanceof LocalState.Removed) {
+    if (hasRemovedFile(sourcePath)) {
       return new Move.RemovedAtSource(sourcePath);
-    } else if (isDeletedWithRename(entry, sourcePath)) {
+    } else if (index.isLocalDirectory(sourcePath) || isDeletedWithRename(entry, sourcePath)) {
       return new Move.None();
     }
     boolean isIdle =

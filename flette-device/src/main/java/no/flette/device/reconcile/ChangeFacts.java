@@ -103,13 +103,15 @@ public sealed interface ChangeFacts {
    * @param mayHaveNewParent whether it is new, and an ancestor may have been deleted and created
    *     again; or whether it has a row, and invalid ignore rules postpone the rename of an ancestor
    * @param awaitsScans whether it replaces an entry, and the scans may yet show what became of that
+   * @param movingOwnerPath if it is a moved conflict copy, the uncaptured new path of its main file
    */
   record Origin(
       boolean isOtherFile,
       @Nullable String unsettledSourcePath,
       @Nullable String precedingPath,
       boolean mayHaveNewParent,
-      boolean awaitsScans) {}
+      boolean awaitsScans,
+      @Nullable String movingOwnerPath) {}
 
   /**
    * What a rebuild of the index or the restore of a backup implies for a present entry.

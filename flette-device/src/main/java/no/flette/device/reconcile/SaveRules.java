@@ -129,6 +129,8 @@ final class SaveRules {
           DeleteRules.pollPath(WaitCondition.NEW_NAME, origin.precedingPath()), facts, present);
     } else if (awaitsParent(present)) {
       return copyIfOld(new Step.Wait(WaitCondition.SETTLING, COPY_DELAY), facts, present);
+    } else if (origin.movingOwnerPath() != null && !present.hasNewBytes()) {
+      return DeleteRules.pollPath(WaitCondition.NEW_NAME, origin.movingOwnerPath());
     } else if (origin.unsettledSourcePath() != null) {
       return new Step.Wait(WaitCondition.RENAME_PARTNER, List.of(origin.unsettledSourcePath()));
     }

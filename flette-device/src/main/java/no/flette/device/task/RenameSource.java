@@ -1,6 +1,7 @@
 package no.flette.device.task;
 
 import no.flette.core.Hash;
+import no.flette.core.PathKeys;
 import no.flette.device.index.rows.LocalFile;
 import no.flette.device.index.rows.Snapshot;
 import no.flette.platform.fs.FileStat;
@@ -24,6 +25,16 @@ public record RenameSource(String path, LocalFile file) {
         && stat.inode() == former.inode()
         && stat.generation() != 0
         && stat.generation() == former.generation();
+  }
+
+  /**
+   * Returns where the main file is if it has moved to the directory of {@code targetPath} too. Null
+   * unless this file is a conflict copy that has kept its name.
+   */
+  public @Nullable String findOwnerPathBeside(String targetPath) {
+    return file.isConflictCopy() && PathKeys.getName(path).equals(PathKeys.getName(targetPath))
+        ? file.changePath(targetPath).getOwnerPath(targetPath)
+        : null;
   }
 
   public static boolean isReusedInode(FileStat former, FileStat present) {

@@ -280,7 +280,8 @@ class ReconcilerTest {
               selectIf("unsettled-source", "source"),
               selectIf("preceding-path", "backup"),
               hasName("new-parent"),
-              hasName("awaits-scans")),
+              hasName("awaits-scans"),
+              null),
           new ChangeFacts.Recovery(
               selectConstant(RebuildPhase.DONE, ""),
               false,

@@ -33,6 +33,32 @@ class ReplacedDirectoryScenarioTest extends BaseHistoryScenarioTest {
     assertEverywhere(Map.of("D/a", text, "E/a", "first", "E/sub/b", "second"));
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {200, 400, 600})
+  void deletedFileThatReplacedADirectoryStaysDeletedAfterARenameOfItsParent(int delayMillis)
+      throws IOException {
+    writeFiles(alpha, Map.of("d/a.dwg", "a", "d/e/c.txt", "c"));
+    runFor(40);
+
+    beta.getDisk().renamePath("d", "r");
+    cluster.getWorld().runFor(Duration.ofMillis(delayMillis));
+    alpha.getDisk().deleteRecursively("d/e");
+    alpha.writeText("d/e", "deleted file");
+    cluster.getWorld().runFor(Duration.ofMillis(100));
+    alpha.getDisk().deleteRecursively("d");
+    cluster.getWorld().runFor(Duration.ofMillis(100));
+    alpha.writeText("d/e", "new file");
+
+    assertThat(
+            cluster
+                .getWorld()
+                .runUntil(() -> containsText(alpha, "deleted file"), Duration.ofSeconds(5)))
+        .as("return of the deleted file")
+        .isFalse();
+    syncAfterDelay();
+    assertThat(gamma.readAllTexts()).containsValue("new file").doesNotContainValue("deleted file");
+  }
+
   @Test
   void directoryThatLacksOnlyTheLastOfManyFilesIsNew() throws IOException {
     Map<String, String> files = new TreeMap<>(Map.of("D/last", "last"));

@@ -311,7 +311,8 @@ final class LegacyQueue {
       commitAction(action, null);
     } else {
       action.addSave(
-          new Save(file.path(), createItem(file), file.snapshot(), file.diskName(), null, false));
+          new Save(
+              file.path(), createItem(file), file.snapshot(), file.diskName(), null, false, null));
       commitAction(action, file);
     }
     if (spooledInodes.contains(inode)) {
