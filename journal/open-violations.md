@@ -114,7 +114,7 @@ confirmed cause. Scripts are in `regressions/`.
 | F11 | Wrong | A file that is deleted during such a rebuild returns, and a renamed one gets both names. | `ChangeDuringRebuildScenarioTest#offlineDelete*`, `#offlineRename*`; `LostQueueScenarioTest#changeAfter*` | Fixed: [the change waits for its base](bugs/change-before-the-match.md) |
 | F12 | Wrong | A restored home that merges a checkpoint publishes its queued changes again. Old saves conflict with their successors, and a deleted file returns. The script passes on ccf6866. | `restored_home_repeats_queue.py`, which passes with `control` | Fixed: [compared with checkpoints too](recovery-journal.md#wrong-guesses) |
 | F13 | Access | A chmod during the offline rebuild of a copied home is never published. | `ChangeDuringRebuildScenarioTest#offlineRestriction*` | [Fixed](bugs/chmod-before-the-match.md) for a restriction that follows the first scan. Not repeated on real processes. |
-| F14 | Wrong | On real processes, 4 s after a copied home starts with its servers stopped: `rm -r A` is undone, `mv A Z` and `mv f.txt f.bak` keep both names, and `mv j f` conflicts. | `ChangeDuringRebuildScenarioTest#offlineChangeVacates*` passes, so it lacks the cause. | Open |
+| F14 | Wrong | On real processes, 4 s after a copied home starts with its servers stopped: `rm -r A` is undone, `mv A Z` and `mv f.txt f.bak` keep both names, and `mv j f` conflicts. | `ChangeDuringRebuildScenarioTest#offlineChangeVacates*`, `#changes*` | Fixed: [the first listing is stored](bugs/change-before-the-first-scan.md). A delete that precedes it, or races with a restore in place, is F9. |
 | G1 | Leak | Ignore rules with an absolute path, an invisible character or another tool's prefix match nothing, and their files are published. | `PathFilterTest` | Fixed: [pasted text](bugs/pasted-rules-and-paths.md) |
 | G2 | Leak | A colleague restores or deletes `.fletteignore`, and then edits it. A device that is absent beyond the retention publishes a file that the earlier rules ignored. | `UncoveredFileScenarioTest#editAfterARestoreReleasesNothingAfterTheRetention` | Fixed: [a collected history proves no edit](bugs/restore-hidden-by-merge-order.md) |
 | G3 | Wrong | Outside the selection, a save conflicts with its predecessor if the file was closed between them. | `UndecidableCaseScenarioTest#secondSave*` | [Undecidable](undecidable-cases.md#documents), [upheld](undecidable-cases.md#review) |
@@ -201,7 +201,7 @@ These fail on 7852c43e:
 
 | Seeds | Check | Finding |
 |---|---|---|
-| 1234 | I10 | A device with a full disk keeps a replaced version, loses its index and withholds the file. Its user releases it. The oracle does not excuse that; which of the two is wrong is not traced. |
+| 1234 | I10 | A device with a full disk keeps a replaced version, loses its index and withholds the file. Its user releases it. Fixed in the oracle, which did not count the release as a user's action. It now excuses a released file whose version may be collected. |
 | 4317 | P2 | A file replaces a directory and is deleted, while a colleague renames their parent. The file returns. [Fixed](bugs/directory-row-taken-for-duplicate.md). |
 | 4841, 7253 | Rename | A delete precedes its new name. |
 | 7081 | Rename | Index and journal are lost before a rename's last KEEP. A new file under the new name ends under the old one. [Fixed](bugs/rebuild-without-journal-splits-rename.md): the rebuild completes the rename. |
@@ -224,7 +224,7 @@ the fix and passed; the others were classified from their traces. The other chec
 | 43777, 44266, 50633 | [A task outlives its entry](bugs/task-outlives-its-entry.md) | Fixed |
 | 53471 | [A directory's delete collects a KEEP too early](bugs/directory-delete-collects-a-pending-keep.md) | Fixed |
 | 55678 | [A lapse of write access withdraws half of a rename](bugs/lapse-withdraws-overwritten-target.md) | Fixed |
-| 45710 | A clone restarts with the queued rename of an implied directory, and merges a checkpoint with its original's dots. It takes the rename for a collected one, so the files return to the old name. Read from the trace and the code. | Open (U17) |
+| 45710 | A clone restarts with the queued rename of an implied directory, and merges a checkpoint with its original's dots. It takes the rename for a collected one, so the files return to the old name. `CollectedRenameScenarioTest#renameOfAnImplied*` is that history. | [Fixed](bugs/withdrawn-rename-loses-last-copy.md) (U17) |
 | 47051 | `mv d r; mv r/e s`, and a new `d/e/c` within 1 s, are captured file by file, so conflict copies become ordinary files. | [Fixed](bugs/moved-copy-left-its-conflict.md) |
 
 ### Errors of the oracle

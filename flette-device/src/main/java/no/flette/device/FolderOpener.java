@@ -28,6 +28,7 @@ import no.flette.device.recovery.LegacyLogs;
 import no.flette.device.recovery.MarkerRotation;
 import no.flette.device.recovery.PreviousState;
 import no.flette.device.recovery.RestoreCompletion;
+import no.flette.device.recovery.RestoredEntries;
 import no.flette.grid.trust.FolderAccess;
 import no.flette.platform.Environment;
 import no.flette.platform.Lane;
@@ -38,6 +39,9 @@ import org.slf4j.LoggerFactory;
 
 /** Ties a folder's index to its root before anything is scanned or installed. */
 final class FolderOpener {
+  /** The {@code entries} that were listed after {@code evidence} was read. */
+  private record Listing(RootEvidence evidence, RestoredEntries entries) {}
+
   private final Environment environment;
   private final Scheduler scheduler;
   private final FileSystem root;
@@ -45,6 +49,7 @@ final class FolderOpener {
   private final FolderIndex index;
   private final IndexMetadata metadata;
   private final RecoveryJournal journal;
+  private @Nullable Listing listing;
 
   FolderOpener(
       Environment environment,
@@ -81,7 +86,9 @@ final class FolderOpener {
             return attachRoot(evidence, true);
           }
           onDelay.accept("a backup was restored; syncing resumes when its files stop changing");
-          return RestoreCompletion.awaitCompletion(environment, root)
+          RestoredEntries entries = new RestoredEntries();
+          listing = new Listing(evidence, entries);
+          return RestoreCompletion.awaitCompletion(environment, root, entries)
               .thenCompose(_ -> readEvidence())
               .thenCompose(restored ->
                   attachRoot(
@@ -144,8 +151,36 @@ final class FolderOpener {
               stored != null && !isOutdated);
           return rotateMarker(evidence, false, newName, delayedPaths);
         })
-        .thenCompose(
-            workingCopy -> journal.startMirroring().thenApply(_ -> startMaintenance(workingCopy)));
+        .thenCompose(workingCopy -> storeListing(evidence, stored).thenApply(_ -> workingCopy))
+        .thenCompose(workingCopy ->
+            journal
+                .startMirroring()
+                .thenCompose(_ -> syncListing())
+                .thenApply(_ -> startMaintenance(workingCopy)));
+  }
+
+  private CompletableFuture<Void> storeListing(
+      RootEvidence evidence, @Nullable StoredJournal stored) {
+    Listing listed = listing;
+    return listed == null || stored == null || stored.hasLostTransactions(evidence)
+        ? CompletableFuture.completedFuture(null)
+        : listed
+            .entries()
+            .storeRows(
+                scheduler,
+                stored,
+                evidence.equals(listed.evidence())
+                    && evidence.isCurrentCopyOf(stored.getRootBinding()),
+                index);
+  }
+
+  /** After a crash, a new listing would lack the entries that have vanished since this one. */
+  private CompletableFuture<Void> syncListing() {
+    if (listing == null) {
+      return CompletableFuture.completedFuture(null);
+    }
+    listing = null;
+    return index.getTransactions().syncStore(Lane.INTERACTIVE);
   }
 
   /** An earlier release kept the records of an unfinished rebuild only in the working copy. */

@@ -153,6 +153,11 @@ public final class ReadSteps {
 
   private void recordResult(Read read, DiskState result) {
     PathTask task = read.task();
+    if (result instanceof DiskState.Present present) {
+      localRows.tryAddVanishedRow(task.path, present.stat());
+    } else if (result instanceof DiskState.Absent) {
+      localRows.tryAddVanishedRow(task.path, null);
+    }
     // The copy of a renamed file must follow it. A read after the suspension decides otherwise.
     if (!suspensions.containsPath(task.path) && !localRows.awaitsRecordedBase(task.path)) {
       for (Draft overwritten : delayedSaves.takeOverwritten(task.path, result)) {

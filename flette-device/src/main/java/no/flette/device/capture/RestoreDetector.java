@@ -196,10 +196,10 @@ public final class RestoreDetector {
   /**
    * Notes that a queued save was withdrawn, because the grid has probably collected its version.
    */
-  public void addCollectedSave(String path, Hash hash) {
-    collectedHashesByPath.put(path, hash);
+  public void addCollectedSave(String path) {
     LocalFile row = context.index().getEntry(path).local();
     if (row != null) {
+      collectedHashesByPath.put(path, row.snapshot().hash());
       collectedRowsByPath.put(path, LocalFile.ofUnpublished(row.snapshot(), row.diskName()));
     }
   }

@@ -262,6 +262,18 @@ public final class FolderEngine {
     components.localRows.addDirectory(table.requireTask(path, lane), stat, diskName, generation);
   }
 
+  /** Indexes a restored entry that vanished before its hashing. Returns the current entry. */
+  public Entry addVanishedRow(Entry entry, @Nullable FileStat current) {
+    return entry.local() == null && components.localRows.tryAddVanishedRow(entry.path(), current)
+        ? context.index().getEntry(entry.path())
+        : entry;
+  }
+
+  /** Returns the restored entries in {@code directory} that have never had a row. */
+  public List<String> listUnhashedChildren(String directory) {
+    return components.localRows.rebuild().unhashedEntries().listChildPaths(directory);
+  }
+
   /** Reports a completed wait. No tool that removes the root waits between two files. */
   public void reportCompletedWait() {
     components.deleteBurst.getSeries().resetIfPaused(context.getMonotonicNanos());

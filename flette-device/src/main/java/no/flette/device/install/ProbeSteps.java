@@ -87,7 +87,12 @@ public final class ProbeSteps {
     }
     String diskPath = context.index().getDiskPath(task.path);
     boolean hasChmod = hasChmod(task, match.file());
-    Runnable reject = () -> task.install.isMatchRejected = true;
+    LocalFile probed = context.index().getEntry(task.path).local();
+    // A scan can mark the row as removed during the probe. That row has its own match.
+    Runnable reject =
+        () ->
+            task.install.isMatchRejected =
+                Objects.equals(probed, context.index().getEntry(task.path).local());
     addProbe(
         task,
         () -> {
@@ -195,7 +200,11 @@ public final class ProbeSteps {
               return () -> recordTakenName(task, stat, spelling.equals(name) ? null : spelling);
             }
           }
-          return () -> task.install.name = InstallFacts.Name.FREE;
+          return () ->
+              task.install.name =
+                  localRows.tryAddVanishedRow(task.path, null)
+                      ? InstallFacts.Name.UNKNOWN
+                      : InstallFacts.Name.FREE;
         },
         markTaken);
   }

@@ -5,7 +5,6 @@ import java.util.function.UnaryOperator;
 import no.flette.core.Dot;
 import no.flette.core.DotSet;
 import no.flette.core.FileId;
-import no.flette.core.Hash;
 import no.flette.device.capture.CaptureSteps;
 import no.flette.device.capture.CatchUp;
 import no.flette.device.capture.RestoreDetector;
@@ -93,7 +92,7 @@ public record QueueEvents(
   }
 
   @Override
-  public void onSaveCollected(String path, Hash hash) {
-    restoreDetector.addCollectedSave(path, hash);
+  public void onSaveCollected(String path) {
+    restoreDetector.addCollectedSave(path);
   }
 }

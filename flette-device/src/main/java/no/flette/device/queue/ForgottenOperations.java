@@ -261,11 +261,7 @@ public final class ForgottenOperations {
         unpublishedNodes.add(entry.getNode());
       } else if (item != null) {
         collected.add(entry);
-        String path = store.findLocalPath(entry);
-        if (path != null && mayHoldLastCopy(operation, live)) {
-          entry.isWithheld = true;
-          scheduler.getListener().onSaveCollected(path, Snapshot.getHash(item));
-        }
+        entry.isWithheld = mayHoldLastCopy(operation, live);
       }
     }
     if (!collected.isEmpty()) {

@@ -5,7 +5,6 @@ import java.util.function.UnaryOperator;
 import no.flette.core.Dot;
 import no.flette.core.DotSet;
 import no.flette.core.FileId;
-import no.flette.core.Hash;
 import no.flette.platform.Lane;
 
 /** What the queue needs from the engine. */
@@ -40,5 +39,5 @@ public interface QueueListener {
   /**
    * Reports a file whose SAVE or KEEP is withdrawn, because an earlier run may have published it.
    */
-  void onSaveCollected(String path, Hash hash);
+  void onSaveCollected(String path);
 }

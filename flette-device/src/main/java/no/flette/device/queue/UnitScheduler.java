@@ -247,13 +247,20 @@ final class UnitScheduler implements SegmentLane.Listener, Outbox.Listener {
 
   /** The row that protects a withheld file must be set in the same task as the withdrawal. */
   private CompletableFuture<Void> withdrawWhenIdle(List<QueueEntry> entries) {
-    if (entries.stream()
-        .filter(entry -> entry.isWithheld)
-        .map(store::findLocalPath)
-        .anyMatch(path -> path != null && getListener().isRowInUse(path))) {
+    List<QueueEntry> withheld = entries.stream().filter(entry -> entry.isWithheld).toList();
+    // A running match can give the file at entry.path its row.
+    if (withheld.stream()
+        .map(entry -> Objects.requireNonNullElse(store.findLocalPath(entry), entry.path))
+        .anyMatch(getListener()::isRowInUse)) {
       CompletableFuture<Void> delay = new CompletableFuture<>();
       context.getScheduler().scheduleTask(ROW_POLL_INTERVAL, () -> delay.complete(null));
       return delay.thenCompose(_ -> withdrawWhenIdle(entries));
+    }
+    for (QueueEntry entry : withheld) {
+      String path = store.findLocalPath(entry);
+      if (path != null) {
+        getListener().onSaveCollected(path);
+      }
     }
     withdrawEntries(entries.stream().filter(QueueEntry::isUnsealed).toList());
     return CompletableFuture.completedFuture(null);

@@ -11,7 +11,8 @@ public record Rebuild(
     LogReplay replay,
     FileMatcher matcher,
     HashingOrder hashing,
-    CreatedEntries createdEntries) {
+    CreatedEntries createdEntries,
+    UnhashedEntries unhashedEntries) {
   public static Rebuild loadState(FolderIndex index, Clock clock) throws IOException {
     PreviousRecords records = new PreviousRecords(index);
     LogReplay replay = new LogReplay(index, clock);
@@ -23,6 +24,7 @@ public record Rebuild(
         replay,
         matcher,
         new HashingOrder(index, replay, clock),
-        new CreatedEntries(index));
+        new CreatedEntries(index),
+        new UnhashedEntries(index));
   }
 }

@@ -50,16 +50,20 @@ public final class RestoreCompletion {
   private final Scheduler scheduler;
   private final FileSystem root;
   private final long startNanos;
+  private final RestoredEntries entries;
   private final CompletableFuture<Void> completed = new CompletableFuture<>();
 
-  private RestoreCompletion(Environment environment, FileSystem root) {
+  private RestoreCompletion(Environment environment, FileSystem root, RestoredEntries entries) {
     this.scheduler = environment.scheduler();
     this.root = root;
+    this.entries = entries;
     this.startNanos = TimeUnit.MILLISECONDS.toNanos(environment.clock().getWallMillis());
   }
 
-  public static CompletableFuture<Void> awaitCompletion(Environment environment, FileSystem root) {
-    RestoreCompletion completion = new RestoreCompletion(environment, root);
+  /** Adds what it lists to {@code entries}. */
+  public static CompletableFuture<Void> awaitCompletion(
+      Environment environment, FileSystem root, RestoredEntries entries) {
+    RestoreCompletion completion = new RestoreCompletion(environment, root, entries);
     completion.compareTree(null, 0);
     return completion.completed;
   }
@@ -79,6 +83,7 @@ public final class RestoreCompletion {
   }
 
   private TreeDigest computeDigest() {
+    entries.startListing();
     long statSum = 0;
     long pathCount = 0;
     long byteCount = 0;
@@ -93,6 +98,7 @@ public final class RestoreCompletion {
         if (stat == null || stat.isMountPoint()) {
           continue;
         }
+        entries.addEntry(path, stat);
         if (stat.type() == FileStat.Type.DIRECTORY) {
           directories.push(path);
         }

@@ -1,5 +1,6 @@
 package no.flette.device.scan;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.Executor;
@@ -143,19 +144,26 @@ public final class ChangeDetector {
 
   /** Returns whether a capture or a swap is about to change the rows of a child. */
   boolean hasPendingChildren(String directory) {
-    return !engine.listChangingChildren(directory).isEmpty();
+    return !listPendingChildren(directory).isEmpty();
+  }
+
+  private List<String> listPendingChildren(String directory) {
+    List<String> paths = new ArrayList<>(engine.listChangingChildren(directory));
+    paths.addAll(engine.listUnhashedChildren(directory));
+    return paths;
   }
 
   /** A new file is indexed only after its seal or its swap, and can be removed before that. */
   void compareUnindexedChanges(Request request, Predicate<String> isAbsent) {
-    for (String path : engine.listChangingChildren(request.path())) {
+    for (String path : listPendingChildren(request.path())) {
       if (isAbsent.test(path) && index.getEntry(path).local() == null) {
         compareAbsent(index.getEntry(path), scans.classifyPath(path), request);
       }
     }
   }
 
-  void compareAbsent(Entry entry, Lane lane, Request request) {
+  void compareAbsent(Entry indexed, Lane lane, Request request) {
+    Entry entry = engine.addVanishedRow(indexed, null);
     long generation = request.generation();
     if (entry.local() != null && scans.predatesInstall(request, entry.path())) {
       scans.scanPath(entry.path(), lane, generation);
@@ -180,11 +188,12 @@ public final class ChangeDetector {
 
   /** {@code eventLane} is null if a listing found {@code child}. */
   void comparePresent(
-      Entry entry,
+      Entry indexed,
       DirectoryListing.Child child,
       boolean isRecursive,
       @Nullable Lane eventLane,
       Request request) {
+    Entry entry = engine.addVanishedRow(indexed, child.stat());
     long generation = request.generation();
     String path = entry.path();
     Supplier<Lane> getLane = () -> eventLane == null ? scans.classifyPath(path) : eventLane;

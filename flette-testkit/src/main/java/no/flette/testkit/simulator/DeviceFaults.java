@@ -257,14 +257,7 @@ final class DeviceFaults {
     context.scheduleAction(
         ADOPTION_POLL_INTERVAL,
         () -> {
-          for (ShownVersion file : files) {
-            for (Write version : context.history.findVersions(file.key())) {
-              if (context.history.mayBeCollected(version, context.scenario.retention())) {
-                version.isRepeatable = true;
-                context.republishableCopyNames.add(PathKeys.getName(file.diskPath()));
-              }
-            }
-          }
+          files.forEach(workstation::excuseCollectedVersion);
           if (!workstation.device.isRunning() || isAdoptionPending(workstation)) {
             excuseCollectedVersions(workstation, files);
           }

@@ -7,9 +7,11 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import no.flette.core.PathKeys;
 import no.flette.device.DeviceApi;
 import no.flette.device.work.BlockedPath;
 import no.flette.simulation.SimulatedDisk;
+import no.flette.testkit.simulator.WorkingCopyReader.ShownVersion;
 
 /** One device's machine during a run, and the state that its user and its faults share. */
 final class Workstation {
@@ -304,6 +306,10 @@ final class Workstation {
       withheld.forEach(checks::checkWithheldPath);
       if (!withheld.isEmpty()) {
         context.world.traceMessage(name + " releases its withheld files");
+        List<String> paths = withheld.stream().map(BlockedPath::path).toList();
+        reader.listVersions(_ -> true).stream()
+            .filter(file -> paths.contains(file.diskPath()))
+            .forEach(this::excuseCollectedVersion);
         device
             .getEnvironment()
             .scheduler()
@@ -311,6 +317,16 @@ final class Workstation {
                 device.getProgram().releaseWithheldFiles(SimulatedCluster.FOLDER, true), _ -> {});
       }
     });
+  }
+
+  /** Lets a device publish {@code file} again if the grid may have collected its version. */
+  void excuseCollectedVersion(ShownVersion file) {
+    for (Write version : context.history.findVersions(file.key())) {
+      if (context.history.mayBeCollected(version, context.scenario.retention())) {
+        version.isRepeatable = true;
+        context.republishableCopyNames.add(PathKeys.getName(file.diskPath()));
+      }
+    }
   }
 
   void setTrafficPaused(boolean isPaused) {

@@ -6,8 +6,10 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import no.flette.core.Permissions;
 import no.flette.device.journal.RecoveryJournal;
+import no.flette.platform.fs.FileStat;
 import no.flette.simulation.DelayRange;
 import no.flette.simulation.FileSystemProfile;
 import no.flette.simulation.SimulatedDisk;
@@ -17,7 +19,9 @@ import no.flette.testkit.simulator.SimulatedCluster;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /**
@@ -68,15 +72,21 @@ class ChangeDuringRebuildScenarioTest extends BaseSpoolScenarioTest {
 
   @ParameterizedTest
   @CsvSource({
-    "D, , b.txt=b",
-    "D, E, E/a.txt=a b.txt=b",
-    "D/a.txt, D/a.bak, D/a.bak=a b.txt=b",
-    "b.txt, D/a.txt, D/a.txt=b"
+    "1, D, , b.txt=b",
+    "1, D, E, E/a.txt=a b.txt=b",
+    "1, D/a.txt, D/a.bak, D/a.bak=a b.txt=b",
+    "1, b.txt, D/a.txt, D/a.txt=b",
+    "4, D, , b.txt=b",
+    "4, D, E, E/a.txt=a b.txt=b",
+    "4, D/a.txt, D/a.bak, D/a.bak=a b.txt=b",
+    "4, b.txt, D/a.txt, D/a.txt=b"
   })
-  void offlineChangeVacatesItsSource(String source, @Nullable String target, String expectedFiles)
+  void offlineChangeVacatesItsSource(
+      int delaySeconds, String source, @Nullable String target, String expectedFiles)
       throws IOException {
     writeFiles(alpha, Map.of("D/a.txt", "a", "b.txt", "b"));
-    startOfflineRebuildOfCopy();
+    startOfflineCopy();
+    runFor(delaySeconds);
 
     if (target == null) {
       gamma.getDisk().deleteRecursively(source);
@@ -90,6 +100,112 @@ class ChangeDuringRebuildScenarioTest extends BaseSpoolScenarioTest {
     assertThat(alpha.readAllTexts().entrySet())
         .map(Object::toString)
         .containsExactlyInAnyOrder(expectedFiles.split(" ", -1));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void exchangeBeforeTheFirstScanIsNoConflict(boolean isIsolated) throws IOException {
+    writeFiles(alpha, Map.of("D/a.txt", "a", "b.txt", "b"));
+    startOfflineCopy();
+    gamma.setIsolated(isIsolated);
+    runFor(1);
+
+    gamma.getDisk().renamePath("D/a.txt", "c.txt");
+    gamma.getDisk().renamePath("b.txt", "D/a.txt");
+    gamma.getDisk().renamePath("c.txt", "b.txt");
+    runFor(10);
+    reconnectGamma();
+
+    assertEverywhere(Map.of("D/a.txt", "b", "b.txt", "a"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void deleteBeforeTheFirstScanKeepsAFileThatTheCopyOmitted(boolean isIsolated) throws IOException {
+    writeFiles(alpha, Map.of("D/deleted", "a", "D/omitted", "b"));
+    restoreCopy();
+    gamma.getDisk().deleteFile("D/omitted");
+    gamma.setIsolated(isIsolated);
+    gamma.startProcess();
+    runFor(1);
+
+    gamma.getDisk().deleteRecursively("D");
+    runFor(10);
+    reconnectGamma();
+
+    assertEverywhere(Map.of("D/omitted", "b"));
+  }
+
+  /** The delays cover the opening of the index, the first scan and the hashing. */
+  @ParameterizedTest
+  @MethodSource("listSlowStarts")
+  void changesDuringASlowStartArePublished(int delayMillis, boolean isIsolated) throws IOException {
+    writeFiles(alpha, Map.of("A/S/h", "h", "B/f", "f", "B/g", "g", "j", "j"));
+    restoreCopy();
+    gamma.getNode().setWorkDelay(DelayRange.of(Duration.ofMillis(60), Duration.ofMillis(60)));
+    gamma.setIsolated(isIsolated);
+    gamma.startProcess();
+    cluster.getWorld().runFor(Duration.ofMillis(delayMillis));
+
+    gamma.getDisk().deleteRecursively("A");
+    gamma.getDisk().renamePath("B/f", "B/f.bak");
+    gamma.getDisk().renameReplacing("j", "B/g");
+    runFor(10);
+    reconnectGamma();
+
+    assertEverywhere(Map.of("B/f.bak", "f", "B/g", "j"));
+    assertThat(alpha.listEntries()).doesNotContainKey("A");
+  }
+
+  static Stream<Arguments> listSlowStarts() {
+    return Stream.iterate(3200, millis -> millis <= 5600, millis -> millis + 200)
+        .flatMap(millis -> Stream.of(Arguments.of(millis, true), Arguments.of(millis, false)));
+  }
+
+  @Test
+  void changesBeforeTheHashingSurviveARestart() throws IOException {
+    writeFiles(alpha, Map.of("A/S/h", "h", "B/f", "f", "B/g", "g", "j", "j"));
+    restoreCopy();
+    gamma.getNode().setWorkDelay(DelayRange.of(Duration.ofMillis(60), Duration.ofMillis(60)));
+    gamma.startProcess();
+    runFor(1);
+    gamma.getDisk().deleteRecursively("A");
+    for (int pollCount = 0; pollCount < 1000 && !gamma.isAdopting(); pollCount++) {
+      cluster.getWorld().runFor(Duration.ofMillis(10));
+    }
+    gamma.getNode().crashNode();
+
+    gamma.getDisk().renamePath("B/f", "B/f.bak");
+    gamma.startProcess();
+    runFor(10);
+    reconnectGamma();
+
+    assertEverywhere(Map.of("B/f.bak", "f", "B/g", "g", "j", "j"));
+  }
+
+  /** Like {@code rsync --delete-after} from a backup that excludes a file of its journal. */
+  @Test
+  void deleteByARestoreInPlaceIsNotPublished() throws IOException {
+    writeAndSync(alpha, "excluded", "a");
+    runFor(SETTLE_SECONDS);
+    gamma.getDisk().syncAll();
+    gamma.getNode().crashNode();
+    SimulatedDisk disk = gamma.getDisk();
+    for (Map.Entry<String, FileStat> entry : disk.listRecursively().entrySet()) {
+      if (entry.getKey().startsWith(".flette/") && entry.getValue().type() == FileStat.Type.FILE) {
+        byte[] content = disk.readFile(entry.getKey());
+        disk.deleteFile(entry.getKey());
+        disk.writeFile(entry.getKey(), content);
+      }
+    }
+    gamma.startProcess();
+    runFor(1);
+
+    disk.deleteFile("excluded");
+    runFor(10);
+    syncAfterDelay();
+
+    assertEverywhere(Map.of("excluded", "a"));
   }
 
   @Test
@@ -199,6 +315,18 @@ class ChangeDuringRebuildScenarioTest extends BaseSpoolScenarioTest {
   }
 
   private void startOfflineRebuildOfCopy() throws IOException {
+    startOfflineCopy();
+    runFor(4);
+    assertThat(gamma.isAdopting()).as("a rebuild is running").isTrue();
+  }
+
+  private void startOfflineCopy() throws IOException {
+    restoreCopy();
+    gamma.setIsolated(true);
+    gamma.startProcess();
+  }
+
+  private void restoreCopy() throws IOException {
     runFor(SETTLE_SECONDS);
     FileBackup files = new FileBackup(gamma.getDisk());
     SimulatedNode.Snapshot state = gamma.getNode().takeSnapshot();
@@ -207,10 +335,6 @@ class ChangeDuringRebuildScenarioTest extends BaseSpoolScenarioTest {
     gamma.getNode().restoreStores(state);
     gamma.getDisk().replaceRoot();
     files.restoreFiles(true);
-    gamma.setIsolated(true);
-    gamma.startProcess();
-    runFor(4);
-    assertThat(gamma.isAdopting()).as("a rebuild is running").isTrue();
   }
 
   private void restoreBackup() throws IOException {

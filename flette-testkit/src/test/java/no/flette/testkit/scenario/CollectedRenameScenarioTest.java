@@ -80,6 +80,28 @@ class CollectedRenameScenarioTest extends BaseScenarioTest {
     assertEverywhere(Map.of("F/a", "edit", "other", "other"));
   }
 
+  /** Seed 45710. The directory exists only through a renamed file that survived its delete. */
+  @ParameterizedTest
+  @CsvSource({"other, F/b=a other=new", "D/c, F/b=a F/c=new", "D/b, F/b=new"})
+  void renameOfAnImpliedDirectorySurvivesACheckpointWithTheClonesDots(
+      String savedPath, String expectedFiles) throws IOException {
+    setPaused(gamma, true);
+    gamma.getDisk().renamePath("D/a", "D/b");
+    alpha.getDisk().deleteRecursively("D");
+    runFor(5);
+    setPaused(gamma, false);
+    syncAfterDelay();
+    queueRename("D", "F");
+    clone.writeText(savedPath, "new");
+
+    restartAfterCollection();
+
+    assertThat(alpha.readAllTexts().entrySet())
+        .map(Object::toString)
+        .containsExactlyInAnyOrder(expectedFiles.split(" ", -1));
+    assertEverywhere(alpha.readAllTexts());
+  }
+
   @Test
   void choiceAgainstTheOppositeChoiceOfACloneKeepsBothVersions() throws IOException {
     createConflict("f");

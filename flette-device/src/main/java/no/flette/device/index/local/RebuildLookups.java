@@ -57,7 +57,12 @@ public final class RebuildLookups {
     return sourcesByTarget;
   }
 
+  public RestoredRows getRestoredRows() {
+    return new RestoredRows(store);
+  }
+
   public void clearTables() {
+    Table.RESTORED_ROWS.clearRows(store);
     Table.CREATED_ENTRIES.clearRows(store);
     Table.RECORDED_PATHS.clearRows(store);
     Table.UNMATCHED_HASHES.clearRows(store);

@@ -48,6 +48,7 @@ public enum Table {
   UNMATCHED_HASHES('X'),
   CREATED_ENTRIES('+'),
   RECORDED_PATHS('['),
+  RESTORED_ROWS('Y'),
   INTENTS('i'),
   OUTBOX('o', Role.PERMANENT),
   SIGNED_COMMITS('l'),
