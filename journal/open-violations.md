@@ -83,9 +83,9 @@ confirmed cause. Scripts are in `regressions/`.
 | C12 | Lead | A conflict copy was edited and deleted, and the index was lost before the acknowledgement. The file returned. | `LostResolutionScenarioTest#indexLoss*` | Fixed: [one journal](recovery-journal.md) |
 | C13 | Wrong | Index and journal are lost under an unpublished directory rename. A conflict copy in that directory does not get the new name. | `LostJournalRenameScenarioTest#conflictExists*`; the oracle's exemption is deleted | Fixed: [the copy is published with its owner](bugs/rebuild-without-journal-splits-rename.md) |
 | E1 | Loss | A save through a hidden handle to a replaced file is lost once such files exceed a tenth of the free space, or 250,000. | `RetainedFileLimitScenarioTest#*LowDiskSpace`, `#rebootFrees*` | Fixed: [kept until it is known to be closed](bugs/hidden-handle-after-many-installs.md). Open for a handle that the listing of E17's fix omits: root's or a mapping on macOS, and another user's on a network drive. |
-| E2 | Loss | An application that shows no sign of an open document saves over a colleague's version with no conflict. | `StaleSaveScenarioTest`; `UndecidableCaseScenarioTest#staleSave*`, `#preview*`; never run on macOS or Windows | [Fixed](stale-saves.md) for the `lockless_types` on macOS and Windows. [Undecidable](stale-saves.md#what-stays-undecidable) for other types, after a preview, and without access times, [upheld](undecidable-cases.md#second-review). Open for the cases that the access time [does not cover](stale-saves.md#not-covered). |
+| E2 | Loss | An application that shows no sign of an open document saves over a colleague's version with no conflict. | `StaleSaveScenarioTest`; `UndecidableCaseScenarioTest#staleSave*`, `#preview*`; never run on macOS or Windows | [Fixed](stale-saves.md) for the `lockless_types` on macOS and Windows. [Undecidable](stale-saves.md#what-stays-undecidable) for other types, after a preview, and without access times, [upheld](undecidable-cases.md#second-review). Also [fixed](bugs/unread-version-forgotten.md) across stops and renames, and for any number of files. |
 | E3 | Loss | So does one whose save leaves the name vacant for over 30 s. | `UndecidableCaseScenarioTest#longVacancy*` | [Undecidable](undecidable-cases.md#documents), [upheld](undecidable-cases.md#review) |
-| E4 | Loss | So does, except on Linux, one whose save drops its lock file for over 2 s. | `StaleSaveScenarioTest`; `UndecidableCaseScenarioTest#longGap*`; never run on macOS or Windows | [Fixed](stale-saves.md). [Undecidable](stale-saves.md#what-stays-undecidable) without access times, [upheld](undecidable-cases.md#second-review). Open if the daemon restarts within the gap. |
+| E4 | Loss | So does, except on Linux, one whose save drops its lock file for over 2 s. | `StaleSaveScenarioTest`; `UndecidableCaseScenarioTest#longGap*`; never run on macOS or Windows | [Fixed](stale-saves.md). [Undecidable](stale-saves.md#what-stays-undecidable) without access times, [upheld](undecidable-cases.md#second-review). Also [fixed](bugs/unread-version-forgotten.md) if the daemon restarts within the gap. |
 | E5 | Loss | A rename over a file that a colleague renames replaces it if the source is unpublished or has another extension. | `UndecidableCaseScenarioTest#renameOverAFile*`; `RefutedCaseScenarioTest#renameOfAColleaguesFile*` | [Fixed](bugs/colleagues-file-taken-for-temporary.md) if another device wrote the source. Otherwise [undecidable](undecidable-cases.md#renames), [upheld](undecidable-cases.md#review). |
 | E6 | Loss | Without inode numbers and events, a renamed directory that is replaced at once loses files to a concurrent delete. | `ReplacedDirectoryScenarioTest#birthTimeReveals*`; `UndecidableCaseScenarioTest#recreatedDirectoryEqualsAnEmptied*` | [Fixed](bugs/replaced-directory-without-inodes.md) if the birth time differs. Otherwise [undecidable](undecidable-cases.md#renames), as the [review](undecidable-cases.md#review) found. |
 | E7 | Access | Local modes such as 0750 stay with the names if a colleague swaps two directories, or replaces an entry by a rename, within 1 s. | `RenamedAccessScenarioTest`: `#directoryThatReplacesADeletedOne*`, `#*ExchangedAtOnce*`, `#fileThatIsRenamedOver*` | Fixed: [the new node names its sources](bugs/overwriting-rename-loses-local-rights.md) |

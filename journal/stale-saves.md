@@ -6,19 +6,21 @@ Windows the save replaced the colleague's version with no conflict. That had bee
 ## Design
 
 A save is a conflict only on two facts: the document was open, and no process has read the installed version. It was open if its lock file has returned, or if
-it has one of the `lockless_types` and its predecessor was read. Whenever a fact is missing, the save is ordinary.
+it has one of the `lockless_types` and its predecessor was read.
 
 | Problem | Solution |
 |---|---|
 | APFS and NTFS skip most updates of the access time. | A staged file gets one that is 2 hours before its modification time. Exactly that value means unread, also after a restart. |
 | A volume may record no reads, so that every reload would conflict. | The first probe reads a scratch file, and checks its access time. |
-| A save by rename deletes the inode with the evidence. | A descriptor keeps it on macOS. On Windows that would block renames of its ancestors, so a hard link does. |
-| The daemon's own capture is a read. | The probe precedes it. |
-| Windows has no change time, so every event causes a read. The install's own event could arrive after the swap. | For such a file, events count as the install's until a cookie file shows that the watcher has caught up. |
+| A save by rename deletes the inode with the evidence, perhaps while the daemon is stopped. | A hard link in `.flette/unread` keeps it. It is made before the swap, so the recovery of an intent finds it. |
+| A restart or a rename separates the install from the save. | The index has a row by content hash and path. A row that gets the same file at another path takes it over. |
+| The daemon reads the file after a rename, a `chmod` or a racy install. | Such reads keep the access time: by `setiopolicy_np` on macOS, and by `SetFileTime` on the handle on Windows. |
+| A restart falls into the gap of a lock file. | The index has the documents that have had one since the boot, on Linux too. |
 | An append needs no read. | A save that starts with the installed bytes is ordinary. |
 
-Polling the access time was rejected: a reload and a save between two polls would conflict. So was resetting it after the daemon's own read: an editor that
-reloads on the same event would conflict. The cookie has a cost too. Until its event, as during any swap, a write that keeps the installed size and modification time is not noticed.
+A poll of 512 rows every 10 s removes the links of files that have been read. Polling alone was rejected: a reload and a save between two polls would conflict. So was resetting
+the access time after the daemon's own read: an editor that reloads on the same event would conflict. The first version kept a descriptor on macOS, which leaves the link count at 1,
+but [ends with the process](bugs/unread-version-forgotten.md) and needs a limit.
 
 ## Access times for all types
 
@@ -36,10 +38,13 @@ copy", and narrows that only for open documents. A backup or a virus scanner rea
 The replaced version stays in the history. Only the identity of the processes differs in the first two, and no unprivileged interface reports it. `lockless_types` is the user's statement
 that a type's readers are editors.
 
-## Not covered
+In three more cases the evidence existed and is gone. The save is a conflict, which keeps both versions.
 
-A save while the daemon is stopped, a restart within the gap of a lock file, a rename between the install and the save, an install within 20 ms of the version's modification time
-(the daemon then reads the file itself), and more than 512 unread versions in a folder. All give an ordinary save.
+| Stale save | Ordinary save with the same evidence | Test in `UndecidableCaseScenarioTest` |
+|---|---|---|
+| By rename, on a volume without hard links | The same after a reload since the last poll | `*WithoutHardLinks` |
+| In place, and an indexer reads the result before the daemon | The same after a reload since the last poll | `staleSaveInPlace*` |
+| The lock file returns and vanishes while the daemon is stopped. | A script's export in that period | `saveUnderALockFile*` |
 
-`StaleSaveScenarioTest` runs on the simulated disks, and the probe's contract on Linux with the macOS code. Nothing has run on macOS or Windows. If a mapping or a clone
+`StaleSaveScenarioTest` runs on the simulated disks, and the link's contract on Linux with the macOS code. Nothing has run on macOS or Windows, so neither have the two calls that keep the access time. If a mapping or a clone
 sets no access time there, such a reload gives a needless conflict.

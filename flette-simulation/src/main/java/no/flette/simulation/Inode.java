@@ -24,8 +24,17 @@ final class Inode {
   long modifiedNanos;
   long changeNanos;
 
-  /** Whether the access time records a read. */
-  boolean showsRead;
+  /** Models the access time: the modification time at the last recorded read. */
+  @Nullable Long modifiedNanosAtRead;
+
+  /** The modification time that was last set explicitly. */
+  @Nullable Long assignedNanos;
+
+  /** Set in a hard link, which is modelled as a file of 1 byte that shares only the access time. */
+  @Nullable Inode linkedInode;
+
+  /** Whether this inode has ever had a hard link. */
+  boolean isLinked;
 
   Permissions permissions = Permissions.DEFAULT;
   boolean isUnreadable;

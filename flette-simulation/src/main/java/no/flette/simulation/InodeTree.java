@@ -28,6 +28,7 @@ final class InodeTree {
   private final Clock clock;
   Inode root;
   boolean recordsReads = true;
+  boolean hasHardLinks = true;
   @Nullable SimulatedReadMonitor readMonitor;
 
   /** While not null, collects each inode that is changed or moved. */

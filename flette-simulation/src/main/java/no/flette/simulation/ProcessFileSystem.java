@@ -12,7 +12,6 @@ import java.util.function.Consumer;
 import java.util.function.Predicate;
 import no.flette.core.Permissions;
 import no.flette.platform.Scheduler;
-import no.flette.platform.fs.AccessProbe;
 import no.flette.platform.fs.DirectoryEntry;
 import no.flette.platform.fs.FileHandle;
 import no.flette.platform.fs.FileStat;
@@ -159,9 +158,22 @@ final class ProcessFileSystem implements FileSystem {
   }
 
   @Override
-  public @Nullable AccessProbe openAccessProbe(String path, String scratchPath) throws IOException {
+  public boolean recordsReads(String scratchPath) throws IOException {
+    runHook(Operation.STAT, scratchPath);
+    return disk.recordsReads(scratchPath);
+  }
+
+  @Override
+  public void createHardLink(String path, String linkPath) throws IOException {
+    runHook(Operation.CREATE, linkPath);
+    disk.createHardLink(path, linkPath);
+  }
+
+  @Override
+  public boolean showsReadOfVersion(String path, long assignedNanos, long versionNanos)
+      throws IOException {
     runHook(Operation.STAT, path);
-    return disk.openAccessProbe(path, scratchPath);
+    return disk.showsReadOfVersion(path, assignedNanos, versionNanos);
   }
 
   @Override

@@ -21,7 +21,6 @@ import no.flette.core.PathKeys;
 import no.flette.core.Permissions;
 import no.flette.platform.Clock;
 import no.flette.platform.Scheduler;
-import no.flette.platform.fs.AccessProbe;
 import no.flette.platform.fs.DirectoryEntry;
 import no.flette.platform.fs.FileHandle;
 import no.flette.platform.fs.FileStat;
@@ -240,24 +239,37 @@ public final class SimulatedDisk implements FileSystem {
 
   @Override
   public boolean showsRead(String path) throws IOException {
-    return tree.requireInode(path, FileStat.Type.FILE).showsRead;
+    Inode inode = tree.requireInode(path, FileStat.Type.FILE);
+    return inode.modifiedNanosAtRead != null
+        || (inode.assignedNanos != null && inode.assignedNanos != inode.modifiedNanos);
   }
 
   @Override
-  public @Nullable AccessProbe openAccessProbe(String path, String scratchPath) throws IOException {
-    Inode inode = tree.requireInode(path, FileStat.Type.FILE);
-    if (!tree.recordsReads || inode.showsRead) {
-      return null;
-    }
-    return new AccessProbe() {
-      @Override
-      public boolean isUnread() {
-        return !inode.showsRead;
-      }
+  public boolean recordsReads(String scratchPath) throws IOException {
+    return tree.recordsReads;
+  }
 
-      @Override
-      public void close() {}
-    };
+  @Override
+  public void createHardLink(String path, String linkPath) throws IOException {
+    Inode target = tree.requireInode(path, FileStat.Type.FILE);
+    if (!tree.hasHardLinks) {
+      throw new FileSystemException(path, linkPath, "hard links are not supported");
+    }
+    Inode link = createInode(linkPath, FileStat.Type.FILE);
+    link.linkedInode = target;
+    target.isLinked = true;
+    link.data.resizeFile(1);
+    tree.usableBytes--;
+  }
+
+  @Override
+  public boolean showsReadOfVersion(String path, long assignedNanos, long versionNanos)
+      throws IOException {
+    Inode named = tree.requireInode(path, FileStat.Type.FILE);
+    Inode inode = named.linkedInode == null ? named : named.linkedInode;
+    return inode.modifiedNanosAtRead != null
+        && (inode.modifiedNanos == versionNanos
+            || inode.modifiedNanosAtRead != inode.modifiedNanos);
   }
 
   @Override
@@ -436,6 +448,10 @@ public final class SimulatedDisk implements FileSystem {
   /** Stops updating access times, like the mount option {@code noatime}. */
   public void disableAccessTimes() {
     tree.recordsReads = false;
+  }
+
+  public void disableHardLinks() {
+    tree.hasHardLinks = false;
   }
 
   public void resetUmask() {

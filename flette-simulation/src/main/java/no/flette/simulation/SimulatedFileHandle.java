@@ -33,8 +33,9 @@ final class SimulatedFileHandle implements FileHandle {
     if (isForeign) {
       tree.notifyReadMonitor(inode, ReadMonitor.Kind.READ);
     }
-    if (tree.recordsReads) {
-      inode.showsRead = true;
+    boolean isUnread = inode.assignedNanos != null && inode.modifiedNanosAtRead == null;
+    if (tree.recordsReads && (isForeign || !(isUnread || inode.isLinked))) {
+      inode.modifiedNanosAtRead = inode.modifiedNanos;
     }
     return inode.data.readBytes(position, buffer, offset, length);
   }
@@ -79,7 +80,8 @@ final class SimulatedFileHandle implements FileHandle {
   public void setAttributes(long modifiedNanos, Permissions permissions) throws IOException {
     requireOpen();
     inode.modifiedNanos = modifiedNanos;
-    inode.showsRead = false;
+    inode.assignedNanos = modifiedNanos;
+    inode.modifiedNanosAtRead = null;
     tree.setPermissions(inode, permissions);
   }
 

@@ -247,7 +247,7 @@ public record FactReader(
         context.lockNames().listKnownNames(directory).stream()
             .anyMatch(lockName -> IgnoreRules.isLockFor(lockName, PathKeys.getName(task.path)));
     return (isLocked && context.index().findTarget(task.path) != null)
-        || (loadedDocuments.hasUnreadVersion(task.path) && localRows.isUsableDirectory(directory));
+        || (loadedDocuments.mayBeInStaleSave(task) && localRows.isUsableDirectory(directory));
   }
 
   private @Nullable String findBusyOwner(PathTask task, Entry entry) {

@@ -3,10 +3,12 @@ package no.flette.device.capture;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import no.flette.core.Content;
 import no.flette.device.documents.LoadedDocuments;
+import no.flette.device.documents.UnreadVersions;
 import no.flette.device.filter.PathFilter;
 import no.flette.device.index.FolderIndex;
 import no.flette.device.index.rows.Entry;
@@ -28,6 +30,7 @@ import no.flette.grid.Priority;
 import no.flette.platform.Futures;
 import no.flette.platform.Lane;
 import no.flette.platform.fs.FileStat;
+import org.jspecify.annotations.Nullable;
 
 /** Runs {@link Step.Observe}. */
 public final class ReadSteps {
@@ -83,18 +86,23 @@ public final class ReadSteps {
 
     List<Read> reads = tasks.stream().map(this::startRead).toList();
     List<CaptureReader.Request> requests = reads.stream().map(Read::request).toList();
-    List<String> paths = tasks.stream().map(task -> task.path).toList();
+    UnreadVersions unreadVersions = loadedDocuments.getUnreadVersions();
+    Map<String, UnreadVersions.Pin> stalePins =
+        unreadVersions.findPins(tasks.stream().map(task -> task.path));
     PathFilter filter = context.filter();
     return context
         .getScheduler()
         .offloadWork(
             priority.getLane(),
             () -> {
-              loadedDocuments.getUnreadVersions().inspectPaths(paths);
               List<DiskState> results =
                   CaptureReader.readBatch(context.workingCopy(), filter, requests);
-              // A save can fall between the first inspection and the read.
-              loadedDocuments.getUnreadVersions().inspectPaths(paths);
+              for (int position = 0; position < tasks.size(); position++) {
+                DiskState result = results.get(position);
+                stalePins.computeIfPresent(
+                    tasks.get(position).path,
+                    (_, pin) -> unreadVersions.isStaleSave(pin, result, filter) ? pin : null);
+              }
               return results;
             })
         .exceptionally(error -> {
@@ -108,7 +116,8 @@ public final class ReadSteps {
           // Every rule that was saved before these files applies to them.
           context.filterLoader().verifyRules();
           for (int position = 0; position < reads.size(); position++) {
-            recordResult(reads.get(position), results.get(position));
+            Read read = reads.get(position);
+            recordResult(read, results.get(position), stalePins.get(read.task().path));
           }
         });
   }
@@ -151,7 +160,7 @@ public final class ReadSteps {
                 : null));
   }
 
-  private void recordResult(Read read, DiskState result) {
+  private void recordResult(Read read, DiskState result, UnreadVersions.@Nullable Pin stalePin) {
     PathTask task = read.task();
     if (result instanceof DiskState.Present present) {
       localRows.tryAddVanishedRow(task.path, present.stat());
@@ -168,7 +177,7 @@ public final class ReadSteps {
     LocalFile file = read.request().local();
     restoreDetector.observeState(task, file, checked);
     if (checked instanceof DiskState.Present present) {
-      loadedDocuments.observeCapture(task, present);
+      loadedDocuments.observeCapture(task, present, stalePin);
     } else if (checked instanceof DiskState.Absent && file != null && file.snapshot().isFile()) {
       context
           .lockNames()

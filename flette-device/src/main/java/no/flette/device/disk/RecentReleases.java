@@ -46,6 +46,9 @@ public final class RecentReleases {
   private final SequencedMap<String, SequencedSet<String>> formerLockNamesByDirectory =
       new LinkedHashMap<>();
 
+  /** The documents that had a lock file in an earlier run since the boot. */
+  private final Set<String> formerlyLockedPaths = new HashSet<>();
+
   RecentReleases(Clock clock) {
     this.clock = clock;
   }
@@ -93,8 +96,14 @@ public final class RecentReleases {
   /** Returns whether the document at {@code path} has had a lock file, however long ago. */
   public synchronized boolean wasLocked(String path) {
     SequencedSet<String> names = formerLockNamesByDirectory.get(PathKeys.getParent(path));
-    return names != null
-        && names.stream().anyMatch(name -> IgnoreRules.isLockFor(name, PathKeys.getName(path)));
+    return formerlyLockedPaths.contains(path)
+        || (names != null
+            && names.stream()
+                .anyMatch(name -> IgnoreRules.isLockFor(name, PathKeys.getName(path))));
+  }
+
+  public synchronized void addFormerlyLocked(String path) {
+    formerlyLockedPaths.add(path);
   }
 
   synchronized void addLockRelease(String directory, String lockName) {

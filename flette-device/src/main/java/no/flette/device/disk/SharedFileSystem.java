@@ -13,7 +13,6 @@ import java.util.function.Predicate;
 import no.flette.core.PathKeys;
 import no.flette.core.Permissions;
 import no.flette.platform.Scheduler;
-import no.flette.platform.fs.AccessProbe;
 import no.flette.platform.fs.DirectoryEntry;
 import no.flette.platform.fs.FileHandle;
 import no.flette.platform.fs.FileStat;
@@ -182,8 +181,19 @@ public final class SharedFileSystem implements FileSystem {
   }
 
   @Override
-  public @Nullable AccessProbe openAccessProbe(String path, String scratchPath) throws IOException {
-    return delegate.openAccessProbe(path, scratchPath);
+  public boolean recordsReads(String scratchPath) throws IOException {
+    return delegate.recordsReads(scratchPath);
+  }
+
+  @Override
+  public void createHardLink(String path, String linkPath) throws IOException {
+    delegate.createHardLink(path, linkPath);
+  }
+
+  @Override
+  public boolean showsReadOfVersion(String path, long assignedNanos, long versionNanos)
+      throws IOException {
+    return delegate.showsReadOfVersion(path, assignedNanos, versionNanos);
   }
 
   @Override

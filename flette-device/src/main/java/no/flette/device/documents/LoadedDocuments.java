@@ -5,10 +5,12 @@ import java.io.IOException;
 import java.nio.file.NoSuchFileException;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.SequencedMap;
+import java.util.SequencedSet;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Stream;
@@ -19,9 +21,11 @@ import no.flette.device.index.local.Journal;
 import no.flette.device.index.rows.Intent;
 import no.flette.device.index.rows.LoadedDocument;
 import no.flette.device.index.rows.LocalFile;
+import no.flette.device.index.rows.UnreadVersion;
 import no.flette.device.reconcile.DiskState;
 import no.flette.device.task.PathTable;
 import no.flette.device.task.PathTask;
+import no.flette.device.task.RenameSource;
 import no.flette.device.work.FolderContext;
 import no.flette.platform.fs.FileStat;
 import no.flette.platform.fs.ReadMonitor;
@@ -57,6 +61,9 @@ public final class LoadedDocuments implements Closeable {
   private final UnreadVersions unreadVersions;
   private final SequencedMap<String, LoadedDocument> documentsByPath = new LinkedHashMap<>();
 
+  /** The documents of other types that have had a lock file since the boot. Oldest first. */
+  private final SequencedSet<String> lockedPaths = new LinkedHashSet<>();
+
   /** Has the paths that are pinned or in a swap. */
   private final Map<String, Phase> phasesByPath = new HashMap<>();
 
@@ -80,10 +87,14 @@ public final class LoadedDocuments implements Closeable {
     this.unreadVersions = new UnreadVersions(context, table, !monitor.equals(ReadMonitor.NONE));
     long bootMillis = context.index().getMetadata().getBootMillis();
     for (LoadedDocument document : journal.listLoaded()) {
-      if (document.readMillis() < bootMillis
-          || !(isMonitored(document.path()) || unreadVersions.tryResumePin(document))) {
+      if (document.readMillis() < bootMillis) {
         journal.removeLoaded(document.path());
-      } else if (isMonitored(document.path())) {
+        continue;
+      }
+      if (!types.matchesPath(document.path())) {
+        resumeLockedDocument(document);
+      }
+      if (isMonitored(document.path())) {
         documentsByPath.put(document.path(), document);
         if (document.pinned() != null) {
           phasesByPath.put(document.path(), Phase.INSTALLED);
@@ -112,13 +123,44 @@ public final class LoadedDocuments implements Closeable {
     }
   }
 
+  /**
+   * Stores that {@code path} has a lock file, because a restart can fall into a gap of that lock.
+   */
+  public void recordLockedDocument(String path) {
+    if (!types.matchesPath(path) && lockedPaths.add(path)) {
+      updateLockedRow(path);
+      if (lockedPaths.size() > MAX_DOCUMENT_COUNT) {
+        updateLockedRow(lockedPaths.removeFirst());
+      }
+    }
+  }
+
+  private void updateLockedRow(String path) {
+    if (documentsByPath.containsKey(path)) {
+      return;
+    }
+    if (lockedPaths.contains(path)) {
+      journal.putLoaded(
+          new LoadedDocument(path, context.environment().clock().getWallMillis(), null));
+    } else {
+      journal.removeLoaded(path);
+    }
+  }
+
+  private void resumeLockedDocument(LoadedDocument document) {
+    lockedPaths.add(document.path());
+    context.lockNames().getReleases().addFormerlyLocked(document.path());
+    if (document.pinned() != null && !monitor.equals(ReadMonitor.NONE)) {
+      unlocked.addPath(document.path());
+    }
+  }
+
   public UnreadVersions getUnreadVersions() {
     return unreadVersions;
   }
 
   @Override
   public void close() throws IOException {
-    unreadVersions.closeProbes();
     monitor.deliverEvents();
     monitor.close();
   }
@@ -142,7 +184,6 @@ public final class LoadedDocuments implements Closeable {
 
   /** Call before the index records the outcome. */
   public void endSwap(Intent intent, boolean isApplied) {
-    unreadVersions.storePins();
     if (isMonitored(intent)) {
       monitor.deliverEvents();
       endChange(intent.path(), isApplied && intent.next() != null);
@@ -232,8 +273,15 @@ public final class LoadedDocuments implements Closeable {
     }
   }
 
-  /** Returns whether an editor may be about to save an earlier version than the row's. */
-  public boolean hasUnreadVersion(String path) {
+  /** Returns whether the absence of the task's file may be part of a save of an earlier version. */
+  public boolean mayBeInStaleSave(PathTask task) {
+    PathTask newName = task.getChange().partner;
+    return (newName == null || !types.changesType(task.path, newName.path))
+        && (hasUnreadVersion(task.path)
+            || (types.matchesPath(task.path) && unreadVersions.findPin(task.path).isPresent()));
+  }
+
+  private boolean hasUnreadVersion(String path) {
     return mayBeOpen(path) && hasOutdatedPin(path);
   }
 
@@ -247,16 +295,28 @@ public final class LoadedDocuments implements Closeable {
     return pinned != null && installed != null && isOutdated(pinned, installed);
   }
 
-  /** Gives the task's row the pinned base, if {@code capture} is a save over an unread version. */
-  public void observeCapture(PathTask task, DiskState.Present capture) {
+  /**
+   * Gives the task's row the pinned base, if {@code capture} is a save over an unread version.
+   *
+   * @param stalePin set if {@link UnreadVersions#isStaleSave} is true for {@code capture}
+   */
+  public void observeCapture(
+      PathTask task, DiskState.Present capture, UnreadVersions.@Nullable Pin stalePin) {
     if (capture.stat().type() != FileStat.Type.FILE) {
       return;
     } else if (!isMonitored(task.path)) {
-      observeUnmonitoredCapture(task, capture);
+      if (stalePin != null) {
+        observeStaleSave(task, capture, stalePin.version());
+      }
       return;
     }
     monitor.deliverEvents();
     LocalFile installed = findDocumentRow(task.path);
+    RenameSource source = task.getChange().renamedFrom;
+    if (installed == null && source != null && hasOutdatedPin(source.path())) {
+      followRename(source.path(), task.path, /* isOwnRename= */ true, source.file());
+      return;
+    }
     if (installed != null && keepsContent(installed, capture)) {
       if (phasesByPath.get(task.path) == Phase.OVERWRITTEN && isOnDisk(task.path, capture.stat())) {
         // The write has kept the content, so a later read is still one of the installed version.
@@ -281,15 +341,13 @@ public final class LoadedDocuments implements Closeable {
     }
   }
 
-  private void observeUnmonitoredCapture(PathTask task, DiskState.Present capture) {
+  private void observeStaleSave(PathTask task, DiskState.Present capture, UnreadVersion unread) {
     LocalFile installed = findDocumentRow(task.path);
-    if (installed == null || keepsContent(installed, capture)) {
-      unreadVersions.observeUnchanged(task.path);
-      return;
-    }
-    LocalFile loaded = unreadVersions.takeLoadedRow(task.path);
-    if (loaded != null && task.getChange().renamedFrom == null && isOutdated(loaded, installed)) {
-      table.setRow(task, createConcurrentRow(loaded, installed));
+    if (installed != null && !keepsContent(installed, capture)) {
+      unreadVersions.removeVersion(unread);
+      if (task.getChange().renamedFrom == null && isOutdated(unread.loaded(), installed)) {
+        table.setRow(task, createConcurrentRow(unread.loaded(), installed));
+      }
     }
   }
 
@@ -400,9 +458,23 @@ public final class LoadedDocuments implements Closeable {
     if (hasOutdatedPin(path) && !table.isSwapping(path)) {
       LocalFile installed = Objects.requireNonNull(findDocumentRow(path));
       watchDocument(context.index().getDiskPath(path));
-      if (!isOnDisk(path, installed.snapshot().stat())) {
+      boolean isOverwritten = !isOnDisk(path, installed.snapshot().stat());
+      if (isOverwritten) {
         phasesByPath.put(path, Phase.OVERWRITTEN);
       }
+      if (unlocked.containsPath(path) && (isOverwritten || mayHaveLockFile(path))) {
+        unlocked.markRelocked(path);
+      }
+    }
+  }
+
+  private boolean mayHaveLockFile(String path) {
+    try {
+      return new OpenDocuments(context.getFileSystem(), context.filter(), context.lockNames())
+          .findLockName(context.index().getDiskPath(path))
+          .isPresent();
+    } catch (IOException _) {
+      return true;
     }
   }
 
@@ -473,7 +545,7 @@ public final class LoadedDocuments implements Closeable {
     unlocked.removePath(path);
     phasesByPath.remove(path);
     if (documentsByPath.remove(path) != null) {
-      journal.removeLoaded(path);
+      updateLockedRow(path);
     }
   }
 }

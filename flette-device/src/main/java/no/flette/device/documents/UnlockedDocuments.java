@@ -46,6 +46,10 @@ final class UnlockedDocuments {
         .forEach(relockedPaths::add);
   }
 
+  void markRelocked(String path) {
+    relockedPaths.add(path);
+  }
+
   boolean isRelocked(String path) {
     return relockedPaths.contains(path);
   }

@@ -1,27 +1,28 @@
 package no.flette.device.documents;
 
 import java.io.IOException;
-import java.util.LinkedHashMap;
+import java.time.Duration;
+import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Objects;
-import java.util.SequencedMap;
+import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
-import java.util.concurrent.CompletableFuture;
-import java.util.function.Supplier;
-import no.flette.core.IgnoreRules;
-import no.flette.core.PathKeys;
-import no.flette.device.index.local.Journal;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
+import no.flette.device.filter.PathFilter;
+import no.flette.device.index.local.UnreadVersionTable;
 import no.flette.device.index.rows.Entry;
 import no.flette.device.index.rows.Intent;
-import no.flette.device.index.rows.LoadedDocument;
 import no.flette.device.index.rows.LocalFile;
 import no.flette.device.index.rows.Snapshot;
+import no.flette.device.index.rows.UnreadVersion;
+import no.flette.device.reconcile.DiskState;
 import no.flette.device.task.PathTable;
 import no.flette.device.work.FolderContext;
 import no.flette.grid.coding.ContentHasher;
 import no.flette.platform.Lane;
-import no.flette.platform.fs.AccessProbe;
+import no.flette.platform.Workers;
 import no.flette.platform.fs.FileHandle;
 import no.flette.platform.fs.FileStat;
 import org.jspecify.annotations.Nullable;
@@ -32,275 +33,275 @@ import org.jspecify.annotations.Nullable;
  * the lockless types, and those whose lock file returns. See journal/stale-saves.md.
  */
 public final class UnreadVersions {
-  /** Each pin holds a descriptor. */
-  private static final int MAX_PIN_COUNT = 512;
+  private static final Duration POLL_INTERVAL = Duration.ofSeconds(10);
+  private static final int POLL_ROW_COUNT = 512;
 
-  private static final class Pin {
-    final LocalFile loaded;
-    final Snapshot installed;
-    final String diskPath;
-    final AccessProbe probe;
-
-    /** Whether a save has replaced the installed content while that was unread. */
-    volatile boolean isOverwritten;
-
-    /** Whether the watcher has delivered the events of the install. Confined to the loop. */
-    boolean hasDeliveredEvents;
-
-    Pin(LocalFile loaded, Snapshot installed, String diskPath, AccessProbe probe) {
-      this.loaded = loaded;
-      this.installed = installed;
-      this.diskPath = diskPath;
-      this.probe = probe;
-    }
-  }
+  /** An unread version with what a worker needs from the index. */
+  public record Pin(UnreadVersion version, String diskPath, Snapshot indexed) {}
 
   private final FolderContext context;
-  private final Journal journal;
+  private final UnreadVersionTable rows;
+  private final VersionLinks links;
   private final PathTable table;
   private final boolean hasReadEvents;
-  private final String scratchPrefix;
-  private @Nullable Supplier<CompletableFuture<Void>> eventBarrier;
+  private final long startMillis;
 
-  /** Oldest first. This and the following fields are guarded by {@code this}. */
-  private final SequencedMap<String, Pin> pinsByPath = new LinkedHashMap<>();
-
-  /** The paths whose rows in the index are outdated. */
-  private final Set<String> changedPaths = new LinkedHashSet<>();
-
-  private long probeCount;
-  private boolean isClosed;
+  /** True whenever the table has a row. */
+  private boolean isPolling;
 
   UnreadVersions(FolderContext context, PathTable table, boolean hasReadEvents) {
     this.context = context;
-    this.journal = context.index().getJournal();
+    this.rows = context.index().getJournal().getUnreadVersionTable();
+    this.links = new VersionLinks(context.getFileSystem());
     this.table = table;
     this.hasReadEvents = hasReadEvents;
-    this.scratchPrefix =
-        PathKeys.joinPath(context.privateArea().chooseDirectory(Lane.INTERACTIVE), "probe-");
-    context.index().addLocalObserver(this::observeRow);
+    this.startMillis = context.environment().clock().getWallMillis();
+    if (!hasReadEvents) {
+      context.index().addLocalObserver(this::observeRow);
+      resumeVersions();
+    }
+  }
+
+  /** Returns the pins of {@code paths}, by path. Call on the loop. */
+  public Map<String, Pin> findPins(Stream<String> paths) {
+    Map<String, Pin> pins = new HashMap<>();
+    paths.forEach(path -> findPin(path).ifPresent(pin -> pins.put(path, pin)));
+    return pins;
+  }
+
+  Optional<Pin> findPin(String path) {
+    LocalFile row = isPolling ? context.index().getEntry(path).local() : null;
+    return row == null
+        ? Optional.empty()
+        : Optional.ofNullable(findVersion(path, row))
+            .map(version -> new Pin(version, context.index().getDiskPath(path), row.snapshot()));
   }
 
   /**
-   * Returns the row that an application may have loaded from the path. Call before the swap, on a
-   * worker.
+   * Returns the row to store if {@code intent} is applied. Call before the swap, on a worker.
+   *
+   * @param pin that of the file to be replaced
+   * @param isRecovery whether the swap may have happened, so that only its link shows the decision
    */
-  public @Nullable LocalFile findLoadedRow(Intent intent) {
+  public Optional<UnreadVersion> prepareSwap(Intent intent, @Nullable Pin pin, boolean isRecovery) {
     LocalFile previous = intent.previous();
-    if (previous == null
+    LocalFile next = intent.next();
+    if (hasReadEvents
+        || previous == null
+        || next == null
         || !isDocument(previous)
-        || !isDocument(intent.next())
-        || intent.isRebase()
-        || hasReadEvents) {
-      return null;
+        || !isDocument(next)
+        || intent.isRebase()) {
+      return Optional.empty();
     }
-    Pin pin = findPin(intent.path());
-    if (pin != null) {
-      return pin.probe.isUnread() ? pin.loaded : previous;
+    boolean needsLock =
+        context.lockNames().getReleases().wasLocked(intent.path())
+            || (pin != null && pin.version().needsLock());
+    if (!needsLock && !context.locklessTypes().matchesPath(intent.path())) {
+      return Optional.empty();
     }
+    UnreadVersion version =
+        new UnreadVersion(
+            intent.path(),
+            next.snapshot(),
+            pin == null || showsRead(pin) ? previous : pin.version().loaded(),
+            VersionLinks.getLinkPath(intent),
+            needsLock,
+            context.environment().clock().getWallMillis());
     try {
-      return wasLocked(intent.path())
-              || (context.locklessTypes().matchesPath(intent.path())
-                  && context.getFileSystem().showsRead(intent.diskPath()))
-          ? previous
-          : null;
+      boolean isLinked =
+          isRecovery
+              ? context.getFileSystem().statPath(version.linkPath()) != null
+                  && !predatesBoot(next.snapshot().stat())
+              : (pin != null || needsLock || context.getFileSystem().showsRead(intent.diskPath()))
+                  && links.tryCreateLink(intent);
+      return isLinked ? Optional.of(version) : Optional.empty();
     } catch (IOException _) {
-      return null; // The swap reports a file that is missing or unreadable.
+      return Optional.of(version); // Without a link, the file itself shows a read.
     }
   }
 
+  /** Undoes {@link #prepareSwap} for an intent that was not applied. Call on a worker. */
+  public void cancelSwap(UnreadVersion version) {
+    links.deleteLinks(List.of(version.linkPath()));
+  }
+
+  /** Call in the loop task in which the index records the install of {@code version}. */
+  public void addVersion(UnreadVersion version) {
+    UnreadVersion replaced = rows.findVersion(version.installed().hash(), version.path());
+    if (replaced != null) {
+      removeVersion(replaced);
+    }
+    rows.putVersion(version);
+    startPolling();
+  }
+
   /**
-   * Call on a worker after {@code intent} was applied, with the result of {@link #findLoadedRow}.
+   * Returns whether {@code state} is a save by an application that has not read the pinned version.
+   * Blocking.
    */
-  public void observeSwap(Intent intent, @Nullable LocalFile loaded, Lane lane) {
-    if (!intent.isRebase()) {
-      removePin(intent.path());
-      // A mass change after a backup's reads must not evict the documents that are in use.
-      if (loaded != null && (lane != Lane.BULK || !isFull())) {
-        addPin(intent.path(), intent.diskPath(), loaded, Objects.requireNonNull(intent.next()));
+  public boolean isStaleSave(Pin pin, DiskState state, PathFilter filter) {
+    try {
+      return state instanceof DiskState.Present(FileStat stat, _, _, _)
+          && !pin.indexed().hasSizeAndTimeOf(stat)
+          && pin.indexed().stat().size() > 0 // The load of an empty file sets no access time.
+          && !showsRead(pin)
+          && mayBeOpen(pin, stat, filter)
+          && !isAppended(pin, stat);
+    } catch (IOException _) {
+      return true; // A conflict keeps both versions.
+    }
+  }
+
+  /** Does nothing if another install has replaced the row of {@code version}. */
+  void removeVersion(UnreadVersion version) {
+    List<UnreadVersion> linked =
+        rows.listWithHash(version.installed().hash()).stream()
+            .filter(other -> other.linkPath().equals(version.linkPath()))
+            .toList();
+    if (linked.stream().anyMatch(other -> other.path().equals(version.path()))) {
+      rows.removeVersion(version);
+      if (linked.size() == 1) {
+        context
+            .getScheduler()
+            .execute(
+                () -> context.syncIndex(Lane.BULK, () -> deleteLinks(List.of(version.linkPath()))));
       }
     }
   }
 
-  /** Examines {@code paths} on a worker, before this process's own read can set an access time. */
-  public void inspectPaths(List<String> paths) {
-    for (String path : paths) {
-      Pin pin = findPin(path);
-      try {
-        if (pin != null && !pin.isOverwritten) {
-          FileStat stat = context.getFileSystem().statPath(pin.diskPath);
-          pin.isOverwritten =
-              stat != null
-                  && !pin.installed.hasSizeAndTimeOf(stat)
-                  && pin.probe.isUnread()
-                  && !isAppended(pin, stat);
-        }
-      } catch (IOException _) {
-        // The capture reports the error and is repeated.
-      }
-    }
-  }
-
-  /** Sets the function whose result completes after all earlier watch events. */
-  public void setEventBarrier(Supplier<CompletableFuture<Void>> barrier) {
-    eventBarrier = barrier;
-  }
-
-  /**
-   * Returns whether an event at {@code path} counts as that of an install. A read to verify the
-   * content would set the access time. Call on the loop.
-   */
-  public boolean expectsInstallEvent(String path) {
-    Pin pin = findPin(path);
-    return eventBarrier != null && pin != null && !pin.hasDeliveredEvents;
-  }
-
-  private void awaitInstallEvents(List<Pin> pins) {
-    if (eventBarrier != null && !pins.isEmpty()) {
-      context
-          .getScheduler()
-          .observeFuture(
-              eventBarrier.get(), _ -> pins.forEach(pin -> pin.hasDeliveredEvents = true));
-    }
-  }
-
-  /** Stores the pins for the next run, which knows of no former lock file. Call on the loop. */
-  synchronized void storePins() {
-    awaitInstallEvents(changedPaths.stream().map(this::findPin).filter(Objects::nonNull).toList());
-    for (String path : changedPaths) {
-      Pin pin = findPin(path);
-      if (pin != null && !wasLocked(path)) {
-        journal.putLoaded(
-            new LoadedDocument(path, context.environment().clock().getWallMillis(), pin.loaded));
+  /** Drops the rows of earlier boots, and the links that no row or intent names. */
+  private void resumeVersions() {
+    Set<String> unusedPaths = new LinkedHashSet<>(links.listLinks());
+    for (UnreadVersion version : rows.listVersions(null, Integer.MAX_VALUE)) {
+      if (version.installMillis() < context.index().getMetadata().getBootMillis()) {
+        rows.removeVersion(version);
       } else {
-        journal.removeLoaded(path);
+        unusedPaths.remove(version.linkPath());
+        startPolling();
       }
     }
-    changedPaths.clear();
-  }
-
-  /** Resumes a stored pin. Returns false if its file has been read or replaced since. */
-  boolean tryResumePin(LoadedDocument document) {
-    LocalFile installed = context.index().getEntry(document.path()).getMain();
-    if (context.locklessTypes().matchesPath(document.path())
-        && document.pinned() != null
-        && installed != null
-        && isDocument(installed)) {
-      String diskPath = context.index().getDiskPath(document.path());
-      addPin(document.path(), diskPath, document.pinned(), installed);
+    for (Intent intent : context.index().getJournal().listIntents()) {
+      unusedPaths.remove(VersionLinks.getLinkPath(intent));
     }
-    Pin pin = findPin(document.path());
-    if (pin != null) {
-      pin.hasDeliveredEvents = true;
-    }
-    return pin != null;
-  }
-
-  /** Ends the pin of the saved {@code path}, and returns the loaded row if the save is stale. */
-  @Nullable LocalFile takeLoadedRow(String path) {
-    Pin pin = findPin(path);
-    if (pin == null) {
-      return null;
-    }
-    endPin(path);
-    return pin.isOverwritten && mayBeOpen(path) ? pin.loaded : null;
-  }
-
-  /** Reports that a write has kept the content of {@code path}. */
-  void observeUnchanged(String path) {
-    Pin pin = findPin(path);
-    if (pin != null) {
-      pin.isOverwritten = false;
+    if (!unusedPaths.isEmpty()) {
+      deleteLinks(List.copyOf(unusedPaths));
     }
   }
 
-  synchronized void closeProbes() {
-    isClosed = true;
-    List.copyOf(pinsByPath.keySet()).forEach(this::removePin);
+  private boolean predatesBoot(FileStat staged) {
+    return staged.changeNanos() != 0
+        && TimeUnit.NANOSECONDS.toMillis(staged.changeNanos())
+            < context.lockNames().getBootMillis();
   }
 
-  /** An application that uses a lock file has closed its document unless that file has returned. */
-  private boolean mayBeOpen(String path) {
-    return !wasLocked(path)
-        || context.lockNames().getReleases().containsDocument(path)
-        || context.lockNames().listKnownNames(PathKeys.getParent(path)).stream()
-            .anyMatch(name -> IgnoreRules.isLockFor(name, PathKeys.getName(path)));
-  }
-
-  private boolean wasLocked(String path) {
-    return context.lockNames().getReleases().wasLocked(path);
+  /** A lock file may have come and gone while the daemon was stopped. */
+  private boolean mayBeOpen(Pin pin, FileStat saved, PathFilter filter) throws IOException {
+    if (!pin.version().needsLock()) {
+      return context.locklessTypes().matchesPath(pin.version().path());
+    }
+    return (pin.version().installMillis() < startMillis
+            && TimeUnit.NANOSECONDS.toMillis(saved.getLastChangeNanos()) <= startMillis)
+        || new OpenDocuments(context.getFileSystem(), filter, context.lockNames())
+            .findLockName(pin.diskPath())
+            .isPresent()
+        || context.lockNames().getReleases().containsDocument(pin.diskPath());
   }
 
   /** An append needs no read, and keeps the installed content. */
   private boolean isAppended(Pin pin, FileStat stat) throws IOException {
-    long installedSize = pin.installed.stat().size();
+    long installedSize = pin.indexed().stat().size();
     if (stat.size() <= installedSize) {
       return false;
     }
-    try (FileHandle file = context.getFileSystem().openYielding(pin.diskPath)) {
-      return ContentHasher.hashFile(file, installedSize).equals(pin.installed.hash());
+    try (FileHandle file = context.getFileSystem().openYielding(pin.diskPath())) {
+      return ContentHasher.hashFile(file, installedSize).equals(pin.indexed().hash());
     }
   }
 
-  private static boolean isDocument(@Nullable LocalFile file) {
-    return file != null && file.copy() == null && file.snapshot().isFile();
-  }
-
-  /** The load of an empty file sets no access time, so it gets no pin. */
-  private void addPin(String path, String diskPath, LocalFile loaded, LocalFile installed) {
-    try {
-      AccessProbe probe =
-          installed.snapshot().stat().size() == 0
-              ? null
-              : context.getFileSystem().openAccessProbe(diskPath, allocateScratchPath());
-      if (probe != null) {
-        putPin(path, new Pin(loaded, installed.snapshot(), diskPath, probe));
-      }
-    } catch (IOException _) {
-      // The file has left the path, or the volume has no hard links.
-    }
-  }
-
+  /** Lets a row follow its file's rename, whose two halves share a loop task in either order. */
   private void observeRow(Entry before, Entry after) {
-    Pin pin = findPin(before.path());
+    if (!isPolling) {
+      return;
+    }
+    UnreadVersion former = findVersion(before.path(), before.local());
     LocalFile row = after.local();
-    if (pin != null
-        && (row == null
-            || !(table.isSwapping(after.path()) || row.snapshot().hasContentOf(pin.installed)))) {
-      endPin(after.path());
+    if (findVersion(after.path(), row) != null) {
+      return;
+    }
+    if (former != null) {
+      context.getScheduler().execute(() -> removeIfReplaced(former));
+    }
+    if (row != null && isDocument(row)) {
+      rows.listWithHash(row.snapshot().hash()).stream()
+          .filter(source -> source.installed().isSameFile(row.snapshot().stat()))
+          .filter(source -> !table.isSwapping(after.path()) || !isIndexed(source))
+          .findFirst()
+          .ifPresent(source -> rows.putVersion(source.withPath(after.path())));
     }
   }
 
-  private void endPin(String path) {
-    removePin(path);
-    storePins();
-  }
-
-  private synchronized String allocateScratchPath() {
-    return scratchPrefix + probeCount++;
-  }
-
-  private synchronized boolean isFull() {
-    return pinsByPath.size() >= MAX_PIN_COUNT;
-  }
-
-  private synchronized @Nullable Pin findPin(String path) {
-    return pinsByPath.get(path);
-  }
-
-  private synchronized void putPin(String path, Pin pin) {
-    pinsByPath.put(path, pin);
-    changedPaths.add(path);
-    if (isClosed || pinsByPath.size() > MAX_PIN_COUNT) {
-      removePin(pinsByPath.firstEntry().getKey());
+  private void removeIfReplaced(UnreadVersion version) {
+    if (!isIndexed(version)) {
+      removeVersion(version);
     }
   }
 
-  private synchronized void removePin(String path) {
-    Pin pin = pinsByPath.remove(path);
-    if (pin != null) {
-      pin.probe.close();
-      changedPaths.add(path);
+  private boolean isIndexed(UnreadVersion version) {
+    LocalFile row = context.index().getEntry(version.path()).getMain();
+    return row != null && row.snapshot().hasContentOf(version.installed());
+  }
+
+  private void startPolling() {
+    if (!isPolling) {
+      isPolling = true;
+      schedulePoll(null);
     }
+  }
+
+  private void schedulePoll(@Nullable UnreadVersion previous) {
+    context.getScheduler().scheduleTask(POLL_INTERVAL, () -> pollVersions(previous));
+  }
+
+  /** Removes the versions that have been read from the page after {@code previous}. */
+  private void pollVersions(@Nullable UnreadVersion previous) {
+    List<UnreadVersion> page = rows.listVersions(previous, POLL_ROW_COUNT);
+    if (page.isEmpty() && previous == null) {
+      isPolling = false;
+      return;
+    }
+    page.forEach(this::removeIfReplaced);
+    List<Pin> pins = page.stream().flatMap(version -> findPin(version.path()).stream()).toList();
+    context
+        .getScheduler()
+        .observeFuture(
+            context
+                .getScheduler()
+                .offloadWork(Lane.BULK, () -> pins.stream().filter(this::showsRead).toList()),
+            readPins -> {
+              readPins.forEach(pin -> removeVersion(pin.version()));
+              schedulePoll(page.size() < POLL_ROW_COUNT ? null : page.getLast());
+            });
+  }
+
+  private void deleteLinks(List<String> linkPaths) {
+    context
+        .getScheduler()
+        .observeFuture(
+            Workers.runAction(
+                context.getScheduler(), Lane.BULK, () -> links.deleteLinks(linkPaths)),
+            _ -> {});
+  }
+
+  private boolean showsRead(Pin pin) {
+    return links.showsRead(pin.version(), pin.diskPath(), pin.indexed());
+  }
+
+  private @Nullable UnreadVersion findVersion(String path, @Nullable LocalFile row) {
+    return row != null && isDocument(row) ? rows.findVersion(row.snapshot().hash(), path) : null;
+  }
+
+  private static boolean isDocument(LocalFile file) {
+    return file.copy() == null && file.snapshot().isFile();
   }
 }

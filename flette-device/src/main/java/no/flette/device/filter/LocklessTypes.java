@@ -24,6 +24,13 @@ public record LocklessTypes(List<String> extensions) {
         SEPARATOR.splitAsStream(text).map(LocklessTypes::parseExtension).toList());
   }
 
+  /** Returns whether {@code targetPath} has one of these types, and {@code sourcePath} another. */
+  public boolean changesType(String sourcePath, String targetPath) {
+    return extensions.stream()
+        .map(extension -> new LocklessTypes(List.of(extension)))
+        .anyMatch(type -> type.matchesPath(targetPath) && !type.matchesPath(sourcePath));
+  }
+
   public boolean matchesPath(String path) {
     for (String extension : extensions) {
       if (path.regionMatches(

@@ -8,6 +8,7 @@ import java.util.Set;
 import java.util.function.Consumer;
 import no.flette.core.DotSet;
 import no.flette.device.index.local.PreviousIndex;
+import no.flette.device.index.local.UnreadVersionTable;
 import no.flette.device.index.merged.EntryRows;
 import no.flette.device.index.merged.EntryTable;
 import no.flette.device.index.merged.KnowledgeTable;
@@ -29,6 +30,7 @@ public final class MirroredRows {
           Table.KNOWLEDGE,
           Table.IGNORE_STATE,
           Table.LOADED_DOCUMENTS,
+          Table.UNREAD_VERSIONS,
           Table.UNMATCHED_RECORDS,
           Table.PREVIOUS_INDEX);
 
@@ -79,6 +81,9 @@ public final class MirroredRows {
         paths.add(path);
       }
     }
+    Table.UNREAD_VERSIONS
+        .scanAll(store)
+        .forEach(row -> paths.add(UnreadVersionTable.readPath(row.key())));
     return paths;
   }
 

@@ -7,6 +7,7 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import no.flette.core.FileId;
@@ -22,6 +23,7 @@ import no.flette.device.index.rows.Entry;
 import no.flette.device.index.rows.Intent;
 import no.flette.device.index.rows.LocalFile;
 import no.flette.device.index.rows.Snapshot;
+import no.flette.device.index.rows.UnreadVersion;
 import no.flette.device.reconcile.Operation;
 import no.flette.device.reconcile.Outcome;
 import no.flette.device.task.PathTable;
@@ -156,6 +158,10 @@ public final class SwapSteps {
       modelPaths.compute(
           swap.intent().diskPath(), (_, _) -> replacedDirectories.reserveModel(swap.intent()));
     }
+    UnreadVersions unreadVersions = documents.getUnreadVersions();
+    Map<String, UnreadVersions.Pin> pins =
+        unreadVersions.findPins(intents.stream().map(Intent::path));
+    Map<String, UnreadVersion> unreadByPath = new HashMap<>();
     PathFilter filter = context.filter();
     return context
         .retryOnWorker(
@@ -163,9 +169,12 @@ public final class SwapSteps {
             retryCount ->
                 () -> {
                   intents.forEach(intent -> documents.watchDocument(intent.diskPath()));
-                  UnreadVersions unreadVersions = documents.getUnreadVersions();
-                  List<@Nullable LocalFile> loadedRows = new ArrayList<>();
-                  intents.forEach(intent -> loadedRows.add(unreadVersions.findLoadedRow(intent)));
+                  boolean isRecovery = attempt + retryCount > 0;
+                  for (Intent intent : intents) {
+                    unreadVersions
+                        .prepareSwap(intent, pins.get(intent.path()), isRecovery)
+                        .ifPresent(version -> unreadByPath.put(intent.path(), version));
+                  }
                   List<SwapExecutor.Result> results =
                       new SwapExecutor(
                               context.workingCopy(),
@@ -173,17 +182,19 @@ public final class SwapSteps {
                               context.lockNames(),
                               new InstallAccess(
                                   context.getFileSystem(), predecessors, modelPaths, sources))
-                          .executeIntents(
-                              intents, conflictCopies, owners, attempt + retryCount > 0);
+                          .executeIntents(intents, conflictCopies, owners, isRecovery);
                   for (int position = 0; position < intents.size(); position++) {
-                    if (results.get(position).outcome().kind() == Outcome.Kind.APPLIED) {
-                      unreadVersions.observeSwap(
-                          intents.get(position), loadedRows.get(position), lane);
+                    Outcome.Kind kind = results.get(position).outcome().kind();
+                    UnreadVersion unread = unreadByPath.get(intents.get(position).path());
+                    if (unread != null
+                        && kind != Outcome.Kind.APPLIED
+                        && kind != Outcome.Kind.UNKNOWN) {
+                      unreadVersions.cancelSwap(unread);
                     }
                   }
                   return results;
                 })
-        .thenCompose(results -> recordResults(lane, swaps, results, attempt));
+        .thenCompose(results -> recordResults(lane, swaps, results, unreadByPath, attempt));
   }
 
   /** A renamed directory is created anew or takes an existing one, and a file may be copied. */
@@ -236,7 +247,11 @@ public final class SwapSteps {
   }
 
   private CompletableFuture<Void> recordResults(
-      Lane lane, List<Swap> swaps, List<SwapExecutor.Result> results, int attempt) {
+      Lane lane,
+      List<Swap> swaps,
+      List<SwapExecutor.Result> results,
+      Map<String, UnreadVersion> unreadByPath,
+      int attempt) {
     Scheduler scheduler = context.getScheduler();
     CompletableFuture<Void> done = new CompletableFuture<>();
     List<Swap> unknown = new ArrayList<>();
@@ -252,6 +267,8 @@ public final class SwapSteps {
             unknown.add(swap);
           } else if (result.outcome().kind() == Outcome.Kind.APPLIED) {
             replacedDirectories.releaseModel(swap.intent(), garbage);
+            Optional.ofNullable(unreadByPath.get(swap.intent().path()))
+                .ifPresent(documents.getUnreadVersions()::addVersion);
           }
           recorder.recordResult(swap.task(), swap.intent(), result, garbage);
           LocalFile previous = swap.intent().previous();

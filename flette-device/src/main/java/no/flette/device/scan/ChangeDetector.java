@@ -44,7 +44,11 @@ public final class ChangeDetector {
     this.engine = engine;
     this.scans = scans;
     this.classifier = scans.getClassifier();
-    this.sideFileState = new SideFileState(context.lockNames(), context.notices()::setOpenPaths);
+    this.sideFileState =
+        new SideFileState(
+            context.lockNames(),
+            context.notices()::setOpenPaths,
+            engine.getLoadedDocuments()::recordLockedDocument);
     this.poller = new DirectoryPoller(context, scans);
     this.problems = new ScanProblems(context, engine, poller);
   }

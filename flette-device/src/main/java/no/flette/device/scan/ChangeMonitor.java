@@ -69,9 +69,6 @@ public final class ChangeMonitor implements Closeable {
         context
             .getFileSystem()
             .createWatcher(context.getScheduler(), events -> events.forEach(this::handleEvent));
-    if (!hasChangeTime) {
-      engine.getLoadedDocuments().getUnreadVersions().setEventBarrier(this::flushWatcher);
-    }
     this.hardLinks = new HardLinkPoller(context, scans);
     this.mappings = new MappingPoller(context, scans);
     this.scanner = new Scanner(context, engine, scans, watcher, hardLinks);
@@ -199,8 +196,7 @@ public final class ChangeMonitor implements Closeable {
       LocalFile file = context.index().getEntry(path).local();
       // Without a change time, only the event shows a write that restored the size and mtime. exFAT
       // reports the mtime as the change time.
-      if ((!hasChangeTime
-              && !engine.getLoadedDocuments().getUnreadVersions().expectsInstallEvent(path))
+      if (!hasChangeTime
           || (file != null
               && file.snapshot().isFile()
               && file.snapshot().stat().changeNanos() == file.snapshot().stat().modifiedNanos())) {

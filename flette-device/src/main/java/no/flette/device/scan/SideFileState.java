@@ -23,10 +23,13 @@ import no.flette.platform.fs.DirectoryEntry;
 public final class SideFileState {
   private final LockNames lockNames;
   private final Consumer<List<String>> onOpenPathsChange;
+  private final Consumer<String> onOpenPath;
   private final Map<String, List<String>> openPathsByDirectory = new TreeMap<>();
   private final NavigableSet<String> worksharingDirectories = new TreeSet<>();
 
-  SideFileState(LockNames lockNames, Consumer<List<String>> onOpenPathsChange) {
+  SideFileState(
+      LockNames lockNames, Consumer<List<String>> onOpenPathsChange, Consumer<String> onOpenPath) {
+    this.onOpenPath = onOpenPath;
     this.lockNames = lockNames;
     this.onOpenPathsChange = onOpenPathsChange;
   }
@@ -72,6 +75,7 @@ public final class SideFileState {
                 .map(name -> PathKeys.joinPath(directory, PathKeys.normalizePath(name)))
                 .filter(path -> filter.classifyPath(path, false) != PathFilter.Verdict.IGNORED)
                 .toList();
+    openPaths.forEach(onOpenPath);
     List<String> oldPaths =
         openPaths.isEmpty()
             ? openPathsByDirectory.remove(directory)

@@ -1,6 +1,7 @@
 package no.flette.platform.fs;
 
-import java.io.Closeable;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -9,7 +10,6 @@ import java.nio.file.attribute.BasicFileAttributeView;
 import java.nio.file.attribute.BasicFileAttributes;
 import java.nio.file.attribute.FileTime;
 import java.time.Duration;
-import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.Nullable;
 
 /** Interprets the access times of one volume. Thread-safe. See journal/stale-saves.md. */
@@ -19,34 +19,6 @@ final class AccessTimes {
    * time that is the older of the two, and NTFS one that is over an hour old.
    */
   private static final Duration UNREAD_OFFSET = Duration.ofHours(2);
-
-  /**
-   * A {@code path} that names one file, whatever happens to its other names, until {@code release}.
-   */
-  record Alias(Path path, Closeable release) {}
-
-  private record Probe(Alias alias, FileTime unreadTime, AtomicBoolean isClosed)
-      implements AccessProbe {
-    @Override
-    public boolean isUnread() {
-      try {
-        return readAttributes(alias.path()).lastAccessTime().equals(unreadTime) && !isClosed.get();
-      } catch (IOException _) {
-        return false;
-      }
-    }
-
-    @Override
-    public void close() {
-      try {
-        if (!isClosed.getAndSet(true)) {
-          alias.release().close();
-        }
-      } catch (IOException _) {
-        // The next start deletes a remaining link.
-      }
-    }
-  }
 
   private @Nullable Boolean recordsReads;
 
@@ -61,30 +33,35 @@ final class AccessTimes {
 
   /** A creation gives the access time the birth time, and {@code touch} the modification time. */
   static boolean showsRead(BasicFileAttributes file) {
-    return file.lastAccessTime().compareTo(file.creationTime()) > 0
-        && !file.lastAccessTime().equals(file.lastModifiedTime())
-        && !file.lastAccessTime().equals(getUnreadTime(file.lastModifiedTime()));
+    int unreadOrder = file.lastAccessTime().compareTo(getUnreadTime(file.lastModifiedTime()));
+    return unreadOrder < 0
+        || (unreadOrder > 0
+            && file.lastAccessTime().compareTo(file.creationTime()) > 0
+            && !file.lastAccessTime().equals(file.lastModifiedTime()));
   }
 
-  /** Implements {@link FileSystem#openAccessProbe}, and takes ownership of {@code alias}. */
-  @Nullable AccessProbe openProbe(Alias alias, Path scratchFile) throws IOException {
-    AccessProbe probe = null;
-    try {
-      BasicFileAttributes file = readAttributes(alias.path());
-      if (file.lastAccessTime().equals(getUnreadTime(file.lastModifiedTime()))
-          && recordsReads(scratchFile)) {
-        probe = new Probe(alias, file.lastAccessTime(), new AtomicBoolean());
-      }
-      return probe;
-    } finally {
-      if (probe == null) {
-        alias.release().close();
-      }
-    }
+  /** Implements {@link FileSystem#showsReadOfVersion}. */
+  static boolean showsReadOfVersion(
+      BasicFileAttributes file, long assignedNanos, long versionNanos) {
+    return !file.lastAccessTime().equals(getUnreadTime(FileTime.from(assignedNanos, NANOSECONDS)))
+        && (file.lastModifiedTime().to(NANOSECONDS) == versionNanos || predatesWrite(file));
+  }
+
+  /**
+   * Returns whether a read by this process would destroy what {@link #showsReadOfVersion} needs.
+   */
+  static boolean needsAccessTime(Path path) throws IOException {
+    BasicFileAttributes file = readAttributes(path);
+    return file.lastAccessTime().equals(getUnreadTime(file.lastModifiedTime()))
+        || (predatesWrite(file) && showsRead(file));
+  }
+
+  private static boolean predatesWrite(BasicFileAttributes file) {
+    return file.lastAccessTime().compareTo(file.lastModifiedTime()) < 0;
   }
 
   /** Tests the volume once, since mount options, attributes and caches can each hide a read. */
-  private synchronized boolean recordsReads(Path scratchFile) throws IOException {
+  synchronized boolean recordsReads(Path scratchFile) throws IOException {
     if (recordsReads == null) {
       try {
         Files.write(scratchFile, new byte[1], StandardOpenOption.CREATE_NEW);

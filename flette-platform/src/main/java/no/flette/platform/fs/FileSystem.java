@@ -189,21 +189,37 @@ public interface FileSystem {
 
   /**
    * Returns whether the access time of a regular file shows a read, by any process. This and {@link
-   * #openAccessProbe} are implemented only where there is no {@link ReadMonitor}.
+   * #recordsReads} are implemented only where there is no {@link ReadMonitor}. A write counts too.
    */
   default boolean showsRead(String path) throws IOException {
     return false;
   }
 
   /**
-   * Returns a probe of a regular file that is unread since {@link FileHandle#setAttributes}.
-   * Returns null if it may have been read, or if the volume records no reads.
+   * Returns whether access times show the first read after {@link FileHandle#setAttributes}. Only
+   * then are {@link #createHardLink} and {@link #showsReadOfVersion} implemented.
    *
-   * @param scratchPath a private path that, with any suffix, is vacant until the probe is closed
+   * @param scratchPath a vacant private path
    */
-  default @Nullable AccessProbe openAccessProbe(String path, String scratchPath)
+  default boolean recordsReads(String scratchPath) throws IOException {
+    return false;
+  }
+
+  /** Gives the regular file at {@code path} the additional name {@code linkPath}. */
+  default void createHardLink(String path, String linkPath) throws IOException {
+    throw new UnsupportedOperationException();
+  }
+
+  /**
+   * Returns whether the access time proves that another process has read a file before any write in
+   * place replaced its content. The reads of this file system do not count.
+   *
+   * @param assignedNanos the argument of {@link FileHandle#setAttributes}
+   * @param versionNanos the latest modification time at which the file had that content
+   */
+  default boolean showsReadOfVersion(String path, long assignedNanos, long versionNanos)
       throws IOException {
-    return null;
+    return false;
   }
 
   /** Creates the one monitor of this tree, for the paths that {@code pathFilter} accepts. */

@@ -40,7 +40,10 @@ class MacHost implements NioHost {
   /** O_RDONLY, O_NONBLOCK and O_NOFOLLOW. */
   private static final int SYNC_OPEN_FLAGS = 0x4 | 0x100;
 
-  private static final int O_EVTONLY = 0x8000;
+  private static final int IOPOL_TYPE_VFS_ATIME_UPDATES = 2;
+  private static final int IOPOL_SCOPE_THREAD = 1;
+  private static final int IOPOL_ATIME_UPDATES_DEFAULT = 0;
+  private static final int IOPOL_ATIME_UPDATES_OFF = 1;
   private static final int ACL_TYPE_EXTENDED = 0x100;
   private static final int GROUP_AND_OTHER_WRITE = 022;
   private static final int UMASK = readUmask();
@@ -232,14 +235,21 @@ class MacHost implements NioHost {
     return closedFiles;
   }
 
-  /** A hard link would change the file's link count and change time. */
   @Override
-  public AccessTimes.Alias createAlias(Path file, Path link) throws IOException {
-    Result opened = LIBC.callFunction("open", file, SYNC_OPEN_FLAGS | O_EVTONLY);
-    checkResult(opened, file, null);
-    int descriptor = opened.getIntValue();
-    return new AccessTimes.Alias(
-        Path.of("/dev/fd/" + descriptor), () -> LIBC.callFunction("close", descriptor));
+  public FileHandle openKeepingAccessTime(Path root, Path file) throws IOException {
+    NioFileHandle handle = NioFileHandle.openFile(this, root, file, FileSystem.OpenMode.READ);
+    handle.setReadScope(() -> suspendAccessTimes(file));
+    return handle;
+  }
+
+  /** Keeps this thread's reads from updating the access time of {@code file} until the close. */
+  Closeable suspendAccessTimes(Path file) throws IOException {
+    setAccessTimePolicy(IOPOL_ATIME_UPDATES_OFF);
+    return () -> setAccessTimePolicy(IOPOL_ATIME_UPDATES_DEFAULT);
+  }
+
+  private static void setAccessTimePolicy(int policy) {
+    LIBC.callFunction("setiopolicy_np", IOPOL_TYPE_VFS_ATIME_UPDATES, IOPOL_SCOPE_THREAD, policy);
   }
 
   Set<WriterTable.FileId> listWrittenFiles() {

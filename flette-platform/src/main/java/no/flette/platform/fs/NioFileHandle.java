@@ -5,6 +5,7 @@ import static java.nio.file.StandardOpenOption.CREATE_NEW;
 import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
 
+import java.io.Closeable;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
@@ -26,11 +27,17 @@ final class NioFileHandle implements FileHandle {
   /** The JDK copies each transfer through a cached direct buffer of the same size. */
   private static final int MAX_TRANSFER_BYTES = 128 << 10;
 
+  /** Changes the state of the calling thread for the duration of one read. */
+  interface ReadScope {
+    Closeable enterScope() throws IOException;
+  }
+
   private final NioHost host;
   private final Path root;
   private final Path path;
   private final FileChannel channel;
   private volatile FileStat lastStat;
+  private volatile ReadScope readScope = () -> () -> {};
 
   /** Windows may update the time of a written file as late as the close. */
   private volatile @Nullable FileTime modifiedTimeAtClose;
@@ -47,7 +54,8 @@ final class NioFileHandle implements FileHandle {
     this.lastStat = host.readStat(root, path);
   }
 
-  static FileHandle openFile(NioHost host, Path root, Path file, OpenMode mode) throws IOException {
+  static NioFileHandle openFile(NioHost host, Path root, Path file, OpenMode mode)
+      throws IOException {
     FileChannel channel =
         switch (mode) {
           case READ -> FileChannel.open(file, READ, NOFOLLOW_LINKS);
@@ -62,10 +70,14 @@ final class NioFileHandle implements FileHandle {
     }
   }
 
+  void setReadScope(ReadScope scope) {
+    readScope = scope;
+  }
+
   @Override
   public int readBytes(long position, byte[] buffer, int offset, int length) throws IOException {
     int readCount = 0;
-    try {
+    try (var _ = readScope.enterScope()) {
       while (readCount < length) {
         int requestBytes = Math.min(length - readCount, MAX_TRANSFER_BYTES);
         ByteBuffer target = ByteBuffer.wrap(buffer, offset + readCount, requestBytes);

@@ -73,12 +73,17 @@ final class NioFileSystem implements FileSystem {
   @Override
   public FileHandle openFile(String path, OpenMode mode) throws IOException {
     Path file = mode == OpenMode.CREATE_NEW ? resolveEntry(path) : resolveFile(path);
-    return NioFileHandle.openFile(host, root, file, mode);
+    return mode == OpenMode.READ && AccessTimes.needsAccessTime(file)
+        ? host.openKeepingAccessTime(root, file)
+        : NioFileHandle.openFile(host, root, file, mode);
   }
 
   @Override
   public FileHandle openYielding(String path) throws IOException {
-    return host.openYielding(root, resolveFile(path));
+    Path file = resolveFile(path);
+    return AccessTimes.needsAccessTime(file)
+        ? host.openKeepingAccessTime(root, file)
+        : host.openYielding(root, file);
   }
 
   @Override
@@ -218,10 +223,20 @@ final class NioFileSystem implements FileSystem {
   }
 
   @Override
-  public @Nullable AccessProbe openAccessProbe(String path, String scratchPath) throws IOException {
-    Path scratchFile = resolveEntry(scratchPath);
-    return accessTimes.openProbe(
-        host.createAlias(resolveFile(path), resolveEntry(scratchPath + "-link")), scratchFile);
+  public boolean recordsReads(String scratchPath) throws IOException {
+    return accessTimes.recordsReads(resolveEntry(scratchPath));
+  }
+
+  @Override
+  public void createHardLink(String path, String linkPath) throws IOException {
+    Files.createLink(resolveEntry(linkPath), resolveFile(path));
+  }
+
+  @Override
+  public boolean showsReadOfVersion(String path, long assignedNanos, long versionNanos)
+      throws IOException {
+    return AccessTimes.showsReadOfVersion(
+        AccessTimes.readAttributes(resolveFile(path)), assignedNanos, versionNanos);
   }
 
   @Override

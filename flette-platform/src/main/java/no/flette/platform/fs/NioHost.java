@@ -70,12 +70,8 @@ interface NioHost {
     return closedFiles;
   }
 
-  /**
-   * Uses the hard link {@code link}, because on Windows a handle blocks the renames of ancestors.
-   */
-  default AccessTimes.Alias createAlias(Path file, Path link) throws IOException {
-    return new AccessTimes.Alias(Files.createLink(link, file), () -> Files.delete(link));
-  }
+  /** Like {@link #openYielding}, and the handle's reads do not update the access time. */
+  FileHandle openKeepingAccessTime(Path root, Path file) throws IOException;
 
   /** Implements {@link FileSystem#isRenameBlocked}. */
   default boolean isRenameBlocked(Path file) throws IOException {

@@ -1,6 +1,10 @@
 package no.flette.platform.fs;
 
+import static java.lang.foreign.ValueLayout.JAVA_LONG;
+
 import java.io.IOException;
+import java.lang.foreign.Arena;
+import java.nio.file.AccessDeniedException;
 import java.nio.file.Path;
 import no.flette.platform.os.NativeLibrary.Result;
 
@@ -15,6 +19,8 @@ record WindowsHandle(long value, Path path) implements AutoCloseable {
   static final int FILE_FLAG_OVERLAPPED = 0x40000000;
   private static final int FILE_FLAG_BACKUP_SEMANTICS = 0x02000000;
   private static final int FILE_FLAG_OPEN_REPARSE_POINT = 0x00200000;
+  private static final long FILE_WRITE_ATTRIBUTES = 0x100;
+  private static final long SUSPENDED_FILE_TIME = -1;
   private static final int OPEN_EXISTING = 3;
   private static final long INVALID_HANDLE_VALUE = -1;
 
@@ -30,6 +36,20 @@ record WindowsHandle(long value, Path path) implements AutoCloseable {
   /** Opens for overlapped reads. Follows reparse points, as a deduplicated file requires. */
   static WindowsHandle openOverlapped(Path path) throws IOException {
     return openPath(path, GENERIC_READ, FILE_SHARE_ALL, FILE_FLAG_OVERLAPPED);
+  }
+
+  /** Like {@link #openOverlapped}. Reads keep the access time if this user may set that. */
+  static WindowsHandle openKeepingAccessTime(Path path) throws IOException {
+    try (Arena arena = Arena.ofConfined()) {
+      WindowsHandle file =
+          openPath(
+              path, GENERIC_READ | FILE_WRITE_ATTRIBUTES, FILE_SHARE_ALL, FILE_FLAG_OVERLAPPED);
+      Win32.callFunction(
+          "SetFileTime", file.value, 0, arena.allocateFrom(JAVA_LONG, SUSPENDED_FILE_TIME), 0);
+      return file;
+    } catch (AccessDeniedException _) {
+      return openOverlapped(path);
+    }
   }
 
   @Override

@@ -46,7 +46,12 @@ final class WindowsHost implements NioHost {
 
   @Override
   public FileHandle openYielding(Path root, Path file) throws IOException {
-    return new YieldingFileHandle(file);
+    return new YieldingFileHandle(file, /* keepsAccessTime= */ false);
+  }
+
+  @Override
+  public FileHandle openKeepingAccessTime(Path root, Path file) throws IOException {
+    return new YieldingFileHandle(file, /* keepsAccessTime= */ true);
   }
 
   /** Windows has only the read-only flag. A read-only file cannot be flushed later. */

@@ -29,11 +29,13 @@ final class YieldingFileHandle implements FileHandle {
   private static final int[] OPLOCK_REQUEST = {1 | (12 << 16), 0x3, 0x1};
 
   private final Path path;
+  private final boolean keepsAccessTime;
   private volatile FileStat lastStat;
   private volatile boolean isClosed;
 
-  YieldingFileHandle(Path path) throws IOException {
+  YieldingFileHandle(Path path, boolean keepsAccessTime) throws IOException {
     this.path = path;
+    this.keepsAccessTime = keepsAccessTime;
     lastStat = WindowsStat.readPath(path);
   }
 
@@ -99,7 +101,10 @@ final class YieldingFileHandle implements FileHandle {
         Overlapped read = Overlapped.allocateStructure(arena, path, position)) {
       MemorySegment data = arena.allocate(length);
       boolean hasOplock = false;
-      try (WindowsHandle file = WindowsHandle.openOverlapped(path)) {
+      try (WindowsHandle file =
+          keepsAccessTime
+              ? WindowsHandle.openKeepingAccessTime(path)
+              : WindowsHandle.openOverlapped(path)) {
         hasOplock = requestOplock(arena, file, oplock);
         Result result =
             read.awaitResult(

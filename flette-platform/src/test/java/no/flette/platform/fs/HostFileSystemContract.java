@@ -25,7 +25,7 @@ import org.junit.jupiter.api.condition.DisabledOnOs;
 import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Extends the contract with cases that need a real directory. */
 abstract class HostFileSystemContract extends FileSystemContract {
@@ -65,31 +65,34 @@ abstract class HostFileSystemContract extends FileSystemContract {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"none", "read", "map"})
-  void accessProbeShowsAReadAfterTheFileIsReplaced(String access) throws IOException {
-    Path directory = Path.of(fileSystem.getRootPath());
+  @CsvSource({"none, false", "own, false", "read, true", "map, true"})
+  void hardLinkShowsAForeignReadAfterTheFileIsReplaced(String access, boolean isRead)
+      throws IOException {
+    assumeTrue(
+        fileSystem.recordsReads("scratch"), "the system reports reads, or the volume records none");
     try (FileHandle file = fileSystem.openFile("plan", FileSystem.OpenMode.CREATE_NEW)) {
       file.writeBytes(0, ByteBuffer.allocate(1));
       file.setAttributes(file.getStat().modifiedNanos(), Permissions.DEFAULT);
     }
+    long modifiedNanos = fileSystem.statPath("plan").modifiedNanos();
     assertThat(fileSystem.showsRead("plan")).isFalse();
-    try (AccessProbe probe = fileSystem.openAccessProbe("plan", "scratch")) {
-      assumeTrue(probe != null, "the system reports reads, or the volume records none");
-      try (FileChannel channel = FileChannel.open(directory.resolve("plan"));
-          Arena arena = Arena.ofConfined()) {
-        if (access.equals("read")) {
-          channel.read(ByteBuffer.allocate(1));
-        } else if (access.equals("map")) {
-          channel.map(FileChannel.MapMode.READ_ONLY, 0, 1, arena).load();
-        }
+    fileSystem.createHardLink("plan", "link");
+    try (FileChannel channel = FileChannel.open(Path.of(fileSystem.getRootPath(), "plan"));
+        FileHandle ownFile = fileSystem.openFile("plan", FileSystem.OpenMode.READ);
+        Arena arena = Arena.ofConfined()) {
+      switch (access) {
+        case "own" -> ownFile.readBytes(0, new byte[1], 0, 1);
+        case "read" -> channel.read(ByteBuffer.allocate(1));
+        case "map" -> channel.map(FileChannel.MapMode.READ_ONLY, 0, 1, arena).load();
+        default -> {}
       }
-      fileSystem.deleteFile("plan");
-      writeFile("plan", "successor");
-      Files.readAllBytes(directory.resolve("plan"));
-
-      assertThat(probe.isUnread()).isEqualTo(access.equals("none"));
     }
-    assertThat(fileSystem.listNames("")).containsExactly("plan");
+    fileSystem.deleteFile("plan");
+    writeFile("plan", "successor");
+
+    assertThat(fileSystem.showsReadOfVersion("link", modifiedNanos, modifiedNanos))
+        .isEqualTo(isRead);
+    assertThat(fileSystem.listNames("")).containsExactlyInAnyOrder("link", "plan");
   }
 
   @Test

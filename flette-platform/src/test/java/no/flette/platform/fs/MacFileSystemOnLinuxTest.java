@@ -11,6 +11,7 @@ import static no.flette.platform.fs.MacAcl.ONLY_INHERIT;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.io.Closeable;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.lang.foreign.Arena;
@@ -65,6 +66,12 @@ class MacFileSystemOnLinuxTest extends HostFileSystemContract {
           @Override
           Set<WriterTable.FileId> listWrittenFiles() {
             return Set.copyOf(writtenFiles);
+          }
+
+          @Override
+          Closeable suspendAccessTimes(Path file) throws IOException {
+            Object accessTime = Files.getAttribute(file, "lastAccessTime");
+            return () -> Files.setAttribute(file, "lastAccessTime", accessTime);
           }
 
           @Override

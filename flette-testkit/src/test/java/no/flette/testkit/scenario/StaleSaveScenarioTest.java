@@ -1,20 +1,30 @@
 package no.flette.testkit.scenario;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.stream.Collectors.toMap;
+import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
+import no.flette.core.PathKeys;
+import no.flette.core.Permissions;
 import no.flette.platform.fs.FileHandle;
 import no.flette.platform.fs.FileSystem.OpenMode;
 import no.flette.simulation.FileSystemProfile;
+import no.flette.simulation.OperationHook.Operation;
+import no.flette.simulation.SimulatedDisk;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 /** Access times tell a save of {@code beta} over an unread version from an ordinary one. */
 class StaleSaveScenarioTest extends BaseScenarioTest {
   private String installedText;
+  private String currentPath;
 
   @ParameterizedTest
   @CsvSource({
@@ -24,6 +34,28 @@ class StaleSaveScenarioTest extends BaseScenarioTest {
     "a.psd, read install read install replace, true",
     "a.psd, read install restart replace, true",
     "a.psd, read save install save, true",
+    "a.psd, read install stop save start, true",
+    "a.psd, read install stop replace start, true",
+    "a.psd, read install stop save read start, true",
+    "a.psd, read install stop read save start, false",
+    "a.psd, read install stop read replace start, false",
+    "a.psd, read install-at-once replace, true",
+    "a.psd, read install-at-once read replace, false",
+    "a.psd, read install-and-crash replace, true",
+    "a.psd, read install-empty install save, true",
+    "a.psd, read install chmod save, true",
+    "a.psd, read install delete save, true",
+    "a.psd, read install reboot save, false",
+    "a.psd, nolinks read install replace, true",
+    "a.psd, nolinks read install read wait replace, false",
+    "D/a.psd, read install rename:D/b.psd save, true",
+    "D/a.psd, read install rename:D/a-final.psd replace, true",
+    "D/a.psd, read install rename:E/a.psd replace, true",
+    "D/a.psd, read install merge:D/b.psd replace, true",
+    "D/a.psd, read install merge:E/a.psd save, true",
+    "D/a.psd, read install stop rename:D/b.psd start replace, true",
+    "D/a.psd, read install rename:D/b.psd read replace, false",
+    "D/a.psd, read install merge:E/a.psd read save, false",
     "a.psd, install save, false",
     "a.txt, read install save, false",
     "a.psd, read install read save, false",
@@ -41,6 +73,56 @@ class StaleSaveScenarioTest extends BaseScenarioTest {
     for (FileSystemProfile profile : List.of(FileSystemProfile.MACOS, FileSystemProfile.WINDOWS)) {
       assertOutcome(profile, path, script, isConflict);
     }
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "lock read install unlock restart lock replace unlock, true",
+    "lock read unlock restart install lock replace unlock, true",
+    "lock read stop unlock start install lock save unlock, true",
+    "lock read install unlock stop lock start replace unlock, true",
+    "lock read install unlock stop lock replace unlock start, true",
+    "lock read install unlock restart lock read replace unlock, false",
+    "lock read install unlock restart save, false"
+  })
+  void gapOfALockFileOutlastsARestart(String script, boolean isConflict) throws IOException {
+    for (FileSystemProfile profile : FileSystemProfile.values()) {
+      assertOutcome(profile, "a.dwg", script, isConflict);
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "read install rename:a.psb replace, true",
+    "read install rename:a.psb read replace, false"
+  })
+  void unreadVersionFollowsANewExtension(String script, boolean isConflict) throws IOException {
+    for (FileSystemProfile profile : FileSystemProfile.values()) {
+      assertOutcome(profile, "a.psd", script, isConflict);
+    }
+  }
+
+  @Test
+  void eachOfManyUnreadVersionsIsProtectedUntilItIsRead() throws IOException {
+    startCluster(1, SERVER_COUNT, FileSystemProfile.MACOS);
+    List<String> paths = IntStream.range(0, 600).mapToObj(index -> index + ".psd").toList();
+    writeFiles(alpha, paths.stream().collect(toMap(name -> name, name -> "first " + name)));
+    for (String name : paths) {
+      readFile(name);
+    }
+    writeFiles(alpha, paths.stream().collect(toMap(name -> name, name -> "second " + name)));
+    readFile(paths.getFirst());
+    for (String name : paths.subList(1, paths.size())) {
+      beta.writeText(name, "stale " + name);
+    }
+    runFor(60);
+
+    assertThat(gamma.readAllTexts()).hasSize(2 * paths.size() - 1);
+    for (String name : beta.readAllTexts().keySet()) {
+      readFile(name);
+    }
+    runFor(60);
+    assertThat(beta.getDisk().listNames(".flette/unread")).isEmpty();
   }
 
   @ParameterizedTest
@@ -64,20 +146,44 @@ class StaleSaveScenarioTest extends BaseScenarioTest {
     runScript(profile, path, script);
 
     if (isConflict) {
-      assertConflictEverywhere(path, installedText, "from beta");
+      assertConflictEverywhere(currentPath, installedText, "from beta");
     } else {
-      assertEverywhere(Map.of(path, script.endsWith("append") ? installedText + "!" : "from beta"));
+      assertEverywhere(
+          Map.of(currentPath, script.endsWith("append") ? installedText + "!" : "from beta"));
     }
   }
 
   private void runScript(FileSystemProfile profile, String path, String script) throws IOException {
     startCluster(1, SERVER_COUNT, profile);
     installedText = "from alpha";
+    currentPath = path;
     runAction("install", path);
     runFor(5);
     for (String action : script.split(" ", -1)) {
-      runAction(action, path);
+      if (action.contains(":")) {
+        renameDocument(
+            (action.startsWith("merge") ? alpha : beta).getDisk(),
+            action.substring(action.indexOf(':') + 1));
+      } else {
+        runAction(action, currentPath);
+      }
       runFor(action.equals("read") ? 0 : 10);
+    }
+  }
+
+  /** Renames the document's directory if {@code targetPath} has another one. */
+  private void renameDocument(SimulatedDisk disk, String targetPath) throws IOException {
+    if (PathKeys.getParent(targetPath).equals(PathKeys.getParent(currentPath))) {
+      disk.renamePath(currentPath, targetPath);
+    } else {
+      disk.renamePath(PathKeys.getParent(currentPath), PathKeys.getParent(targetPath));
+    }
+    currentPath = targetPath;
+  }
+
+  private void readFile(String path) throws IOException {
+    try (FileHandle file = beta.getDisk().openFile(path, OpenMode.READ)) {
+      file.readBytes(0, new byte[1], 0, 1);
     }
   }
 
@@ -85,18 +191,39 @@ class StaleSaveScenarioTest extends BaseScenarioTest {
     switch (action) {
       case "install" -> {
         installedText += "+";
-        // The daemon itself reads a file that it installs within a timestamp tick of the save.
         setPaused(beta, true);
         alpha.writeText(path, installedText);
         runFor(5);
         setPaused(beta, false);
         cluster.awaitSynced();
       }
-      case "read" -> {
-        try (FileHandle file = beta.getDisk().openFile(path, OpenMode.READ)) {
-          file.readBytes(0, new byte[1], 0, 1);
-        }
+      case "install-at-once" -> {
+        // The daemon itself reads a file that it installs within a timestamp tick of the save.
+        alpha.getDisk().setTimestampTick(Duration.ofSeconds(1));
+        beta.getDisk().setTimestampTick(Duration.ofSeconds(1));
+        installedText += "+";
+        writeAndSync(alpha, path, installedText);
       }
+      case "install-and-crash" -> {
+        crashBefore(beta, Operation.STAT, name -> name.endsWith(".old"));
+        installedText += "+";
+        alpha.writeText(path, installedText);
+        runFor(5);
+        beta.startProcess();
+      }
+      case "install-empty" -> writeAndSync(alpha, path, "");
+      case "read" -> readFile(path);
+      case "chmod" -> beta.getDisk().setPermissions(path, Permissions.of(true, false, false));
+      case "delete" -> beta.getDisk().deleteFile(path);
+      case "stop" -> beta.getNode().crashNode();
+      case "start" -> beta.startProcess();
+      case "reboot" -> {
+        runFor(60);
+        beta.getNode().losePower();
+        beta.startProcess();
+      }
+      case "nolinks" -> beta.getDisk().disableHardLinks();
+      case "wait" -> runFor(1);
       case "append" -> {
         try (FileHandle file = beta.getDisk().openFile(path, OpenMode.READ_WRITE)) {
           file.writeBytes(installedText.length(), ByteBuffer.wrap("!".getBytes(UTF_8)));

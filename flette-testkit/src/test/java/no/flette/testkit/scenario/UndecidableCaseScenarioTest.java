@@ -118,6 +118,75 @@ class UndecidableCaseScenarioTest extends BaseHistoryScenarioTest {
         new UserHistory(lockAndSave, "a.dwg=second", "a.dwg=third"));
   }
 
+  @Test
+  void staleSaveByRenameEqualsAnImmediateReloadWithoutHardLinks() throws IOException {
+    profile = FileSystemProfile.WINDOWS;
+    Action saveByRename =
+        () -> {
+          saveBuffer("new.tmp");
+          beta.getDisk().renameReplacing("new.tmp", "a.psd");
+        };
+    compareHistories(
+        () -> {
+          beta.getDisk().disableHardLinks();
+          installAfterRead("a.psd");
+        },
+        new UserHistory(saveByRename, "a.psd=second", "a.psd=third"),
+        new UserHistory(
+            () -> {
+              readFile("a.psd");
+              saveByRename.run();
+            },
+            "a.psd=third"));
+  }
+
+  @Test
+  void staleSaveInPlaceEqualsAReloadIfTheSavedFileIsReadFirst() throws IOException {
+    profile = FileSystemProfile.MACOS;
+    Action saveAndPreview =
+        () -> {
+          saveBuffer("a.psd");
+          readFile("a.psd");
+          beta.startProcess();
+        };
+    compareHistories(
+        () -> {
+          installAfterRead("a.psd");
+          runFor(5);
+          beta.getNode().crashNode();
+        },
+        new UserHistory(saveAndPreview, "a.psd=second", "a.psd=third"),
+        new UserHistory(
+            () -> {
+              readFile("a.psd");
+              saveAndPreview.run();
+            },
+            "a.psd=third"));
+  }
+
+  @Test
+  void saveUnderALockFileEqualsAnExportWhileTheDaemonIsStopped() throws IOException {
+    profile = FileSystemProfile.MACOS;
+    compareHistories(
+        () -> {
+          writeAndSync(alpha, "a.dwg", "first");
+          writeAndSync(beta, "a.dwl", "lock");
+          writeAndSync(alpha, "a.dwg", "second");
+          beta.getDisk().deleteFile("a.dwl");
+          runFor(61);
+          beta.getNode().crashNode();
+        },
+        new UserHistory(() -> saveBesideFile("a.dwl"), "a.dwg=second", "a.dwg=third"),
+        new UserHistory(() -> saveBesideFile("a.tmp"), "a.dwg=third"));
+  }
+
+  private void saveBesideFile(String temporaryPath) throws IOException {
+    beta.writeText(temporaryPath, "lock");
+    saveBuffer("a.dwg");
+    beta.getDisk().deleteFile(temporaryPath);
+    beta.startProcess();
+  }
+
   /** A slow save leaves its temporary file for long enough to be published. */
   @ParameterizedTest
   @CsvSource({"x7.txt, 0", "x7.new, 61"})

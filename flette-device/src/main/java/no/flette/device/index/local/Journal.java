@@ -35,6 +35,10 @@ public final class Journal {
     return new RestoreTable(store, transactions);
   }
 
+  public UnreadVersionTable getUnreadVersionTable() {
+    return new UnreadVersionTable(store, transactions);
+  }
+
   public void putIntent(Intent intent) {
     putRow(Table.INTENTS.getKey(intent.stagedPath()), RowCodec.encodeIntent(intent));
   }

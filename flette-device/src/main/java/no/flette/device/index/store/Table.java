@@ -63,6 +63,7 @@ public enum Table {
   RETAINED_PATHS('H'),
   REPLACED_DOTS('D'),
   LOADED_DOCUMENTS('L'),
+  UNREAD_VERSIONS('^'),
   BLOCKED_ENTRIES('z'),
   RESTORE('B'),
   IGNORE_STATE('W', Role.PERMANENT),
