@@ -55,7 +55,7 @@ confirmed cause. Scripts are in `regressions/`.
 | A20 | Lead | A backup file stayed readable after a concurrent `chmod 600`. | `CompoundRenameScenarioTest#concurrentRestrictionOfEitherName*` | Fixed: [a save names its source](bugs/backup-over-backup-misses-restriction.md) |
 | A21 | Stall | After a resolved conflict, each directory rename delays an edit by another 30 s. | `RejectedVersionScenarioTest#renamesOfAResolved*` | Fixed: [capture](capture.md) |
 | A22 | Wrong | A rename that release 0.1.0 had queued is published as a new file and a delete, so the history has one save under both names. `ccf68664` published a move. | `upgrade_publishes_queued_saves_twice.py` | Fixed: [the migration pairs both names](bugs/old-queued-rename-is-a-new-file.md) |
-| A23 | Loss | An earlier release published both a rename and a concurrent delete, and the renaming device merges the delete only after its upgrade. The file is then only in the history. | `rename_against_delete_before_upgrade.py` | Fixed: [the migration stores the KEEPs](bugs/old-rename-has-no-keep.md). Open if the device returns after the retention, or the delete arrives after its first barrier; [a fix is possible](undecidable-cases.md#second-review). |
+| A23 | Loss | An earlier release published both a rename and a concurrent delete, and the renaming device merges the delete only after its upgrade. The file is then only in the history. | `rename_against_delete_before_upgrade.py`, also with `late` and `retention` | Fixed: [the migration stores the KEEPs](bugs/old-rename-has-no-keep.md). Undecidable if the earlier release has itself collected the rename (`LegacyRecordsTest#collectedLocation*`). |
 | A24 | Access | After `chmod 600` and a new extension, a concurrent edit or another new extension is readable. | `MissedRestrictionScenarioTest#restrictionBeforeANewExtension*` | Fixed: [a delete keeps the restriction](bugs/delete-removes-restriction.md) |
 | A25 | Access | A `chmod 600` misses a file with a new extension that is installed before the `chmod` is captured. | `MissedRestrictionScenarioTest#restrictionOnAPausedDevice*` | Fixed: [change times](bugs/delayed-chmod-detaches-new-file.md) |
 | A26 | Access | After a `chmod 600` of a conflict copy, a main file with queued changes stays readable on its author. | `MissedRestrictionScenarioTest#restrictionOfACopyIsInstalled*` | Fixed: [the row keeps its mode](bugs/row-records-uninstalled-restriction.md) |
@@ -172,7 +172,7 @@ confirmed cause. Scripts are in `regressions/`.
 | U13 | Lead | `join --dry-run` failed in 1 of 3 runs with "the folder cannot be read completely". | `resolve_destroys_withheld_file.py` | Not reproduced in one run since the preview repeats a read whose listed segment the servers have collected. No test forces that race. |
 | U14 | Lead | A restored home rebuilt its index endlessly, because its journal's snapshot lacked a chain. That journal decodes since the fix, but the restore was not repeated. | `ChangeDuringRebuildScenarioTest#rebuildEnds*` | Not reproduced: 6 timings of a delete against a snapshot, each followed by a rebuild. They were not run without the fix of 867e405f. |
 | U15 | Lead | The other failing seeds of 039b8d41. The worst are 7427 and 3991. | [Simulator](#simulator) | Fixed, in the product or the oracle |
-| U16 | Lead | Untraced or partly traced seeds of the I10 and Rename checks. c805e981: 31087, 31539, 31879, 32115, 33786, 34038, 34808. 5f8cc25e: 36643, 37613, 37846, 39799, 40017, 40389, 44310, 44944. 8dc5638d: 45744, 47749, 48211, 49223, 49240, 49309. 93aa9c45: 51694, 52190, 52924, 53321, 54209, 54789. | None | Open. They precede the fixes of U7, U10 and U11, which may cover some. In 55224 of f4ffd958 a cloned device never publishes a new file. Traced and open, in the product: an ignore rule withdraws an overwriting SAVE but not its REMOVE (edcc76df 63502). Probably in the oracle: a save or touch just before a rename without inodes (f4ffd958 58996, 59670); a lost or restored index (56548; edcc76df 62154, 63049). Untraced: bcdcfc28 65056, 65972, 66413, 67176, 67697. Fixed: a delayed save at a renamed directory's old name followed it (11c5e953 7109; `InvalidRuleRenameScenarioTest`). |
+| U16 | Lead | Untraced or partly traced seeds of the I10 and Rename checks. c805e981: 31087, 31539, 31879, 32115, 33786, 34038, 34808. 5f8cc25e: 36643, 37613, 37846, 39799, 40017, 40389, 44310, 44944. 8dc5638d: 45744, 47749, 48211, 49223, 49240, 49309. 93aa9c45: 51694, 52190, 52924, 53321, 54209, 54789. | None | Open. They precede the fixes of U7, U10 and U11, which may cover some. In 55224 of f4ffd958 a cloned device never publishes a new file. Probably in the oracle: a save or touch just before a rename without inodes (f4ffd958 58996, 59670); a lost or restored index (56548; edcc76df 62154, 63049). Untraced: bcdcfc28 65056, 65972, 66413, 67176, 67697. Fixed: [an ignore rule withdrew an overwriting SAVE but not its REMOVE](bugs/ignored-overwrite-deletes-target.md) (edcc76df 63502; `IgnoredOverwriteScenarioTest`); a delayed save at a renamed directory's old name followed it (11c5e953 7109; `InvalidRuleRenameScenarioTest`). |
 | U17 | Lead | Seed 46185 on 8dc5638d: a clone renames a file that its twin deletes. A checkpoint shows the twin's records, so `ForgottenOperations` withdraws the KEEP as collected, and the file is lost. | `CollectedRenameScenarioTest` | Fixed: [the file is withheld](bugs/withdrawn-rename-loses-last-copy.md) |
 | U18 | Wrong | Seeds 4841, 7253, 56544, 59055, 64399 and 64629 of U16: a delete precedes its new name, or a leftover directory is published. | `DeleteOrderScenarioTest` | Fixed: [the order of an action](bugs/overwritten-version-goes-before-its-successor.md), [an unscanned directory](bugs/unscanned-successor-hides-new-name.md), [a restart](bugs/restart-forgets-queued-new-name.md), [the leftover](bugs/action-publishes-leftover-directory.md) |
 

@@ -137,11 +137,6 @@ Another model that wrote none of the code tried to refute the later arguments, b
 | Still open | Why | Fix |
 |---|---|---|
 | E2 and E4, where the access time [is not used](stale-saves.md#not-covered) | No argument covers a restart, a rename or the 513th document. The access time is still on the disk. | Store the unread versions in the index, move them with their rows, and probe them before the first scan. Only a save by rename while the daemon is stopped destroys the evidence. |
-| A23 after the retention | The returning device has the bytes and the stored KEEP, and the live location shows that the deleter had not seen the rename. So the evidence and the data both exist. | Hold the removal of a path with a stored KEEP until `LegacyKeeps` has run. The KEEP then uploads the content again, like any other. |
 
 **`LegacyKeeps` is acceptable as a step of the migration.** It breaks the rule that a merge causes no publication, but only once, for renames that a user made, and from a table that
-only the migration fills. Its KEEPs have an empty base, so they replace nothing, and repeating one is harmless. Without it a renamed file is lost. It has three costs:
-
-- Every device that had the renamed version may publish a KEEP, not only the renamer. One of those can undo a concurrent delete of the revived file.
-- The table is dropped at the first barrier, also without write access. A delete that arrives later, from an outbox of the old release, still wins.
-- The whole table is read in one step of the event loop.
+only the migration fills. Its KEEPs have an empty base, so they replace nothing, and repeating one is harmless. Without it a renamed file is lost. Its cost is that every device that had the renamed version may publish a KEEP, not only the renamer. One of those can undo a concurrent delete of the revived file.

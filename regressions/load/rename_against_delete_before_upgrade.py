@@ -1,7 +1,11 @@
-"""Renamed files must survive if ccf6866 published both the renames and concurrent deletes, and the renamer merges those after its upgrade."""
-import os, shutil, signal, time
+"""Renamed files must survive if ccf6866 published both the renames and concurrent deletes, and the renamer merges those after its upgrade.
+
+With `retention`, the renamer returns after the servers have collected the content.
+With `late`, the deletes stay in the deleter's outbox until the upgraded renamer is synced.
+"""
+import os, shutil, signal, sys, time
 import harness
-from harness import Cluster, exit_with_result, list_files, start_nodes
+from harness import Cluster, exit_with_result, list_files, measure_bytes, start_nodes, wait_until
 
 NEW_BINARY = os.environ["FLETTE_BINARY"]
 EXPECTED_PATHS = ["Final/plan.txt", "Kept/other.txt", "final.txt"]
@@ -10,6 +14,38 @@ EXPECTED_PATHS = ["Final/plan.txt", "Kept/other.txt", "final.txt"]
 def require_condition(condition, description):
     if not condition:
         raise RuntimeError(f"setup failed: {description}")
+
+
+def find_late_delete_violations(cluster):
+    deleter, renamer = cluster.devices
+    deleter.write_file("draft.txt", b"draft")
+    require_condition(start_nodes(cluster.nodes), "the nodes start")
+    require_condition(all(device.wait_for_state("synced", 90) for device in cluster.devices), "the devices are synced")
+    time.sleep(3)
+
+    # The deleter crashes after the servers have prepared its segment, and before one receives its commit.
+    list_volume_bytes = lambda: [measure_bytes(f"{server.home}/data/volumes") for server in cluster.servers]
+    initial_bytes = list_volume_bytes()
+    cluster.set_link_mode("deleter", [deleter.name], cluster.servers, "delay:1.5")
+    os.remove(f"{deleter.root}/draft.txt")
+    is_prepared = lambda: all(now > before for now, before in zip(list_volume_bytes(), initial_bytes))
+    require_condition(wait_until(is_prepared, 60, 0.05) is not None, "the delete is prepared")
+    cluster.set_link_mode("deleter", [deleter.name], cluster.servers, "drop_upload")
+    time.sleep(5)
+    deleter.stop_daemon()
+    cluster.set_link_mode("deleter", [deleter.name], cluster.servers, "reset")
+    time.sleep(2)
+    cluster.clear_link_mode("deleter")
+    os.rename(f"{renamer.root}/draft.txt", f"{renamer.root}/final.txt")
+    require_condition(renamer.wait_for_state("synced", 90), "the rename is acknowledged")
+
+    for node in [renamer, *cluster.servers]:
+        node.stop_daemon(signal.SIGTERM)
+    harness.FLETTE_BINARY = NEW_BINARY
+    require_condition(start_nodes([*cluster.servers, renamer]) and renamer.wait_for_state("synced", 90), "the upgraded renamer is synced")
+    require_condition(start_nodes([deleter]), "the upgraded deleter starts")
+    require_condition(all(device.wait_for_state("synced", 90) for device in (deleter, renamer, deleter)), "the upgraded devices are synced")
+    return [f"{device.name} has {list_files(device.root)}; expected final.txt" for device in cluster.devices if list_files(device.root) != ["final.txt"]]
 
 
 def find_violations(cluster):
@@ -38,7 +74,14 @@ def find_violations(cluster):
     cluster.clear_link_mode("deleter")
     cluster.clear_link_mode("renamer")
     harness.FLETTE_BINARY = NEW_BINARY
-    require_condition(start_nodes(cluster.nodes), "the upgraded nodes start")
+    require_condition(start_nodes([*cluster.servers, deleter]), "the upgraded nodes start")
+    if "retention" in sys.argv[1:]:
+        for index in range(60):
+            deleter.write_file("notes.txt", b"note %d" % index)
+            time.sleep(1)
+        os.remove(f"{deleter.root}/notes.txt")
+        require_condition(deleter.wait_for_state("acknowledged", 90), "the deleter is acknowledged")
+    require_condition(start_nodes([renamer]), "the upgraded renamer starts")
     require_condition(all(device.wait_for_state("synced", 90) for device in (renamer, deleter)), "the upgraded devices are synced")
     violations = []
     for device in cluster.devices:
@@ -52,6 +95,8 @@ def find_violations(cluster):
 
 if __name__ == "__main__":
     harness.FLETTE_BINARY = os.environ["PROTOCOL_3_BINARY"]
-    with Cluster("rename-against-delete-before-upgrade", 16500, server_count=20, use_proxy=True) as cluster:
-        violations = find_violations(cluster)
+    is_late = "late" in sys.argv[1:]
+    with Cluster("rename-against-delete-before-upgrade", 16500, server_count=10 if is_late else 20, use_proxy=True,
+                 retention="10s" if "retention" in sys.argv[1:] else "30d") as cluster:
+        violations = find_late_delete_violations(cluster) if is_late else find_violations(cluster)
     exit_with_result(violations)

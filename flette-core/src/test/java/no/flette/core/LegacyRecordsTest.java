@@ -90,6 +90,41 @@ class LegacyRecordsTest {
         .isEqualTo(recreated.getCanonicalStates());
   }
 
+  /** After the first pair the renamed file must stay (P4), and after the second it must not. */
+  @Test
+  void collectedLocationAndALaterDeleteHaveEqualCheckpoints() {
+    DotSet locationDot = DotSet.of(new Dot(1, 2));
+    NodeOperation collection =
+        Fixtures.createOperation(NODE, null, locationDot, 0).withChange(new Change.Collect());
+    ModelFolder concurrent =
+        createCheckpointAfterRename(Fixtures.createOperation(NODE, null, MOVED, 0), collection);
+    ModelFolder later =
+        createCheckpointAfterRename(
+            Fixtures.createOperation(NODE, FILE, MOVED, 0),
+            Fixtures.createOperation(
+                NODE, null, locationDot.computeUnion(DotSet.of(new Dot(2, 1))), 0));
+
+    assertThat(concurrent.getKnowledge()).isEqualTo(later.getKnowledge());
+    assertThat(concurrent.getCanonicalStates()).isEqualTo(later.getCanonicalStates()).isEmpty();
+  }
+
+  private static ModelFolder createCheckpointAfterRename(
+      NodeOperation first, NodeOperation second) {
+    ModelFolder folder = new ModelFolder();
+    LiveRecord move = createLocation(2, "a", "b", 1, MOVED);
+    folder.commitOperations(
+        CREATION_DOT, List.of(Fixtures.createOperation(NODE, FILE, DotSet.EMPTY, 0)));
+    folder.commitOperations(
+        move.dot(),
+        List.of(
+            new NodeOperation(
+                1, 0, move.chain(), move.change(), DotSet.EMPTY, DotSet.EMPTY, null)));
+    folder.commitOperations(new Dot(2, 1), List.of(first));
+    assertThat(folder.getLiveDots("a")).contains(move.dot());
+    folder.commitOperations(new Dot(2, 2), List.of(second));
+    return folder.createCheckpoint();
+  }
+
   /** In format 1, each save creates a node and replaces the live records of its path. */
   private static ModelFolder createFormat1Checkpoint(String... commands) {
     ModelFolder folder = new ModelFolder();

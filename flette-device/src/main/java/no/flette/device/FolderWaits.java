@@ -65,7 +65,9 @@ record FolderWaits(
     CompletableFuture<Void> acknowledged =
         composeCancellable(unsaved, _ -> CompletableFuture.completedFuture(null));
     CompletableFuture<Void> barrier =
-        composeCancellable(recovered.copy(), _ -> context.log().awaitBarrier());
+        composeCancellable(
+            composeCancellable(recovered.copy(), _ -> context.log().awaitBarrier()),
+            _ -> engine.getQueue().getLegacyKeeps().awaitAcknowledged());
     return composeCancellable(
         composeCancellable(
             Futures.awaitAll(List.of(barrier, acknowledged)),

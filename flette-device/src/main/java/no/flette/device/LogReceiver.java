@@ -68,6 +68,7 @@ final class LogReceiver implements FolderLog.Listener {
   private void mergeSegment(CommittedSegment committed, boolean isLive) {
     Segment segment = committed.segment();
     engine.getQueue().getLegacyEdits().observeSegment(segment);
+    engine.getQueue().getLegacyKeeps().observeSegment(segment);
     boolean isSave = !committed.isImport();
     boolean isUrgent = isSave && (isLive || engine.hasSpareInteractiveCapacity());
     // A sweep follows the checkpoint, which the installs of an import would delay.
@@ -138,6 +139,7 @@ final class LogReceiver implements FolderLog.Listener {
   }
 
   private void installCheckpoint(List<String> savedPaths) {
+    engine.getQueue().getLegacyKeeps().requestPass();
     context.filterLoader().observeCheckpoint();
     for (String path : savedPaths) {
       Lane lane = engine.hasSpareInteractiveCapacity() ? Lane.INTERACTIVE : Lane.BULK;

@@ -2,6 +2,7 @@ package no.flette.device.index;
 
 import java.time.Duration;
 import java.util.List;
+import no.flette.core.Change;
 import no.flette.core.DotSet;
 import no.flette.core.FileId;
 import no.flette.core.NodeState;
@@ -28,7 +29,8 @@ public final class HiddenNodes {
 
   /**
    * Returns the nodes of {@code homePath} that a call at least {@code minAge} ago found hidden with
-   * the same records. Omits a node from which another may still inherit a restriction.
+   * the same records. Omits a node from which another may still inherit a restriction, and one
+   * whose rename in log format 2 a returning device may still complete with a KEEP.
    */
   public List<NodeState> pollExpiredNodes(String homePath, long wallMillis, Duration minAge) {
     byte[] key = Table.HIDDEN_NODES.getKey(homePath);
@@ -54,11 +56,19 @@ public final class HiddenNodes {
     }
     return wallMillis - RowCodec.parseRow(stored::readSignedNumber) < minAge.toMillis()
         ? List.of()
-        : nodes.stream().filter(node -> !hasShownDependent(node.id())).toList();
+        : nodes.stream()
+            .filter(node -> !hasShownDependent(node.id()) && !hasLegacyRename(node))
+            .toList();
   }
 
   private boolean hasShownDependent(FileId source) {
     return index.listDependents(source).stream()
         .anyMatch(id -> index.getState(id).hasEnabledRecord());
+  }
+
+  private static boolean hasLegacyRename(NodeState node) {
+    return node.records().stream()
+        .anyMatch(record ->
+            record.change() instanceof Change.Location move && !move.shownDots().isEmpty());
   }
 }

@@ -2,8 +2,11 @@ package no.flette.device.queue;
 
 import static no.flette.core.SmallLists.filterList;
 import static no.flette.core.SmallLists.hasMatch;
+import static no.flette.core.SmallLists.mapList;
 
 import java.util.List;
+import java.util.stream.Stream;
+import no.flette.core.Change;
 import no.flette.core.Item;
 import no.flette.device.filter.PathFilter;
 import no.flette.device.work.FolderContext;
@@ -11,12 +14,15 @@ import no.flette.device.work.FolderContext;
 /** Applies the present ignore rules and selection to the new nodes that were captured earlier. */
 final class CreationFilter {
   private final FolderContext context;
+  private final EntryStore store;
   private final UnitScheduler scheduler;
   private final UnitStates states;
   private boolean isFirstScanDone;
 
-  CreationFilter(FolderContext context, UnitScheduler scheduler, UnitStates states) {
+  CreationFilter(
+      FolderContext context, EntryStore store, UnitScheduler scheduler, UnitStates states) {
     this.context = context;
+    this.store = store;
     this.scheduler = scheduler;
     this.states = states;
   }
@@ -57,7 +63,8 @@ final class CreationFilter {
     if (ignored.isEmpty()) {
       unit.checkedFilter = filter;
     } else {
-      scheduler.withdrawAutomatically(ignored);
+      scheduler.withdrawAutomatically(
+          ignored.stream().flatMap(entry -> includeOverwrites(store, entry)).toList());
     }
     return ignored.isEmpty();
   }
@@ -66,5 +73,20 @@ final class CreationFilter {
     return filter.classifyPath(
             entry.path, Operations.findItem(entry.getOperation()) instanceof Item.Directory)
         == PathFilter.Verdict.IGNORED;
+  }
+
+  /**
+   * Returns the ignored {@code save}, and the REMOVEs of the files that it was renamed over. Alone,
+   * those would publish a delete that no user made, unless the user has vacated the path since.
+   */
+  static Stream<QueueEntry> includeOverwrites(EntryStore store, QueueEntry save) {
+    boolean isVacated =
+        hasMatch(
+            mapList(store.listEntries(save.getNode()), QueueEntry::getOperation),
+            later ->
+                later.change() instanceof Change.Remove
+                    || (later.sourcePath() != null && !Operations.isGuardedKeep(later)));
+    return save.unit.entries.stream()
+        .filter(entry -> entry.equals(save) || (!isVacated && entry.isOverwrittenBy(save)));
   }
 }

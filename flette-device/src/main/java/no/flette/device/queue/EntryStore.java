@@ -27,14 +27,17 @@ import no.flette.core.FileId;
 import no.flette.core.Item;
 import no.flette.core.LiveRecord;
 import no.flette.core.NodeOperation;
+import no.flette.core.PathView;
 import no.flette.core.SegmentMerge;
 import no.flette.core.ServerSet;
 import no.flette.core.SharedBudget;
 import no.flette.core.Version;
 import no.flette.device.index.FolderIndex;
 import no.flette.device.index.local.QueueTable;
+import no.flette.device.index.rows.Entry;
 import no.flette.device.index.rows.LocalFile;
 import no.flette.device.index.rows.QueuedOperation;
+import no.flette.device.index.rows.StoredNode;
 import no.flette.device.work.FolderContext;
 import no.flette.grid.content.Upload;
 import org.jspecify.annotations.Nullable;
@@ -290,6 +293,7 @@ final class EntryStore {
           });
     }
     projectNodes(nodes, onChange);
+    restoreOverwrittenBases(removed);
     deleteSpooledFiles(removed);
     spool.scheduleSync();
     return removed;
@@ -340,6 +344,22 @@ final class EntryStore {
             .map(Map.Entry::getKey)
             .findFirst()
             .orElse(null);
+  }
+
+  /** Makes a file whose rename over another is withdrawn an unpublished edit of that one. */
+  private void restoreOverwrittenBases(List<QueueEntry> withdrawn) {
+    QueueEntry save = null;
+    for (QueueEntry entry : withdrawn.reversed()) {
+      save = Operations.isFileSave(entry.getOperation()) ? entry : save;
+      StoredNode node =
+          save != null && entry.isOverwrittenBy(save) ? index.findNode(entry.getNode()) : null;
+      Entry current = node == null ? null : index.getEntry(node.path());
+      LocalFile row = current == null ? null : current.getMain();
+      if (current != null && row != null && row.isUnpublished()) {
+        PathView overwritten = current.view().selectVersions(entry.getOperation().predecessors());
+        index.setLocal(current.path(), row.markUnpublished(row.view().mergeView(overwritten)));
+      }
+    }
   }
 
   private boolean tryBypassEntry(QueueEntry referrer, QueueEntry withdrawn) {

@@ -37,6 +37,7 @@ public final class OperationQueue {
   private final LargeUploads largeUploads;
   private final UnitScheduler scheduler;
   private final LegacyEdits legacyEdits;
+  private final LegacyKeeps legacyKeeps;
   private final Withdrawals withdrawals;
   private final Map<Priority, SpoolCopier> copiersByPriority = new EnumMap<>(Priority.class);
   private boolean isResumeScheduled;
@@ -50,6 +51,7 @@ public final class OperationQueue {
     this.store = new EntryStore(context, spool);
     this.largeUploads = new LargeUploads(context.transfers().getUploader());
     this.legacyEdits = new LegacyEdits(context.index(), this);
+    this.legacyKeeps = new LegacyKeeps(context, this);
     this.scheduler =
         new UnitScheduler(context, store, spool, largeUploads, uploadSlots, backups, legacyEdits);
     this.withdrawals = new Withdrawals(context, store, scheduler);
@@ -59,7 +61,7 @@ public final class OperationQueue {
   /** Resends the stored commits, and starts to seal operations. Called once. */
   public void startPublishing(QueueListener listener) {
     scheduler.startPublishing(listener);
-    new LegacyKeeps(context, this).finishMigration();
+    legacyKeeps.requestPass();
   }
 
   /**
@@ -130,9 +132,14 @@ public final class OperationQueue {
     return store.resolveDot(dot);
   }
 
-  /** Returns whether {@code dot} is an unsealed save whose bytes the spool does not have. */
+  /**
+   * Returns whether {@code dot} is a version that is yet to be sealed, and that the spool lacks.
+   */
   public boolean needsLocalFile(Dot dot) {
-    QueueEntry entry = dot.isProvisional() ? store.findEntry(dot.getSequence()) : null;
+    if (!dot.isProvisional()) {
+      return legacyKeeps.needsLocalFile(dot);
+    }
+    QueueEntry entry = store.findEntry(dot.getSequence());
     return entry != null
         && entry.isUnsealed()
         && entry.getSize() > 0
@@ -198,6 +205,10 @@ public final class OperationQueue {
 
   public LegacyEdits getLegacyEdits() {
     return legacyEdits;
+  }
+
+  public LegacyKeeps getLegacyKeeps() {
+    return legacyKeeps;
   }
 
   public Withdrawals getWithdrawals() {

@@ -101,4 +101,12 @@ final class QueueEntry {
     Dot dot = getOperation().getProvisionalDot();
     return referrers.stream().anyMatch(later -> later.getOperation().base().containsDot(dot));
   }
+
+  /** Returns whether this is the REMOVE of a file whose name the file of {@code save} has taken. */
+  boolean isOverwrittenBy(QueueEntry save) {
+    return getOperation().change() instanceof Change.Remove
+        && unit.equals(save.unit)
+        && path.equals(save.path)
+        && Operations.isFileSave(save.getOperation());
+  }
 }

@@ -83,7 +83,7 @@ final class UnitScheduler implements SegmentLane.Listener, Outbox.Listener {
     this.largeUploads = largeUploads;
     this.backups = backups;
     this.states = new UnitStates(context, this::retryUnit);
-    this.creationFilter = new CreationFilter(context, this, states);
+    this.creationFilter = new CreationFilter(context, store, this, states);
     this.graph =
         new DependencyGraph(sequence -> {
           QueueEntry entry = store.findEntry(sequence);

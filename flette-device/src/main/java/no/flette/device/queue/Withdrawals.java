@@ -165,7 +165,8 @@ public final class Withdrawals {
                   entry.getOperation().change() instanceof Change.Save
                       && !isShared(entry.getNode())
                       && !isDisplaced(entry)
-                      && CreationFilter.isIgnored(filter, entry)));
+                      && CreationFilter.isIgnored(filter, entry))
+              .flatMap(entry -> CreationFilter.includeOverwrites(store, entry)));
     }
   }
 

@@ -2,6 +2,7 @@ package no.flette.device.index.local;
 
 import java.util.List;
 import no.flette.core.Change;
+import no.flette.core.Dot;
 import no.flette.core.FileId;
 import no.flette.core.RecordId;
 import no.flette.device.index.rows.RecordRows;
@@ -44,16 +45,27 @@ public final class LegacyTables {
     putRow(Table.LEGACY_KEEPS.getKey(keep.version().dot(), ""), row);
   }
 
-  public List<Change.Keep> listKeeps() {
-    return Table.LEGACY_KEEPS.scanAll(store).stream()
-        .map(row -> RowCodec.parseRow(() -> RecordRows.readChange(new RowReader(row.value()), 0)))
-        .map(Change.Keep.class::cast)
+  /** Pages through the KEEPs by their version's dot. The first page follows null. */
+  public List<Change.Keep> listKeeps(@Nullable Dot afterDot, int limit) {
+    Table table = Table.LEGACY_KEEPS;
+    byte[] startKey = afterDot == null ? table.getStartKey() : table.getKey(afterDot, "\0");
+    return store.scanRows(startKey, table.getEndKey(), limit).stream()
+        .map(row -> decodeKeep(row.value()))
         .toList();
   }
 
-  public void clearKeeps() {
-    Table.LEGACY_KEEPS.clearRows(store);
+  public Change.@Nullable Keep findKeep(Dot versionDot) {
+    byte[] value = store.getValue(Table.LEGACY_KEEPS.getKey(versionDot, ""));
+    return value == null ? null : decodeKeep(value);
+  }
+
+  public void removeKeep(Dot versionDot) {
+    store.deleteKey(Table.LEGACY_KEEPS.getKey(versionDot, ""));
     transactions.markDirty();
+  }
+
+  private static Change.Keep decodeKeep(byte[] value) {
+    return (Change.Keep) RowCodec.parseRow(() -> RecordRows.readChange(new RowReader(value), 0));
   }
 
   private void putRow(byte[] key, RowWriter row) {
