@@ -23,6 +23,7 @@ import no.flette.device.filter.PathFilter;
 import no.flette.device.index.FolderIndex;
 import no.flette.device.index.rows.SpooledFile;
 import no.flette.device.reconcile.DiskState;
+import no.flette.device.reconcile.HeuristicDelay;
 import no.flette.device.transfer.FileChangedException;
 import no.flette.device.transfer.TransferQueue;
 import no.flette.device.transfer.TransferSlots;
@@ -270,6 +271,7 @@ final class ContentUploader {
       QueueEntry entry = read.job.entry;
       switch (states.get(readIndex)) {
         case DiskState.Present present when mayHaveContent(entry, present) -> {
+          entry.absentSinceNanos = null;
           usableReads.add(read);
           sources.add(
               new UploadBatch.Source(
@@ -285,6 +287,8 @@ final class ContentUploader {
         case DiskState.Unreadable(String reason, boolean isReadError) when isReadError ->
             read.job.result.completeExceptionally(new FileSystemException(null, null, reason));
         case DiskState.Unsettled _ ->
+            read.job.result.completeExceptionally(new FileChangedException(read.diskPath));
+        case DiskState.Absent _ when read.spooled == null && mayAwaitRename(entry) ->
             read.job.result.completeExceptionally(new FileChangedException(read.diskPath));
         default -> rejectFile(read);
       }
@@ -307,6 +311,15 @@ final class ContentUploader {
   private static @Nullable Version findStoredPredecessor(QueueEntry entry) {
     Version previous = entry.findPreviousVersion();
     return previous == null || previous.dot().isProvisional() ? null : previous;
+  }
+
+  /** The row of an absent file is about to follow its rename, or to be deleted. */
+  private boolean mayAwaitRename(QueueEntry entry) {
+    if (entry.absentSinceNanos == null) {
+      entry.absentSinceNanos = context.getMonotonicNanos();
+    }
+    return store.findLocalPath(entry) != null
+        && !context.hasElapsed(entry.absentSinceNanos, HeuristicDelay.MAX_DELAY);
   }
 
   private static boolean mayHaveContent(QueueEntry entry, DiskState.Present present) {

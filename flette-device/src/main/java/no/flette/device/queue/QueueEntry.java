@@ -39,6 +39,9 @@ final class QueueEntry {
   /** Set if the servers lack the stored content, which is then sent again. */
   boolean isContentMissing;
 
+  /** When an upload first missed its file at the path of its row. */
+  @Nullable Long absentSinceNanos;
+
   /** Whether its file must stay in the working copy after its withdrawal. */
   boolean isWithheld;
 

@@ -62,6 +62,26 @@ class FullGridScenarioTest {
   }
 
   @Test
+  void refusedSaveStaysQueuedDuringTheRenameOfItsDirectory() throws IOException {
+    otherWriter.writeText("Draft/plan.dwg", "original");
+    cluster.awaitSynced();
+    cluster.getWorld().runFor(Duration.ofSeconds(40));
+    cluster.getServers().forEach(server -> server.getDisk().setUsableBytes(RESERVED_BYTES * 3 / 4));
+
+    otherWriter.writeText("Draft/plan.dwg", "edit");
+    cluster.getWorld().runFor(Duration.ofMillis(100));
+    otherWriter.getDisk().renamePath("Draft", "Final");
+    cluster.getWorld().runFor(Duration.ofSeconds(3));
+
+    assertThat(bulkWriter.listEntries())
+        .as("the replaced version under the new name")
+        .doesNotContainKey("Final/plan.dwg");
+    cluster.getServers().forEach(server -> server.getDisk().setUsableBytes(1L << 30));
+    cluster.awaitSynced();
+    assertThat(bulkWriter.readText("Final/plan.dwg")).isEqualTo("edit");
+  }
+
+  @Test
   void deletesPassARefusedSaveAndFreeSpaceForIt() throws IOException {
     cluster.getServers().forEach(server -> server.getDisk().setUsableBytes(RESERVED_BYTES * 3 / 4));
     assertThat(trySave(otherWriter, "plan.dwg", 10_000)).isFalse();
