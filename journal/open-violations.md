@@ -82,7 +82,7 @@ confirmed cause. Scripts are in `regressions/`.
 | C11 | Loss | Copying a home to a new disk after an absence beyond the retention withholds its offline saves. No conflict is flagged, and both waits exit with 0. | `CollectedQueueScenarioTest#copied*` | Fixed: [evidence instead of times](bugs/saves-withheld-without-evidence.md) |
 | C12 | Lead | A conflict copy was edited and deleted, and the index was lost before the acknowledgement. The file returned. | `LostResolutionScenarioTest#indexLoss*` | Fixed: [one journal](recovery-journal.md) |
 | C13 | Wrong | Index and journal are lost under an unpublished directory rename. A conflict copy in that directory does not get the new name. | `LostJournalRenameScenarioTest#conflictExists*`; the oracle's exemption is deleted | Fixed: [the copy is published with its owner](bugs/rebuild-without-journal-splits-rename.md) |
-| E1 | Loss | A save through a hidden handle to a replaced file is lost once such files exceed a tenth of the free space, or 250,000. | `RetainedFileLimitScenarioTest#*LowDiskSpace`, `#rebootFrees*` | Fixed: [kept until it is known to be closed](bugs/hidden-handle-after-many-installs.md). Open for a handle that the listing of E17's fix omits: root's or a mapping on macOS, and another user's on a network drive. |
+| E1 | Loss | A save through a hidden handle to a replaced file is lost once such files exceed a tenth of the free space, or 250,000. | `RetainedFileLimitScenarioTest#*LowDiskSpace`, `#rebootFrees*`, `#macKeepsAFile*`, `#handleOfAnotherMachine*`; `LinuxDescriptorsTest`; never run on macOS or a network drive | Fixed: [kept until it is known to be closed](bugs/hidden-handle-after-many-installs.md). On a network drive, a handle of another machine or of a system account is [undecidable](undecidable-cases.md#replaced-files), awaiting refutation. |
 | E2 | Loss | An application that shows no sign of an open document saves over a colleague's version with no conflict. | `StaleSaveScenarioTest`; `UndecidableCaseScenarioTest#staleSave*`, `#preview*`; never run on macOS or Windows | [Fixed](stale-saves.md) for the `lockless_types` on macOS and Windows. [Undecidable](stale-saves.md#what-stays-undecidable) for other types, after a preview, and without access times, [upheld](undecidable-cases.md#second-review). Also [fixed](bugs/unread-version-forgotten.md) across stops and renames, and for any number of files. |
 | E3 | Loss | So does one whose save leaves the name vacant for over 30 s. | `UndecidableCaseScenarioTest#longVacancy*` | [Undecidable](undecidable-cases.md#documents), [upheld](undecidable-cases.md#review) |
 | E4 | Loss | So does, except on Linux, one whose save drops its lock file for over 2 s. | `StaleSaveScenarioTest`; `UndecidableCaseScenarioTest#longGap*`; never run on macOS or Windows | [Fixed](stale-saves.md). [Undecidable](stale-saves.md#what-stays-undecidable) without access times, [upheld](undecidable-cases.md#second-review). Also [fixed](bugs/unread-version-forgotten.md) if the daemon restarts within the gap. |
@@ -136,8 +136,8 @@ confirmed cause. Scripts are in `regressions/`.
 | H13 | Access | An undo returns a file to a readable directory, if its owner-only one has since been deleted by a colleague, renamed with its name reused, or replaced at once by the device. | `DeviceUndoScenarioTest`: `#directoryThatAColleagueDeleted*`, `#fileReturnsToIts*` | Fixed: [it reads all devices' links](bugs/undo-knows-only-own-links.md). |
 | H14 | Wrong | `backup restore` of an archived folder omits the changes between the last run and the archive, and exits with 0. | `OffsiteBackupTest` | Fixed: [cause](bugs/backup-restore-ignored-archive.md) |
 | H15 | Wrong | With the home of a backup device that has no daemon, `backup verify` and `restore` lack the folders' keys. | `OffsiteBackupTest` | Fixed: [cause](bugs/backup-run-discarded-membership.md) |
-| H16 | Wrong | `backup verify` does not report a folder whose whole directory is missing from the backup. | None. Back up two folders, remove one of the backup's subdirectories, verify. | Open |
-| H17 | Text | `backup verify` calls a lost volume repaired, and exits with 0, although the tree of that run can no longer be restored. After a first run on a full disk, `verify` and `restore` suspect the key. | None. Run, edit, run, wait beyond the retention, run; delete the second run's volume; run, verify, and restore `--at` a time just before the second run. | Open |
+| H16 | Wrong | `backup verify` does not report a folder whose whole directory is missing from the backup. | `OffsiteBackupScenarioTest#reportsAFolderWhose*` | Fixed: [summaries](bugs/lost-backup-volume-leaves-no-record.md) |
+| H17 | Text | `backup verify` calls a lost volume repaired, and exits with 0, although the tree of that run can no longer be restored. After a first run on a full disk, `verify` and `restore` suspect the key. | `OffsiteBackupScenarioTest#lostVolumeWith*`, `#firstRunOnAFullDisk*` | Fixed: [summaries](bugs/lost-backup-volume-leaves-no-record.md) |
 | I1 | Wrong | `wait --until synced` omits, with a warning, the saves that only written-off servers hold. | `RemovedServerScenarioTest#syncWaitIncludes*` | Fixed: [the wait fails](bugs/sync-wait-omits-written-off-servers.md) |
 | I2 | Wrong | It misses the newest saves in a cut-off site if a server was added elsewhere with `--force`, `--offline` or `--replace`. | `CutOffServersScenarioTest` | [Undecidable](undecidable-cases.md#servers), [upheld](undecidable-cases.md#review) |
 | I3 | Wrong | With only 3 servers reachable, a file has its old name if it was renamed while they were down. | `ThreeServersScenarioTest#holdersOfTheContent*` | [Undecidable](undecidable-cases.md#servers), [upheld](undecidable-cases.md#review) |

@@ -60,6 +60,7 @@ final class BackupCommand {
         }
         List<String> failedNames = new ArrayList<>();
         try (BackupRunner runner = new BackupRunner(connection, directory)) {
+          runner.registerFolders(folders);
           for (FolderAccess folder : folders) {
             if (!copyFolder(runner, folder)) {
               failedNames.add(folder.name());

@@ -111,7 +111,7 @@ final class BackupRestoreCommand extends BackupReadCommand {
       String storedName = readFolderName(folderId);
       descriptions.add(
           storedName.equals(folderId.toString())
-              ? "%s (no run is readable with this key)".formatted(folderId)
+              ? describeUnnamedFolder(folderId)
               : "%s ('%s')".formatted(folderId, storedName));
       if (storedName.equalsIgnoreCase(name) || folderId.toString().equals(name)) {
         matches.add(folderId);
@@ -123,6 +123,12 @@ final class BackupRestoreCommand extends BackupReadCommand {
               .formatted(matches.size(), name, String.join(", ", descriptions)));
     }
     return matches.getFirst();
+  }
+
+  private String describeUnnamedFolder(FolderId folderId) throws IOException {
+    return loadCatalog(folderId).isUnreadable()
+        ? folderId + " (no volume is readable with this key)"
+        : folderId + " (no run has finished)";
   }
 
   private static void showProgress(

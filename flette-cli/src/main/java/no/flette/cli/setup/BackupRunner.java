@@ -67,6 +67,13 @@ public final class BackupRunner implements Closeable {
     }
   }
 
+  /** Makes {@code backup verify} expect {@code folders}, even if the run is interrupted. */
+  public void registerFolders(List<FolderAccess> folders) throws IOException {
+    for (FolderAccess folder : folders) {
+      BackupCatalog.registerFolder(directory, folder.id());
+    }
+  }
+
   public BackupWriter.Report copyFolder(FolderAccess folder, BackupWriter.Settings settings)
       throws IOException {
     BackupCatalog catalog = BackupCatalog.loadCatalog(directory, folder.id(), folder.keys());

@@ -1,6 +1,7 @@
 package no.flette.grid.backup;
 
 import java.io.IOException;
+import java.nio.file.NoSuchFileException;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.HexFormat;
@@ -34,6 +35,7 @@ import no.flette.grid.proto.VolumeContents;
 import no.flette.grid.trust.Checkpoints;
 import no.flette.platform.Errors;
 import no.flette.platform.fs.FileHandle;
+import no.flette.platform.fs.FileOperations;
 import no.flette.platform.fs.FileSystem;
 import org.jspecify.annotations.Nullable;
 
@@ -42,7 +44,8 @@ import org.jspecify.annotations.Nullable;
  */
 public final class BackupCatalog {
   private static final Pattern FOLDER_NAME = Pattern.compile("[0-9a-f]{16}");
-  private static final Pattern VOLUME_NAME = Pattern.compile("([0-9]{8})\\.volume");
+  private static final Pattern VOLUME_NAME = Pattern.compile("([0-9]{8})\\.(volume|summary)");
+  private static final String SUMMARY_ROOT = "summaries";
 
   record Block(List<ChunkRef> chunks, DotSet dots, DotSet incompleteDots) {}
 
@@ -69,12 +72,20 @@ public final class BackupCatalog {
   final List<Integer> readableVolumes = new ArrayList<>();
   final SortedMap<Integer, String> damageByVolume = new TreeMap<>();
 
+  /** The summaries that readable volumes should have, but that are missing or damaged. */
+  final List<VolumeContents> missingSummaries = new ArrayList<>();
+
   private final Set<Integer> repairedVolumes = new HashSet<>();
+
+  /** The volumes whose entries were read, from themselves or from their summaries. */
+  private final Set<Integer> knownVolumes = new HashSet<>();
+
   private final ChunkIndex index = new ChunkIndex();
   private final List<StoredPack> packs = new ArrayList<>();
   private String folderName;
   private int nextVolumeNumber;
   private long chunkCount;
+  private boolean isRegistered;
 
   private BackupCatalog(FileSystem directory, FolderId folderId, FolderKeys keys) {
     this.directory = directory;
@@ -85,17 +96,23 @@ public final class BackupCatalog {
 
   /** Returns the folders that have a backup in {@code directory}. Blocking. */
   public static List<FolderId> listFolders(FileSystem directory) throws IOException {
-    return directory.listNames("").stream()
+    return listNames(directory, "", SUMMARY_ROOT).stream()
         .filter(FOLDER_NAME.asMatchPredicate())
         .sorted()
         .map(name -> new FolderId(HexFormat.fromHexDigitsToLong(name)))
         .toList();
   }
 
+  /** Records that {@code directory} is to have a backup of {@code folderId}. Blocking. */
+  public static void registerFolder(FileSystem directory, FolderId folderId) throws IOException {
+    FileOperations.ensureDirectory(directory, getSummaryDirectory(folderId));
+  }
+
   /** Reads each volume's table of contents, and records those that are unreadable. Blocking. */
   public static BackupCatalog loadCatalog(FileSystem directory, FolderId folderId, FolderKeys keys)
       throws IOException {
     BackupCatalog catalog = new BackupCatalog(directory, folderId, keys);
+    catalog.isRegistered = directory.statPath(getSummaryDirectory(folderId)) != null;
     catalog.listVolumeNumbers().forEach(catalog::loadVolume);
     return catalog;
   }
@@ -118,7 +135,26 @@ public final class BackupCatalog {
     return folderName;
   }
 
-  /** Describes the damaged volumes that a later run has, or has not, repaired. */
+  /** Returns whether the backup has volumes, but the keys open none of them. */
+  public boolean isUnreadable() {
+    return knownVolumes.isEmpty() && !damageByVolume.isEmpty();
+  }
+
+  /** Returns whether a volume is lost together with its summary. */
+  boolean hasUnknownEntries() {
+    return !knownVolumes.containsAll(damageByVolume.keySet());
+  }
+
+  /** Returns the lost summaries. An interrupted run may not have written its last one. */
+  List<String> listLostSummaries() {
+    return missingSummaries.stream()
+        .map(VolumeContents::getNumber)
+        .filter(number -> number < nextVolumeNumber - 1 || !isRegistered)
+        .map(this::getSummaryPath)
+        .toList();
+  }
+
+  /** Describes the damaged volumes for which a run has, or has not, copied what the grid had. */
   public List<String> listDamage(boolean isRepaired) {
     return damageByVolume.entrySet().stream()
         .filter(damage -> repairedVolumes.contains(damage.getKey()) == isRepaired)
@@ -128,6 +164,19 @@ public final class BackupCatalog {
 
   String getVolumePath(int number) {
     return String.format(Locale.ROOT, "%s/%08d.volume", folderId, number);
+  }
+
+  String getSummaryPath(int number) {
+    return String.format(Locale.ROOT, "%s/%08d.summary", getSummaryDirectory(folderId), number);
+  }
+
+  /** Returns every directory on the paths of the folder's files. */
+  List<String> listDirectories() {
+    return List.of("", folderId.toString(), SUMMARY_ROOT, getSummaryDirectory(folderId));
+  }
+
+  private static String getSummaryDirectory(FolderId folderId) {
+    return SUMMARY_ROOT + "/" + folderId;
   }
 
   FileHandle openVolume(int number) throws IOException {
@@ -207,11 +256,18 @@ public final class BackupCatalog {
         .reduce(DotSet.EMPTY, DotSet::computeUnion);
   }
 
-  private List<Integer> listVolumeNumbers() throws IOException {
-    if (directory.statPath(folderId.toString()) == null) {
-      return List.of();
+  private static Set<String> listNames(FileSystem directory, String... paths) throws IOException {
+    Set<String> names = new HashSet<>();
+    for (String path : paths) {
+      if (directory.statPath(path) != null) {
+        names.addAll(directory.listNames(path));
+      }
     }
-    return directory.listNames(folderId.toString()).stream()
+    return names;
+  }
+
+  private List<Integer> listVolumeNumbers() throws IOException {
+    return listNames(directory, folderId.toString(), getSummaryDirectory(folderId)).stream()
         .map(VOLUME_NAME::matcher)
         .filter(Matcher::matches)
         .map(matcher -> Integer.parseInt(matcher.group(1)))
@@ -224,17 +280,51 @@ public final class BackupCatalog {
       damageByVolume.put(nextVolumeNumber, "missing; the next volume is number " + number);
     }
     nextVolumeNumber = number + 1;
-    try (FileHandle file = openVolume(number)) {
-      VolumeCodec.Table table = VolumeCodec.readTable(file, keys);
-      FormatException.checkRange("volume number", table.contents().getNumber(), number, number);
+    VolumeContents entries = readSummary(number);
+    try {
+      VolumeCodec.Table table = readTable(getVolumePath(number), number);
       addChunks(
           number,
           table.dataPosition(),
           WireTypes.fromChunkProtos(table.contents().getChunksList()));
-      addEntries(table.contents());
       readableVolumes.add(number);
+      VolumeContents summary = VolumeCodec.createSummary(table.contents());
+      if (!summary.equals(entries)) {
+        missingSummaries.add(summary);
+        entries = summary;
+      }
     } catch (IOException error) {
-      damageByVolume.put(number, Errors.describeError(error));
+      recordDamage(number, error);
+    }
+    if (entries != null) {
+      try {
+        addEntries(entries);
+        knownVolumes.add(number);
+      } catch (FormatException error) {
+        recordDamage(number, error);
+      }
+    }
+  }
+
+  private void recordDamage(int number, IOException error) {
+    damageByVolume.put(
+        number, error instanceof NoSuchFileException ? "missing" : Errors.describeError(error));
+  }
+
+  /** Returns null if the summary is missing or damaged. */
+  private @Nullable VolumeContents readSummary(int number) {
+    try {
+      return readTable(getSummaryPath(number), number).contents();
+    } catch (IOException _) {
+      return null;
+    }
+  }
+
+  private VolumeCodec.Table readTable(String path, int number) throws IOException {
+    try (FileHandle file = directory.openFile(path, FileSystem.OpenMode.READ)) {
+      VolumeCodec.Table table = VolumeCodec.readTable(file, keys);
+      FormatException.checkRange("volume number", table.contents().getNumber(), number, number);
+      return table;
     }
   }
 

@@ -110,6 +110,7 @@ public final class BackupSearch implements LogSearch {
     List<Base> selected = new ArrayList<>();
     for (Base base : catalog.bases.subList(0, run.baseCount()).reversed()) {
       if (base.checkpoint().timeMillis() <= timeMillis
+          && catalog.hasChunks(base.header())
           && selected.stream().noneMatch(newer -> newer.vector().containsAll(base.vector()))) {
         selected.add(base);
       }

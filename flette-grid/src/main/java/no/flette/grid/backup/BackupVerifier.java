@@ -52,8 +52,10 @@ public final class BackupVerifier {
 
   /** {@code onProgress} receives the bytes that have been read so far. */
   public CompletableFuture<Report> verifyBackup(LongConsumer onProgress) {
-    if (catalog.readableVolumes.isEmpty()) {
+    if (catalog.isUnreadable()) {
       problems.addProblem("no volume is readable; the key may belong to another grid");
+    } else if (catalog.readableVolumes.isEmpty() && !catalog.damageByVolume.isEmpty()) {
+      problems.addProblem("all volumes in the directory %s are lost".formatted(catalog.folderId));
     }
     return chunks
         .scrubVolumes(volumeBytes -> {
@@ -61,9 +63,6 @@ public final class BackupVerifier {
           onProgress.accept(byteCount);
         })
         .thenCompose(_ -> {
-          catalog
-              .listDamage(/* isRepaired= */ true)
-              .forEach(line -> warnings.addProblem(line + "; a later run has repaired it"));
           catalog.listDamage(/* isRepaired= */ false).forEach(problems::addProblem);
           DotSet completeDots = catalog.collectCompleteDots();
           List<Block> blocks =
@@ -125,7 +124,11 @@ public final class BackupVerifier {
 
   private Report verifyRuns() {
     DotSet logDots = catalog.collectLogDots();
-    DotSet lostDots = DotSet.EMPTY;
+    DotSet lostDots =
+        catalog.blocks.stream()
+            .map(Block::dots)
+            .reduce(DotSet.EMPTY, DotSet::computeUnion)
+            .computeDifference(logDots);
     Long endMillis = null;
     for (Run run : catalog.runs) {
       DotSet baseDots = BackupCatalog.collectBaseDots(catalog.bases.subList(0, run.baseCount()));
@@ -137,10 +140,25 @@ public final class BackupVerifier {
       }
     }
     if (!lostDots.isEmpty()) {
-      problems.addProblem("the commits of %d changes are lost".formatted(lostDots.countDots()));
+      problems.addProblem(
+          "the commits of %d changes are lost, so the trees of their times cannot be restored"
+              .formatted(lostDots.countDots()));
+    }
+    if (catalog.hasUnknownEntries() && !catalog.isUnreadable()) {
+      problems.addProblem("a volume and its summary are both lost, so its entries are unknown");
     }
     if (endMillis == null && !hasArchive()) {
       problems.addProblem("no run is complete");
+    }
+    String repairOutcome =
+        problems.listMessages().isEmpty()
+            ? "; a later run has repaired it"
+            : "; a later run has copied only what the grid still had";
+    catalog
+        .listDamage(/* isRepaired= */ true)
+        .forEach(line -> warnings.addProblem(line + repairOutcome));
+    for (String path : catalog.listLostSummaries()) {
+      problems.addProblem(path + ": missing or damaged; the next run writes it again");
     }
     return new Report(byteCount, endMillis, warnings.listMessages(), problems.listMessages());
   }

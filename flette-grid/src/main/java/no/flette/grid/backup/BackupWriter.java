@@ -97,6 +97,7 @@ public final class BackupWriter {
             ? new BackupChunks(scheduler, catalog).scrubVolumes(_ -> {})
             : completedFuture(null);
     return scrub
+        .thenCompose(_ -> volumes.startRun())
         .thenRun(this::selectCompleteParts)
         .thenCompose(_ ->
             ServerPool.READ_RETRY_POLICY.runOperation(

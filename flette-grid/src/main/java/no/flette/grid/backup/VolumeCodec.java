@@ -41,6 +41,10 @@ final class VolumeCodec {
     return ReedSolomon.FRAGMENT_COUNT * chunk.range().length();
   }
 
+  static VolumeContents createSummary(VolumeContents contents) {
+    return contents.toBuilder().clearChunks().setIsSummary(true).build();
+  }
+
   static Frames encryptChunks(Map<Hash, byte[]> plaintexts, FolderKeys keys, RandomGenerator random)
       throws IOException {
     PackBuilder builder = new PackBuilder(random, keys);

@@ -56,6 +56,19 @@ final class VolumeWriter {
     contents.setNumber(catalog.getNextVolumeNumber());
   }
 
+  /** Registers the folder, and writes the summaries that its volumes lack. */
+  CompletableFuture<Void> startRun() {
+    return Workers.runAction(
+        scheduler,
+        Lane.BULK,
+        () -> {
+          BackupCatalog.registerFolder(catalog.directory, catalog.folderId);
+          for (VolumeContents summary : catalog.missingSummaries) {
+            writeSummary(summary);
+          }
+        });
+  }
+
   long getAddedByteCount() {
     return addedByteCount;
   }
@@ -161,8 +174,16 @@ final class VolumeWriter {
       throw new IOException("another run has written " + path);
     }
     // A run that was killed may have left its last rename, or the directory, unsynced.
-    catalog.directory.syncPaths(List.of("", PathKeys.getParent(path)));
+    catalog.directory.syncPaths(catalog.listDirectories());
     FileOperations.writeAtomically(
         catalog.directory, path, VolumeCodec.encodeVolume(table, data, catalog.keys, random));
+    writeSummary(VolumeCodec.createSummary(table));
+  }
+
+  private void writeSummary(VolumeContents summary) throws IOException {
+    FileOperations.writeAtomically(
+        catalog.directory,
+        catalog.getSummaryPath(summary.getNumber()),
+        VolumeCodec.encodeVolume(summary, ByteString.EMPTY, catalog.keys, random));
   }
 }

@@ -39,6 +39,7 @@ import no.flette.testkit.simulator.SimulatedServer;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -143,9 +144,16 @@ class OffsiteBackupScenarioTest extends BaseScenarioTest {
     assertAllTreesAreRestorable();
   }
 
-  @Test
-  void resumesAfterAPowerLossAtEveryStep() throws IOException {
+  /** A collection between two runs would change their number of steps. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void resumesAfterAPowerLossAtEveryStep(boolean isCollected) throws IOException {
+    if (!isCollected) {
+      super.startDefaultCluster();
+      gamma.getNode().crashNode();
+    }
     saveFiles(7);
+    runFor(COLLECTION_SECONDS);
     boolean hasLostPower = true;
     long minAddedByteCount = Long.MAX_VALUE;
     for (int step = 1; hasLostPower; step++) {
@@ -198,6 +206,75 @@ class OffsiteBackupScenarioTest extends BaseScenarioTest {
       assertThat(verifyBackup().problems()).isEmpty();
       assertThat(restoreTree(LAST_RUN)).isEqualTo(describeTree(alpha.getDisk(), ""));
     }
+  }
+
+  @Test
+  void reportsAFolderWhoseDirectoryIsMissing() throws IOException {
+    saveFiles(2);
+    runBackup();
+    String folderName = loadCatalog().getFolderName();
+
+    getBackupDisk().deleteRecursively(getFolderId().toString());
+
+    assertThat(BackupCatalog.listFolders(getBackupDisk())).containsExactly(getFolderId());
+    assertThat(loadCatalog().getFolderName()).isEqualTo(folderName);
+    assertThat(verifyBackup().problems()).first().asString().contains("all volumes");
+    runBackup();
+    assertAllTreesAreRestorable();
+  }
+
+  @Test
+  void reportsAndRewritesLostSummaries() throws IOException {
+    writeAndSync(alpha, "plan", "first");
+    runBackup();
+
+    getBackupDisk().deleteRecursively("summaries");
+
+    assertThat(verifyBackup().problems()).singleElement().asString().contains("00000000.summary");
+    assertThat(runBackup().addedByteCount()).isZero();
+    assertThat(verifyBackup().problems()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"false, false", "true, false", "true, true"})
+  void lostVolumeWithCollectedHistoryIsNotRepaired(boolean hasLaterRun, boolean losesSummary)
+      throws IOException {
+    writeAndSync(alpha, "plan", "first");
+    runBackup();
+    alpha.writeText("plan", "second");
+    recordTree();
+    long lostMillis = getWallMillis() - 500;
+    runBackup();
+    String volume = listVolumes().getLast();
+    writeAndSync(alpha, "plan", "third");
+    runFor(COLLECTION_SECONDS);
+    if (hasLaterRun) {
+      runBackup();
+    }
+
+    getBackupDisk().deleteFile(volume);
+    if (losesSummary) {
+      getBackupDisk().deleteFile("summaries/" + volume.replace(".volume", ".summary"));
+    }
+    assertThat(verifyBackup().problems()).first().asString().startsWith(volume + ": missing");
+    runBackup();
+
+    assertThatIOException().isThrownBy(() -> restoreTree(lostMillis));
+    BackupVerifier.Report report = verifyBackup();
+    assertThat(report.problems()).anyMatch(problem -> problem.contains("lost"));
+    assertThat(report.warnings()).singleElement().asString().contains(volume, "only what the grid");
+    assertThat(restoreTree(LAST_RUN)).isEqualTo(describeTree(alpha.getDisk(), ""));
+  }
+
+  @Test
+  void firstRunOnAFullDiskDoesNotSuggestAWrongKey() throws IOException {
+    saveFiles(2);
+    getBackupDisk().setUsableBytes(VOLUME_BYTES / 2);
+
+    assertThatIOException().isThrownBy(this::runBackup).isInstanceOf(NoSpaceException.class);
+
+    assertThat(verifyBackup().problems()).containsExactly("no run is complete");
+    assertThat(loadCatalog().isUnreadable()).isFalse();
   }
 
   @Test
