@@ -58,6 +58,18 @@ E10 is the price of deciding another pair: a finished save, which must be publis
 `writer_probe_needs_lease.py` shows these facts. The failed open is reported to its caller and loses nothing. Fewer probes would make it rarer, but not impossible; an
 unprivileged probe without a side effect would refute this.
 
+## Replaced files
+
+E1. On a network drive, another machine holds an idle handle to one replaced version, or to none. No call of this client differs: an NFSv3 server does not know its open files, and an SMB server
+lists them only to administrators. A colleague then saves more versions than the disk holds. The first history needs that version kept, and it can be any of them. The second needs one deleted, or the
+last save never arrives (P5), and other programs' saves fail on the full disk (E17). `RetainedFileLimitScenarioTest#handleOfAnotherMachineEqualsNoHandle` requires equal digests.
+
+Every version that exists at the delete is kept; only a later write through that handle is not. NFS fails it with `ESTALE`. Larger limits only move the boundary.
+The same holds for a system account's handle on this machine, or any under `hidepid`, as long as the machine is not rebooted.
+
+**Where to attack.** An NFS client renames an unlinked file that is open locally to `.nfsXXXX`, which shows root's handle, but only once the delete is irrevocably scheduled.
+On macOS, a privileged save that starts and closes between the last `stat` and the `delete` is missed, since no call does both.
+
 ## Servers
 
 I2. A device reaches 3 of 12 servers. In one history the other 9 accept no save, so the device is in sync. In the other, an administrator has forced a tenth server into them.

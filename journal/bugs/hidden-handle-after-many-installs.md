@@ -34,6 +34,10 @@ new listing is a proof for the processes that it covers. The file is examined on
 The uncovered handles keep the protection of the limits, as in every release. The simulated macOS disk had reported closed files like Linux, which is why no seed found the full disk.
 It now answers like the real one. The calls to libproc and a real network drive were not run.
 
+**Fourth fix.** On macOS the file is removed with the system call `delete`, which fails with `EBUSY` while any process has a descriptor or a mapping. On a Linux network drive it stays while
+another login user who may write to it has a process. The rest is [undecidable](../undecidable-cases.md#replaced-files). Probing with `delete` on a second hard link was rejected: it changes the file's
+change time, so each probe would cost a hash, and SMB and exFAT have no hard links. Neither `delete` nor a network drive was run.
+
 **Cost.** On macOS and network drives the retained files use their space budget more often. A start and a wait examine each of them, and a lost index hashes them.
 Without a wait, a save to one of 250,000 files can take 41 minutes to be found. If the file was renamed meanwhile, the save can appear at the old name.
 

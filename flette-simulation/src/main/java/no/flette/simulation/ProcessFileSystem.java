@@ -116,6 +116,12 @@ final class ProcessFileSystem implements FileSystem {
   }
 
   @Override
+  public boolean deleteUnlessBusy(String path) throws IOException {
+    runHook(Operation.DELETE, path);
+    return disk.deleteUnlessBusy(path);
+  }
+
+  @Override
   public void deleteDirectory(String path) throws IOException {
     runHook(Operation.DELETE, path);
     disk.deleteDirectory(path);

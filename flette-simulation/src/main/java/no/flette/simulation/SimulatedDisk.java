@@ -56,6 +56,7 @@ public final class SimulatedDisk implements FileSystem {
   private final SplittableRandom random;
   private WatcherFaults watcherFaults = WatcherFaults.NONE;
   private boolean areWritersUnknown;
+  private boolean areWritersUnlisted;
   private final Set<String> unflushablePaths = new HashSet<>();
 
   SimulatedDisk(Clock clock, FileSystemProfile profile, SplittableRandom random) {
@@ -185,6 +186,12 @@ public final class SimulatedDisk implements FileSystem {
   }
 
   @Override
+  public boolean deleteUnlessBusy(String path) throws IOException {
+    return (tree.profile != FileSystemProfile.MACOS || tree.requireInode(path).writerCount == 0)
+        && FileSystem.super.deleteUnlessBusy(path);
+  }
+
+  @Override
   public void deleteDirectory(String path) throws IOException {
     if (!tree.requireInode(path, FileStat.Type.DIRECTORY).children.isEmpty()) {
       throw new DirectoryNotEmptyException(path);
@@ -212,7 +219,7 @@ public final class SimulatedDisk implements FileSystem {
   @Override
   public WriterState probeWriters(String path) throws IOException {
     Inode inode = tree.requireInode(path);
-    if (areWritersUnknown) {
+    if (areWritersUnknown || areWritersUnlisted) {
       return WriterState.UNKNOWN;
     }
     if (inode.writerCount > 0) {
@@ -230,7 +237,7 @@ public final class SimulatedDisk implements FileSystem {
     for (String path : paths) {
       if (!areWritersUnknown
           && statPath(path) != null
-          && tree.requireInode(path).writerCount == 0) {
+          && (areWritersUnlisted || tree.requireInode(path).writerCount == 0)) {
         closedPaths.add(path);
       }
     }
@@ -438,6 +445,11 @@ public final class SimulatedDisk implements FileSystem {
   /** Hides all handles from every probe, as for the files of another user. */
   public void setWritersUnknown(boolean areWritersUnknown) {
     this.areWritersUnknown = areWritersUnknown;
+  }
+
+  /** Omits all handles from the listing, as for those of the superuser or of another machine. */
+  public void setWritersUnlisted(boolean areWritersUnlisted) {
+    this.areWritersUnlisted = areWritersUnlisted;
   }
 
   /** Makes new files and directories owner-only, as a umask of 077 does. */

@@ -156,6 +156,11 @@ public final class SharedFileSystem implements FileSystem {
   }
 
   @Override
+  public boolean deleteUnlessBusy(String path) throws IOException {
+    return delegate.deleteUnlessBusy(path);
+  }
+
+  @Override
   public void deleteDirectory(String path) throws IOException {
     delegate.deleteDirectory(path);
   }

@@ -265,13 +265,7 @@ public final class RetainedFiles {
     context.workingCopy().verifyRoot();
     for (RetainedFile file : files) {
       try {
-        FileStat stat = context.getFileSystem().statPath(file.privatePath());
-        observations.add(
-            new Observation(
-                file,
-                stat != null && file.snapshot().isCurrent(stat)
-                    ? file.snapshot()
-                    : context.workingCopy().takeRacySnapshot(file.privatePath())));
+        observations.add(new Observation(file, readSnapshot(file)));
       } catch (IOException e) {
         LoggerFactory.getLogger(RetainedFiles.class)
             .warn(
@@ -313,14 +307,62 @@ public final class RetainedFiles {
             expendable.listFiles(), rows.getUsage(), expendable.usableBytes(), wallMillis);
     return selectClosedFiles(expired)
         .thenCompose(this::pollFiles)
-        .thenAccept(closed -> {
-          closed.listFiles().forEach(rows::removeFile);
+        .thenCompose(closed -> deleteFiles(closed.listFiles()))
+        .thenAccept(deletedPaths -> {
+          deletedPaths.stream()
+              .map(rows::findFile)
+              .filter(Objects::nonNull)
+              .forEach(rows::removeFile);
           isOverBudget =
               RetentionBudget.isExceeded(rows.getUsage(), expendable.usableBytes())
-                  && closed.observations().size() < expired.size();
+                  && deletedPaths.size() < expired.size();
           rows.evictInactiveFiles(wallMillis);
-          context.discardAfterSync(listPrivatePaths(closed.listFiles()));
         });
+  }
+
+  /**
+   * Returns the private paths of the deleted {@code files}. Waits for the index, because the
+   * recovery of an intent or of a queued save needs its file.
+   */
+  private CompletableFuture<List<String>> deleteFiles(List<RetainedFile> files) {
+    if (files.isEmpty()) {
+      return CompletableFuture.completedFuture(List.of());
+    }
+    return context
+        .index()
+        .getTransactions()
+        .syncStore(Lane.BULK)
+        .thenCompose(_ ->
+            context
+                .getScheduler()
+                .offloadWork(
+                    Lane.BULK,
+                    () ->
+                        listPrivatePaths(files.stream().filter(this::deleteIfUnchanged).toList())))
+        .exceptionally(error -> {
+          LoggerFactory.getLogger(RetainedFiles.class)
+              .warn("cannot delete {} displaced file(s)", files.size(), error);
+          return List.of();
+        });
+  }
+
+  private boolean deleteIfUnchanged(RetainedFile file) {
+    try {
+      Snapshot current = readSnapshot(file);
+      return current != null
+          && current.hasContentOf(file.snapshot())
+          && context.getFileSystem().deleteUnlessBusy(file.privatePath());
+    } catch (IOException e) {
+      LoggerFactory.getLogger(RetainedFiles.class).warn("cannot delete {}", file.privatePath(), e);
+      return false;
+    }
+  }
+
+  private @Nullable Snapshot readSnapshot(RetainedFile file) throws IOException {
+    FileStat stat = context.getFileSystem().statPath(file.privatePath());
+    return stat != null && file.snapshot().isCurrent(stat)
+        ? file.snapshot()
+        : context.workingCopy().takeRacySnapshot(file.privatePath());
   }
 
   /** A reboot has closed even the descriptors that no probe reports. */

@@ -133,6 +133,15 @@ public interface FileSystem {
   /** Deletes a file or a symbolic link. */
   void deleteFile(String path) throws IOException;
 
+  /**
+   * Deletes a file, or returns false if the system refuses because any process has it open or
+   * mapped. Only macOS can refuse.
+   */
+  default boolean deleteUnlessBusy(String path) throws IOException {
+    deleteFile(path);
+    return true;
+  }
+
   /** Deletes an empty directory, or throws {@link DirectoryNotEmptyException}. */
   void deleteDirectory(String path) throws IOException;
 

@@ -225,8 +225,14 @@ final class LinuxFileSystem implements FileSystem {
   public Set<String> selectClosedFiles(Collection<String> paths) throws IOException {
     Set<String> closedPaths = new HashSet<>();
     boolean isLocal = root.getMount().type().isLocal();
+    Set<Integer> otherUserIds = isLocal ? Set.of() : LinuxDescriptors.listOtherUsers();
     for (String path : paths) {
-      WriterState writers = root.statEntry(path) == null ? null : probeWriters(path);
+      Statx entry = root.statEntry(path);
+      if (entry == null
+          || LinuxDescriptors.isWritableByAny(otherUserIds, entry.userId(), entry.mode())) {
+        continue;
+      }
+      WriterState writers = probeWriters(path);
       if (writers == WriterState.CLOSED || (writers == WriterState.UNKNOWN && !isLocal)) {
         closedPaths.add(path);
       }

@@ -35,6 +35,7 @@ class MacHost implements NioHost {
   static final NativeLibrary LIBC = NativeLibrary.loadLibc();
   static final int RENAME_SWAP = 0x2;
   static final int RENAME_EXCL = 0x4;
+  static final int EBUSY = 16;
   static final int ENOTSUP = 45;
 
   /** O_RDONLY, O_NONBLOCK and O_NOFOLLOW. */
@@ -126,6 +127,21 @@ class MacHost implements NioHost {
   @Override
   public void deleteEntry(Path entry) throws IOException {
     runChange(List.of(entry), () -> NioHost.super.deleteEntry(entry));
+  }
+
+  @Override
+  public boolean deleteUnlessBusy(Path file) throws IOException {
+    Result result = callDelete(file);
+    if (result.getIntValue() < 0 && result.errorCode() == EBUSY) {
+      return false;
+    }
+    checkResult(result, file, null);
+    return true;
+  }
+
+  /** The system call {@code delete} fails while the vnode has any descriptor or mapping. */
+  Result callDelete(Path file) {
+    return LIBC.callFunction("__delete", file);
   }
 
   @Override

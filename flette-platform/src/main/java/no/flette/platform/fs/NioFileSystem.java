@@ -172,6 +172,11 @@ final class NioFileSystem implements FileSystem {
   }
 
   @Override
+  public boolean deleteUnlessBusy(String path) throws IOException {
+    return host.deleteUnlessBusy(resolveFile(path));
+  }
+
+  @Override
   public void deleteDirectory(String path) throws IOException {
     Path directory = resolveEntry(path);
     if (readType(directory) != FileStat.Type.DIRECTORY) {

@@ -51,6 +51,12 @@ interface NioHost {
     Files.delete(entry);
   }
 
+  /** Implements {@link FileSystem#deleteUnlessBusy}. */
+  default boolean deleteUnlessBusy(Path file) throws IOException {
+    deleteEntry(file);
+    return true;
+  }
+
   /** Writes a file or directory to the drive, or to its cache. */
   void syncEntry(Path entry, FileStat stat) throws IOException;
 

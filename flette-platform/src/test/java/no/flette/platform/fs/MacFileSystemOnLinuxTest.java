@@ -64,6 +64,13 @@ class MacFileSystemOnLinuxTest extends HostFileSystemContract {
           }
 
           @Override
+          Result callDelete(Path file) {
+            return file.endsWith("mapped")
+                ? new Result(-1, EBUSY)
+                : LIBC.callFunction("unlink", file);
+          }
+
+          @Override
           Set<WriterTable.FileId> listWrittenFiles() {
             return Set.copyOf(writtenFiles);
           }
@@ -126,6 +133,17 @@ class MacFileSystemOnLinuxTest extends HostFileSystemContract {
 
     assertThat(fileSystem.selectClosedFiles(paths)).containsExactly("closed");
     assertThat(fileSystem.selectClosedFiles(List.of("missing"))).isEmpty();
+  }
+
+  @Test
+  void busyFileIsNotDeleted() throws IOException {
+    writeFile("mapped", "text");
+    writeFile("closed", "text");
+
+    assertThat(fileSystem.deleteUnlessBusy("mapped")).isFalse();
+    assertThat(fileSystem.deleteUnlessBusy("closed")).isTrue();
+
+    assertThat(fileSystem.listNames("")).containsExactly("mapped");
   }
 
   @Test

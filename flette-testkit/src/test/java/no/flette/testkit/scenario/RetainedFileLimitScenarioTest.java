@@ -134,6 +134,57 @@ class RetainedFileLimitScenarioTest extends BaseScenarioTest {
   }
 
   @Test
+  void macKeepsAFileWithAnUnlistedHandleUntilItsClose() throws IOException {
+    startCluster(1, SERVER_COUNT, FileSystemProfile.MACOS);
+    writeAndSync(alpha, "plan", "x".repeat(500_000));
+    runFor(5);
+    beta.getDisk().setWritersUnlisted(true);
+
+    try (FileHandle file = beta.getDisk().openFile("plan", FileSystem.OpenMode.READ_WRITE)) {
+      writeAndSync(alpha, "plan", "second");
+      beta.getDisk().setUsableBytes(3_000_000);
+      runFor(60);
+      writeLateSave(file);
+    }
+    runFor(60);
+
+    assertThat(alpha.readAllTexts().values())
+        .contains("second")
+        .anyMatch(text -> text.startsWith("from beta"));
+    assertThat(beta.getDisk().listRecursively().entrySet())
+        .noneMatch(
+            entry -> entry.getKey().startsWith(".flette") && entry.getValue().size() == 500_000);
+  }
+
+  /**
+   * Undecidable: another machine has one replaced version open on a network drive, or none. The
+   * versions exceed the disk, so one of them has to be deleted for the last to arrive.
+   */
+  @Test
+  void handleOfAnotherMachineEqualsNoHandle() throws IOException {
+    assertThat(installMoreThanTheDiskHolds(/* hasHandle= */ true))
+        .isEqualTo(installMoreThanTheDiskHolds(/* hasHandle= */ false));
+  }
+
+  /** Returns the digest of every event, frame and disk operation of the daemons. */
+  private Object installMoreThanTheDiskHolds(boolean hasHandle) throws IOException {
+    startCluster(1, SERVER_COUNT, FileSystemProfile.LINUX);
+    writeAndSync(alpha, "plan", "x".repeat(1_000_000));
+    runFor(5);
+    beta.getDisk().setWritersUnlisted(true);
+    beta.getDisk().setUsableBytes(80_000_000);
+    try (var _ =
+        hasHandle ? beta.getDisk().openFile("plan", FileSystem.OpenMode.READ_WRITE) : null) {
+      for (int index = 0; index <= 80; index++) {
+        writeAndSync(alpha, "plan", "x".repeat(1_000_000) + index);
+        runFor(10);
+      }
+      assertThat(beta.readAllTexts().get("plan")).endsWith("x80");
+      return cluster.getWorld().getTraceDigest();
+    }
+  }
+
+  @Test
   void rebootFreesTheReplacedFilesBeyondTheBudget() throws IOException {
     writeAndSync(alpha, "plan", "x".repeat(500_000));
     runFor(5);
