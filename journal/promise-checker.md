@@ -162,3 +162,8 @@ The cause is not established. These are the leads:
 - Five of the 15 servers were down from 425 to 441, and d005 logged two unreadable segments then. Their replicas began
   at about 200, before that checkpoint, so they were probably truncated.
 - The commits after 9796337 changed the transfer windows and the syncing of staged files. One run cannot exclude a regression.
+
+## The long plan with real power loss
+
+Question: do the briefly absent versions (U4) and late deliveries (U5) of the earlier long runs still occur with the tree model? On one machine the
+plan ran at a load average of 300, which explains any delay, so it needs its 51 machines.

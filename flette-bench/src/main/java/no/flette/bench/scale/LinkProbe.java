@@ -3,6 +3,7 @@ package no.flette.bench.scale;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
+import java.net.ConnectException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
@@ -15,6 +16,7 @@ final class LinkProbe {
   /** How long before the start of a round the streams begin. */
   static final Duration LEAD_TIME = Duration.ofSeconds(3);
 
+  private static final Duration RETRY_INTERVAL = Duration.ofMillis(100);
   private static final double STREAM_SECONDS = 2;
   private static final int BUFFER_BYTES = 1 << 16;
 
@@ -52,9 +54,23 @@ final class LinkProbe {
     }
   }
 
+  /** The sender's harness may start as late as the warm-up. */
+  private Socket connectToSender() throws IOException, InterruptedException {
+    while (true) {
+      try {
+        return new Socket(sender, host.plan().getProbePort());
+      } catch (ConnectException error) {
+        if (clock.getMicros() > Phase.WARM_UP.getEndMicros(host.plan())) {
+          throw error;
+        }
+        Thread.sleep(RETRY_INTERVAL);
+      }
+    }
+  }
+
   private void receiveStream() throws IOException, InterruptedException {
     clock.sleepUntil(-LEAD_TIME.toMillis() * 1000);
-    try (Socket socket = new Socket(sender, host.plan().getProbePort());
+    try (Socket socket = connectToSender();
         InputStream input = socket.getInputStream()) {
       socket.setSoTimeout(Math.toIntExact(host.timeout().toMillis()));
       Stopwatch stopwatch = new Stopwatch();

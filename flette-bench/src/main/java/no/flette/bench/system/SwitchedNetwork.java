@@ -20,7 +20,7 @@ import no.flette.testkit.process.CommandResult;
  */
 public final class SwitchedNetwork implements Closeable {
   private static final String OFFICE_BRIDGE = "office";
-  private static final String HARNESS_ADDRESS = "10.77.0.1";
+  private static final String HARNESS_ADDRESS = "10.42.0.1";
   private static final Duration OFFICE_QUEUE = Duration.ofMillis(20);
   private static final Duration SITE_QUEUE = Duration.ofMillis(100);
   private static final double BURST_SECONDS = 0.004;
@@ -114,7 +114,7 @@ public final class SwitchedNetwork implements Closeable {
   private void addNodes(List<Namespace> nodes, int count, String bridge) throws IOException {
     for (int index = 0; index < count; index++) {
       int number = servers.size() + devices.size();
-      Namespace node = new Namespace("10.77.%d.%d".formatted(1 + number / 250, 1 + number % 250));
+      Namespace node = new Namespace("10.42.%d.%d".formatted(1 + number / 250, 1 + number % 250));
       nodes.add(node);
       runScript(
           "ip link add %s group 1 type veth peer name %s netns %d"

@@ -32,7 +32,7 @@ final class BurstFiles {
 
   static long sumFileSizes(Burst burst) {
     return IntStream.range(0, burst.fileCount())
-        .mapToLong(index -> computeSize(getContentId(burst, index)))
+        .mapToLong(index -> computeSize(burst, getContentId(burst, index)))
         .sum();
   }
 
@@ -43,7 +43,7 @@ final class BurstFiles {
       if (!identifyFile(index).equals(Optional.of(id))) {
         Path file = getFile(index);
         Files.createDirectories(file.resolveSibling(""));
-        Files.write(file, Contents.generateBytes(id, computeSize(id)));
+        Files.write(file, Contents.generateBytes(id, computeSize(burst, id)));
       }
     }
     record.appendEvent(new Event.BurstWritten(clock.getMillis(), burst.name()));
@@ -110,11 +110,12 @@ final class BurstFiles {
   }
 
   private static String getContentId(Burst burst, int index) {
-    return burst.name() + "-" + index;
+    return burst.contentName() + "-" + index;
   }
 
-  private static int computeSize(String contentId) {
-    return Contents.HEADER_BYTES
-        + TestFiles.drawFileSize(new SplittableRandom(contentId.hashCode()));
+  private static int computeSize(Burst burst, String contentId) {
+    SplittableRandom random = new SplittableRandom(contentId.hashCode());
+    int size = Contents.HEADER_BYTES + TestFiles.drawFileSize(random);
+    return random.nextInt(100) < burst.drawingPercent() ? Contents.drawRealSize(random) : size;
   }
 }

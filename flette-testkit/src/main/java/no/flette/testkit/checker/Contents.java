@@ -9,6 +9,7 @@ import java.util.Arrays;
 import java.util.SplittableRandom;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import no.flette.testkit.process.TestFiles;
 
 /** Self-describing file contents: a header with an ID and a size determines every other byte. */
 final class Contents {
@@ -17,11 +18,23 @@ final class Contents {
   /** Files of at least this size share most of their bytes, so that saves reuse stored chunks. */
   static final int LARGE_FILE_BYTES = 2 << 20;
 
+  /** From this size on, the unique block is half of the file, and spans many chunks. */
+  static final int HUGE_FILE_BYTES = 6 << 20;
+
+  private static final int MAX_FILE_BYTES = 32 << 20;
+  private static final int MEDIAN_REAL_BYTES = 220_000;
+  private static final double REAL_SIZE_SIGMA = 2;
   private static final int UNIQUE_BLOCK_BYTES = 128 << 10;
   private static final String CORRUPT_PREFIX = "corrupt:";
   private static final Pattern HEADER = Pattern.compile("(\\S+) (\\d{1,9}) *\n");
 
   private Contents() {}
+
+  /** Draws the size of a drawing. About 13% are large, and 5% huge. */
+  static int drawRealSize(SplittableRandom random) {
+    return HEADER_BYTES
+        + TestFiles.drawLogNormalSize(random, MEDIAN_REAL_BYTES, REAL_SIZE_SIGMA, MAX_FILE_BYTES);
+  }
 
   static byte[] generateBytes(String id, int size) {
     byte[] bytes = new byte[size];
@@ -30,7 +43,7 @@ final class Contents {
       random.nextBytes(bytes);
     } else {
       new SplittableRandom(0).nextBytes(bytes);
-      byte[] block = new byte[UNIQUE_BLOCK_BYTES];
+      byte[] block = new byte[size < HUGE_FILE_BYTES ? UNIQUE_BLOCK_BYTES : size / 2];
       random.nextBytes(block);
       System.arraycopy(block, 0, bytes, random.nextInt(size - block.length), block.length);
     }

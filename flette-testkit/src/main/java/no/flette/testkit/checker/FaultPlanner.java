@@ -42,10 +42,10 @@ final class FaultPlanner {
   }
 
   /**
-   * Returns faults in start order that end with the workload. Only a full grid overlaps others on a
-   * node.
+   * Returns faults in start order that end with the workload. Only a full grid or a server split
+   * overlaps others on a node.
    */
-  List<Fault> planFaults(List<Kind> kinds) {
+  List<Fault> planFaults(List<Kind> kinds, int serverSplitCount) {
     addFrequentFaults(
         kinds.stream().filter(kind -> !kind.isRare() && kind != Kind.FULL_GRID).toList());
     long rareCount = Math.ceilDiv(runMillis * devices.size(), RARE_GAP_PER_DEVICE_MILLIS);
@@ -61,8 +61,19 @@ final class FaultPlanner {
               servers,
               List.of()));
     }
+    for (int index = 0; index < serverSplitCount; index++) {
+      long interval = runMillis / serverSplitCount;
+      addServerSplit(index * interval + interval / 4, Math.min(MAX_DURATION_MILLIS, interval / 2));
+    }
     faults.sort(Comparator.comparingLong(Fault::startMillis));
     return faults;
+  }
+
+  /** Cuts the links that relayed uploads use, between two random groups of servers. */
+  private void addServerSplit(long start, long duration) {
+    List<String> nodes = drawNodes(servers, 1 + random.nextInt(servers.size() / 2));
+    List<String> peers = servers.stream().filter(server -> !nodes.contains(server)).toList();
+    faults.add(new Fault(Kind.PARTITION, start, start + duration, nodes, peers));
   }
 
   private void addRareFault(Kind kind) {

@@ -26,6 +26,7 @@ record Plan(
     long retentionMillis,
     int basePort,
     List<String> serverHosts,
+    boolean hasRealSizes,
     List<Burst> bursts,
     List<Fault> faults) {
   static final String FILE_NAME = "plan.json";
@@ -34,8 +35,19 @@ record Plan(
   /** The number of servers whose loss must affect neither P1 nor P5. */
   static final int TOLERATED_SERVER_COUNT = 7;
 
-  /** An import of {@code fileCount} files into the directory {@code name}. */
-  record Burst(String name, String device, long startMillis, int fileCount) {}
+  /**
+   * An import of {@code fileCount} files into the directory {@code name}.
+   *
+   * @param contentName bursts with an equal one are copies of each other
+   * @param drawingPercent the part of the files that has a real size
+   */
+  record Burst(
+      String name,
+      String device,
+      long startMillis,
+      int fileCount,
+      String contentName,
+      int drawingPercent) {}
 
   static Plan readPlan(Path directory) throws IOException {
     return Json.parseValue(Files.readString(directory.resolve(FILE_NAME)), Plan.class);

@@ -13,6 +13,8 @@ import picocli.CommandLine.Option;
 
 /** The options that define a run. */
 final class PlanOptions {
+  private static final int DRAWING_PERCENT = 3;
+
   @Option(names = "--seed", description = "Seed of the workload and the faults. Default: 1.")
   long seed = 1;
 
@@ -41,6 +43,17 @@ final class PlanOptions {
   List<Fault.Kind> faultKinds =
       List.copyOf(EnumSet.complementOf(EnumSet.of(Fault.Kind.FULL_DISK, Fault.Kind.FULL_GRID)));
 
+  @Option(
+      names = "--real-sizes",
+      description =
+          "Save files of up to 32 MiB that share chunks, and make every second import a copy.")
+  boolean hasRealSizes;
+
+  @Option(
+      names = "--server-splits",
+      description = "Partitions between servers that all devices still reach. Default: 0.")
+  int serverSplitCount;
+
   @Option(names = "--retention", description = "As in 'cluster init'. Default: 30d.")
   Duration retention = Duration.ofDays(30);
 
@@ -67,7 +80,15 @@ final class PlanOptions {
     for (int index = 0; index < burstCount; index++) {
       long startMillis = durationMillis * (4L * index + 1) / (4L * burstCount);
       String device = devices.get(random.nextInt(deviceCount));
-      bursts.add(new Burst("burst-" + index, device, startMillis, burstFileCount));
+      String contentName = "burst-" + (hasRealSizes ? index - index % 2 : index);
+      bursts.add(
+          new Burst(
+              "burst-" + index,
+              device,
+              startMillis,
+              burstFileCount,
+              contentName,
+              hasRealSizes ? DRAWING_PERCENT : 0));
     }
     Plan plan =
         new Plan(
@@ -78,9 +99,10 @@ final class PlanOptions {
             retention.toMillis(),
             basePort > 0 ? basePort : FreePorts.findRange(2 * serverCount),
             serverHosts,
+            hasRealSizes,
             bursts,
             new FaultPlanner(seed, serverCount, deviceCount, durationMillis)
-                .planFaults(faultKinds));
+                .planFaults(faultKinds, serverSplitCount));
     directory.createCluster(plan, repairAfter);
   }
 }

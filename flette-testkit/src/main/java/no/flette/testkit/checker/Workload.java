@@ -16,7 +16,6 @@ final class Workload {
   private static final int MEAN_INTERVAL_MILLIS = 700;
   private static final int DOCUMENTS_PER_DEVICE = 8;
   private static final int DOCUMENTS_PER_DIRECTORY = 6;
-  private static final int MAX_FILE_BYTES = 6 << 20;
 
   /** A resolution's effect is known only as a bound, so most documents are never resolved. */
   private static final String RESOLVABLE_PREFIX = "resolvable-";
@@ -135,8 +134,11 @@ final class Workload {
   }
 
   private int drawSize(String path) {
+    if (plan.hasRealSizes()) {
+      return Contents.drawRealSize(random);
+    }
     return path.contains("/large-") && random.nextInt(4) == 0
-        ? random.nextInt(Contents.LARGE_FILE_BYTES, MAX_FILE_BYTES)
+        ? random.nextInt(Contents.LARGE_FILE_BYTES, Contents.HUGE_FILE_BYTES)
         : Contents.HEADER_BYTES + TestFiles.drawFileSize(random);
   }
 }

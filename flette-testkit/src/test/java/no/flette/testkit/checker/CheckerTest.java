@@ -235,7 +235,7 @@ class CheckerTest {
 
   @Test
   void rejectsALateBurst() {
-    bursts.add(new Burst("burst-0", FIRST, nowMillis, 10));
+    bursts.add(new Burst("burst-0", FIRST, nowMillis, 10, "burst-0", 0));
     addEvent(FIRST, new Event.BurstWritten(advanceTime(), "burst-0"));
     addEvent(FIRST, new Event.Acknowledged(advanceTime(), advanceTime()));
     nowMillis += 61_000;
@@ -692,7 +692,7 @@ class CheckerTest {
 
   private Plan createPlan() {
     return new Plan(
-        1, SERVERS.size(), 2, nowMillis, RETENTION_MILLIS, 0, List.of(), bursts, faults);
+        1, SERVERS.size(), 2, nowMillis, RETENTION_MILLIS, 0, List.of(), false, bursts, faults);
   }
 
   private Conflict createConflict(String firstDeviceId, String secondDeviceId) {
