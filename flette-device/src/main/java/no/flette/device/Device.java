@@ -1,5 +1,6 @@
 package no.flette.device;
 
+import no.flette.device.ondemand.OnDemandFiles;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
@@ -275,6 +276,11 @@ public final class Device implements DeviceApi, Closeable {
   @Override
   public HistoryApi getHistory(String folderName) throws IOException {
     return folders.getHistory(folderName);
+  }
+
+  @Override
+  public OnDemandFiles getOnDemandFiles(String folderName) throws IOException {
+    return folders.getOpenFolder(folderName).getOnDemandFiles();
   }
 
   @Override

@@ -1,5 +1,6 @@
 package no.flette.device;
 
+import no.flette.device.ondemand.OnDemandFiles;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
@@ -133,6 +134,9 @@ public interface DeviceApi {
 
   /** Returns the history of a running folder, or throws with the reason why there is none. */
   HistoryApi getHistory(String folder) throws IOException;
+
+  /** Returns the commands of a running folder with files on demand, or throws with the reason. */
+  OnDemandFiles getOnDemandFiles(String folder) throws IOException;
 
   /** Returns the milestones of a shared folder, also if it is archived or not joined. */
   MilestoneAccess getMilestones(String folder) throws IOException;

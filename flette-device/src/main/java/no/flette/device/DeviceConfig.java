@@ -13,14 +13,16 @@ import no.flette.device.work.QueueBudgets;
  *
  * @param selectionsByFolderName a folder without an entry is kept whole
  * @param changeLimit the number of local changes at which the queue is full
+ * @param cacheBytesByFolderName the folders whose files are fetched on demand
  */
 public record DeviceConfig(
     Map<String, Selection> selectionsByFolderName,
     LocklessTypes locklessTypes,
     SelectionSetting.Writer selectionWriter,
     int changeLimit,
-    Map<String, List<FormerSelection>> formerSelectionsByFolderName) {
-  public static final DeviceConfig DEFAULT = new DeviceConfig(Map.of());
+    Map<String, List<FormerSelection>> formerSelectionsByFolderName,
+ Map<String, Long> cacheBytesByFolderName) {
+ public static final DeviceConfig DEFAULT = new DeviceConfig(Map.of());
 
   public DeviceConfig(
       Map<String, Selection> selectionsByFolderName,
@@ -34,12 +36,16 @@ public record DeviceConfig(
       LocklessTypes locklessTypes,
       SelectionSetting.Writer selectionWriter,
       int changeLimit) {
-    this(selectionsByFolderName, locklessTypes, selectionWriter, changeLimit, Map.of());
+    this(selectionsByFolderName, locklessTypes, selectionWriter, changeLimit, Map.of(), Map.of());
   }
 
   public DeviceConfig withFormerSelections(Map<String, List<FormerSelection>> selections) {
     return new DeviceConfig(
-        selectionsByFolderName, locklessTypes, selectionWriter, changeLimit, selections);
+        selectionsByFolderName, locklessTypes, selectionWriter, changeLimit, selections, cacheBytesByFolderName);
+  }
+
+  public DeviceConfig withCacheBytes(Map<String, Long> cacheBytes) {
+    return new DeviceConfig(selectionsByFolderName, locklessTypes, selectionWriter, changeLimit, formerSelectionsByFolderName, cacheBytes);
   }
 
   /** Creates settings that exist only in memory. */
@@ -51,7 +57,6 @@ public record DeviceConfig(
     return new SelectionSetting(
         folderName,
         selectionsByFolderName.getOrDefault(folderName, Selection.ALL),
-        formerSelectionsByFolderName.getOrDefault(folderName, List.of()),
-        selectionWriter);
+        formerSelectionsByFolderName.getOrDefault(folderName, List.of()), selectionWriter, cacheBytesByFolderName.get(folderName));
   }
 }

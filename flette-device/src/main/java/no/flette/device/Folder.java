@@ -1,5 +1,8 @@
 package no.flette.device;
 
+import no.flette.device.ondemand.OnDemandFiles;
+import no.flette.device.DeviceApi.FolderStatus;
+import no.flette.grid.coding.ReedSolomon;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -96,6 +99,7 @@ final class Folder implements Closeable {
   private @Nullable RecoveryJournal journal;
   private @Nullable FolderSync sync;
   private @Nullable FolderHistory history;
+  private @Nullable OnDemandFiles onDemandFiles;
   private DeviceApi.@Nullable FolderStatus stoppedStatus;
   private String problem = "the folder is being opened";
 
@@ -225,6 +229,14 @@ final class Folder implements Closeable {
     return sync;
   }
 
+  OnDemandFiles getOnDemandFiles() throws IOException {
+    if (onDemandFiles == null) {
+      throw new IOException(sync == null ? problem
+          : "folder '%s' keeps all its files on this device; 'flette folder on-demand' changes that".formatted(access.name()));
+    }
+    return onDemandFiles;
+  }
+
   HistoryApi getHistory() throws IOException {
     if (history == null) {
       throw new IOException(problem);
@@ -338,6 +350,11 @@ final class Folder implements Closeable {
             massDeletes,
             sync.getWaits()::awaitUnblockedSynced);
 
+    Long cacheBytes = selection.getCacheBytes();
+    if (cacheBytes != null) {
+      onDemandFiles = sync.createOnDemandFiles(() -> shared.grid().getReachableServerCount() >= ReedSolomon.FRAGMENT_COUNT, cacheBytes);
+      onDemandFiles.startTracking();
+    }
     sync.startSync();
     DiscardedFiles.startExpiry(environment, workingCopy.fileSystem());
     started.complete(sync.getWaits());

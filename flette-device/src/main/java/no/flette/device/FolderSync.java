@@ -1,5 +1,7 @@
 package no.flette.device;
 
+import no.flette.device.ondemand.OnDemandFiles;
+import java.util.function.BooleanSupplier;
 import java.io.Closeable;
 import java.io.IOException;
 import java.util.List;
@@ -118,6 +120,10 @@ final class FolderSync implements Closeable {
 
   FolderWaits getWaits() {
     return waits;
+  }
+
+  OnDemandFiles createOnDemandFiles(BooleanSupplier canDownload, long cacheBytes) {
+    return new OnDemandFiles(context, engine, scans, monitor::flushWatcher, canDownload, cacheBytes);
   }
 
   MilestoneCapture createMilestoneCapture() {

@@ -228,6 +228,11 @@ public final class SharedFileSystem implements FileSystem {
   }
 
   @Override
+  public long readAccessMillis(String path) throws IOException {
+    return delegate.readAccessMillis(path);
+  }
+
+  @Override
   public long readBirthNanos(String path) throws IOException {
     return delegate.readBirthNanos(path);
   }

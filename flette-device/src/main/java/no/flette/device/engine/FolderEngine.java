@@ -1,5 +1,6 @@
 package no.flette.device.engine;
 
+import static no.flette.core.SmallLists.hasMatch;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
@@ -333,6 +334,38 @@ public final class FolderEngine {
   /** Returns whether the scan of vanished trees must leave capacity for finding their new names. */
   public boolean isHalfFull() {
     return !table.getCounts().getChanges().isMostlyUnused();
+  }
+
+  /** Returns whether a rename of {@code path} or of an ancestor is being examined or captured. */
+  public boolean isSuspended(String path) {
+    return components.suspensions.containsPath(path);
+  }
+
+  /** Gives the evicted {@code path} a task, also beyond the budget of the installs. */
+  public void requestRemoval(String path) {
+    table.requestInstall(path, Lane.BULK, context.getGeneration());
+  }
+
+  public @Nullable PathTask findTask(String path) {
+    return table.findTask(path);
+  }
+
+  /**
+   * Returns {@code entry}, where a scan has found a file, with the row that an eviction has removed.
+   * Its user has seen that version, and an application may still have had it loaded.
+   */
+  public Entry restoreEvictedRow(Entry entry) {
+    if (entry.local() != null || context.filterLoader().getResidentPaths() == null) {
+      return entry;
+    }
+    LocalFile evicted = index.getOnDemandTable().takeEvictedFile(entry.path());
+    if (evicted == null
+        || hasChange(entry.path())
+        || hasMatch(evicted.listNodes(), node -> entry.view().findNode(node) == null || !index.listLocalPaths(node).isEmpty())) {
+      return entry;
+    }
+    index.setLocal(entry.path(), evicted.withPresence(LocalFile.Presence.OUT_OF_SCOPE));
+    return index.getEntry(entry.path());
   }
 
   public boolean hasChange(String path) {

@@ -1,5 +1,6 @@
 package no.flette.device.filter;
 
+import java.util.Set;
 import static no.flette.device.filter.PathFilter.IGNORE_FILE_PATH;
 
 import java.io.IOException;
@@ -60,6 +61,7 @@ public final class FilterLoader {
   private final IgnoreFileVersions versions;
   private final EndedRules endedRules;
 
+  private final @Nullable ResidentPaths residentPaths;
   private PathFilter filter;
 
   /** The previous names of selected paths. They apply until the last file has left them. */
@@ -113,7 +115,13 @@ public final class FilterLoader {
     this.endedRules = new EndedRules(index);
     this.versions =
         new IgnoreFileVersions(scheduler, fileSystem, index, content, this::reloadRules);
-    this.filter = new PathFilter(setting.getSelection(), false, List.of(), true);
+    this.residentPaths = setting.getCacheBytes() == null ? null : new ResidentPaths(index);
+ this.filter = new PathFilter(setting.getSelection(), false, List.of(), true, Set.of(), residentPaths);
+  }
+
+  /** Returns null unless files are fetched on demand. */
+  public @Nullable ResidentPaths getResidentPaths() {
+    return residentPaths;
   }
 
   public PathFilter getFilter() {
@@ -444,8 +452,7 @@ public final class FilterLoader {
         matcher.markFileIncludes(setting.getSelection().addPaths(formerPaths)),
         areIncludesMatched,
         files,
-        isAwaitingRules,
-        endedRules.getWithheldPaths());
+        isAwaitingRules, endedRules.getWithheldPaths(), residentPaths);
   }
 
   private static long getModifiedNanos(Version version) {

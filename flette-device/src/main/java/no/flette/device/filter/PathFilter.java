@@ -49,6 +49,9 @@ public final class PathFilter {
   /** Treated as ignored: see {@link EndedRules}. */
   private final Set<String> withheldPaths;
 
+  /** Null unless files are fetched on demand. The methods that take rows then need the loop. */
+  private final @Nullable ResidentPaths residentPaths;
+
   /** Scans and installs go directory by directory, so one cached check serves most paths. */
   private volatile DirectoryVerdict cachedDirectory = new DirectoryVerdict("", false);
 
@@ -57,7 +60,7 @@ public final class PathFilter {
       boolean areIncludesMatched,
       List<IgnoreFile> ignoreFiles,
       boolean isAwaitingRules) {
-    this(selection, areIncludesMatched, ignoreFiles, isAwaitingRules, Set.of());
+    this(selection, areIncludesMatched, ignoreFiles, isAwaitingRules, Set.of(), null);
   }
 
   PathFilter(
@@ -65,7 +68,9 @@ public final class PathFilter {
       boolean areIncludesMatched,
       List<IgnoreFile> ignoreFiles,
       boolean isAwaitingRules,
-      Set<String> withheldPaths) {
+      Set<String> withheldPaths,
+ @Nullable ResidentPaths residentPaths) {
+ this.residentPaths = residentPaths;
     this.withheldPaths = Set.copyOf(withheldPaths);
     this.selection = selection;
     this.areIncludesMatched = areIncludesMatched;
@@ -74,7 +79,7 @@ public final class PathFilter {
   }
 
   public PathFilter withSelection(Selection changed) {
-    return new PathFilter(changed, areIncludesMatched, ignoreFiles, isAwaitingRules, withheldPaths);
+    return new PathFilter(changed, areIncludesMatched, ignoreFiles, isAwaitingRules, withheldPaths, residentPaths);
   }
 
   /** Returns the filter without a selection that these versions of the ignore file define. */
@@ -107,6 +112,19 @@ public final class PathFilter {
     if (local != null) {
       return classifyFile(entry.path(), local);
     }
+    return isOnlyOnGrid(entry) ? Verdict.UNSELECTED : classifyAbsentEntry(entry);
+  }
+
+  /** Returns whether {@code entry} is absent only because nobody has opened or pinned it. */
+  public boolean isOnlyOnGrid(Entry entry) {
+    return residentPaths != null
+        && entry.local() == null
+        && entry.isLive()
+        && classifyAbsentEntry(entry) == Verdict.SYNCED
+        && !residentPaths.includesAbsentEntry(entry);
+  }
+
+  private Verdict classifyAbsentEntry(Entry entry) {
     return classifyPath(
         entry.path(), entry.childCount() > 0 || entry.hasLiveDirectory() || !entry.hasLiveFile());
   }
@@ -116,9 +134,11 @@ public final class PathFilter {
    * removed. A mistyped include selects nothing, so it must not empty the working copy.
    */
   public boolean canEvict(Entry entry) {
-    return !selection.isAll()
-        && classifyEntry(entry) == Verdict.UNSELECTED
-        && selection.allowsEviction(entry.path(), areIncludesMatched);
+    return isEvicted(entry.path()) || (!selection.isAll() && classifyEntry(entry) == Verdict.UNSELECTED && !isOnlyOnGrid(entry) && selection.allowsEviction(entry.path(), areIncludesMatched));
+  }
+
+  private boolean isEvicted(String path) {
+    return residentPaths != null && residentPaths.isEvicted(path);
   }
 
   /** Returns the row to store for {@code file}. Only a read at a synced path clears the mark. */
@@ -197,7 +217,9 @@ public final class PathFilter {
   }
 
   private Verdict classifyFile(String path, LocalFile file) {
-    return classifyPath(file.copy() == null ? path : file.copy().ownerPath(), file.isDirectory());
+    String ownerPath = file.getOwnerPath(path);
+    Verdict verdict = classifyPath(ownerPath, file.isDirectory());
+    return verdict == Verdict.SYNCED && isEvicted(ownerPath) ? Verdict.UNSELECTED : verdict;
   }
 
   private boolean isInIgnoredDirectory(String path) {

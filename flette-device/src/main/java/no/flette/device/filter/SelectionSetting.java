@@ -1,5 +1,6 @@
 package no.flette.device.filter;
 
+import org.jspecify.annotations.Nullable;
 import java.io.IOException;
 import java.util.List;
 import no.flette.platform.Errors;
@@ -15,13 +16,15 @@ public final class SelectionSetting {
   private final String folderName;
   private final List<FormerSelection> formerSelections;
   private final Writer writer;
+  private final @Nullable Long cacheBytes;
   private Selection selection;
 
   public SelectionSetting(
       String folderName,
       Selection selection,
       List<FormerSelection> formerSelections,
-      Writer writer) {
+      Writer writer, @Nullable Long cacheBytes) {
+ this.cacheBytes = cacheBytes;
     this.formerSelections = formerSelections;
     this.folderName = folderName;
     this.selection = selection;
@@ -30,6 +33,11 @@ public final class SelectionSetting {
 
   public List<FormerSelection> listFormerSelections() {
     return formerSelections;
+  }
+
+  /** Returns the size limit of the unpinned files, or null unless files are fetched on demand. */
+  public @Nullable Long getCacheBytes() {
+    return cacheBytes;
   }
 
   Selection getSelection() {

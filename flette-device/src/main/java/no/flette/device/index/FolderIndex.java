@@ -1,5 +1,6 @@
 package no.flette.device.index;
 
+import no.flette.device.index.local.OnDemandTable;
 import static no.flette.core.SmallLists.filterList;
 import static no.flette.core.SmallLists.hasMatch;
 import static no.flette.core.SmallLists.mapList;
@@ -260,6 +261,10 @@ public final class FolderIndex implements FolderState, Closeable {
 
   public IgnoreTable getIgnoreTable() {
     return new IgnoreTable(store, transactions);
+  }
+
+  public OnDemandTable getOnDemandTable() {
+    return new OnDemandTable(store, transactions);
   }
 
   public Journal getJournal() {

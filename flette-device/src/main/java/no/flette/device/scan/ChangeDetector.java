@@ -207,6 +207,11 @@ public final class ChangeDetector {
       return;
     }
     if (local == null) {
+      Entry restored = isDirectory ? entry : engine.restoreEvictedRow(entry);
+      if (restored.local() != null) {
+        comparePresent(restored, child, isRecursive, eventLane, request);
+        return;
+      }
       context.filterLoader().observeNewPath(path, child.stat());
     }
     boolean isIgnored =

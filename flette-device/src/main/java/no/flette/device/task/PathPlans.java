@@ -41,7 +41,7 @@ public final class PathPlans {
     if (entry.isSettled()) {
       return entry.local() != null && context.filter().canEvict(entry);
     }
-    return switch (context.filter().classifyEntry(entry)) {
+    return switch (classifyEntry(entry)) {
       case SYNCED ->
           (!entry.isLocalOnly()
                   || (!rebuild.scope().isEmpty() && rebuild.matcher().findMatch(entry) != null))
@@ -63,7 +63,7 @@ public final class PathPlans {
     if (awaitsHash(indexed) || index.isProjecting(indexed.path())) {
       return new Plan(List.of(), false, false);
     }
-    if (context.filter().classifyEntry(indexed) == PathFilter.Verdict.UNSELECTED
+    if (classifyEntry(indexed) == PathFilter.Verdict.UNSELECTED
         && !context.filter().canEvict(indexed)) {
       return new Plan(listCopyRemovals(indexed), false, false);
     }
@@ -86,6 +86,14 @@ public final class PathPlans {
                 !copies.containsKey(path)
                     ? isTaken(index.getEntry(path))
                     : index.getEntry(path).isLive()));
+  }
+
+  /** With files on demand, a directory is installed as soon as a child waits for it. */
+  private PathFilter.Verdict classifyEntry(Entry entry) {
+    PathFilter filter = context.filter();
+    return entry.childCount() > 0 && filter.isOnlyOnGrid(entry) && awaitsMovedFile(entry)
+        ? PathFilter.Verdict.SYNCED
+        : filter.classifyEntry(entry);
   }
 
   /** Returns whether a scan has found a file at the path that the rebuild has yet to hash. */

@@ -244,4 +244,9 @@ public interface FileSystem {
   default Set<String> listMappedFiles(Duration maxAge) throws IOException {
     return Set.of();
   }
+
+  /** Returns when {@code path} was last read, or 0 if the file system does not record that. */
+  default long readAccessMillis(String path) throws IOException {
+    return 0;
+  }
 }

@@ -1,5 +1,10 @@
 package no.flette.platform.fs;
 
+import java.nio.file.attribute.BasicFileAttributes;
+import java.nio.file.LinkOption;
+import java.nio.file.Path;
+import java.nio.file.Files;
+import no.flette.platform.fs.FileSystem.OpenMode;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.IOException;
@@ -250,6 +255,11 @@ final class LinuxFileSystem implements FileSystem {
     return hasWindowsNames()
         ? PathRules.findSyntaxProblem(name).or(() -> WindowsNames.findProblem(name))
         : PathRules.findPosixNameProblem(name);
+  }
+
+  @Override
+  public long readAccessMillis(String path) throws IOException {
+    return Files.readAttributes(Path.of(getRootPath(), path), BasicFileAttributes.class, LinkOption.NOFOLLOW_LINKS).lastAccessTime().toMillis();
   }
 
   @Override

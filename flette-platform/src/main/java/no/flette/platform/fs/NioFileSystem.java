@@ -250,6 +250,11 @@ final class NioFileSystem implements FileSystem {
   }
 
   @Override
+  public long readAccessMillis(String path) throws IOException {
+    return Files.readAttributes(resolveEntry(path), BasicFileAttributes.class, LinkOption.NOFOLLOW_LINKS).lastAccessTime().toMillis();
+  }
+
+  @Override
   public long readBirthNanos(String path) throws IOException {
     return Files.readAttributes(
             resolveEntry(path), BasicFileAttributes.class, LinkOption.NOFOLLOW_LINKS)

@@ -67,6 +67,8 @@ public enum Table {
   BLOCKED_ENTRIES('z'),
   RESTORE('B'),
   IGNORE_STATE('W', Role.PERMANENT),
+  PINS('V', Role.PERMANENT),
+  EVICTED_FILES('v'),
   UNMATCHED_RECORDS('U'),
   PREVIOUS_INDEX('J'),
   WITHHELD_FILES('j'),

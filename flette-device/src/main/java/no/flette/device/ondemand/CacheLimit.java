@@ -1,0 +1,146 @@
+package no.flette.device.ondemand;
+
+import java.io.IOException;
+import no.flette.device.work.FolderContext;
+import java.util.Objects;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.concurrent.TimeUnit;
+import java.util.Comparator;
+import no.flette.platform.Scheduler;
+import java.util.concurrent.CompletableFuture;
+import no.flette.platform.Lane;
+import no.flette.platform.fs.FileStat;
+import java.time.Duration;
+import java.util.function.BooleanSupplier;
+import java.util.SequencedMap;
+import no.flette.device.filter.PinnedPaths;
+import java.util.List;
+import static no.flette.core.SmallLists.mapList;
+/** Evicts the least recently used files once the unpinned ones exceed the size of the cache. */
+final class CacheLimit {
+  /** An application needs time to open a fetched file, even one that exceeds the whole cache. */
+  private static final Duration MIN_IDLE_TIME = Duration.ofMinutes(1);
+
+  private static final Duration PASS_DELAY = Duration.ofSeconds(1);
+
+  /** A pass frees a tenth of the cache beyond the excess, so that passes are rare. */
+  private static final int SLACK_DIVISOR = 10;
+
+  private static final int MAX_RECENT_PATH_COUNT = 16_384;
+
+  private record CachedFile(String path, String diskPath, long size, long useMillis) {}
+
+  private final FolderContext context;
+  private final PinnedPaths pins;
+  private final Evictions evictions;
+  private final Subtrees subtrees;
+  private final BooleanSupplier canDownload;
+  private final long limitBytes;
+
+  /** A file system may update an access time only once a day. */
+  private final SequencedMap<String, Long> useMillisByPath = new LinkedHashMap<>();
+
+  /** An upper bound, which each pass makes exact. */
+  private long cachedBytes;
+
+  private boolean isPassPending;
+
+  CacheLimit(FolderContext context, PinnedPaths pins, Evictions evictions, Subtrees subtrees, BooleanSupplier canDownload, long limitBytes) {
+    this.context = context;
+    this.pins = pins;
+    this.evictions = evictions;
+    this.subtrees = subtrees;
+    this.canDownload = canDownload;
+    this.limitBytes = limitBytes;
+  }
+
+  void recordUse(String path) {
+    useMillisByPath.putLast(path, context.environment().clock().getWallMillis());
+    if (useMillisByPath.size() > MAX_RECENT_PATH_COUNT) {
+      useMillisByPath.pollFirstEntry();
+    }
+  }
+
+  void recordGrowth(String path, long addedBytes) {
+    if (addedBytes > 0 && pins.findPinnedPath(path) == null) {
+      cachedBytes += addedBytes;
+      if (cachedBytes > limitBytes) {
+        requestPass();
+      }
+    }
+  }
+
+  void requestPass() {
+    schedulePass(PASS_DELAY);
+  }
+
+  private void schedulePass(Duration delay) {
+    if (!isPassPending) {
+      isPassPending = true;
+      Scheduler scheduler = context.getScheduler();
+      scheduler.scheduleTask(delay, () -> scheduler.observeFuture(runPass(), _ -> {
+        isPassPending = false;
+        if (cachedBytes > limitBytes) {
+          schedulePass(MIN_IDLE_TIME);
+        }
+      }));
+    }
+  }
+
+  private CompletableFuture<Void> runPass() {
+    List<CachedFile> files = new ArrayList<>();
+    cachedBytes = 0;
+    return subtrees.visitLocalEntries("", entry -> {
+          FileStat stat = Objects.requireNonNull(entry.local()).snapshot().stat();
+          if (stat.size() > 0 && pins.findPinnedPath(entry.path()) == null) {
+            cachedBytes += stat.size();
+            long useMillis = Math.max(TimeUnit.NANOSECONDS.toMillis(stat.changeNanos()), useMillisByPath.getOrDefault(entry.path(), 0L));
+            files.add(new CachedFile(entry.path(), context.index().getDiskPath(entry.path()), stat.size(), useMillis));
+          }
+        })
+        .thenCompose(_ ->
+            // An offline device could not fetch an evicted file again.
+            cachedBytes <= limitBytes || !canDownload.getAsBoolean()
+                ? CompletableFuture.completedFuture(null)
+                : context.getScheduler().offloadWork(Lane.BULK, () -> sortByLastUse(files)).thenCompose(this::evictOldest));
+  }
+
+  private List<CachedFile> sortByLastUse(List<CachedFile> files) {
+    return files.stream().map(this::addAccessTime).sorted(Comparator.comparingLong(CachedFile::useMillis)).toList();
+  }
+
+  private CachedFile addAccessTime(CachedFile file) {
+    try {
+      long accessMillis = context.getFileSystem().readAccessMillis(file.diskPath());
+      return new CachedFile(file.path(), file.diskPath(), file.size(), Math.max(file.useMillis(), accessMillis));
+    } catch (IOException _) {
+      return file; // A scan reports the missing or unreadable file.
+    }
+  }
+
+  private CompletableFuture<Void> evictOldest(List<CachedFile> files) {
+    long excessBytes = cachedBytes - limitBytes + limitBytes / SLACK_DIVISOR;
+    List<CachedFile> selected = new ArrayList<>();
+    for (CachedFile file : files) {
+      if (excessBytes > 0 && isIdle(file.useMillis()) && evictions.isEvictable(file.path())) {
+        selected.add(file);
+        excessBytes -= file.size();
+      }
+    }
+    return evictions.evictPaths(mapList(selected, CachedFile::path), path -> isIdle(useMillisByPath.getOrDefault(path, 0L)))
+        .thenRun(() -> {
+          for (CachedFile file : selected) {
+            if (context.index().getEntry(file.path()).local() == null) {
+              cachedBytes -= file.size();
+            } else {
+              recordUse(file.path()); // It is open, so the next pass must try other files.
+            }
+          }
+        });
+  }
+
+  private boolean isIdle(long useMillis) {
+    return Math.abs(context.environment().clock().getWallMillis() - useMillis) >= MIN_IDLE_TIME.toMillis();
+  }
+}

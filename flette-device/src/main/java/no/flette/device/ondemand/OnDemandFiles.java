@@ -1,0 +1,177 @@
+package no.flette.device.ondemand;
+
+import java.io.IOException;
+import no.flette.device.engine.FolderEngine;
+import no.flette.device.work.FolderContext;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.LinkedHashMap;
+import java.util.ArrayList;
+import java.util.NavigableMap;
+import no.flette.device.filter.PathFilter;
+import java.util.concurrent.CompletableFuture;
+import no.flette.device.work.ScanQueue;
+import no.flette.platform.Lane;
+import java.util.LongSummaryStatistics;
+import java.util.Map;
+import no.flette.core.PathKeys;
+import no.flette.device.filter.ResidentPaths;
+import no.flette.device.index.FolderIndex;
+import no.flette.device.index.rows.Entry;
+import java.time.Duration;
+import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
+import no.flette.device.filter.PinnedPaths;
+import java.util.List;
+import static no.flette.core.SmallLists.filterList;
+/** Fetches, pins and frees the files of one folder. Call on the event loop. */
+public final class OnDemandFiles {
+  /** After this long, a save at an evicted path conflicts with the version that it had. */
+  private static final Duration EVICTED_BASE_LIFETIME = Duration.ofDays(30);
+
+  /**
+   * The files at and below one path.
+   *
+   * @param missingCount the files of which this device lacks a current version
+   */
+  public record Usage(long fileCount, long bytes, long missingCount, long missingBytes) {}
+
+  /** What {@link #freePath} has removed, and the files that are open, unsaved or in conflict. */
+  public record FreeResult(long fileCount, long bytes, List<String> keptPaths) {}
+
+  private final FolderContext context;
+  private final FolderIndex index;
+  private final FolderEngine engine;
+  private final PinnedPaths pins;
+  private final Subtrees subtrees;
+  private final Fetches fetches;
+  private final Evictions evictions;
+  private final CacheLimit cache;
+
+  /** {@code flushEvents} completes when every change made before its call has a generation. */
+  public OnDemandFiles(FolderContext context, FolderEngine engine, ScanQueue scans,
+      Supplier<CompletableFuture<Void>> flushEvents, BooleanSupplier canDownload, long cacheBytes) {
+    ResidentPaths residentPaths = Objects.requireNonNull(context.filterLoader().getResidentPaths());
+    this.context = context;
+    this.index = context.index();
+    this.engine = engine;
+    this.pins = residentPaths.getPins();
+    this.subtrees = new Subtrees(context.getScheduler(), index);
+    this.fetches = new Fetches(context, engine, residentPaths, canDownload);
+    this.evictions = new Evictions(context, engine, scans, residentPaths, flushEvents);
+    this.cache = new CacheLimit(context, pins, evictions, subtrees, canDownload, cacheBytes);
+  }
+
+  public void startTracking() {
+    index.addLocalObserver(this::observeRow);
+    cache.requestPass();
+    long oldestMillis = context.environment().clock().getWallMillis() - EVICTED_BASE_LIFETIME.toMillis();
+    context.getScheduler().observeFuture(index.getOnDemandTable().expireEvictedFiles(context.getScheduler(), oldestMillis), _ -> {});
+  }
+
+  /**
+   * Completes when the working copy has the file {@code path} with all its versions, or the
+   * directory without its entries. The caller may cancel it.
+   */
+  public CompletableFuture<Void> fetchPath(String path) {
+    for (String ancestor = path; !ancestor.isEmpty(); ancestor = PathKeys.getParent(ancestor)) {
+      evictions.endEviction(ancestor);
+    }
+    cache.recordUse(path);
+    return path.isEmpty() ? CompletableFuture.completedFuture(null) : fetches.fetchPath(path);
+  }
+
+  /** Durably pins {@code path} and starts its downloads. Fails if they do not fit on the disk. */
+  public CompletableFuture<Usage> pinPath(String path) throws IOException {
+    if (!path.isEmpty() && !index.getEntry(path).isLive()) {
+      throw new IOException("folder '%s' has no path '%s'".formatted(context.folderName(), path));
+    }
+    return context.getScheduler().offloadWork(Lane.INTERACTIVE, context.getFileSystem()::getUsableBytes)
+        .thenCompose(usableBytes -> computeUsage(path).thenCompose(usage ->
+            usage.missingBytes() > usableBytes
+                ? CompletableFuture.<Usage>failedFuture(new IOException(
+                    "pinning '%s' downloads %d bytes, but the disk has %d free".formatted(path, usage.missingBytes(), usableBytes)))
+                : startPin(path).thenApply(_ -> usage)));
+  }
+
+  public List<String> listPins() {
+    return pins.listPaths();
+  }
+
+  public CompletableFuture<Usage> computeUsage(String path) {
+    LongSummaryStatistics all = new LongSummaryStatistics();
+    LongSummaryStatistics missing = new LongSummaryStatistics();
+    return subtrees.visitLiveEntries(path, entry -> {
+          if (entry.hasLiveFile() && context.filter().classifyPath(entry.path(), false) == PathFilter.Verdict.SYNCED) {
+            long size = entry.getLive().stream().mapToLong(version -> version.item().getFileSize()).sum();
+            all.accept(size);
+            if (entry.local() == null || !index.getShownDots(entry.path()).containsAll(entry.view().getVersionDots())) {
+              missing.accept(size);
+            }
+          }
+        })
+        .thenApply(_ -> new Usage(all.getCount(), all.getSum(), missing.getCount(), missing.getSum()));
+  }
+
+  /** Removes the pins at and below {@code path}, and every entry there that is not in use. */
+  public CompletableFuture<FreeResult> freePath(String path) throws IOException {
+    String pinnedPath = path.isEmpty() ? null : pins.findPinnedPath(PathKeys.getParent(path));
+    if (pinnedPath != null) {
+      throw new IOException("'%s' is in the pinned directory '%s'; free that instead"
+          .formatted(path, PathKeys.joinPath(context.folderName(), pinnedPath)));
+    }
+    List<String> pinnedPaths = filterList(pins.listPaths(), pinned -> PathKeys.isWithin(pinned, path));
+    if (!path.isEmpty() && pinnedPaths.isEmpty() && index.getEntry(path).isEmpty()) {
+      throw new IOException("folder '%s' has no path '%s'".formatted(context.folderName(), path));
+    }
+    pinnedPaths.forEach(pins::removePin);
+    Map<String, Long> sizesByPath = new LinkedHashMap<>();
+    NavigableMap<Integer, List<String>> pathsByDepth = new TreeMap<>();
+    return subtrees.visitLocalEntries(path, entry -> {
+          int depth = entry.isLocalDirectory() ? PathKeys.countLevels(entry.path()) : Integer.MAX_VALUE;
+          pathsByDepth.computeIfAbsent(depth, _ -> new ArrayList<>()).add(entry.path());
+          if (!entry.isLocalDirectory() && !entry.path().equals(PathFilter.IGNORE_FILE_PATH)) {
+            sizesByPath.put(entry.path(), getSize(entry));
+          }
+        })
+        .thenCompose(_ -> evictDeepestFirst(pathsByDepth))
+        .thenCompose(_ -> index.getTransactions().syncStore(Lane.BULK))
+        .thenApply(_ -> {
+          cache.requestPass();
+          List<String> keptPaths = sizesByPath.keySet().stream().filter(file -> index.getEntry(file).local() != null).toList();
+          keptPaths.forEach(sizesByPath::remove);
+          return new FreeResult(sizesByPath.size(), sizesByPath.values().stream().mapToLong(Long::longValue).sum(), keptPaths);
+        });
+  }
+
+  private CompletableFuture<Void> evictDeepestFirst(NavigableMap<Integer, List<String>> pathsByDepth) {
+    return pathsByDepth.isEmpty()
+        ? CompletableFuture.completedFuture(null)
+        : evictions.evictPaths(pathsByDepth.pollLastEntry().getValue(), _ -> true).thenCompose(_ -> evictDeepestFirst(pathsByDepth));
+  }
+
+  private CompletableFuture<Void> startPin(String path) {
+    pins.addPin(path);
+    return index.getTransactions().syncStore(Lane.INTERACTIVE)
+        .thenCompose(_ -> subtrees.visitLiveEntries(path, entry -> engine.requestInstall(entry.path(), Lane.BULK)));
+  }
+
+  private void observeRow(Entry before, Entry after) {
+    String path = after.path();
+    if (after.local() != null) {
+      if (before.local() == null) {
+        var _ = index.getOnDemandTable().takeEvictedFile(path);
+      }
+      // An action stores its rows before the projection has its operations.
+      context.getScheduler().executeDeferred(() -> pins.refreshPin(path));
+      cache.recordGrowth(path, getSize(after) - getSize(before));
+      fetches.observeRow(after.local().getOwnerPath(path));
+    } else if (before.local() != null) {
+      evictions.observeRemoval(path, before.local());
+    }
+  }
+
+  private static long getSize(Entry entry) {
+    return entry.local() == null ? 0 : entry.local().snapshot().stat().size();
+  }
+}

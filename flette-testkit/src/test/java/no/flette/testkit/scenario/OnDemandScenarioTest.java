@@ -1,0 +1,257 @@
+package no.flette.testkit.scenario;
+
+import org.junit.jupiter.params.ParameterizedTest;
+import java.io.IOException;
+import java.util.concurrent.CompletableFuture;
+import no.flette.device.DeviceConfig;
+import java.util.TreeMap;
+import org.junit.jupiter.params.provider.ValueSource;
+import no.flette.device.ondemand.OnDemandFiles;
+import java.time.Duration;
+import org.junit.jupiter.api.Test;
+import java.util.Map;
+import org.junit.jupiter.params.provider.CsvSource;
+import no.flette.testkit.simulator.SimulatedCluster;
+import no.flette.platform.Futures;
+import org.junit.jupiter.api.BeforeEach;
+import java.util.List;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+/** Beta fetches its files on demand. */
+class OnDemandScenarioTest extends BaseHistoryScenarioTest {
+  private static final Map<String, String> FILES =
+      Map.of("top.txt", "top", "d/a.dwg", "a", "d/b.dwg", "b", "d/e/c.dwg", "c");
+
+  private interface Command<T> {
+    CompletableFuture<T> start(OnDemandFiles files) throws IOException;
+  }
+
+  @BeforeEach
+  void joinOnDemand() throws IOException {
+    restartWithCache(1000);
+    for (Map.Entry<String, String> file : new TreeMap<>(FILES).entrySet()) {
+      alpha.writeText(file.getKey(), file.getValue());
+    }
+    syncAfterDelay();
+  }
+
+  @Test
+  void openFetchesOnlyTheFileAndKeepsItCurrent() throws IOException {
+    assertThat(beta.listEntries()).isEmpty();
+    assertThat(beta.getFolderStatus().fileCount()).isEqualTo(FILES.size());
+
+    fetchPath("d/e/c.dwg");
+    assertThat(beta.readAllTexts()).isEqualTo(Map.of("d/e/c.dwg", "c"));
+
+    alpha.writeText("d/e/new.dwg", "new");
+    writeAndSync(alpha, "d/e/c.dwg", "edited");
+    assertThat(beta.readAllTexts()).isEqualTo(Map.of("d/e/c.dwg", "edited"));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"d/a.dwg, d/e/a.dwg, d/e/a.dwg", "d/a.dwg, d/e/a.pdf, d/e/a.pdf", "d, r, r/a.dwg"})
+  void cachedFileFollowsAColleaguesRename(String source, String target, String expectedPath) throws IOException {
+    fetchPath("d/a.dwg");
+    alpha.getDisk().renamePath(source, target);
+    syncAfterDelay();
+
+    assertThat(beta.readAllTexts()).isEqualTo(Map.of(expectedPath, "a"));
+  }
+
+  @Test
+  void renameOfAPartlyFetchedDirectoryMovesAllItsFiles() throws IOException {
+    fetchPath("d/a.dwg");
+    beta.getDisk().renamePath("d", "r");
+    syncAfterDelay();
+
+    assertThat(alpha.readAllTexts()).containsOnlyKeys("top.txt", "r/a.dwg", "r/b.dwg", "r/e/c.dwg");
+    assertThat(beta.listEntries()).containsOnlyKeys("r", "r/a.dwg");
+  }
+
+  @Test
+  void deleteOfAPartlyFetchedDirectoryRemovesOnlyItsLocalFiles() throws IOException {
+    fetchPath("d/a.dwg");
+    beta.getDisk().deleteRecursively("d");
+    syncAfterDelay();
+
+    assertThat(alpha.readAllTexts()).containsOnlyKeys("top.txt", "d/b.dwg", "d/e/c.dwg");
+    assertThat(beta.listEntries()).isEmpty();
+  }
+
+  @Test
+  void saveOverAnUnfetchedFileConflicts() throws IOException {
+    writeAndSync(beta, "top.txt", "unseen");
+
+    assertThat(alpha.listConflicts()).hasSize(1);
+    assertThat(beta.readAllTexts().values()).containsExactlyInAnyOrder("top", "unseen");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void saveAfterAnEvictionReplacesOnlyTheEvictedVersion(boolean hasLaterVersion) throws IOException {
+    fetchPath("d/a.dwg");
+    runCommand(files -> files.freePath(""));
+    assertThat(beta.listEntries()).isEmpty();
+    if (hasLaterVersion) {
+      writeAndSync(alpha, "d/a.dwg", "later");
+    }
+    restartWithCache(1000);
+    writeAndSync(beta, "d/a.dwg", "saved");
+
+    assertThat(alpha.readAllTexts()).containsValue("saved").doesNotContainValue("a");
+    assertThat(alpha.listConflicts()).hasSize(hasLaterVersion ? 1 : 0);
+  }
+
+  @Test
+  void openFetchesAllVersionsOfAConflict() throws IOException {
+    alpha.writeText("d/a.dwg", "first");
+    gamma.writeText("d/a.dwg", "second");
+    syncAfterDelay();
+    assertThat(beta.listConflicts()).hasSize(1);
+    assertThat(beta.listEntries()).isEmpty();
+
+    fetchPath("d/a.dwg");
+
+    assertThat(beta.readAllTexts().values()).containsExactlyInAnyOrder("first", "second");
+    assertThat(runCommand(files -> files.freePath("d")).keptPaths()).hasSize(2);
+  }
+
+  @Test
+  void offlineOpenFailsAtOnceUnlessTheFileIsCached() throws IOException {
+    fetchPath("top.txt");
+    setPaused(beta, true);
+    long startNanos = cluster.getWorld().getNanos();
+
+    fetchPath("top.txt");
+    assertThatThrownBy(() -> fetchPath("d/a.dwg")).hasMessageContaining("offline");
+    assertThatThrownBy(() -> fetchPath("missing")).hasMessageContaining("no such path");
+
+    assertThat(Duration.ofNanos(cluster.getWorld().getNanos() - startNanos)).isLessThan(Duration.ofMillis(100));
+    setPaused(beta, false);
+    syncAfterDelay();
+    assertThat(beta.listEntries()).containsOnlyKeys("top.txt");
+  }
+
+  @Test
+  void pinFollowsRenamesAndOutlivesALostIndex() throws IOException {
+    assertThat(runCommand(files -> files.pinPath("d/e")).missingCount()).isEqualTo(1);
+    syncAfterDelay();
+    alpha.getDisk().renamePath("d", "r");
+    syncAfterDelay();
+    beta.getNode().wipeStores();
+    alpha.writeText("d/e/other.dwg", "other");
+    alpha.writeText("r/e/new.dwg", "new");
+    beta.startProcess();
+    syncAfterDelay();
+
+    assertThat(beta.readAllTexts()).containsOnlyKeys("r/e/c.dwg", "r/e/new.dwg");
+    OnDemandFiles.Usage usage = runCommand(files -> files.computeUsage("r"));
+    assertThat(usage).isEqualTo(new OnDemandFiles.Usage(4, 6, 2, 2));
+    assertThatThrownBy(() -> runCommand(files -> files.freePath("r/e/c.dwg"))).hasMessageContaining("pinned directory 'a/r/e'");
+  }
+
+  @Test
+  void pinAppliesToAFileThatIsDeletedAndExportedAgain() throws IOException {
+    runCommand(files -> files.pinPath("d/a.dwg"));
+    alpha.getDisk().deleteFile("d/a.dwg");
+    syncAfterDelay();
+    writeAndSync(alpha, "d/a.dwg", "exported");
+    runFor(5);
+    alpha.getDisk().renamePath("d/a.dwg", "final.dwg");
+    syncAfterDelay();
+
+    assertThat(beta.readAllTexts()).isEqualTo(Map.of("final.dwg", "exported"));
+    assertThat(beta.getProgram().getOnDemandFiles(SimulatedCluster.FOLDER).listPins()).containsExactly("final.dwg");
+  }
+
+  @Test
+  void freeKeepsOpenAndUnacknowledgedFiles() throws IOException {
+    runCommand(files -> files.pinPath(""));
+    syncAfterDelay();
+    setPaused(beta, true);
+    beta.writeText("d/a.dwg", "offline");
+    beta.writeText("d/.~lock.b.dwg#", "lock");
+
+    OnDemandFiles.FreeResult result = runCommand(files -> files.freePath(""));
+
+    assertThat(result).isEqualTo(new OnDemandFiles.FreeResult(2, 4, List.of("d/a.dwg", "d/b.dwg")));
+    runFor(1);
+    beta.getDisk().deleteFile("d/.~lock.b.dwg#");
+    beta.getDisk().deleteFile("d/b.dwg");
+    setPaused(beta, false);
+    syncAfterDelay();
+    assertThat(alpha.readAllTexts()).isEqualTo(Map.of("top.txt", "top", "d/a.dwg", "offline", "d/e/c.dwg", "c"));
+    assertThat(beta.listEntries()).containsOnlyKeys("d", "d/a.dwg");
+  }
+
+  @Test
+  void cacheEvictsTheLeastRecentlyUsedUnpinnedFile() throws IOException {
+    for (String path : List.of("pinned", "first", "second", "third")) {
+      writeAndSync(alpha, path, path.substring(0, 1).repeat(400));
+    }
+    runCommand(files -> files.pinPath("pinned"));
+    for (String path : List.of("first", "second", "first", "third")) {
+      runFor(120);
+      fetchPath(path);
+    }
+    syncAfterDelay();
+
+    assertThat(beta.listEntries()).containsOnlyKeys("pinned", "first", "third");
+    assertThat(alpha.listEntries()).containsKey("second");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"nothing", "index", "index and journal"})
+  void powerLossAtAnyStepOfAnEvictionDeletesNothing(String lostState) throws IOException {
+    for (int step = 1; step <= 60; step++) {
+      fetchPath("d/e/c.dwg");
+      runFor(5);
+      losePowerAtStep(beta, step);
+      OnDemandFiles files = beta.getProgram().getOnDemandFiles(SimulatedCluster.FOLDER);
+      beta.getEnvironment().scheduler().execute(() -> {
+        var _ = Futures.startOperation(() -> files.freePath(""));
+      });
+      runFor(1);
+      beta.getNode().setOperationHook((_, _, _) -> {});
+      beta.getNode().losePower();
+      switch (lostState) {
+        case "index" -> beta.getNode().wipeStores();
+        case "index and journal" -> beta.wipeIndexAndJournal();
+        default -> {}
+      }
+      beta.startProcess();
+      syncAfterDelay();
+
+      assertThat(alpha.readAllTexts()).as("files after step %d", step).isEqualTo(FILES);
+    }
+    assertThat(listVersions(alpha, "")).allMatch(version -> version.device().equals(alpha.getDeviceName()));
+  }
+
+  @Test
+  void switchOfAJoinedFolderEvictsAndRestoresItsFiles() throws IOException {
+    restartWithSelection(beta, List.of(), List.of());
+    syncAfterDelay();
+    assertEverywhere(FILES);
+
+    restartWithCache(0);
+    runFor(130);
+
+    assertThat(beta.readAllTexts()).isEmpty();
+    assertThat(alpha.readAllTexts()).isEqualTo(FILES);
+  }
+
+  private void restartWithCache(long cacheBytes) throws IOException {
+    beta.getNode().crashNode();
+    beta.setConfig(DeviceConfig.DEFAULT.withCacheBytes(Map.of(SimulatedCluster.FOLDER, cacheBytes)));
+    beta.startProcess();
+    syncAfterDelay();
+  }
+
+  private void fetchPath(String path) throws IOException {
+    runCommand(files -> files.fetchPath(path));
+  }
+
+  private <T> T runCommand(Command<T> command) throws IOException {
+    return beta.awaitResult(() -> Futures.startOperation(() -> command.start(beta.getProgram().getOnDemandFiles(SimulatedCluster.FOLDER))));
+  }
+}
