@@ -1,5 +1,6 @@
 package no.flette.cli.command;
 
+import no.flette.cli.home.Sizes;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.ZoneId;
@@ -90,7 +91,7 @@ final class BackupCommand {
         printLine(folder.name() + ": " + Errors.describeError(error));
         return false;
       }
-      String summary = "added " + GridText.formatBytes(report.addedByteCount());
+      String summary = "added " + Sizes.formatBytes(report.addedByteCount());
       printReport(this, folder.name(), summary, report.warnings(), report.problems());
       return report.problems().isEmpty();
     }
@@ -127,7 +128,7 @@ final class BackupCommand {
       String summary =
           "read %s; last run: %s"
               .formatted(
-                  GridText.formatBytes(report.byteCount()),
+                  Sizes.formatBytes(report.byteCount()),
                   endMillis == null ? "none" : Times.formatTime(endMillis, ZoneId.systemDefault()));
       if (new BackupMilestones(catalog).findFinalArchive(Long.MAX_VALUE).isPresent()) {
         summary += "; the folder's archive is newer";
@@ -138,7 +139,7 @@ final class BackupCommand {
   }
 
   private static LongConsumer createProgressListener(ProgressBar bar, String folderName) {
-    return byteCount -> bar.showProgress(0, 0, folderName + ": " + GridText.formatBytes(byteCount));
+    return byteCount -> bar.showProgress(0, 0, folderName + ": " + Sizes.formatBytes(byteCount));
   }
 
   private static void printReport(

@@ -35,7 +35,7 @@ public final class FletteCommand {
           ServerCommand.class,
           DeviceCommand.class,
           FolderCommand.class,
-          ReloadCommand.class,
+          OnDemandCommands.Open.class, OnDemandCommands.Pin.class, OnDemandCommands.Free.class, ReloadCommand.class,
           CompletionCommand.class,
           UiCommand.class,
           StatusCommand.class,

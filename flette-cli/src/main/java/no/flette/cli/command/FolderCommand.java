@@ -1,5 +1,9 @@
 package no.flette.cli.command;
 
+import no.flette.cli.home.Sizes;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+import java.util.Optional;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.LinkedHashMap;
@@ -23,7 +27,7 @@ import picocli.CommandLine.TypeConversionException;
     subcommands = {
       FolderCommand.ListFolders.class,
       FolderCommand.Join.class,
-      SelectionCommand.class,
+      FolderCommand.OnDemand.class, SelectionCommand.class,
       WithheldCommand.class,
       FolderCommand.Leave.class
     })
@@ -92,14 +96,23 @@ final class FolderCommand {
         description = "List what a join would do with the existing files, and change nothing.")
     boolean isDryRun;
 
+    @Option(names = "--on-demand", description = "Download a file only when it is opened or pinned.")
+    boolean isOnDemand;
+
+    @Mixin CacheOption cache = new CacheOption();
+
     @Override
     void runCommand() throws IOException {
       if (isDryRun) {
         printPreview();
         return;
       }
-      new FolderJoiner(getHome()).joinFolder(folderName, directory, includedPaths, excludedPaths);
+      if (!isOnDemand && cache.size != null) {
+        throw createUsageError("--cache requires --on-demand");
+      }
+      Optional<String> download = new FolderJoiner(getHome()).joinFolder(folderName, directory, includedPaths, excludedPaths, isOnDemand ? cache.getSize(this) : "");
       printLine("folder '%s' is joined at %s".formatted(folderName, directory.toAbsolutePath()));
+ download.ifPresent(this::printLine);
     }
 
     private void printPreview() throws IOException {
@@ -129,6 +142,42 @@ final class FolderCommand {
 
     private static String getLabel(JoinComparison.Verdict verdict) {
       return verdict.name().toLowerCase(Locale.ROOT);
+    }
+  }
+
+  static final class CacheOption {
+    @Option(names = "--cache", paramLabel = "SIZE", description = "The space for files that are not pinned. Default: " + FolderJoiner.DEFAULT_CACHE_SIZE + ".")
+    @Nullable String size;
+
+    String getSize(BaseCommand command) {
+      String text = Objects.requireNonNullElse(size, FolderJoiner.DEFAULT_CACHE_SIZE);
+      try {
+        var _ = Sizes.parseBytes(text);
+      } catch (IllegalArgumentException error) {
+        throw command.createUsageError("--cache: " + error.getMessage());
+      }
+      return text;
+    }
+  }
+
+  @Command(name = "on-demand", description = "Keep only the opened and pinned files of a joined folder on this device.")
+  static final class OnDemand extends HomeCommand {
+    @Parameters(paramLabel = "FOLDER", description = "The folder's name.")
+    String folderName;
+
+    @Mixin CacheOption cache = new CacheOption();
+
+    @Option(names = "--off", description = "Download and keep all files again.")
+    boolean isDisabled;
+
+    @Override
+    void runCommand() throws IOException {
+      if (isDisabled && cache.size != null) {
+        throw createUsageError("--cache and --off exclude each other");
+      }
+      String size = isDisabled ? "" : cache.getSize(this);
+      printLine(new FolderJoiner(getHome()).setCacheSize(folderName, size)
+          .orElse("folder '%s' fetches files on demand, with a cache of %s".formatted(folderName, size)));
     }
   }
 

@@ -1,5 +1,6 @@
 package no.flette.cli.command;
 
+import no.flette.cli.home.Sizes;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
@@ -34,7 +35,7 @@ final class GridText {
         lines.add("Server %d is drained and can be removed.".formatted(server.number()));
       }
     }
-    String remaining = formatBytes(status.rebalancing().remainingBytes());
+    String remaining = Sizes.formatBytes(status.rebalancing().remainingBytes());
     switch (status.rebalancing().phase()) {
       case LEVEL -> {}
       case MOVING -> lines.add("Rebalancing: about %s left to move.".formatted(remaining));
@@ -73,7 +74,7 @@ final class GridText {
     lines.add(
         "Read %s of %d segments and %d checkpoints in %d folders. Problems: %d. Fewest intact shares: %d."
             .formatted(
-                formatBytes(report.shareBytes()),
+                Sizes.formatBytes(report.shareBytes()),
                 report.segmentCount(),
                 report.checkpointCount(),
                 report.folderCount(),
@@ -88,7 +89,7 @@ final class GridText {
             progress.finishedFolderCount() + 1,
             progress.folderCount(),
             progress.segmentCount(),
-            formatBytes(progress.shareBytes()));
+            Sizes.formatBytes(progress.shareBytes()));
   }
 
   private static String formatServer(GridStatus.Server server) {
@@ -101,8 +102,8 @@ final class GridText {
             server.number(),
             server.address(),
             state,
-            formatBytes(server.shareBytes()),
-            formatBytes(server.usableBytes()),
+            Sizes.formatBytes(server.shareBytes()),
+            Sizes.formatBytes(server.usableBytes()),
             server.fillPercent() + "%",
             server.commitCount(),
             server.pendingRepairCount())
@@ -118,11 +119,5 @@ final class GridText {
             problem.intactServers().numbers(),
             problem.incompleteServers().numbers(),
             problem.inconsistentServers().numbers());
-  }
-
-  static String formatBytes(long bytes) {
-    return bytes < 1L << 30
-        ? String.format(Locale.ROOT, "%.1f MiB", bytes / (double) (1 << 20))
-        : String.format(Locale.ROOT, "%.1f GiB", bytes / (double) (1 << 30));
   }
 }

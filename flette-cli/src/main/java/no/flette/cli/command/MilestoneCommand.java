@@ -1,5 +1,6 @@
 package no.flette.cli.command;
 
+import no.flette.cli.home.Sizes;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.ZoneId;
@@ -52,7 +53,7 @@ final class MilestoneCommand {
                         milestone.name(),
                         new FolderPath(folder, milestone.path()),
                         milestone.fileCount(),
-                        GridText.formatBytes(milestone.byteCount())),
+                        Sizes.formatBytes(milestone.byteCount())),
             releaseMillis == null
                 ? "kept until " + Times.formatTime(milestone.expiryMillis(), zone)
                 : "ends a day after its release at " + Times.formatTime(releaseMillis, zone));

@@ -1,5 +1,6 @@
 package no.flette.cli.command;
 
+import no.flette.cli.home.Sizes;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
@@ -64,9 +65,9 @@ final class StatusText {
             transfer.direction() == Direction.UPLOAD ? "uploading" : "downloading",
             folderName,
             transfer.path(),
-            GridText.formatBytes(transfer.doneBytes()),
-            GridText.formatBytes(transfer.totalBytes()),
-            GridText.formatBytes(rate),
+            Sizes.formatBytes(transfer.doneBytes()),
+            Sizes.formatBytes(transfer.totalBytes()),
+            Sizes.formatBytes(rate),
             rate == 0 ? "waiting" : "%d min %d s left".formatted(seconds / 60, seconds % 60));
   }
 

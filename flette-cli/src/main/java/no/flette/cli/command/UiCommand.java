@@ -1,5 +1,6 @@
 package no.flette.cli.command;
 
+import no.flette.cli.desktop.DesktopOpener;
 import java.io.IOException;
 import java.lang.ProcessBuilder.Redirect;
 import java.nio.file.Files;
@@ -30,10 +31,7 @@ final class UiCommand extends HomeCommand {
     }
     Path redirectFile = writeRedirectFile(createLoginUrl());
     try {
-      new ProcessBuilder(createOpenCommand(redirectFile))
-          .redirectOutput(Redirect.DISCARD)
-          .redirectError(Redirect.DISCARD)
-          .start();
+      DesktopOpener.openPath(redirectFile);
     } catch (IOException error) {
       throw new IOException(
           "no browser was started, so open the link above: " + Errors.describeError(error), error);
@@ -53,12 +51,5 @@ final class UiCommand extends HomeCommand {
             .formatted(url));
     return Files.move(
         temporaryFile, temporaryFile.resolveSibling("ui.html"), StandardCopyOption.ATOMIC_MOVE);
-  }
-
-  private static List<String> createOpenCommand(Path file) {
-    String system = System.getProperty("os.name");
-    String program =
-        system.startsWith("Windows") ? "explorer" : system.startsWith("Mac") ? "open" : "xdg-open";
-    return List.of(program, file.toString());
   }
 }

@@ -27,11 +27,12 @@ import org.jspecify.annotations.Nullable;
  * The content of a device's configuration file.
  *
  * @param rootsByFolderName absolute paths of the working copies, with symbolic links resolved
+ * @param cacheBytesByFolderName the folders whose files are fetched on demand
  * @param metricsAddress where metrics and health are served without a token, if anywhere
  */
 public record DeviceSettings(
     Map<String, Path> rootsByFolderName,
-    Map<String, Selection> selectionsByFolderName,
+    Map<String, Selection> selectionsByFolderName, Map<String, Long> cacheBytesByFolderName,
     LocklessTypes locklessTypes,
     long uploadBytesPerSecond,
     long downloadBytesPerSecond,
@@ -41,7 +42,7 @@ public record DeviceSettings(
       List.of(
           "folder.NAME",
           "include.NAME",
-          "exclude.NAME",
+          "exclude.NAME", "cache.NAME",
           LOCKLESS_TYPES_KEY,
           "upload_limit",
           "download_limit",
@@ -63,7 +64,7 @@ public record DeviceSettings(
     }
     return new DeviceSettings(
         roots,
-        readSelections(file, config, roots.keySet()),
+        readSelections(file, config, roots.keySet()), readCacheSizes(file, config, roots.keySet()),
         config.hasKey(LOCKLESS_TYPES_KEY)
             ? config.getValue(LOCKLESS_TYPES_KEY, LocklessTypes::parseList)
             : LocklessTypes.DEFAULT,
@@ -113,14 +114,23 @@ public record DeviceSettings(
 
   /** Sets the keys of a folder in the configuration file. */
   public static void writeFolder(
-      Home home, String name, Path root, List<String> includedPaths, List<String> excludedPaths)
-      throws IOException {
-    Selection selection = parseSelection(includedPaths, excludedPaths);
+      Home home, String name, Path root, List<String> includedPaths, List<String> excludedPaths) throws IOException {
+    writeFolder(home, name, root, parseSelection(includedPaths, excludedPaths), "");
+  }
+
+  /** The same, with files on demand unless {@code cacheSize} is empty. */
+  public static void writeFolder(Home home, String name, Path root, Selection selection, String cacheSize) throws IOException {
     Map<String, String> values = new LinkedHashMap<>();
     values.put("folder", root.toString());
     values.put("include", SelectionText.formatPaths(selection.getIncludedPaths()));
     values.put("exclude", SelectionText.formatPaths(selection.getExcludedPaths()));
+    values.put("cache", cacheSize);
     runLocked(home, () -> replaceValues(home, name, values));
+  }
+
+  /** Turns files on demand on for a joined folder, or off if {@code cacheSize} is empty. */
+  public static void writeCacheSize(Home home, String name, String cacheSize) throws IOException {
+    runLocked(home, () -> replaceValues(home, name, Map.of("cache", cacheSize)));
   }
 
   /**
@@ -199,7 +209,7 @@ public record DeviceSettings(
   /** Removes the keys of a folder from the configuration file. */
   public static void removeFolder(Home home, String name) throws IOException {
     runLocked(
-        home, () -> replaceValues(home, name, Map.of("folder", "", "include", "", "exclude", "")));
+        home, () -> replaceValues(home, name, Map.of("folder", "", "include", "", "exclude", "", "cache", "")));
   }
 
   /** Excludes every other writer of the configuration file, in this process and in others. */
@@ -230,10 +240,10 @@ public record DeviceSettings(
     Map<String, Selection> selections = new LinkedHashMap<>(selectionsByFolderName);
     roots.keySet().retainAll(folderNames);
     selections.keySet().retainAll(folderNames);
+ Map<String, Long> cacheBytes = new LinkedHashMap<>(cacheBytesByFolderName);
+ cacheBytes.keySet().retainAll(folderNames);
     return new DeviceSettings(
-        roots,
-        selections,
-        locklessTypes,
+        roots, selections, cacheBytes, locklessTypes,
         uploadBytesPerSecond,
         downloadBytesPerSecond,
         metricsAddress);
@@ -248,17 +258,27 @@ public record DeviceSettings(
     Map<String, Selection> selections = new LinkedHashMap<>();
     for (String name :
         Stream.concat(included.keySet().stream(), excluded.keySet().stream()).toList()) {
-      if (!folderNames.contains(name)) {
-        throw new IOException(
-            "%s: there is a selection for '%s', but no key 'folder.%s'%s"
-                .formatted(file, name, name, Names.describeSimilarName(name, folderNames)));
-      }
+      requireFolder(file, "selection", name, folderNames);
       selections.put(
           name,
           new Selection(
               included.getOrDefault(name, List.of()), excluded.getOrDefault(name, List.of())));
     }
     return selections;
+  }
+
+  private static Map<String, Long> readCacheSizes(Path file, ConfigFile config, Set<String> folderNames) throws IOException {
+    Map<String, Long> sizes = config.getNamedValues("cache", Sizes::parseBytes);
+    for (String name : sizes.keySet()) {
+      requireFolder(file, "cache", name, folderNames);
+    }
+    return sizes;
+  }
+
+  private static void requireFolder(Path file, String setting, String name, Set<String> folderNames) throws IOException {
+    if (!folderNames.contains(name)) {
+      throw new IOException("%s: there is a %s for '%s', but no key 'folder.%s'%s".formatted(file, setting, name, name, Names.describeSimilarName(name, folderNames)));
+    }
   }
 
   private static long readLimit(ConfigFile config, String key) throws IOException {

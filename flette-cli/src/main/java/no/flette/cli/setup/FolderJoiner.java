@@ -1,5 +1,8 @@
 package no.flette.cli.setup;
 
+import no.flette.cli.home.Sizes;
+import no.flette.grid.coding.ReedSolomon;
+import no.flette.grid.placement.Placement;
 import java.io.IOException;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
@@ -34,6 +37,8 @@ import org.slf4j.LoggerFactory;
 
 /** Adds folders to a device and removes them, whether or not its daemon runs. */
 public record FolderJoiner(Home home) {
+  public static final String DEFAULT_CACHE_SIZE = "20G";
+
   private static final Duration ACKNOWLEDGE_TIMEOUT = Duration.ofSeconds(30);
 
   /**
@@ -82,10 +87,12 @@ public record FolderJoiner(Home home) {
   /**
    * Starts syncing a folder at {@code directory}, which may hold a copy of its files. For a folder
    * that is joined there, any paths replace its selection.
+   *
+   * @param cacheSize empty unless files are to be fetched on demand
+   * @return what the join downloads, for its user; empty if that was not computed
    */
-  public void joinFolder(
-      String folderName, Path directory, List<String> includedPaths, List<String> excludedPaths)
-      throws IOException {
+  public Optional<String> joinFolder(String folderName, Path directory, List<String> includedPaths, List<String> excludedPaths, String cacheSize) throws IOException {
+    Optional<String> download = Optional.empty();
     String name = DeviceSettings.normalizeFolderName(folderName);
     Path root = FileSystems.canonicalizePath(directory.toAbsolutePath());
     DeviceSettings settings = DeviceSettings.readSettings(home);
@@ -94,6 +101,10 @@ public record FolderJoiner(Home home) {
       FolderId folderId = getSharedFolder(name).id();
       FolderRoots.checkRoot(home, settings.rootsByFolderName(), name, root);
       checkDirectory(root, folderId);
+      Selection selection = SelectionEditor.parseArguments(root, includedPaths, excludedPaths);
+      if (cacheSize.isEmpty()) {
+        download = Optional.of(checkDownload(name, folderId, root, selection));
+      }
       // The daemon may still have the folder open after a manual edit of the configuration.
       new DeviceClient(home).reloadSettings();
       deleteIndex(folderId);
@@ -101,9 +112,7 @@ public record FolderJoiner(Home home) {
       DeviceSettings.writeFolder(
           home,
           name,
-          root,
-          SelectionEditor.relativizePaths(root, includedPaths),
-          SelectionEditor.relativizePaths(root, excludedPaths));
+          root, selection, cacheSize);
     } else if (!joinedRoot.equals(root)) {
       throw new IOException(
           "folder '%s' is already joined at %s; leave it first".formatted(name, joinedRoot));
@@ -111,7 +120,39 @@ public record FolderJoiner(Home home) {
       Selection selection = SelectionEditor.parseArguments(root, includedPaths, excludedPaths);
       var _ = DeviceSettings.changeSelection(home, name, _ -> selection);
     }
+    if (joinedRoot != null && !cacheSize.isEmpty()) {
+      DeviceSettings.writeCacheSize(home, name, cacheSize);
+    }
     new DeviceClient(home).reloadSettings();
+    return download;
+  }
+
+  /** Turns files on demand on for a joined folder, or off if {@code cacheSize} is empty. */
+  public Optional<String> setCacheSize(String folderName, String cacheSize) throws IOException {
+    SelectionEditor folder = SelectionEditor.openFolder(home, folderName);
+    String name = folder.folderName();
+    Optional<String> download = cacheSize.isEmpty()
+        ? Optional.of(checkDownload(name, getSharedFolder(name).id(), folder.root(), folder.selection()))
+        : Optional.empty();
+    DeviceSettings.writeCacheSize(home, name, cacheSize);
+    new DeviceClient(home).reloadSettings();
+    return download;
+  }
+
+  /** Describes the download, and fails if it does not fit. A device may also join while offline. */
+  private String checkDownload(String name, FolderId folderId, Path root, Selection selection) throws IOException {
+    DownloadSize size;
+    try (GridConnection connection = new GridConnection(home)) {
+      int serverCount = connection.exchangeStatements(Map.of()).reachedServers().size();
+      if (serverCount < ReedSolomon.FRAGMENT_COUNT || connection.getMembership().listServers().size() - serverCount >= Placement.HOLDER_COUNT) {
+        throw new IOException("only %d servers are reachable".formatted(serverCount));
+      }
+      size = new JoinPreview(connection, folderId).computeDownloadSize(root, selection);
+    } catch (IOException error) {
+      return "the size of the download is unknown: " + Errors.describeError(error);
+    }
+    size.requireSpace(name, root);
+    return "downloading %d files, %s".formatted(size.fileCount(), Sizes.formatBytes(size.bytes()));
   }
 
   /** Reports what {@link #joinFolder} would do with each file in {@code directory}. */

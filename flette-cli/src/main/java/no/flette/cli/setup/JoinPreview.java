@@ -1,5 +1,9 @@
 package no.flette.cli.setup;
 
+import java.nio.file.Path;
+import java.util.LongSummaryStatistics;
+import java.io.File;
+
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -67,6 +71,20 @@ final class JoinPreview {
     readLog(comparison::addFormerVersion);
     comparison.reportVerdicts(
         readBases(comparison::addFormerVersion), filter.withSelection(selection), consumer);
+  }
+
+  /** A local file of a version's size counts as that version, because hashing could take hours. */
+  DownloadSize computeDownloadSize(Path root, Selection selection) throws IOException {
+    PathFilter filter = PathFilter.DEFAULT.withSelection(selection);
+    LongSummaryStatistics sizes = new LongSummaryStatistics();
+    readLiveVersions("", (path, version) -> {
+      if (version.item() instanceof Item.File file
+          && filter.classifyPath(path, false) == PathFilter.Verdict.SYNCED
+          && new File(root.toFile(), path).length() != file.getFileSize()) {
+        sizes.accept(file.getFileSize());
+      }
+    });
+    return new DownloadSize(sizes.getCount(), sizes.getSum());
   }
 
   private PathFilter readFilter(FileSystem directory) throws IOException {

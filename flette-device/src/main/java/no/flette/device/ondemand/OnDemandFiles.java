@@ -1,5 +1,6 @@
 package no.flette.device.ondemand;
 
+import no.flette.platform.Futures;
 import java.io.IOException;
 import no.flette.device.engine.FolderEngine;
 import no.flette.device.work.FolderContext;
@@ -96,6 +97,11 @@ public final class OnDemandFiles {
 
   public List<String> listPins() {
     return pins.listPaths();
+  }
+
+  /** Like {@link #computeUsage}, with everything that was acknowledged anywhere before the call. */
+  public CompletableFuture<Usage> computeCurrentUsage(String path) {
+    return Futures.composeCancellable(context.log().awaitBarrier(), _ -> index.awaitProjection().thenCompose(_ -> computeUsage(path)));
   }
 
   public CompletableFuture<Usage> computeUsage(String path) {
