@@ -1,6 +1,5 @@
 package no.flette.device;
 
-import no.flette.device.ondemand.OnDemandFiles;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
@@ -21,6 +20,7 @@ import no.flette.device.engine.ChangeDiscarder;
 import no.flette.device.history.HistoryApi;
 import no.flette.device.history.MilestoneAccess;
 import no.flette.device.index.store.DamagedStores;
+import no.flette.device.ondemand.OnDemandFiles;
 import no.flette.device.transfer.TransferSlots;
 import no.flette.device.work.QueueBudgets;
 import no.flette.grid.FolderId;

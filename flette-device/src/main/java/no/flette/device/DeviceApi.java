@@ -1,6 +1,5 @@
 package no.flette.device;
 
-import no.flette.device.ondemand.OnDemandFiles;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
@@ -12,6 +11,7 @@ import no.flette.device.engine.ChangeDiscarder;
 import no.flette.device.filter.PathWarning;
 import no.flette.device.history.HistoryApi;
 import no.flette.device.history.MilestoneAccess;
+import no.flette.device.ondemand.OnDemandFiles;
 import no.flette.device.transfer.TransferProgress;
 import no.flette.device.work.BlockedPath;
 import no.flette.grid.milestone.Milestone;

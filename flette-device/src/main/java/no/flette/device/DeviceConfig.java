@@ -21,8 +21,8 @@ public record DeviceConfig(
     SelectionSetting.Writer selectionWriter,
     int changeLimit,
     Map<String, List<FormerSelection>> formerSelectionsByFolderName,
- Map<String, Long> cacheBytesByFolderName) {
- public static final DeviceConfig DEFAULT = new DeviceConfig(Map.of());
+    Map<String, Long> cacheBytesByFolderName) {
+  public static final DeviceConfig DEFAULT = new DeviceConfig(Map.of());
 
   public DeviceConfig(
       Map<String, Selection> selectionsByFolderName,
@@ -41,11 +41,22 @@ public record DeviceConfig(
 
   public DeviceConfig withFormerSelections(Map<String, List<FormerSelection>> selections) {
     return new DeviceConfig(
-        selectionsByFolderName, locklessTypes, selectionWriter, changeLimit, selections, cacheBytesByFolderName);
+        selectionsByFolderName,
+        locklessTypes,
+        selectionWriter,
+        changeLimit,
+        selections,
+        cacheBytesByFolderName);
   }
 
   public DeviceConfig withCacheBytes(Map<String, Long> cacheBytes) {
-    return new DeviceConfig(selectionsByFolderName, locklessTypes, selectionWriter, changeLimit, formerSelectionsByFolderName, cacheBytes);
+    return new DeviceConfig(
+        selectionsByFolderName,
+        locklessTypes,
+        selectionWriter,
+        changeLimit,
+        formerSelectionsByFolderName,
+        cacheBytes);
   }
 
   /** Creates settings that exist only in memory. */
@@ -57,6 +68,8 @@ public record DeviceConfig(
     return new SelectionSetting(
         folderName,
         selectionsByFolderName.getOrDefault(folderName, Selection.ALL),
-        formerSelectionsByFolderName.getOrDefault(folderName, List.of()), selectionWriter, cacheBytesByFolderName.get(folderName));
+        formerSelectionsByFolderName.getOrDefault(folderName, List.of()),
+        selectionWriter,
+        cacheBytesByFolderName.get(folderName));
   }
 }

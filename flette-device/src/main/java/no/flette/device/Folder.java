@@ -1,8 +1,5 @@
 package no.flette.device;
 
-import no.flette.device.ondemand.OnDemandFiles;
-import no.flette.device.DeviceApi.FolderStatus;
-import no.flette.grid.coding.ReedSolomon;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -38,6 +35,7 @@ import no.flette.device.index.rows.Entry;
 import no.flette.device.index.rows.LocalFile;
 import no.flette.device.journal.IndexRecovery;
 import no.flette.device.journal.RecoveryJournal;
+import no.flette.device.ondemand.OnDemandFiles;
 import no.flette.device.transfer.FolderTransfers;
 import no.flette.device.transfer.TransferProgress;
 import no.flette.device.transfer.TransferSlots;
@@ -47,6 +45,7 @@ import no.flette.device.work.QueueBudgets;
 import no.flette.device.work.WriteAccess;
 import no.flette.grid.FolderId;
 import no.flette.grid.client.GridClient;
+import no.flette.grid.coding.ReedSolomon;
 import no.flette.grid.content.FolderContent;
 import no.flette.grid.trust.FolderAccess;
 import no.flette.platform.Environment;
@@ -231,8 +230,11 @@ final class Folder implements Closeable {
 
   OnDemandFiles getOnDemandFiles() throws IOException {
     if (onDemandFiles == null) {
-      throw new IOException(sync == null ? problem
-          : "folder '%s' keeps all its files on this device; 'flette folder on-demand' changes that".formatted(access.name()));
+      throw new IOException(
+          sync == null
+              ? problem
+              : "folder '%s' keeps all its files on this device; 'flette folder on-demand' changes that"
+                  .formatted(access.name()));
     }
     return onDemandFiles;
   }
@@ -352,7 +354,10 @@ final class Folder implements Closeable {
 
     Long cacheBytes = selection.getCacheBytes();
     if (cacheBytes != null) {
-      onDemandFiles = sync.createOnDemandFiles(() -> shared.grid().getReachableServerCount() >= ReedSolomon.FRAGMENT_COUNT, cacheBytes);
+      onDemandFiles =
+          sync.createOnDemandFiles(
+              () -> shared.grid().getReachableServerCount() >= ReedSolomon.FRAGMENT_COUNT,
+              cacheBytes);
       onDemandFiles.startTracking();
     }
     sync.startSync();

@@ -1,12 +1,11 @@
 package no.flette.device;
 
-import no.flette.device.ondemand.OnDemandFiles;
-import java.util.function.BooleanSupplier;
 import java.io.Closeable;
 import java.io.IOException;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import no.flette.core.DotSet;
 import no.flette.device.checkpoint.HiddenNodeCollector;
 import no.flette.device.engine.ChangeDiscarder;
@@ -16,6 +15,7 @@ import no.flette.device.engine.Restorations;
 import no.flette.device.filter.PathFilter;
 import no.flette.device.history.MilestoneCapture;
 import no.flette.device.install.DisplacedFileRecovery;
+import no.flette.device.ondemand.OnDemandFiles;
 import no.flette.device.queue.Activity;
 import no.flette.device.rebuild.PreviousRecords;
 import no.flette.device.rebuild.Rebuild;
@@ -123,7 +123,8 @@ final class FolderSync implements Closeable {
   }
 
   OnDemandFiles createOnDemandFiles(BooleanSupplier canDownload, long cacheBytes) {
-    return new OnDemandFiles(context, engine, scans, monitor::flushWatcher, canDownload, cacheBytes);
+    return new OnDemandFiles(
+        context, engine, scans, monitor::flushWatcher, canDownload, cacheBytes);
   }
 
   MilestoneCapture createMilestoneCapture() {

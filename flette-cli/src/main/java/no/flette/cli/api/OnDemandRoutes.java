@@ -1,12 +1,13 @@
 package no.flette.cli.api;
 
-import java.util.Map;
-import no.flette.platform.Futures;
-import java.time.temporal.ChronoUnit;
-import java.util.concurrent.CompletableFuture;
-import no.flette.device.ondemand.OnDemandFiles;
-import no.flette.device.DeviceApi;
 import java.io.IOException;
+import java.time.temporal.ChronoUnit;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import no.flette.device.DeviceApi;
+import no.flette.device.ondemand.OnDemandFiles;
+import no.flette.platform.Futures;
+
 /** Exposes {@link OnDemandFiles} as routes of the local API. */
 record OnDemandRoutes(DeviceApi device, LoopBridge loop) {
   private interface PathOperation<T> {
@@ -15,8 +16,14 @@ record OnDemandRoutes(DeviceApi device, LoopBridge loop) {
 
   Map<String, LocalApiServer.Handler> createRoutes() {
     return Map.of(
-        "POST files/fetch", request -> awaitResult(request, (files, path) ->
-            Futures.composeCancellable(files.fetchPath(path), _ -> CompletableFuture.completedFuture(new ApiMessages.Empty()))),
+        "POST files/fetch",
+            request ->
+                awaitResult(
+                    request,
+                    (files, path) ->
+                        Futures.composeCancellable(
+                            files.fetchPath(path),
+                            _ -> CompletableFuture.completedFuture(new ApiMessages.Empty()))),
         "POST files/pin", request -> awaitResult(request, OnDemandFiles::pinPath),
         "POST files/free", request -> awaitResult(request, OnDemandFiles::freePath),
         "GET files/usage", request -> awaitResult(request, OnDemandFiles::computeCurrentUsage),
@@ -25,13 +32,15 @@ record OnDemandRoutes(DeviceApi device, LoopBridge loop) {
 
   private Object listPins(ApiRequest request) throws IOException {
     String folder = request.getParameter("folder");
-    return new ApiMessages.PathList(loop.runOperation(() -> device.getOnDemandFiles(folder).listPins()));
+    return new ApiMessages.PathList(
+        loop.runOperation(() -> device.getOnDemandFiles(folder).listPins()));
   }
 
   private <T> T awaitResult(ApiRequest request, PathOperation<T> operation) throws IOException {
     String folder = request.getParameter("folder");
     String path = MilestoneRoutes.getPath(request);
-    CompletableFuture<T> result = loop.startOperation(() -> operation.start(device.getOnDemandFiles(folder), path));
+    CompletableFuture<T> result =
+        loop.startOperation(() -> operation.start(device.getOnDemandFiles(folder), path));
     return request.awaitResult(result, ChronoUnit.FOREVER.getDuration()).orElseThrow();
   }
 }

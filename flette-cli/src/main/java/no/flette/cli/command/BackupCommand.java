@@ -1,12 +1,12 @@
 package no.flette.cli.command;
 
-import no.flette.cli.home.Sizes;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.ZoneId;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.LongConsumer;
+import no.flette.cli.home.Sizes;
 import no.flette.cli.home.Times;
 import no.flette.cli.setup.BackupRunner;
 import no.flette.cli.setup.CommandLoop;

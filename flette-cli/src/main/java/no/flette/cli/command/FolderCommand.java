@@ -1,19 +1,19 @@
 package no.flette.cli.command;
 
-import no.flette.cli.home.Sizes;
-import java.util.Objects;
-import org.jspecify.annotations.Nullable;
-import java.util.Optional;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
 import java.util.stream.Collectors;
 import no.flette.cli.home.FolderRoots;
+import no.flette.cli.home.Sizes;
 import no.flette.cli.setup.FolderJoiner;
 import no.flette.cli.setup.JoinComparison;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ITypeConverter;
 import picocli.CommandLine.Mixin;
@@ -27,7 +27,8 @@ import picocli.CommandLine.TypeConversionException;
     subcommands = {
       FolderCommand.ListFolders.class,
       FolderCommand.Join.class,
-      FolderCommand.OnDemand.class, SelectionCommand.class,
+      FolderCommand.OnDemand.class,
+      SelectionCommand.class,
       WithheldCommand.class,
       FolderCommand.Leave.class
     })
@@ -96,7 +97,9 @@ final class FolderCommand {
         description = "List what a join would do with the existing files, and change nothing.")
     boolean isDryRun;
 
-    @Option(names = "--on-demand", description = "Download a file only when it is opened or pinned.")
+    @Option(
+        names = "--on-demand",
+        description = "Download a file only when it is opened or pinned.")
     boolean isOnDemand;
 
     @Mixin CacheOption cache = new CacheOption();
@@ -110,9 +113,16 @@ final class FolderCommand {
       if (!isOnDemand && cache.size != null) {
         throw createUsageError("--cache requires --on-demand");
       }
-      Optional<String> download = new FolderJoiner(getHome()).joinFolder(folderName, directory, includedPaths, excludedPaths, isOnDemand ? cache.getSize(this) : "");
+      Optional<String> download =
+          new FolderJoiner(getHome())
+              .joinFolder(
+                  folderName,
+                  directory,
+                  includedPaths,
+                  excludedPaths,
+                  isOnDemand ? cache.getSize(this) : "");
       printLine("folder '%s' is joined at %s".formatted(folderName, directory.toAbsolutePath()));
- download.ifPresent(this::printLine);
+      download.ifPresent(this::printLine);
     }
 
     private void printPreview() throws IOException {
@@ -146,7 +156,13 @@ final class FolderCommand {
   }
 
   static final class CacheOption {
-    @Option(names = "--cache", paramLabel = "SIZE", description = "The space for files that are not pinned. Default: " + FolderJoiner.DEFAULT_CACHE_SIZE + ".")
+    @Option(
+        names = "--cache",
+        paramLabel = "SIZE",
+        description =
+            "The space for files that are not pinned. Default: "
+                + FolderJoiner.DEFAULT_CACHE_SIZE
+                + ".")
     @Nullable String size;
 
     String getSize(BaseCommand command) {
@@ -160,7 +176,9 @@ final class FolderCommand {
     }
   }
 
-  @Command(name = "on-demand", description = "Keep only the opened and pinned files of a joined folder on this device.")
+  @Command(
+      name = "on-demand",
+      description = "Keep only the opened and pinned files of a joined folder on this device.")
   static final class OnDemand extends HomeCommand {
     @Parameters(paramLabel = "FOLDER", description = "The folder's name.")
     String folderName;
@@ -176,8 +194,12 @@ final class FolderCommand {
         throw createUsageError("--cache and --off exclude each other");
       }
       String size = isDisabled ? "" : cache.getSize(this);
-      printLine(new FolderJoiner(getHome()).setCacheSize(folderName, size)
-          .orElse("folder '%s' fetches files on demand, with a cache of %s".formatted(folderName, size)));
+      printLine(
+          new FolderJoiner(getHome())
+              .setCacheSize(folderName, size)
+              .orElse(
+                  "folder '%s' fetches files on demand, with a cache of %s"
+                      .formatted(folderName, size)));
     }
   }
 

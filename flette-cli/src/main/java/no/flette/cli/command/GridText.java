@@ -1,9 +1,9 @@
 package no.flette.cli.command;
 
-import no.flette.cli.home.Sizes;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import no.flette.cli.home.Sizes;
 import no.flette.grid.inspect.GridInspector;
 import no.flette.grid.inspect.GridStatus;
 import no.flette.grid.inspect.VerifyReport;

@@ -1,6 +1,5 @@
 package no.flette.cli.command;
 
-import no.flette.cli.home.Sizes;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.ZoneId;
@@ -10,6 +9,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import no.flette.cli.api.DeviceClient;
 import no.flette.cli.home.FolderPath;
+import no.flette.cli.home.Sizes;
 import no.flette.cli.home.Times;
 import no.flette.cli.setup.AdminHome;
 import no.flette.cli.setup.AdminMilestones;

@@ -1,9 +1,9 @@
 package no.flette.cli.command;
 
-import no.flette.cli.home.Sizes;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import no.flette.cli.home.Sizes;
 import no.flette.device.DeviceApi.FolderStatus;
 import no.flette.device.DeviceApi.Status;
 import no.flette.device.filter.PathWarning;

@@ -1,14 +1,12 @@
 package no.flette.cli.command;
 
-import no.flette.cli.desktop.DesktopOpener;
 import java.io.IOException;
-import java.lang.ProcessBuilder.Redirect;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
-import java.util.List;
 import java.util.Map;
 import no.flette.cli.api.ApiMessages.LoginLink;
+import no.flette.cli.desktop.DesktopOpener;
 import no.flette.platform.Errors;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;

@@ -32,7 +32,8 @@ import org.jspecify.annotations.Nullable;
  */
 public record DeviceSettings(
     Map<String, Path> rootsByFolderName,
-    Map<String, Selection> selectionsByFolderName, Map<String, Long> cacheBytesByFolderName,
+    Map<String, Selection> selectionsByFolderName,
+    Map<String, Long> cacheBytesByFolderName,
     LocklessTypes locklessTypes,
     long uploadBytesPerSecond,
     long downloadBytesPerSecond,
@@ -42,7 +43,8 @@ public record DeviceSettings(
       List.of(
           "folder.NAME",
           "include.NAME",
-          "exclude.NAME", "cache.NAME",
+          "exclude.NAME",
+          "cache.NAME",
           LOCKLESS_TYPES_KEY,
           "upload_limit",
           "download_limit",
@@ -64,7 +66,8 @@ public record DeviceSettings(
     }
     return new DeviceSettings(
         roots,
-        readSelections(file, config, roots.keySet()), readCacheSizes(file, config, roots.keySet()),
+        readSelections(file, config, roots.keySet()),
+        readCacheSizes(file, config, roots.keySet()),
         config.hasKey(LOCKLESS_TYPES_KEY)
             ? config.getValue(LOCKLESS_TYPES_KEY, LocklessTypes::parseList)
             : LocklessTypes.DEFAULT,
@@ -114,12 +117,14 @@ public record DeviceSettings(
 
   /** Sets the keys of a folder in the configuration file. */
   public static void writeFolder(
-      Home home, String name, Path root, List<String> includedPaths, List<String> excludedPaths) throws IOException {
+      Home home, String name, Path root, List<String> includedPaths, List<String> excludedPaths)
+      throws IOException {
     writeFolder(home, name, root, parseSelection(includedPaths, excludedPaths), "");
   }
 
   /** The same, with files on demand unless {@code cacheSize} is empty. */
-  public static void writeFolder(Home home, String name, Path root, Selection selection, String cacheSize) throws IOException {
+  public static void writeFolder(
+      Home home, String name, Path root, Selection selection, String cacheSize) throws IOException {
     Map<String, String> values = new LinkedHashMap<>();
     values.put("folder", root.toString());
     values.put("include", SelectionText.formatPaths(selection.getIncludedPaths()));
@@ -209,7 +214,10 @@ public record DeviceSettings(
   /** Removes the keys of a folder from the configuration file. */
   public static void removeFolder(Home home, String name) throws IOException {
     runLocked(
-        home, () -> replaceValues(home, name, Map.of("folder", "", "include", "", "exclude", "", "cache", "")));
+        home,
+        () ->
+            replaceValues(
+                home, name, Map.of("folder", "", "include", "", "exclude", "", "cache", "")));
   }
 
   /** Excludes every other writer of the configuration file, in this process and in others. */
@@ -240,10 +248,13 @@ public record DeviceSettings(
     Map<String, Selection> selections = new LinkedHashMap<>(selectionsByFolderName);
     roots.keySet().retainAll(folderNames);
     selections.keySet().retainAll(folderNames);
- Map<String, Long> cacheBytes = new LinkedHashMap<>(cacheBytesByFolderName);
- cacheBytes.keySet().retainAll(folderNames);
+    Map<String, Long> cacheBytes = new LinkedHashMap<>(cacheBytesByFolderName);
+    cacheBytes.keySet().retainAll(folderNames);
     return new DeviceSettings(
-        roots, selections, cacheBytes, locklessTypes,
+        roots,
+        selections,
+        cacheBytes,
+        locklessTypes,
         uploadBytesPerSecond,
         downloadBytesPerSecond,
         metricsAddress);
@@ -267,7 +278,8 @@ public record DeviceSettings(
     return selections;
   }
 
-  private static Map<String, Long> readCacheSizes(Path file, ConfigFile config, Set<String> folderNames) throws IOException {
+  private static Map<String, Long> readCacheSizes(
+      Path file, ConfigFile config, Set<String> folderNames) throws IOException {
     Map<String, Long> sizes = config.getNamedValues("cache", Sizes::parseBytes);
     for (String name : sizes.keySet()) {
       requireFolder(file, "cache", name, folderNames);
@@ -275,9 +287,12 @@ public record DeviceSettings(
     return sizes;
   }
 
-  private static void requireFolder(Path file, String setting, String name, Set<String> folderNames) throws IOException {
+  private static void requireFolder(Path file, String setting, String name, Set<String> folderNames)
+      throws IOException {
     if (!folderNames.contains(name)) {
-      throw new IOException("%s: there is a %s for '%s', but no key 'folder.%s'%s".formatted(file, setting, name, name, Names.describeSimilarName(name, folderNames)));
+      throw new IOException(
+          "%s: there is a %s for '%s', but no key 'folder.%s'%s"
+              .formatted(file, setting, name, name, Names.describeSimilarName(name, folderNames)));
     }
   }
 

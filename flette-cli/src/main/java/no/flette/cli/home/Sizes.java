@@ -1,12 +1,14 @@
 package no.flette.cli.home;
 
-import java.util.Locale;
-import java.util.regex.Pattern;
-import java.util.regex.Matcher;
 import java.math.BigDecimal;
+import java.util.Locale;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
 /** Parses and formats amounts of disk space. */
 public final class Sizes {
-  private static final Pattern SIZE = Pattern.compile("(\\d{1,6}(?:[.,]\\d{1,2})?)\\h*([kmgt])(?:i?b)?");
+  private static final Pattern SIZE =
+      Pattern.compile("(\\d{1,6}(?:[.,]\\d{1,2})?)\\h*([kmgt])(?:i?b)?");
 
   private Sizes() {}
 
@@ -14,10 +16,13 @@ public final class Sizes {
   public static long parseBytes(String text) {
     Matcher matcher = SIZE.matcher(text.toLowerCase(Locale.ROOT));
     if (!matcher.matches()) {
-      throw new IllegalArgumentException("expected a size in K, M, G or T, such as '50G', found '%s'".formatted(text));
+      throw new IllegalArgumentException(
+          "expected a size in K, M, G or T, such as '50G', found '%s'".formatted(text));
     }
     long unitBytes = 1L << (10 * ("kmgt".indexOf(matcher.group(2)) + 1));
-    return new BigDecimal(matcher.group(1).replace(',', '.')).multiply(BigDecimal.valueOf(unitBytes)).longValue();
+    return new BigDecimal(matcher.group(1).replace(',', '.'))
+        .multiply(BigDecimal.valueOf(unitBytes))
+        .longValue();
   }
 
   public static String formatBytes(long bytes) {

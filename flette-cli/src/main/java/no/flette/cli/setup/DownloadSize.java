@@ -1,9 +1,10 @@
 package no.flette.cli.setup;
 
+import java.io.IOException;
+import java.nio.file.Path;
 import no.flette.cli.home.Sizes;
 import no.flette.platform.fs.FileSystems;
-import java.nio.file.Path;
-import java.io.IOException;
+
 /** What syncing a whole selection would download into a directory. */
 record DownloadSize(long fileCount, long bytes) {
   /** Fails if it exceeds the free space of {@code root}. */

@@ -1,26 +1,36 @@
 package no.flette.cli.setup;
 
-import java.nio.file.LinkOption;
-import no.flette.cli.api.ApiMessages;
-import no.flette.cli.home.DeviceSettings;
-import no.flette.cli.home.Home;
-import java.util.Map;
-import java.nio.file.Files;
-import java.nio.file.Path;
-import no.flette.cli.desktop.DesktopOpener;
-import no.flette.cli.api.DeviceClient;
-import no.flette.platform.Errors;
-import no.flette.cli.home.FolderPath;
 import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.LinkOption;
+import java.nio.file.Path;
+import java.util.Map;
+import no.flette.cli.api.ApiMessages;
+import no.flette.cli.api.DeviceClient;
+import no.flette.cli.desktop.DesktopOpener;
+import no.flette.cli.home.DeviceSettings;
+import no.flette.cli.home.FolderPath;
+import no.flette.cli.home.Home;
+import no.flette.platform.Errors;
+
 /** Opens a path of a joined folder, whether or not the working copy has it yet. */
 public final class FileOpener {
   private FileOpener() {}
 
-  /** Returns the local path of {@code target}, after its download if files are fetched on demand. */
+  /**
+   * Returns the local path of {@code target}, after its download if files are fetched on demand.
+   */
   public static Path fetchPath(Home home, FolderPath target) throws IOException {
     SelectionEditor folder = SelectionEditor.openFolder(home, target.folder());
-    if (DeviceSettings.readSettings(home).cacheBytesByFolderName().containsKey(folder.folderName())) {
-      new DeviceClient(home).sendLongRequest("POST", "files/fetch", Map.of("folder", folder.folderName(), "path", target.path()), ApiMessages.Empty.class);
+    if (DeviceSettings.readSettings(home)
+        .cacheBytesByFolderName()
+        .containsKey(folder.folderName())) {
+      new DeviceClient(home)
+          .sendLongRequest(
+              "POST",
+              "files/fetch",
+              Map.of("folder", folder.folderName(), "path", target.path()),
+              ApiMessages.Empty.class);
     }
     Path file = folder.root().resolve(target.path()).normalize();
     if (!file.startsWith(folder.root()) || !Files.exists(file, LinkOption.NOFOLLOW_LINKS)) {
@@ -33,7 +43,9 @@ public final class FileOpener {
     try {
       DesktopOpener.openPath(file);
     } catch (IOException error) {
-      throw new IOException("no application was started for %s: %s".formatted(file, Errors.describeError(error)), error);
+      throw new IOException(
+          "no application was started for %s: %s".formatted(file, Errors.describeError(error)),
+          error);
     }
   }
 }

@@ -1,8 +1,5 @@
 package no.flette.cli.setup;
 
-import no.flette.cli.home.Sizes;
-import no.flette.grid.coding.ReedSolomon;
-import no.flette.grid.placement.Placement;
 import java.io.IOException;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
@@ -18,10 +15,13 @@ import no.flette.cli.api.DeviceClient;
 import no.flette.cli.home.DeviceSettings;
 import no.flette.cli.home.FolderRoots;
 import no.flette.cli.home.Home;
+import no.flette.cli.home.Sizes;
 import no.flette.device.Device;
 import no.flette.device.disk.RootMarker;
 import no.flette.device.filter.Selection;
 import no.flette.grid.FolderId;
+import no.flette.grid.coding.ReedSolomon;
+import no.flette.grid.placement.Placement;
 import no.flette.grid.rpc.MembershipExchange;
 import no.flette.grid.trust.FolderAccess;
 import no.flette.grid.trust.FolderInfo;
@@ -91,7 +91,13 @@ public record FolderJoiner(Home home) {
    * @param cacheSize empty unless files are to be fetched on demand
    * @return what the join downloads, for its user; empty if that was not computed
    */
-  public Optional<String> joinFolder(String folderName, Path directory, List<String> includedPaths, List<String> excludedPaths, String cacheSize) throws IOException {
+  public Optional<String> joinFolder(
+      String folderName,
+      Path directory,
+      List<String> includedPaths,
+      List<String> excludedPaths,
+      String cacheSize)
+      throws IOException {
     Optional<String> download = Optional.empty();
     String name = DeviceSettings.normalizeFolderName(folderName);
     Path root = FileSystems.canonicalizePath(directory.toAbsolutePath());
@@ -109,10 +115,7 @@ public record FolderJoiner(Home home) {
       new DeviceClient(home).reloadSettings();
       deleteIndex(folderId);
       RootMarker.removeMarkers(FileSystems.openRoot(root), folderId);
-      DeviceSettings.writeFolder(
-          home,
-          name,
-          root, selection, cacheSize);
+      DeviceSettings.writeFolder(home, name, root, selection, cacheSize);
     } else if (!joinedRoot.equals(root)) {
       throw new IOException(
           "folder '%s' is already joined at %s; leave it first".formatted(name, joinedRoot));
@@ -131,20 +134,25 @@ public record FolderJoiner(Home home) {
   public Optional<String> setCacheSize(String folderName, String cacheSize) throws IOException {
     SelectionEditor folder = SelectionEditor.openFolder(home, folderName);
     String name = folder.folderName();
-    Optional<String> download = cacheSize.isEmpty()
-        ? Optional.of(checkDownload(name, getSharedFolder(name).id(), folder.root(), folder.selection()))
-        : Optional.empty();
+    Optional<String> download =
+        cacheSize.isEmpty()
+            ? Optional.of(
+                checkDownload(name, getSharedFolder(name).id(), folder.root(), folder.selection()))
+            : Optional.empty();
     DeviceSettings.writeCacheSize(home, name, cacheSize);
     new DeviceClient(home).reloadSettings();
     return download;
   }
 
   /** Describes the download, and fails if it does not fit. A device may also join while offline. */
-  private String checkDownload(String name, FolderId folderId, Path root, Selection selection) throws IOException {
+  private String checkDownload(String name, FolderId folderId, Path root, Selection selection)
+      throws IOException {
     DownloadSize size;
     try (GridConnection connection = new GridConnection(home)) {
       int serverCount = connection.exchangeStatements(Map.of()).reachedServers().size();
-      if (serverCount < ReedSolomon.FRAGMENT_COUNT || connection.getMembership().listServers().size() - serverCount >= Placement.HOLDER_COUNT) {
+      if (serverCount < ReedSolomon.FRAGMENT_COUNT
+          || connection.getMembership().listServers().size() - serverCount
+              >= Placement.HOLDER_COUNT) {
         throw new IOException("only %d servers are reachable".formatted(serverCount));
       }
       size = new JoinPreview(connection, folderId).computeDownloadSize(root, selection);

@@ -1,12 +1,11 @@
 package no.flette.cli.setup;
 
-import java.nio.file.Path;
-import java.util.LongSummaryStatistics;
 import java.io.File;
-
 import java.io.IOException;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.LongSummaryStatistics;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
@@ -77,13 +76,15 @@ final class JoinPreview {
   DownloadSize computeDownloadSize(Path root, Selection selection) throws IOException {
     PathFilter filter = PathFilter.DEFAULT.withSelection(selection);
     LongSummaryStatistics sizes = new LongSummaryStatistics();
-    readLiveVersions("", (path, version) -> {
-      if (version.item() instanceof Item.File file
-          && filter.classifyPath(path, false) == PathFilter.Verdict.SYNCED
-          && new File(root.toFile(), path).length() != file.getFileSize()) {
-        sizes.accept(file.getFileSize());
-      }
-    });
+    readLiveVersions(
+        "",
+        (path, version) -> {
+          if (version.item() instanceof Item.File file
+              && filter.classifyPath(path, false) == PathFilter.Verdict.SYNCED
+              && new File(root.toFile(), path).length() != file.getFileSize()) {
+            sizes.accept(file.getFileSize());
+          }
+        });
     return new DownloadSize(sizes.getCount(), sizes.getSum());
   }
 

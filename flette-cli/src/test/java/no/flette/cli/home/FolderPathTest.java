@@ -30,7 +30,8 @@ class FolderPathTest {
     settings =
         new DeviceSettings(
             Map.of("a", root),
-            Map.of(), Map.of(),
+            Map.of(),
+            Map.of(),
             LocklessTypes.DEFAULT,
             BandwidthLimit.UNLIMITED_RATE,
             BandwidthLimit.UNLIMITED_RATE,

@@ -55,7 +55,9 @@ public final class EngineStatus {
   /** Returns the number of merged changes that are on their way to the working copy. */
   public long getInstallCount() {
     long count = table.getCounts().getCount(TaskCounts.Group.INSTALLS);
-    return sweep.hasWork() && context.filterLoader().getResidentPaths() == null ? Math.max(count, context.index().getCount(Counter.UNSETTLED)) : count;
+    return sweep.hasWork() && context.filterLoader().getResidentPaths() == null
+        ? Math.max(count, context.index().getCount(Counter.UNSETTLED))
+        : count;
   }
 
   /** Returns whether {@code path} has a local change that is not acknowledged. */

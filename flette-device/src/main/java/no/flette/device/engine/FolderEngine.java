@@ -1,6 +1,7 @@
 package no.flette.device.engine;
 
 import static no.flette.core.SmallLists.hasMatch;
+
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
@@ -351,8 +352,8 @@ public final class FolderEngine {
   }
 
   /**
-   * Returns {@code entry}, where a scan has found a file, with the row that an eviction has removed.
-   * Its user has seen that version, and an application may still have had it loaded.
+   * Returns {@code entry}, where a scan has found a file, with the row that an eviction has
+   * removed. Its user has seen that version, and an application may still have had it loaded.
    */
   public Entry restoreEvictedRow(Entry entry) {
     if (entry.local() != null || context.filterLoader().getResidentPaths() == null) {
@@ -361,7 +362,9 @@ public final class FolderEngine {
     LocalFile evicted = index.getOnDemandTable().takeEvictedFile(entry.path());
     if (evicted == null
         || hasChange(entry.path())
-        || hasMatch(evicted.listNodes(), node -> entry.view().findNode(node) == null || !index.listLocalPaths(node).isEmpty())) {
+        || hasMatch(
+            evicted.listNodes(),
+            node -> entry.view().findNode(node) == null || !index.listLocalPaths(node).isEmpty())) {
       return entry;
     }
     index.setLocal(entry.path(), evicted.withPresence(LocalFile.Presence.OUT_OF_SCOPE));

@@ -1,6 +1,5 @@
 package no.flette.device.filter;
 
-import java.util.Set;
 import static no.flette.device.filter.PathFilter.IGNORE_FILE_PATH;
 
 import java.io.IOException;
@@ -11,6 +10,7 @@ import java.util.Map;
 import java.util.NavigableSet;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
@@ -116,7 +116,8 @@ public final class FilterLoader {
     this.versions =
         new IgnoreFileVersions(scheduler, fileSystem, index, content, this::reloadRules);
     this.residentPaths = setting.getCacheBytes() == null ? null : new ResidentPaths(index);
- this.filter = new PathFilter(setting.getSelection(), false, List.of(), true, Set.of(), residentPaths);
+    this.filter =
+        new PathFilter(setting.getSelection(), false, List.of(), true, Set.of(), residentPaths);
   }
 
   /** Returns null unless files are fetched on demand. */
@@ -452,7 +453,9 @@ public final class FilterLoader {
         matcher.markFileIncludes(setting.getSelection().addPaths(formerPaths)),
         areIncludesMatched,
         files,
-        isAwaitingRules, endedRules.getWithheldPaths(), residentPaths);
+        isAwaitingRules,
+        endedRules.getWithheldPaths(),
+        residentPaths);
   }
 
   private static long getModifiedNanos(Version version) {

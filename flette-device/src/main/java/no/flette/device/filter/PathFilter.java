@@ -69,8 +69,8 @@ public final class PathFilter {
       List<IgnoreFile> ignoreFiles,
       boolean isAwaitingRules,
       Set<String> withheldPaths,
- @Nullable ResidentPaths residentPaths) {
- this.residentPaths = residentPaths;
+      @Nullable ResidentPaths residentPaths) {
+    this.residentPaths = residentPaths;
     this.withheldPaths = Set.copyOf(withheldPaths);
     this.selection = selection;
     this.areIncludesMatched = areIncludesMatched;
@@ -79,7 +79,8 @@ public final class PathFilter {
   }
 
   public PathFilter withSelection(Selection changed) {
-    return new PathFilter(changed, areIncludesMatched, ignoreFiles, isAwaitingRules, withheldPaths, residentPaths);
+    return new PathFilter(
+        changed, areIncludesMatched, ignoreFiles, isAwaitingRules, withheldPaths, residentPaths);
   }
 
   /** Returns the filter without a selection that these versions of the ignore file define. */
@@ -134,7 +135,11 @@ public final class PathFilter {
    * removed. A mistyped include selects nothing, so it must not empty the working copy.
    */
   public boolean canEvict(Entry entry) {
-    return isEvicted(entry.path()) || (!selection.isAll() && classifyEntry(entry) == Verdict.UNSELECTED && !isOnlyOnGrid(entry) && selection.allowsEviction(entry.path(), areIncludesMatched));
+    return isEvicted(entry.path())
+        || (!selection.isAll()
+            && classifyEntry(entry) == Verdict.UNSELECTED
+            && !isOnlyOnGrid(entry)
+            && selection.allowsEviction(entry.path(), areIncludesMatched));
   }
 
   private boolean isEvicted(String path) {

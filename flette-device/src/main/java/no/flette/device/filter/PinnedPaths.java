@@ -1,19 +1,21 @@
 package no.flette.device.filter;
 
+import static no.flette.core.SmallLists.mapList;
+
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.TreeMap;
+import no.flette.core.FileId;
+import no.flette.core.NodeView;
+import no.flette.core.PathKeys;
 import no.flette.device.index.FolderIndex;
 import no.flette.device.index.local.OnDemandTable.Pin;
-import no.flette.core.PathKeys;
-import java.util.List;
-import java.util.TreeMap;
 import no.flette.device.index.rows.StoredNode;
-import no.flette.core.FileId;
-import java.util.Objects;
-import java.util.Map;
-import java.util.HashMap;
-import java.util.NavigableMap;
 import org.jspecify.annotations.Nullable;
-import no.flette.core.NodeView;
-import static no.flette.core.SmallLists.mapList;
+
 /**
  * The pinned subtrees of a folder with files on demand. A pin follows its nodes through renames.
  * Once they are deleted, it applies to whatever takes their last path.
@@ -30,14 +32,18 @@ public final class PinnedPaths {
 
   /** Returns the pinned path that is {@code path} or its nearest ancestor. */
   public @Nullable String findPinnedPath(String path) {
-    return pinsByPath.isEmpty() ? null : PathKeys.findAncestor(path, ancestor -> findPin(ancestor) != null);
+    return pinsByPath.isEmpty()
+        ? null
+        : PathKeys.findAncestor(path, ancestor -> findPin(ancestor) != null);
   }
 
   /** Returns the present paths of all pins. */
   public List<String> listPaths() {
     return pinsByPath.values().stream()
         .map(pin -> Objects.requireNonNullElse(findShownPath(pin), pin.path()))
-        .distinct().sorted().toList();
+        .distinct()
+        .sorted()
+        .toList();
   }
 
   public void addPin(String path) {
@@ -89,7 +95,9 @@ public final class PinnedPaths {
   }
 
   private List<FileId> listNodes(String path) {
-    return path.isEmpty() ? List.of() : mapList(index.getEntry(path).view().nodes(), NodeView::getId);
+    return path.isEmpty()
+        ? List.of()
+        : mapList(index.getEntry(path).view().nodes(), NodeView::getId);
   }
 
   private void cachePin(Pin pin) {

@@ -1,12 +1,14 @@
 package no.flette.device.filter;
 
-import no.flette.core.NodeView;
+import static no.flette.core.SmallLists.hasMatch;
+
+import java.util.HashSet;
 import java.util.Set;
 import no.flette.core.FileId;
+import no.flette.core.NodeView;
 import no.flette.device.index.FolderIndex;
 import no.flette.device.index.rows.Entry;
-import java.util.HashSet;
-import static no.flette.core.SmallLists.hasMatch;
+
 /**
  * Decides which entries a folder with files on demand keeps. The working copy is itself the list of
  * cached files, so those need no record and follow every rename. Confined to the event loop.
@@ -52,8 +54,10 @@ public final class ResidentPaths {
   /** Returns whether a colleague has renamed a local entry to {@code entry}. */
   private boolean hasLocalPredecessor(Entry entry, NodeView node) {
     // A sweep asks for every file, and this saves it a second read of the entry.
-    boolean isUnmoved = node.getId().homePath().equals(entry.path()) && entry.home().localPaths().isEmpty();
-    return (!isUnmoved && hasLocalRow(node.getId())) || hasMatch(node.link().sources(), this::hasLocalRow);
+    boolean isUnmoved =
+        node.getId().homePath().equals(entry.path()) && entry.home().localPaths().isEmpty();
+    return (!isUnmoved && hasLocalRow(node.getId()))
+        || hasMatch(node.link().sources(), this::hasLocalRow);
   }
 
   private boolean hasLocalRow(FileId node) {

@@ -1,9 +1,9 @@
 package no.flette.device.filter;
 
-import org.jspecify.annotations.Nullable;
 import java.io.IOException;
 import java.util.List;
 import no.flette.platform.Errors;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
 
 /** The selection of one folder, which follows the renames of the directories that it names. */
@@ -23,8 +23,9 @@ public final class SelectionSetting {
       String folderName,
       Selection selection,
       List<FormerSelection> formerSelections,
-      Writer writer, @Nullable Long cacheBytes) {
- this.cacheBytes = cacheBytes;
+      Writer writer,
+      @Nullable Long cacheBytes) {
+    this.cacheBytes = cacheBytes;
     this.formerSelections = formerSelections;
     this.folderName = folderName;
     this.selection = selection;

@@ -1,6 +1,5 @@
 package no.flette.device.index;
 
-import no.flette.device.index.local.OnDemandTable;
 import static no.flette.core.SmallLists.filterList;
 import static no.flette.core.SmallLists.hasMatch;
 import static no.flette.core.SmallLists.mapList;
@@ -33,6 +32,7 @@ import no.flette.device.index.local.IgnoreTable;
 import no.flette.device.index.local.Journal;
 import no.flette.device.index.local.LocalNodes;
 import no.flette.device.index.local.MoveTables;
+import no.flette.device.index.local.OnDemandTable;
 import no.flette.device.index.local.UnmatchedCopies;
 import no.flette.device.index.merged.Catalog;
 import no.flette.device.index.merged.CommitTable;

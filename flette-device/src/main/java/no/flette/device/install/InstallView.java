@@ -265,7 +265,7 @@ public final class InstallView {
       PathFilter filter = context.filter();
       // An ignored path has an operation only if a file has moved there.
       if (filter.classifyEntry(index.getEntry(path)) != PathFilter.Verdict.SYNCED
- && !filter.isOnlyOnGrid(index.getEntry(path))
+          && !filter.isOnlyOnGrid(index.getEntry(path))
           && filter.classifyEntry(entry) != PathFilter.Verdict.IGNORED) {
         return new Parent.Filtered();
       } else if (ancestor != null && ancestor.isStalled()) {

@@ -1,22 +1,24 @@
 package no.flette.device.ondemand;
 
-import java.io.IOException;
-import no.flette.device.work.FolderContext;
-import java.util.Objects;
-import java.util.ArrayList;
-import java.util.LinkedHashMap;
-import java.util.concurrent.TimeUnit;
-import java.util.Comparator;
-import no.flette.platform.Scheduler;
-import java.util.concurrent.CompletableFuture;
-import no.flette.platform.Lane;
-import no.flette.platform.fs.FileStat;
-import java.time.Duration;
-import java.util.function.BooleanSupplier;
-import java.util.SequencedMap;
-import no.flette.device.filter.PinnedPaths;
-import java.util.List;
 import static no.flette.core.SmallLists.mapList;
+
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Objects;
+import java.util.SequencedMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
+import no.flette.device.filter.PinnedPaths;
+import no.flette.device.work.FolderContext;
+import no.flette.platform.Lane;
+import no.flette.platform.Scheduler;
+import no.flette.platform.fs.FileStat;
+
 /** Evicts the least recently used files once the unpinned ones exceed the size of the cache. */
 final class CacheLimit {
   /** An application needs time to open a fetched file, even one that exceeds the whole cache. */
@@ -46,7 +48,13 @@ final class CacheLimit {
 
   private boolean isPassPending;
 
-  CacheLimit(FolderContext context, PinnedPaths pins, Evictions evictions, Subtrees subtrees, BooleanSupplier canDownload, long limitBytes) {
+  CacheLimit(
+      FolderContext context,
+      PinnedPaths pins,
+      Evictions evictions,
+      Subtrees subtrees,
+      BooleanSupplier canDownload,
+      long limitBytes) {
     this.context = context;
     this.pins = pins;
     this.evictions = evictions;
@@ -79,41 +87,64 @@ final class CacheLimit {
     if (!isPassPending) {
       isPassPending = true;
       Scheduler scheduler = context.getScheduler();
-      scheduler.scheduleTask(delay, () -> scheduler.observeFuture(runPass(), _ -> {
-        isPassPending = false;
-        if (cachedBytes > limitBytes) {
-          schedulePass(MIN_IDLE_TIME);
-        }
-      }));
+      scheduler.scheduleTask(
+          delay,
+          () ->
+              scheduler.observeFuture(
+                  runPass(),
+                  _ -> {
+                    isPassPending = false;
+                    if (cachedBytes > limitBytes) {
+                      schedulePass(MIN_IDLE_TIME);
+                    }
+                  }));
     }
   }
 
   private CompletableFuture<Void> runPass() {
     List<CachedFile> files = new ArrayList<>();
     cachedBytes = 0;
-    return subtrees.visitLocalEntries("", entry -> {
-          FileStat stat = Objects.requireNonNull(entry.local()).snapshot().stat();
-          if (stat.size() > 0 && pins.findPinnedPath(entry.path()) == null) {
-            cachedBytes += stat.size();
-            long useMillis = Math.max(TimeUnit.NANOSECONDS.toMillis(stat.changeNanos()), useMillisByPath.getOrDefault(entry.path(), 0L));
-            files.add(new CachedFile(entry.path(), context.index().getDiskPath(entry.path()), stat.size(), useMillis));
-          }
-        })
+    return subtrees
+        .visitLocalEntries(
+            "",
+            entry -> {
+              FileStat stat = Objects.requireNonNull(entry.local()).snapshot().stat();
+              if (stat.size() > 0 && pins.findPinnedPath(entry.path()) == null) {
+                cachedBytes += stat.size();
+                long useMillis =
+                    Math.max(
+                        TimeUnit.NANOSECONDS.toMillis(stat.changeNanos()),
+                        useMillisByPath.getOrDefault(entry.path(), 0L));
+                files.add(
+                    new CachedFile(
+                        entry.path(),
+                        context.index().getDiskPath(entry.path()),
+                        stat.size(),
+                        useMillis));
+              }
+            })
         .thenCompose(_ ->
             // An offline device could not fetch an evicted file again.
             cachedBytes <= limitBytes || !canDownload.getAsBoolean()
                 ? CompletableFuture.completedFuture(null)
-                : context.getScheduler().offloadWork(Lane.BULK, () -> sortByLastUse(files)).thenCompose(this::evictOldest));
+                : context
+                    .getScheduler()
+                    .offloadWork(Lane.BULK, () -> sortByLastUse(files))
+                    .thenCompose(this::evictOldest));
   }
 
   private List<CachedFile> sortByLastUse(List<CachedFile> files) {
-    return files.stream().map(this::addAccessTime).sorted(Comparator.comparingLong(CachedFile::useMillis)).toList();
+    return files.stream()
+        .map(this::addAccessTime)
+        .sorted(Comparator.comparingLong(CachedFile::useMillis))
+        .toList();
   }
 
   private CachedFile addAccessTime(CachedFile file) {
     try {
       long accessMillis = context.getFileSystem().readAccessMillis(file.diskPath());
-      return new CachedFile(file.path(), file.diskPath(), file.size(), Math.max(file.useMillis(), accessMillis));
+      return new CachedFile(
+          file.path(), file.diskPath(), file.size(), Math.max(file.useMillis(), accessMillis));
     } catch (IOException _) {
       return file; // A scan reports the missing or unreadable file.
     }
@@ -128,7 +159,10 @@ final class CacheLimit {
         excessBytes -= file.size();
       }
     }
-    return evictions.evictPaths(mapList(selected, CachedFile::path), path -> isIdle(useMillisByPath.getOrDefault(path, 0L)))
+    return evictions
+        .evictPaths(
+            mapList(selected, CachedFile::path),
+            path -> isIdle(useMillisByPath.getOrDefault(path, 0L)))
         .thenRun(() -> {
           for (CachedFile file : selected) {
             if (context.index().getEntry(file.path()).local() == null) {
@@ -141,6 +175,7 @@ final class CacheLimit {
   }
 
   private boolean isIdle(long useMillis) {
-    return Math.abs(context.environment().clock().getWallMillis() - useMillis) >= MIN_IDLE_TIME.toMillis();
+    return Math.abs(context.environment().clock().getWallMillis() - useMillis)
+        >= MIN_IDLE_TIME.toMillis();
   }
 }

@@ -1,24 +1,25 @@
 package no.flette.device.ondemand;
 
-import no.flette.device.engine.FolderEngine;
-import no.flette.device.work.FolderContext;
-import java.util.Objects;
-import no.flette.device.reconcile.LocalState;
-import no.flette.device.work.Generations;
-import no.flette.device.filter.PathFilter;
-import no.flette.device.task.PathTask;
+import java.time.Duration;
 import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import no.flette.device.work.ScanQueue;
-import no.flette.platform.Lane;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
+import no.flette.device.engine.FolderEngine;
+import no.flette.device.filter.PathFilter;
 import no.flette.device.filter.ResidentPaths;
 import no.flette.device.index.rows.Entry;
 import no.flette.device.index.rows.LocalFile;
-import java.time.Duration;
-import java.util.Set;
-import java.util.function.Supplier;
-import java.util.List;
-import java.util.function.Predicate;
+import no.flette.device.reconcile.LocalState;
+import no.flette.device.task.PathTask;
+import no.flette.device.work.FolderContext;
+import no.flette.device.work.Generations;
+import no.flette.device.work.ScanQueue;
+import no.flette.platform.Lane;
+
 /**
  * Removes entries from this device alone. An attempt ends as soon as the entry is in use, because
  * its user's delete is not published meanwhile.
@@ -34,7 +35,12 @@ final class Evictions {
   private final Supplier<CompletableFuture<Void>> flushEvents;
   private final Set<String> runningPaths = new LinkedHashSet<>();
 
-  Evictions(FolderContext context, FolderEngine engine, ScanQueue scans, ResidentPaths residentPaths, Supplier<CompletableFuture<Void>> flushEvents) {
+  Evictions(
+      FolderContext context,
+      FolderEngine engine,
+      ScanQueue scans,
+      ResidentPaths residentPaths,
+      Supplier<CompletableFuture<Void>> flushEvents) {
     this.context = context;
     this.engine = engine;
     this.scans = scans;
@@ -48,7 +54,8 @@ final class Evictions {
       return CompletableFuture.completedFuture(null);
     }
     List<String> batch = paths.subList(0, Math.min(BATCH_SIZE, paths.size()));
-    return flushEvents.get()
+    return flushEvents
+        .get()
         .thenCompose(_ -> context.generations().awaitWork(Generations.Kind.LISTING))
         .thenCompose(_ -> {
           List<String> started = batch.stream().filter(isUnused.and(this::isEvictable)).toList();
@@ -63,7 +70,10 @@ final class Evictions {
   /** Reports that {@code path} has lost the row {@code file}. */
   void observeRemoval(String path, LocalFile file) {
     if (runningPaths.contains(path) && file.snapshot().isFile() && file.isPublished()) {
-      context.index().getOnDemandTable().putEvictedFile(path, file, context.environment().clock().getWallMillis());
+      context
+          .index()
+          .getOnDemandTable()
+          .putEvictedFile(path, file, context.environment().clock().getWallMillis());
     }
   }
 

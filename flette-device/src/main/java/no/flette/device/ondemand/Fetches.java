@@ -1,24 +1,25 @@
 package no.flette.device.ondemand;
 
 import java.io.IOException;
-import no.flette.device.engine.FolderEngine;
-import no.flette.device.work.FolderContext;
-import java.util.LinkedHashMap;
+import java.time.Duration;
 import java.util.ArrayList;
-import org.jspecify.annotations.Nullable;
-import no.flette.device.filter.PathFilter;
-import no.flette.device.task.PathTask;
-import java.util.concurrent.CompletableFuture;
-import no.flette.platform.Lane;
+import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import no.flette.core.PathKeys;
+import no.flette.device.engine.FolderEngine;
+import no.flette.device.filter.PathFilter;
 import no.flette.device.filter.ResidentPaths;
 import no.flette.device.index.rows.Entry;
 import no.flette.device.index.rows.LocalFile;
 import no.flette.device.reconcile.Outcome;
-import java.time.Duration;
-import java.util.function.BooleanSupplier;
-import java.util.List;
+import no.flette.device.task.PathTask;
+import no.flette.device.work.FolderContext;
+import no.flette.platform.Lane;
+import org.jspecify.annotations.Nullable;
+
 /** The paths whose download a user waits for. */
 final class Fetches {
   private static final Duration POLL_INTERVAL = Duration.ofMillis(100);
@@ -29,7 +30,11 @@ final class Fetches {
   private final BooleanSupplier canDownload;
   private final Map<String, List<CompletableFuture<Void>>> requestsByPath = new LinkedHashMap<>();
 
-  Fetches(FolderContext context, FolderEngine engine, ResidentPaths residentPaths, BooleanSupplier canDownload) {
+  Fetches(
+      FolderContext context,
+      FolderEngine engine,
+      ResidentPaths residentPaths,
+      BooleanSupplier canDownload) {
     this.context = context;
     this.engine = engine;
     this.residentPaths = residentPaths;
@@ -38,7 +43,8 @@ final class Fetches {
 
   CompletableFuture<Void> fetchPath(String path) {
     CompletableFuture<Void> request = new CompletableFuture<>();
-    List<CompletableFuture<Void>> requests = requestsByPath.computeIfAbsent(path, _ -> new ArrayList<>());
+    List<CompletableFuture<Void>> requests =
+        requestsByPath.computeIfAbsent(path, _ -> new ArrayList<>());
     requests.add(request);
     if (requests.size() == 1) {
       residentPaths.setRequested(path, true);
@@ -78,9 +84,13 @@ final class Fetches {
       engine.requestInstall(path, Lane.BULK);
       while (!requests.isEmpty()) {
         // An earlier version is better than none, and a save of it becomes a conflict.
-        var _ = isPresent
-            ? requests.removeLast().complete(null)
-            : requests.removeLast().completeExceptionally(new IOException("cannot fetch '%s': %s".formatted(path, problem)));
+        var _ =
+            isPresent
+                ? requests.removeLast().complete(null)
+                : requests
+                    .removeLast()
+                    .completeExceptionally(
+                        new IOException("cannot fetch '%s': %s".formatted(path, problem)));
       }
     } else if (engine.findTask(path) == null) {
       engine.requestInstall(path, Lane.INTERACTIVE);
@@ -108,8 +118,11 @@ final class Fetches {
     }
     for (String path = entry.path(); !path.isEmpty(); path = PathKeys.getParent(path)) {
       PathTask task = engine.findTask(path);
-      Outcome failure = task == null || context.index().isLocalDirectory(path) ? null : task.install.failure;
-      if (failure != null && failure.kind() != Outcome.Kind.CHANGED && failure.kind() != Outcome.Kind.STAGED_FILE_MISSING) {
+      Outcome failure =
+          task == null || context.index().isLocalDirectory(path) ? null : task.install.failure;
+      if (failure != null
+          && failure.kind() != Outcome.Kind.CHANGED
+          && failure.kind() != Outcome.Kind.STAGED_FILE_MISSING) {
         return failure.describeFailure();
       }
     }

@@ -1,30 +1,32 @@
 package no.flette.device.ondemand;
 
-import no.flette.platform.Futures;
+import static no.flette.core.SmallLists.filterList;
+
 import java.io.IOException;
-import no.flette.device.engine.FolderEngine;
-import no.flette.device.work.FolderContext;
-import java.util.Objects;
-import java.util.TreeMap;
-import java.util.LinkedHashMap;
+import java.time.Duration;
 import java.util.ArrayList;
-import java.util.NavigableMap;
-import no.flette.device.filter.PathFilter;
-import java.util.concurrent.CompletableFuture;
-import no.flette.device.work.ScanQueue;
-import no.flette.platform.Lane;
+import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
 import no.flette.core.PathKeys;
+import no.flette.device.engine.FolderEngine;
+import no.flette.device.filter.PathFilter;
+import no.flette.device.filter.PinnedPaths;
 import no.flette.device.filter.ResidentPaths;
 import no.flette.device.index.FolderIndex;
 import no.flette.device.index.rows.Entry;
-import java.time.Duration;
-import java.util.function.BooleanSupplier;
-import java.util.function.Supplier;
-import no.flette.device.filter.PinnedPaths;
-import java.util.List;
-import static no.flette.core.SmallLists.filterList;
+import no.flette.device.work.FolderContext;
+import no.flette.device.work.ScanQueue;
+import no.flette.platform.Futures;
+import no.flette.platform.Lane;
+
 /** Fetches, pins and frees the files of one folder. Call on the event loop. */
 public final class OnDemandFiles {
   /** After this long, a save at an evicted path conflicts with the version that it had. */
@@ -50,8 +52,13 @@ public final class OnDemandFiles {
   private final CacheLimit cache;
 
   /** {@code flushEvents} completes when every change made before its call has a generation. */
-  public OnDemandFiles(FolderContext context, FolderEngine engine, ScanQueue scans,
-      Supplier<CompletableFuture<Void>> flushEvents, BooleanSupplier canDownload, long cacheBytes) {
+  public OnDemandFiles(
+      FolderContext context,
+      FolderEngine engine,
+      ScanQueue scans,
+      Supplier<CompletableFuture<Void>> flushEvents,
+      BooleanSupplier canDownload,
+      long cacheBytes) {
     ResidentPaths residentPaths = Objects.requireNonNull(context.filterLoader().getResidentPaths());
     this.context = context;
     this.index = context.index();
@@ -66,8 +73,13 @@ public final class OnDemandFiles {
   public void startTracking() {
     index.addLocalObserver(this::observeRow);
     cache.requestPass();
-    long oldestMillis = context.environment().clock().getWallMillis() - EVICTED_BASE_LIFETIME.toMillis();
-    context.getScheduler().observeFuture(index.getOnDemandTable().expireEvictedFiles(context.getScheduler(), oldestMillis), _ -> {});
+    long oldestMillis =
+        context.environment().clock().getWallMillis() - EVICTED_BASE_LIFETIME.toMillis();
+    context
+        .getScheduler()
+        .observeFuture(
+            index.getOnDemandTable().expireEvictedFiles(context.getScheduler(), oldestMillis),
+            _ -> {});
   }
 
   /**
@@ -87,12 +99,18 @@ public final class OnDemandFiles {
     if (!path.isEmpty() && !index.getEntry(path).isLive()) {
       throw new IOException("folder '%s' has no path '%s'".formatted(context.folderName(), path));
     }
-    return context.getScheduler().offloadWork(Lane.INTERACTIVE, context.getFileSystem()::getUsableBytes)
-        .thenCompose(usableBytes -> computeUsage(path).thenCompose(usage ->
-            usage.missingBytes() > usableBytes
-                ? CompletableFuture.<Usage>failedFuture(new IOException(
-                    "pinning '%s' downloads %d bytes, but the disk has %d free".formatted(path, usage.missingBytes(), usableBytes)))
-                : startPin(path).thenApply(_ -> usage)));
+    return context
+        .getScheduler()
+        .offloadWork(Lane.INTERACTIVE, context.getFileSystem()::getUsableBytes)
+        .thenCompose(usableBytes ->
+            computeUsage(path)
+                .thenCompose(usage ->
+                    usage.missingBytes() > usableBytes
+                        ? CompletableFuture.<Usage>failedFuture(
+                            new IOException(
+                                "pinning '%s' downloads %d bytes, but the disk has %d free"
+                                    .formatted(path, usage.missingBytes(), usableBytes)))
+                        : startPin(path).thenApply(_ -> usage)));
   }
 
   public List<String> listPins() {
@@ -101,65 +119,98 @@ public final class OnDemandFiles {
 
   /** Like {@link #computeUsage}, with everything that was acknowledged anywhere before the call. */
   public CompletableFuture<Usage> computeCurrentUsage(String path) {
-    return Futures.composeCancellable(context.log().awaitBarrier(), _ -> index.awaitProjection().thenCompose(_ -> computeUsage(path)));
+    return Futures.composeCancellable(
+        context.log().awaitBarrier(),
+        _ -> index.awaitProjection().thenCompose(_ -> computeUsage(path)));
   }
 
   public CompletableFuture<Usage> computeUsage(String path) {
     LongSummaryStatistics all = new LongSummaryStatistics();
     LongSummaryStatistics missing = new LongSummaryStatistics();
-    return subtrees.visitLiveEntries(path, entry -> {
-          if (entry.hasLiveFile() && context.filter().classifyPath(entry.path(), false) == PathFilter.Verdict.SYNCED) {
-            long size = entry.getLive().stream().mapToLong(version -> version.item().getFileSize()).sum();
-            all.accept(size);
-            if (entry.local() == null || !index.getShownDots(entry.path()).containsAll(entry.view().getVersionDots())) {
-              missing.accept(size);
-            }
-          }
-        })
-        .thenApply(_ -> new Usage(all.getCount(), all.getSum(), missing.getCount(), missing.getSum()));
+    return subtrees
+        .visitLiveEntries(
+            path,
+            entry -> {
+              if (entry.hasLiveFile()
+                  && context.filter().classifyPath(entry.path(), false)
+                      == PathFilter.Verdict.SYNCED) {
+                long size =
+                    entry.getLive().stream()
+                        .mapToLong(version -> version.item().getFileSize())
+                        .sum();
+                all.accept(size);
+                if (entry.local() == null
+                    || !index
+                        .getShownDots(entry.path())
+                        .containsAll(entry.view().getVersionDots())) {
+                  missing.accept(size);
+                }
+              }
+            })
+        .thenApply(
+            _ -> new Usage(all.getCount(), all.getSum(), missing.getCount(), missing.getSum()));
   }
 
   /** Removes the pins at and below {@code path}, and every entry there that is not in use. */
   public CompletableFuture<FreeResult> freePath(String path) throws IOException {
     String pinnedPath = path.isEmpty() ? null : pins.findPinnedPath(PathKeys.getParent(path));
     if (pinnedPath != null) {
-      throw new IOException("'%s' is in the pinned directory '%s'; free that instead"
-          .formatted(path, PathKeys.joinPath(context.folderName(), pinnedPath)));
+      throw new IOException(
+          "'%s' is in the pinned directory '%s'; free that instead"
+              .formatted(path, PathKeys.joinPath(context.folderName(), pinnedPath)));
     }
-    List<String> pinnedPaths = filterList(pins.listPaths(), pinned -> PathKeys.isWithin(pinned, path));
+    List<String> pinnedPaths =
+        filterList(pins.listPaths(), pinned -> PathKeys.isWithin(pinned, path));
     if (!path.isEmpty() && pinnedPaths.isEmpty() && index.getEntry(path).isEmpty()) {
       throw new IOException("folder '%s' has no path '%s'".formatted(context.folderName(), path));
     }
     pinnedPaths.forEach(pins::removePin);
     Map<String, Long> sizesByPath = new LinkedHashMap<>();
     NavigableMap<Integer, List<String>> pathsByDepth = new TreeMap<>();
-    return subtrees.visitLocalEntries(path, entry -> {
-          int depth = entry.isLocalDirectory() ? PathKeys.countLevels(entry.path()) : Integer.MAX_VALUE;
-          pathsByDepth.computeIfAbsent(depth, _ -> new ArrayList<>()).add(entry.path());
-          if (!entry.isLocalDirectory() && !entry.path().equals(PathFilter.IGNORE_FILE_PATH)) {
-            sizesByPath.put(entry.path(), getSize(entry));
-          }
-        })
+    return subtrees
+        .visitLocalEntries(
+            path,
+            entry -> {
+              int depth =
+                  entry.isLocalDirectory() ? PathKeys.countLevels(entry.path()) : Integer.MAX_VALUE;
+              pathsByDepth.computeIfAbsent(depth, _ -> new ArrayList<>()).add(entry.path());
+              if (!entry.isLocalDirectory() && !entry.path().equals(PathFilter.IGNORE_FILE_PATH)) {
+                sizesByPath.put(entry.path(), getSize(entry));
+              }
+            })
         .thenCompose(_ -> evictDeepestFirst(pathsByDepth))
         .thenCompose(_ -> index.getTransactions().syncStore(Lane.BULK))
         .thenApply(_ -> {
           cache.requestPass();
-          List<String> keptPaths = sizesByPath.keySet().stream().filter(file -> index.getEntry(file).local() != null).toList();
+          List<String> keptPaths =
+              sizesByPath.keySet().stream()
+                  .filter(file -> index.getEntry(file).local() != null)
+                  .toList();
           keptPaths.forEach(sizesByPath::remove);
-          return new FreeResult(sizesByPath.size(), sizesByPath.values().stream().mapToLong(Long::longValue).sum(), keptPaths);
+          return new FreeResult(
+              sizesByPath.size(),
+              sizesByPath.values().stream().mapToLong(Long::longValue).sum(),
+              keptPaths);
         });
   }
 
-  private CompletableFuture<Void> evictDeepestFirst(NavigableMap<Integer, List<String>> pathsByDepth) {
+  private CompletableFuture<Void> evictDeepestFirst(
+      NavigableMap<Integer, List<String>> pathsByDepth) {
     return pathsByDepth.isEmpty()
         ? CompletableFuture.completedFuture(null)
-        : evictions.evictPaths(pathsByDepth.pollLastEntry().getValue(), _ -> true).thenCompose(_ -> evictDeepestFirst(pathsByDepth));
+        : evictions
+            .evictPaths(pathsByDepth.pollLastEntry().getValue(), _ -> true)
+            .thenCompose(_ -> evictDeepestFirst(pathsByDepth));
   }
 
   private CompletableFuture<Void> startPin(String path) {
     pins.addPin(path);
-    return index.getTransactions().syncStore(Lane.INTERACTIVE)
-        .thenCompose(_ -> subtrees.visitLiveEntries(path, entry -> engine.requestInstall(entry.path(), Lane.BULK)));
+    return index
+        .getTransactions()
+        .syncStore(Lane.INTERACTIVE)
+        .thenCompose(_ ->
+            subtrees.visitLiveEntries(
+                path, entry -> engine.requestInstall(entry.path(), Lane.BULK)));
   }
 
   private void observeRow(Entry before, Entry after) {

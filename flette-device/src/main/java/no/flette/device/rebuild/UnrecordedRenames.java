@@ -258,7 +258,7 @@ public final class UnrecordedRenames {
 
   private boolean isSynced(String directory) {
     return context.filter().classifyPath(directory, true) == PathFilter.Verdict.SYNCED
- && !context.filter().isOnlyOnGrid(context.index().getEntry(directory));
+        && !context.filter().isOnlyOnGrid(context.index().getEntry(directory));
   }
 
   /** Returns the path that showed the missing directory, unless the disk has had that one since. */

@@ -1,14 +1,13 @@
 package no.flette.platform.fs;
 
-import java.nio.file.attribute.BasicFileAttributes;
-import java.nio.file.LinkOption;
-import java.nio.file.Path;
-import java.nio.file.Files;
-import no.flette.platform.fs.FileSystem.OpenMode;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.LinkOption;
+import java.nio.file.Path;
+import java.nio.file.attribute.BasicFileAttributes;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -22,6 +21,7 @@ import java.util.function.Predicate;
 import no.flette.core.PathKeys;
 import no.flette.core.Permissions;
 import no.flette.platform.Scheduler;
+import no.flette.platform.fs.FileSystem.OpenMode;
 import no.flette.platform.fs.LinuxFileHandle.Read;
 import org.jspecify.annotations.Nullable;
 
@@ -259,7 +259,10 @@ final class LinuxFileSystem implements FileSystem {
 
   @Override
   public long readAccessMillis(String path) throws IOException {
-    return Files.readAttributes(Path.of(getRootPath(), path), BasicFileAttributes.class, LinkOption.NOFOLLOW_LINKS).lastAccessTime().toMillis();
+    return Files.readAttributes(
+            Path.of(getRootPath(), path), BasicFileAttributes.class, LinkOption.NOFOLLOW_LINKS)
+        .lastAccessTime()
+        .toMillis();
   }
 
   @Override

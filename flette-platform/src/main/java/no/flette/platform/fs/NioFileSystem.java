@@ -251,7 +251,10 @@ final class NioFileSystem implements FileSystem {
 
   @Override
   public long readAccessMillis(String path) throws IOException {
-    return Files.readAttributes(resolveEntry(path), BasicFileAttributes.class, LinkOption.NOFOLLOW_LINKS).lastAccessTime().toMillis();
+    return Files.readAttributes(
+            resolveEntry(path), BasicFileAttributes.class, LinkOption.NOFOLLOW_LINKS)
+        .lastAccessTime()
+        .toMillis();
   }
 
   @Override

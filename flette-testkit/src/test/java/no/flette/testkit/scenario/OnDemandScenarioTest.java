@@ -1,22 +1,24 @@
 package no.flette.testkit.scenario;
 
-import org.junit.jupiter.params.ParameterizedTest;
-import java.io.IOException;
-import java.util.concurrent.CompletableFuture;
-import no.flette.device.DeviceConfig;
-import java.util.TreeMap;
-import org.junit.jupiter.params.provider.ValueSource;
-import no.flette.device.ondemand.OnDemandFiles;
-import java.time.Duration;
-import org.junit.jupiter.api.Test;
-import java.util.Map;
-import org.junit.jupiter.params.provider.CsvSource;
-import no.flette.testkit.simulator.SimulatedCluster;
-import no.flette.platform.Futures;
-import org.junit.jupiter.api.BeforeEach;
-import java.util.List;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import no.flette.device.DeviceConfig;
+import no.flette.device.ondemand.OnDemandFiles;
+import no.flette.platform.Futures;
+import no.flette.testkit.simulator.SimulatedCluster;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
 /** Beta fetches its files on demand. */
 class OnDemandScenarioTest extends BaseHistoryScenarioTest {
   private static final Map<String, String> FILES =
@@ -50,7 +52,8 @@ class OnDemandScenarioTest extends BaseHistoryScenarioTest {
 
   @ParameterizedTest
   @CsvSource({"d/a.dwg, d/e/a.dwg, d/e/a.dwg", "d/a.dwg, d/e/a.pdf, d/e/a.pdf", "d, r, r/a.dwg"})
-  void cachedFileFollowsAColleaguesRename(String source, String target, String expectedPath) throws IOException {
+  void cachedFileFollowsAColleaguesRename(String source, String target, String expectedPath)
+      throws IOException {
     fetchPath("d/a.dwg");
     alpha.getDisk().renamePath(source, target);
     syncAfterDelay();
@@ -88,7 +91,8 @@ class OnDemandScenarioTest extends BaseHistoryScenarioTest {
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void saveAfterAnEvictionReplacesOnlyTheEvictedVersion(boolean hasLaterVersion) throws IOException {
+  void saveAfterAnEvictionReplacesOnlyTheEvictedVersion(boolean hasLaterVersion)
+      throws IOException {
     fetchPath("d/a.dwg");
     runCommand(files -> files.freePath(""));
     assertThat(beta.listEntries()).isEmpty();
@@ -126,7 +130,8 @@ class OnDemandScenarioTest extends BaseHistoryScenarioTest {
     assertThatThrownBy(() -> fetchPath("d/a.dwg")).hasMessageContaining("offline");
     assertThatThrownBy(() -> fetchPath("missing")).hasMessageContaining("no such path");
 
-    assertThat(Duration.ofNanos(cluster.getWorld().getNanos() - startNanos)).isLessThan(Duration.ofMillis(100));
+    assertThat(Duration.ofNanos(cluster.getWorld().getNanos() - startNanos))
+        .isLessThan(Duration.ofMillis(100));
     setPaused(beta, false);
     syncAfterDelay();
     assertThat(beta.listEntries()).containsOnlyKeys("top.txt");
@@ -147,7 +152,8 @@ class OnDemandScenarioTest extends BaseHistoryScenarioTest {
     assertThat(beta.readAllTexts()).containsOnlyKeys("r/e/c.dwg", "r/e/new.dwg");
     OnDemandFiles.Usage usage = runCommand(files -> files.computeUsage("r"));
     assertThat(usage).isEqualTo(new OnDemandFiles.Usage(4, 6, 2, 2));
-    assertThatThrownBy(() -> runCommand(files -> files.freePath("r/e/c.dwg"))).hasMessageContaining("pinned directory 'a/r/e'");
+    assertThatThrownBy(() -> runCommand(files -> files.freePath("r/e/c.dwg")))
+        .hasMessageContaining("pinned directory 'a/r/e'");
   }
 
   @Test
@@ -161,7 +167,8 @@ class OnDemandScenarioTest extends BaseHistoryScenarioTest {
     syncAfterDelay();
 
     assertThat(beta.readAllTexts()).isEqualTo(Map.of("final.dwg", "exported"));
-    assertThat(beta.getProgram().getOnDemandFiles(SimulatedCluster.FOLDER).listPins()).containsExactly("final.dwg");
+    assertThat(beta.getProgram().getOnDemandFiles(SimulatedCluster.FOLDER).listPins())
+        .containsExactly("final.dwg");
   }
 
   @Test
@@ -180,7 +187,8 @@ class OnDemandScenarioTest extends BaseHistoryScenarioTest {
     beta.getDisk().deleteFile("d/b.dwg");
     setPaused(beta, false);
     syncAfterDelay();
-    assertThat(alpha.readAllTexts()).isEqualTo(Map.of("top.txt", "top", "d/a.dwg", "offline", "d/e/c.dwg", "c"));
+    assertThat(alpha.readAllTexts())
+        .isEqualTo(Map.of("top.txt", "top", "d/a.dwg", "offline", "d/e/c.dwg", "c"));
     assertThat(beta.listEntries()).containsOnlyKeys("d", "d/a.dwg");
   }
 
@@ -208,9 +216,11 @@ class OnDemandScenarioTest extends BaseHistoryScenarioTest {
       runFor(5);
       losePowerAtStep(beta, step);
       OnDemandFiles files = beta.getProgram().getOnDemandFiles(SimulatedCluster.FOLDER);
-      beta.getEnvironment().scheduler().execute(() -> {
-        var _ = Futures.startOperation(() -> files.freePath(""));
-      });
+      beta.getEnvironment()
+          .scheduler()
+          .execute(() -> {
+            var _ = Futures.startOperation(() -> files.freePath(""));
+          });
       runFor(1);
       beta.getNode().setOperationHook((_, _, _) -> {});
       beta.getNode().losePower();
@@ -224,7 +234,8 @@ class OnDemandScenarioTest extends BaseHistoryScenarioTest {
 
       assertThat(alpha.readAllTexts()).as("files after step %d", step).isEqualTo(FILES);
     }
-    assertThat(listVersions(alpha, "")).allMatch(version -> version.device().equals(alpha.getDeviceName()));
+    assertThat(listVersions(alpha, ""))
+        .allMatch(version -> version.device().equals(alpha.getDeviceName()));
   }
 
   @Test
@@ -242,7 +253,8 @@ class OnDemandScenarioTest extends BaseHistoryScenarioTest {
 
   private void restartWithCache(long cacheBytes) throws IOException {
     beta.getNode().crashNode();
-    beta.setConfig(DeviceConfig.DEFAULT.withCacheBytes(Map.of(SimulatedCluster.FOLDER, cacheBytes)));
+    beta.setConfig(
+        DeviceConfig.DEFAULT.withCacheBytes(Map.of(SimulatedCluster.FOLDER, cacheBytes)));
     beta.startProcess();
     syncAfterDelay();
   }
@@ -252,6 +264,8 @@ class OnDemandScenarioTest extends BaseHistoryScenarioTest {
   }
 
   private <T> T runCommand(Command<T> command) throws IOException {
-    return beta.awaitResult(() -> Futures.startOperation(() -> command.start(beta.getProgram().getOnDemandFiles(SimulatedCluster.FOLDER))));
+    return beta.awaitResult(() ->
+        Futures.startOperation(
+            () -> command.start(beta.getProgram().getOnDemandFiles(SimulatedCluster.FOLDER))));
   }
 }

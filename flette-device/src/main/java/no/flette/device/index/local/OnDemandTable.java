@@ -1,32 +1,38 @@
 package no.flette.device.index.local;
 
-import no.flette.platform.Scheduler;
-import org.jspecify.annotations.Nullable;
-import no.flette.device.index.store.RowReader;
 import java.util.List;
-import no.flette.platform.store.KeyValueStore;
-import no.flette.core.PathView;
-import no.flette.device.index.rows.LocalFileRows;
-import no.flette.device.index.rows.LocalFile;
-import no.flette.device.index.rows.VersionRows;
-import no.flette.device.index.store.RowWriter;
-import no.flette.device.index.rows.RowCodec;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
-import no.flette.device.index.store.Transactions;
 import no.flette.core.FileId;
+import no.flette.core.PathView;
+import no.flette.device.index.rows.LocalFile;
+import no.flette.device.index.rows.LocalFileRows;
+import no.flette.device.index.rows.RowCodec;
+import no.flette.device.index.rows.VersionRows;
+import no.flette.device.index.store.RowReader;
+import no.flette.device.index.store.RowWriter;
 import no.flette.device.index.store.Table;
 import no.flette.device.index.store.TaskLoop;
+import no.flette.device.index.store.Transactions;
+import no.flette.platform.Scheduler;
+import no.flette.platform.store.KeyValueStore;
+import org.jspecify.annotations.Nullable;
+
 /** What a folder with files on demand stores besides its local rows. */
 public record OnDemandTable(KeyValueStore store, Transactions transactions) {
-  /** A subtree that stays on this device. It follows {@code nodes}, which were last at {@code path}. */
+  /**
+   * A subtree that stays on this device. It follows {@code nodes}, which were last at {@code path}.
+   */
   public record Pin(String path, List<FileId> nodes) {}
 
   public List<Pin> listPins() {
     return Table.PINS.scanAll(store).stream()
         .map(row -> {
           String path = Table.readText(row.key(), 1);
-          return new Pin(path, RowCodec.parseRow(() -> new RowReader(row.value(), path).readList(VersionRows::readNode)));
+          return new Pin(
+              path,
+              RowCodec.parseRow(
+                  () -> new RowReader(row.value(), path).readList(VersionRows::readNode)));
         })
         .toList();
   }
@@ -69,7 +75,10 @@ public record OnDemandTable(KeyValueStore store, Transactions transactions) {
   /** Forgets the files that were evicted before {@code oldestMillis}. */
   public CompletableFuture<Void> expireEvictedFiles(Scheduler scheduler, long oldestMillis) {
     return TaskLoop.visitRows(
-        scheduler, store, Table.EVICTED_FILES.getStartKey(), Table.EVICTED_FILES.getEndKey(),
+        scheduler,
+        store,
+        Table.EVICTED_FILES.getStartKey(),
+        Table.EVICTED_FILES.getEndKey(),
         row -> {
           if (RowCodec.parseRow(new RowReader(row.value())::readLong) < oldestMillis) {
             store.deleteKey(row.key());
