@@ -105,7 +105,7 @@ confirmed cause. Scripts are in `regressions/`.
 | F2 | Loss | A restore with `--delete-before` publishes its deletes. | `UndecidableCaseScenarioTest#restoreThatDeletes*` | [Undecidable](undecidable-cases.md#restores), [upheld](undecidable-cases.md#review) |
 | F3 | Loss | A slow restore into a running folder publishes its files, possibly half-written. | `UndecidableCaseScenarioTest#stalledRestore*` | [Undecidable](undecidable-cases.md#restores), [upheld](undecidable-cases.md#review) |
 | F4 | Loss | Removing the root at up to 100 files in 30 s deletes those files elsewhere. | `UndecidableCaseScenarioTest#slowRemoval*` | [Undecidable](undecidable-cases.md#restores), [upheld](undecidable-cases.md#review) |
-| F5 | Wrong | A directory that is renamed between a restore and the daemon's start can keep both names. | `UnrecordedRenameScenarioTest#oldName*`, `#newDirectory*`, `#queuedChanges*`, `#powerLoss*`; `UndecidableCaseScenarioTest#renameAndRewrite*` | [Fixed](bugs/rebuild-forgets-directories.md) with queued changes, a restart, or a new directory at the old name. [Undecidable](undecidable-cases.md#restores) if most files changed, [upheld](undecidable-cases.md#second-review). Fixed if the new directory reuses a subdirectory's name. [Undecidable](undecidable-cases.md#restores) if it reuses a file's path (`#renameAndReuse*`), awaiting refutation. |
+| F5 | Wrong | A directory that is renamed between a restore and the daemon's start can keep both names. | `UnrecordedRenameScenarioTest#oldName*`, `#newDirectory*`, `#queuedChanges*`, `#powerLoss*`; `UndecidableCaseScenarioTest#renameAndRewrite*` | [Fixed](bugs/rebuild-forgets-directories.md) with queued changes, a restart, or a new directory at the old name. [Undecidable](undecidable-cases.md#restores) if most files changed, [upheld](undecidable-cases.md#second-review). Fixed if the new directory reuses a subdirectory's name. [Undecidable](undecidable-cases.md#restores) if it reuses a file's path (`#renameAndReuse*`), upheld by a model that did not write the argument. |
 | F6 | Wrong | A backup that is older than the retention publishes its queued saves again if it is restored without modification times, and otherwise withholds saves that were never published. | `CollectedQueueScenarioTest#oldBackup*` | Fixed: [evidence instead of times](bugs/saves-withheld-without-evidence.md) |
 | F7 | Loss | After the restore of an old backup, a new file with an old modification time is withheld, and a wait exits with 0. | `CollectedQueueScenarioTest#oldBackup*` | Fixed: [evidence instead of times](bugs/saves-withheld-without-evidence.md) |
 | F8 | Wrong | A restore that keeps birth times, as Robocopy's does, is not recognized. Read from the code. | Two in `RootEvidenceTest`; never run on Windows | Fixed: [cause](bugs/copy-kept-birth-time.md) |
