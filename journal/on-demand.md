@@ -24,3 +24,7 @@ during that time, so an attempt ends within 20 ms of finding the file in use, in
 **Use** is the latest of the access time, the change time and the last `open`. No table is needed, but a colleague's edit counts as a use.
 
 **The size of a join** is read from the checkpoint and the log before the daemon reads them again, which doubles a join's metadata. Servers report no size per folder to devices.
+
+## Not done
+
+`OnDemandScenarioTest` is the only test. The random simulator and the promise checker have no such device. There is no mount, and the page has no controls.
