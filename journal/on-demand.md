@@ -27,4 +27,4 @@ during that time, so an attempt ends within 20 ms of finding the file in use, in
 
 ## Not done
 
-`OnDemandScenarioTest` is the only test. The random simulator and the promise checker have no such device. There is no mount, and the page has no controls.
+`OnDemandScenarioTest` and one test of the commands are the only tests. The scenarios all passed while the daemon ignored `cache.NAME`; the first run of the commands showed that. The random simulator and the promise checker have no such device. There is no mount, and the page has no controls.

@@ -177,6 +177,8 @@ confirmed cause. Scripts are in `regressions/`.
 | U18 | Wrong | Seeds 4841, 7253, 56544, 59055, 64399 and 64629 of U16: a delete precedes its new name, or a leftover directory is published. | `DeleteOrderScenarioTest` | Fixed: [the order of an action](bugs/overwritten-version-goes-before-its-successor.md), [an unscanned directory](bugs/unscanned-successor-hides-new-name.md), [a restart](bugs/restart-forgets-queued-new-name.md), [the leftover](bugs/action-publishes-leftover-directory.md) |
 | U19 | Wrong | Seeds 5176 and 7109 on 676cb364: a colleague's new file does not follow a directory's rename, or follows the wrong one. | The seeds only | [Changed so that both pass](bugs/directory-without-recorded-inode.md). Open until a scenario fails without the change. |
 | U20 | Wrong | Seed 2664 on 676cb364: a device that has merged a KEEP of version 12 and the SAVE of its predecessor 10, but not 12's own SAVE, shows 10 as a conflict copy. The KEEP was sealed without the segment's context, so it does not replace 10. | None; the seed has another history since | Open |
+| U21 | Loss | On macOS, a privileged save to a replaced file starts and closes between the last `stat` and the `delete`. The argument for E1's rest has had no reviewer. | None; read from the code | Open |
+| U22 | Lead | Beside E2 and E4: a document's first lock file comes and goes while the daemon is stopped; a save by replacement follows a rename before that is captured. | None; read from the code | Open |
 
 ## Simulator
 

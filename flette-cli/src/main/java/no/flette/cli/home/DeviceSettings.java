@@ -208,6 +208,7 @@ public record DeviceSettings(
                 stored.put(name, selection);
               }
             })
+        .withCacheBytes(cacheBytesByFolderName)
         .withFormerSelections(FormerSelectionFiles.loadSelections(home));
   }
 

@@ -55,6 +55,24 @@ class FolderJoinTest extends SharedGridTest {
   }
 
   @Test
+  void joinsOnDemandAndOpensPinsAndFreesAFile() throws IOException {
+    grid.runAdmin("share", folder, GUEST);
+    Path root = grid.getRoot(GUEST, folder);
+    grid.runCommand(GUEST, "folder", "join", folder, root.toString(), "--on-demand");
+    grid.syncDevices(OWNER, GUEST);
+    assertThat(listNames(root)).isEmpty();
+
+    grid.runCommand(GUEST, "open", folder + "/plan.txt", "--no-launch");
+    assertThat(root.resolve("plan.txt")).hasSameBinaryContentAs(ownerRoot.resolve("plan.txt"));
+    assertThat(grid.runCommand(GUEST, "free", folder)).contains("freed 1 files");
+    grid.syncDevices(GUEST, OWNER);
+    assertThat(listNames(root)).isEmpty();
+
+    assertThat(grid.runCommand(GUEST, "pin", folder)).contains("ready for offline use: 1 files");
+    assertThat(listNames(root)).containsExactly("plan.txt");
+  }
+
+  @Test
   void listsExtendsAndClearsTheSelection() throws IOException {
     for (String name : List.of("Site/Scans", "Archive", "Tower")) {
       Files.writeString(Files.createDirectories(ownerRoot.resolve(name)).resolve("a.txt"), name);
