@@ -29,7 +29,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** The behaviour that every {@link FileSystem}, real or simulated, must have. */
 public abstract class FileSystemContract {
   /** Wine has no symbolic links or case-only renames, and watches no directory that was moved. */
-  private static final String NOT_ON_WINE = "not-on-wine";
+  static final String NOT_ON_WINE = "not-on-wine";
 
   protected final List<Event> events = new CopyOnWriteArrayList<>();
   protected FileSystem fileSystem;

@@ -20,6 +20,7 @@ import no.flette.platform.EventLoop;
 import no.flette.platform.Scheduler;
 import no.flette.platform.fs.FileSystem.OpenMode;
 import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.DisabledOnOs;
 import org.junit.jupiter.api.condition.OS;
@@ -65,7 +66,7 @@ abstract class HostFileSystemContract extends FileSystemContract {
   }
 
   @ParameterizedTest
-  @CsvSource({"none, false", "own, false", "read, true", "map, true"})
+  @CsvSource({"none, false", "read, true", "map, true"})
   void hardLinkShowsAForeignReadAfterTheFileIsReplaced(String access, boolean isRead)
       throws IOException {
     assumeTrue(
@@ -93,6 +94,13 @@ abstract class HostFileSystemContract extends FileSystemContract {
     assertThat(fileSystem.showsReadOfVersion("link", modifiedNanos, modifiedNanos))
         .isEqualTo(isRead);
     assertThat(fileSystem.listNames("")).containsExactlyInAnyOrder("link", "plan");
+  }
+
+  /** Under Wine, a read changes the access time although SetFileTime has suspended that. */
+  @Test
+  @Tag(NOT_ON_WINE)
+  void ownReadKeepsTheAccessTime() throws IOException {
+    hardLinkShowsAForeignReadAfterTheFileIsReplaced("own", /* isRead= */ false);
   }
 
   @Test
