@@ -9,3 +9,5 @@
 
 **No scenario test.** Eight power losses just after a sync passed without the fix, and so did a reduction of 7109. Deleting the inode rows from the
 store left `D/n` in `D` with and without it. That start had no local rows, so it was probably a rebuild, which is another history; it was not traced.
+
+**Reverted.** The change, 2dbef088, broke case 3 of `ReplacedDirectoryScenarioTest#renameWithAReusedName*`.

@@ -398,17 +398,16 @@ public final class RenameCandidates {
             file.snapshot());
       }
     }
-    FileStat before =
-        Objects.requireNonNull(stat != null ? stat : findFormerStat(index.getEntry(path)));
-    if (main.isDirectory() && before.inode() == 0) {
-      before = before.withGeneration(index.getMoves().inodes().getGeneration(path));
-    }
     // What a merged move has left behind is only a duplicate.
     return children.isEmpty() && RowCapture.isDuplicate(index, path, main)
         ? Optional.empty()
         : Optional.of(
             new RenameProbe.Source(
-                path, index.getDiskPath(path), before, main.snapshot().hash(), children));
+                path,
+                index.getDiskPath(path),
+                Objects.requireNonNull(stat != null ? stat : findFormerStat(index.getEntry(path))),
+                main.snapshot().hash(),
+                children));
   }
 
   private @Nullable FileStat findFormerStat(Entry entry) {

@@ -113,9 +113,6 @@ public final class RenameDetector {
   private final PreexistingFiles preexistingFiles;
   private final BatchQueue<Rename> probes;
 
-  /** The directories whose inode a power loss has removed from the index. */
-  private final Set<String> unidentifiedDirectories = new HashSet<>();
-
   /** New directories that are no rename, until their next scan. */
   private final Set<String> rejectedDirectories = new HashSet<>();
 
@@ -189,12 +186,6 @@ public final class RenameDetector {
     rejectedDirectories.remove(path);
     DirectoryInodes inodes = index.getMoves().inodes();
     DirectoryInodes.Directory known = inodes.findDirectory(stat.inode());
-    if (known == null
-        && preexistingFiles.isFirstScanRunning()
-        && !inodes.containsPath(path)
-        && index.getDirectoryDigest(path) != 0) {
-      unidentifiedDirectories.add(path);
-    }
     if (known != null && !known.path().equals(path)) {
 
       formerDirectoriesByInode.putLast(stat.inode(), known);
@@ -322,10 +313,8 @@ public final class RenameDetector {
       LocalChange change = target.getChange();
       List<String> sourcePaths = candidates.listMoveSources(target);
       if (!sourcePaths.isEmpty()
+          && Objects.requireNonNull(change.newFileStat).inode() == 0
           && sourcePaths.stream()
-              .filter(path ->
-                  Objects.requireNonNull(change.newFileStat).inode() == 0
-                      || unidentifiedDirectories.contains(PathKeys.getParent(path)))
               .anyMatch(path -> proposeParentRename(path, target.path, generation))) {
         continue;
       }

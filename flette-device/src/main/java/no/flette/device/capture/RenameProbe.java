@@ -136,7 +136,6 @@ public final class RenameProbe {
     } else if (source.children().isEmpty()) {
       return isDirectory
           && hasSameNumber
-          && (after.inode() != 0 || hasSameInode(before, after))
           && birthNanos == 0
           && isOldEmptySibling(source, targetDiskPath);
     }
@@ -179,7 +178,7 @@ public final class RenameProbe {
     if (successor == null || hasLateSuccessor(source, target)) {
       return true;
     }
-    if (source.stat().inode() == 0
+    if (target.inode() == 0
         && fileSystem.readBirthNanos(targetDiskPath)
             > fileSystem.readBirthNanos(source.diskPath())) {
       return false; // The entries were moved into a new directory.

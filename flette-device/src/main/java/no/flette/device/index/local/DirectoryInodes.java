@@ -95,11 +95,6 @@ public final class DirectoryInodes {
     }
   }
 
-  /** Returns what {@link #putGeneration} has recorded, or 0. */
-  public int getGeneration(String path) {
-    return getRow(path).generation();
-  }
-
   public FormerFiles getFormerFiles() {
     return formerFiles;
   }
