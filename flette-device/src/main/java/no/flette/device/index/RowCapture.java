@@ -386,7 +386,7 @@ public final class RowCapture {
    * their new path. The removal of such a file is no delete.
    */
   public static boolean isDuplicate(FolderIndex index, String path, LocalFile row) {
-    RowTree tree = new RowTree(index, _ -> true);
+    RowTree tree = RowTree.ofAllRows(index);
     return !row.view().isEmpty()
         && row.listNodes().stream()
             .map(index::findNode)

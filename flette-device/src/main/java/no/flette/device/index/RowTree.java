@@ -30,6 +30,7 @@ import org.jspecify.annotations.Nullable;
 public final class RowTree implements WorkingTree {
   private final FolderIndex index;
   private final Predicate<String> isActedOn;
+  private final boolean showsAllRows;
   private final Map<String, PathView> overridesByPath = new HashMap<>();
   private final Set<String> vacatedPaths = new HashSet<>();
   private @Nullable String movingRoot;
@@ -42,10 +43,23 @@ public final class RowTree implements WorkingTree {
    * @param isActedOn selects the paths whose rows count even if they have vanished
    */
   public RowTree(FolderIndex index, Predicate<String> isActedOn) {
+    this(index, isActedOn, /* showsAllRows= */ false);
+  }
+
+  private RowTree(FolderIndex index, Predicate<String> isActedOn, boolean showsAllRows) {
     this.index = index;
+    this.showsAllRows = showsAllRows;
     // isActedOn may read the disk, and each row that an action has used must apply its result.
     Map<String, Boolean> resultsByPath = new HashMap<>();
     this.isActedOn = path -> resultsByPath.computeIfAbsent(path, isActedOn::test);
+  }
+
+  /**
+   * Creates a tree that includes vanished files and duplicates. It never calls {@link
+   * RowCapture#isDuplicate}, which reads such a tree, and would recurse along a cycle of renames.
+   */
+  public static RowTree ofAllRows(FolderIndex index) {
+    return new RowTree(index, _ -> true, /* showsAllRows= */ true);
   }
 
   /** Makes the action see {@code view} at {@code path}, and leave the rows there unchanged. */
@@ -278,6 +292,8 @@ public final class RowTree implements WorkingTree {
   }
 
   private boolean isShown(String path, LocalFile row) {
-    return !(row.isRemoved() || RowCapture.isDuplicate(index, path, row)) || isActedOn.test(path);
+    return showsAllRows
+        || !(row.isRemoved() || RowCapture.isDuplicate(index, path, row))
+        || isActedOn.test(path);
   }
 }

@@ -239,6 +239,25 @@ class IncrementalProjectionTest {
                 .hasSize(2));
   }
 
+  /** Each row is at the projected path of another one, as before the install of a rotation. */
+  @ParameterizedTest
+  @ValueSource(ints = {2, 3, 2000})
+  void rotatedRowsAreNoDuplicates(int fileCount) throws IOException {
+    CheckedIndex device = openDevice(1);
+    FolderIndex index = device.getIndex();
+    List<String> paths = IntStream.range(0, fileCount).mapToObj(Integer::toString).toList();
+    paths.forEach(path -> enqueueSave(device, null, path, new Item.Symlink(path)));
+    sealQueue(device);
+    paths.forEach(path -> installEntry(index, path));
+    List<LocalFile> rows = paths.stream().map(path -> index.getEntry(path).local()).toList();
+    for (int number = 0; number < fileCount; number++) {
+      index.setLocal(paths.get((number + 1) % fileCount), rows.get(number));
+    }
+
+    assertThat(RowCapture.isDuplicate(index, "1", rows.getFirst())).isFalse();
+    assertThat(new RowTree(index, _ -> false).getView("1")).isEqualTo(rows.getFirst().view());
+  }
+
   @Test
   void touchUnsettlesTheEntryUntilItIsInstalled() throws IOException {
     CheckedIndex device = openDevice(1);
@@ -305,7 +324,7 @@ class IncrementalProjectionTest {
   }
 
   private void captureAction(CheckedIndex device, Consumer<Capture> action) {
-    RowTree tree = new RowTree(device.getIndex(), _ -> true);
+    RowTree tree = RowTree.ofAllRows(device.getIndex());
     Capture capture = new Capture(tree, "d1", sequence + 1, 0, new Random(sequence)::nextLong);
     action.accept(capture);
     sequence += capture.listOperations().size();

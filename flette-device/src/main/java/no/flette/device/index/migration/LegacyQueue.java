@@ -363,7 +363,7 @@ final class LegacyQueue {
 
   /** The index does not know the device's name. Each version gets its author when it is sealed. */
   private RowCapture beginAction(long timeMillis) {
-    RowTree tree = new RowTree(index, _ -> true);
+    RowTree tree = RowTree.ofAllRows(index);
     // The IDs of new nodes must differ between devices, and the index has no source of randomness.
     Hash seed =
         Hash.computeHash(
