@@ -179,7 +179,7 @@ confirmed cause. Scripts are in `regressions/`.
 | U20 | Wrong | Seed 2664 on 676cb364: a device that has merged a KEEP of version 12 and the SAVE of its predecessor 10, but not 12's own SAVE, shows 10 as a conflict copy. The KEEP was sealed without the segment's context, so it does not replace 10. | None; the seed has another history since | Open |
 | U21 | Loss | On macOS, a privileged save to a replaced file starts and closes between the last `stat` and the `delete`. The argument for E1's rest has had no reviewer. | None; read from the code | Open |
 | U22 | Lead | Beside E2 and E4: a document's first lock file comes and goes while the daemon is stopped; a save by replacement follows a rename before that is captured. | None; read from the code | Open |
-| U23 | Wrong | Seeds 243, 1508, 4409, 5206, 6141 and 6877 on 1802e179: a replaced version is shown, or flagged against its successor (P2). | The seeds | Open, not traced. All pass on 676cb364, which had one such failure, so a later fix is probably the cause. Each has lock files, which suggests 758c0bad. |
+| U23 | Wrong | Seeds 243, 1508, 4409, 5206, 6141 and 6877 on 1802e179: a replaced version is shown, or flagged against its successor (P2). | `UnobservedSavesTest`; `UndecidableCaseScenarioTest#saveUnderALockFile*` | Fixed: [the oracle lacked an undecidable case](bugs/oracle-rejects-conflict-after-a-stop.md) |
 | U24 | Lead | Under Wine the daemon's own read changes a document's access time, and so passes for the editor's reload. Real Windows was not run. | `HostFileSystemContract#ownRead*`, which fails under Wine and is excluded there | Open |
 | U25 | Stall | In the long plan on f2541bbd, with real power loss, a device crashed at every start: `RowTree.getView`, `isShown` and `RowCapture.isDuplicate` recurse. Acknowledgements and deliveries were 5 to 9 minutes late. The checker also reported P2, P3, P4 and INTEGRITY. | None | Open. The reports are not traced. |
 

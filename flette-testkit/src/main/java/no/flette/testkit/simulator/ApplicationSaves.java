@@ -118,6 +118,7 @@ final class ApplicationSaves {
     try (FileHandle file = workstation.disk.openFile(path, OpenMode.READ)) {
       file.readBytes(0, new byte[1], 0, 1);
     }
+    workstation.unobservedSaves.recordLoad(document.key(), workstation.device.isRunning());
     workstation.continueLater(10, () -> saveOrClose(document, lock));
   }
 

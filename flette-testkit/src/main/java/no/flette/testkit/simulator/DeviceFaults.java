@@ -387,6 +387,7 @@ final class DeviceFaults {
       inheritWrites(clone, workstation.inheritedWrites);
       clone.removedDirectories.addAll(workstation.removedDirectories);
       clone.entryActions.addActions(workstation.entryActions);
+      clone.unobservedSaves.inheritLoads(workstation.unobservedSaves);
       clone.restrictedSequence = workstation.restrictedSequence;
       clone.supervisor.setHeld(false);
     }

@@ -10,6 +10,7 @@ import java.util.Set;
 import no.flette.core.PathKeys;
 import no.flette.device.DeviceApi;
 import no.flette.device.work.BlockedPath;
+import no.flette.simulation.FileSystemProfile;
 import no.flette.simulation.SimulatedDisk;
 import no.flette.testkit.simulator.WorkingCopyReader.ShownVersion;
 
@@ -24,6 +25,7 @@ final class Workstation {
   final ApplicationSaves saves;
   final DeviceChecks checks;
   final SimulatedUser user;
+  final UnobservedSaves unobservedSaves;
 
   /**
    * By path, when an application last held the file open for writing; the maximum while it does.
@@ -111,6 +113,10 @@ final class Workstation {
     device.getNode().addExitListener(() -> isResolving = false);
     device.getNode().addExitListener(this::recordLostEvents);
     device.getNode().addExitListener(this::forgetScan);
+    unobservedSaves =
+        new UnobservedSaves(
+            context.history, device.getNode().getFileSystemProfile() != FileSystemProfile.LINUX);
+    device.getNode().addExitListener(() -> unobservedSaves.recordExit(acknowledgedSequence));
     context.workstations.add(this);
   }
 

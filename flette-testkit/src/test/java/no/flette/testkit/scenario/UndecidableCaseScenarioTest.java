@@ -164,9 +164,11 @@ class UndecidableCaseScenarioTest extends BaseHistoryScenarioTest {
             "a.psd=third"));
   }
 
-  @Test
-  void saveUnderALockFileEqualsAnExportWhileTheDaemonIsStopped() throws IOException {
-    profile = FileSystemProfile.MACOS;
+  @ParameterizedTest
+  @CsvSource({"LINUX", "MACOS"})
+  void saveUnderALockFileEqualsAnExportWhileTheDaemonIsStopped(FileSystemProfile system)
+      throws IOException {
+    profile = system;
     compareHistories(
         () -> {
           writeAndSync(alpha, "a.dwg", "first");
@@ -177,7 +179,7 @@ class UndecidableCaseScenarioTest extends BaseHistoryScenarioTest {
           beta.getNode().crashNode();
         },
         new UserHistory(() -> saveBesideFile("a.dwl"), "a.dwg=second", "a.dwg=third"),
-        new UserHistory(() -> saveBesideFile("a.tmp"), "a.dwg=third"));
+        new UserHistory(() -> saveBesideFile("b.dwl"), "a.dwg=third"));
   }
 
   private void saveBesideFile(String temporaryPath) throws IOException {
