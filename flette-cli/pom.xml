@@ -11,6 +11,7 @@
   <properties>
     <!-- bin/lib/java.sh sets this. -->
     <flette.commit>unknown</flette.commit>
+    <jfuse.version>0.7.3</jfuse.version>
   </properties>
   <dependencies>
     <dependency>
@@ -31,6 +32,23 @@
       <groupId>com.google.code.gson</groupId>
       <artifactId>gson</artifactId>
       <version>2.15.0</version>
+    </dependency>
+    <dependency>
+      <groupId>org.cryptomator</groupId>
+      <artifactId>jfuse-api</artifactId>
+      <version>${jfuse.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>org.cryptomator</groupId>
+      <artifactId>jfuse-linux-amd64</artifactId>
+      <version>${jfuse.version}</version>
+      <scope>runtime</scope>
+    </dependency>
+    <dependency>
+      <groupId>org.cryptomator</groupId>
+      <artifactId>jfuse-linux-aarch64</artifactId>
+      <version>${jfuse.version}</version>
+      <scope>runtime</scope>
     </dependency>
     <dependency>
       <groupId>org.slf4j</groupId>

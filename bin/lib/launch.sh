@@ -115,7 +115,7 @@ exec_flette() {
   local profile=light
   case "${1:-} ${2:-}" in
     "device run") profile=device ;;
-    "grid verify" | "admin backup" | "admin recover") profile='command' ;;
+    "grid verify" | "admin backup" | "admin recover" | "mount "*) profile='command' ;;
     "backup "*) profile=backup ;;
   esac
   JAVA_OPTIONS+=("@$ROOT_DIRECTORY/bin/lib/$profile.options")

@@ -27,7 +27,15 @@ record OnDemandRoutes(DeviceApi device, LoopBridge loop) {
         "POST files/pin", request -> awaitResult(request, OnDemandFiles::pinPath),
         "POST files/free", request -> awaitResult(request, OnDemandFiles::freePath),
         "GET files/usage", request -> awaitResult(request, OnDemandFiles::computeCurrentUsage),
-        "GET files/pins", this::listPins);
+        "GET files/entry",
+  request -> awaitResult(request, (files, path) -> files.getAbsentEntries().findEntry(path)),
+  "GET files/absent", this::listAbsentChildren,
+  "GET files/pins", this::listPins);
+  }
+
+  private Object listAbsentChildren(ApiRequest request) throws IOException {
+    String cursor = request.getParameter("after");
+    return awaitResult(request, (files, path) -> files.getAbsentEntries().listChildren(path, cursor));
   }
 
   private Object listPins(ApiRequest request) throws IOException {

@@ -38,6 +38,7 @@ public final class FletteCommand {
           OnDemandCommands.Open.class,
           OnDemandCommands.Pin.class,
           OnDemandCommands.Free.class,
+ MountCommand.class,
           ReloadCommand.class,
           CompletionCommand.class,
           UiCommand.class,

@@ -89,7 +89,11 @@ final class Evictions {
     }
   }
 
-  boolean isEvictable(String path) {
+  boolean isRunning(String path) {
+ return runningPaths.contains(path);
+}
+
+boolean isEvictable(String path) {
     Entry entry = context.index().getEntry(path);
     return entry.isSettled()
         && engine.getLocalState(entry) instanceof LocalState.Clean

@@ -113,7 +113,11 @@ public final class OnDemandFiles {
                         : startPin(path).thenApply(_ -> usage)));
   }
 
-  public List<String> listPins() {
+  public AbsentEntries getAbsentEntries() {
+ return new AbsentEntries(context, evictions);
+}
+
+public List<String> listPins() {
     return pins.listPaths();
   }
 

@@ -1,0 +1,112 @@
+package no.flette.cli.mount;
+
+import java.util.ArrayList;
+import no.flette.cli.api.Deadline;
+import no.flette.cli.api.DeviceClient;
+import java.util.List;
+import no.flette.cli.api.ApiMessages;
+import java.io.IOException;
+import org.jspecify.annotations.Nullable;
+import java.util.Map;
+import java.time.Duration;
+import no.flette.core.PathKeys;
+import no.flette.device.ondemand.AbsentEntries.AbsentEntry;
+import no.flette.device.ondemand.AbsentEntries.Lookup;
+import no.flette.device.ondemand.AbsentEntries.Listing;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.ConcurrentHashMap;
+
+/** The entries that only the daemon has. Thread-safe. */
+final class AbsentTree {
+  /** Below the threads of {@link FolderMount}, so that downloads never block other calls. */
+  private static final int MAX_FETCH_COUNT = 48;
+
+  private static final Duration CACHE_LIFETIME = Duration.ofSeconds(1);
+  private static final Duration CAPTURE_TIMEOUT = Duration.ofMinutes(1);
+
+  private final DeviceClient client;
+  private final String folderName;
+  private final Semaphore fetchPermits = new Semaphore(MAX_FETCH_COUNT);
+
+  /** Replaced as a whole, so that an answer that precedes a fetch is not stored after it. */
+  private volatile EntryCache cache = new EntryCache();
+
+  private record EntryCache(Deadline expiry, Map<String, AbsentEntry> entriesByPath) {
+    EntryCache() {
+      this(new Deadline(CACHE_LIFETIME), new ConcurrentHashMap<>());
+    }
+  }
+
+  AbsentTree(DeviceClient client, String folderName) {
+    this.client = client;
+    this.folderName = folderName;
+  }
+
+  @Nullable AbsentEntry findEntry(String path) throws IOException {
+    Map<String, AbsentEntry> entriesByPath = getCachedEntries();
+    AbsentEntry entry = entriesByPath.get(path);
+    if (entry == null) {
+      entry = lookUpPath(path).entry();
+      if (entry != null) {
+        entriesByPath.put(path, entry);
+      }
+    }
+    return entry;
+  }
+
+  List<String> listNames(String directory) throws IOException {
+    List<String> names = new ArrayList<>();
+    for (String cursor = ""; cursor != null; ) {
+      Map<String, AbsentEntry> entriesByPath = getCachedEntries();
+      Listing page = sendRequest("GET", "files/absent", directory, cursor, Listing.class);
+      for (AbsentEntry entry : page.entries()) {
+        entriesByPath.put(entry.path(), entry);
+        names.add(PathKeys.getName(entry.path()));
+      }
+      cursor = page.nextCursor();
+    }
+    return names;
+  }
+
+  void fetchPath(String path) throws IOException {
+    if (!fetchPermits.tryAcquire()) {
+      throw new ErrnoException(ErrnoException.EAGAIN);
+    }
+    try {
+      sendRequest("POST", "files/fetch", path, "", ApiMessages.Empty.class);
+    } finally {
+      fetchPermits.release();
+      clearCache();
+    }
+  }
+
+  /** Waits until the absent entries have followed the rename of {@code oldDirectory}. */
+  void awaitRename(String oldDirectory) throws IOException {
+    boolean isCaptured =
+        new Deadline(CAPTURE_TIMEOUT).pollUntil(() -> !lookUpPath(oldDirectory).hasRow());
+    if (!isCaptured) {
+      throw new IOException("the daemon has not yet seen the rename of '%s'".formatted(oldDirectory));
+    }
+  }
+
+  void clearCache() {
+    cache = new EntryCache();
+  }
+
+  private Map<String, AbsentEntry> getCachedEntries() {
+    if (cache.expiry().getRemaining().isZero()) {
+      clearCache();
+    }
+    return cache.entriesByPath();
+  }
+
+  private Lookup lookUpPath(String path) throws IOException {
+    return sendRequest("GET", "files/entry", path, "", Lookup.class);
+  }
+
+  private <T> T sendRequest(String method, String route, String path, String cursor, Class<T> type)
+      throws IOException {
+    return client.sendLongRequest(
+        method, route, Map.of("folder", folderName, "path", path, "after", cursor), type);
+  }
+}
