@@ -28,3 +28,29 @@ during that time, so an attempt ends within 20 ms of finding the file in use, in
 ## Not done
 
 `OnDemandScenarioTest` and one test of the commands are the only tests. The scenarios all passed while the daemon ignored `cache.NAME`; the first run of the commands showed that. The random simulator and the promise checker have no such device. There is no mount, and the page has no controls.
+
+## The mount
+
+The mount is a process of its own, and an overlay without state: the working copy's entry if there is one, otherwise what the daemon lists as absent. It passes each call to libc,
+so applications get the real error numbers. A path that has a row and no file is a delete that awaits its capture, and is not listed.
+
+| Problem | Options | Choice |
+|---|---|---|
+| The kernel has one size and one page cache per path, so a handle of version A can read B | `direct_io` breaks shared `mmap`. Holding the install for every reader needs a descriptor that is open for writing, which a read-only file refuses. Giving later opens A too would let their save replace an installed B unseen. | A second version's open fails with `EBUSY`, and `stat` reports the open version |
+| `rm -r` of absent files | Refusing leaves a half-deleted directory. Deleting without a download needs a second capture path in the engine. | Download, then delete. It costs the transfer. |
+| A directory's absent files follow its rename only after the capture | `mv a b && cp -r b c` would silently miss them | The rename returns after the capture |
+| libfuse renames a deleted open file to `.fuse_hidden*`, which would be published | `hard_remove` passes null paths, on which jfuse crashes (read from its code) | The real file is deleted, and the hidden name exists only in the mount |
+| jfuse cannot set `st_blocks`, and `tar --sparse` takes 0 blocks for a hole | | Set through reflection |
+| Programs that read everything | A budget per process would also stop `rsync` and `cp -r` | Only known indexers are refused |
+
+One run, with 10 servers on loopback, data on tmpfs, 8 cores and a load average of 60:
+
+| Operation | Result |
+|---|---|
+| Open and read an absent 100 kB file, 100 times | Median 9 ms, p99 16 ms, the first 44 ms |
+| Read an absent 500 MiB file; read it again, three times | 1.2 s; 1.4 to 1.5 GB/s |
+| Write 300 MiB | 0.45 s |
+| `ls`; `ls -l` of 10,000 absent files | 0.14 to 0.41 s; 7 to 13 s. Answers are cached for 1 s, after which each `stat` is a request to the daemon. |
+
+LibreOffice 7.4 loaded an absent document and saved it twice. The other device got both edits, without a conflict or a stray file. `regressions/files/mount.py` has the other traps.
+The first listing was empty, because `classifyEntry` calls an absent file unselected.

@@ -17,25 +17,31 @@ record OnDemandRoutes(DeviceApi device, LoopBridge loop) {
   Map<String, LocalApiServer.Handler> createRoutes() {
     return Map.of(
         "POST files/fetch",
-            request ->
-                awaitResult(
-                    request,
-                    (files, path) ->
-                        Futures.composeCancellable(
-                            files.fetchPath(path),
-                            _ -> CompletableFuture.completedFuture(new ApiMessages.Empty()))),
-        "POST files/pin", request -> awaitResult(request, OnDemandFiles::pinPath),
-        "POST files/free", request -> awaitResult(request, OnDemandFiles::freePath),
-        "GET files/usage", request -> awaitResult(request, OnDemandFiles::computeCurrentUsage),
+        request ->
+            awaitResult(
+                request,
+                (files, path) ->
+                    Futures.composeCancellable(
+                        files.fetchPath(path),
+                        _ -> CompletableFuture.completedFuture(new ApiMessages.Empty()))),
+        "POST files/pin",
+        request -> awaitResult(request, OnDemandFiles::pinPath),
+        "POST files/free",
+        request -> awaitResult(request, OnDemandFiles::freePath),
+        "GET files/usage",
+        request -> awaitResult(request, OnDemandFiles::computeCurrentUsage),
         "GET files/entry",
-  request -> awaitResult(request, (files, path) -> files.getAbsentEntries().findEntry(path)),
-  "GET files/absent", this::listAbsentChildren,
-  "GET files/pins", this::listPins);
+        request -> awaitResult(request, (files, path) -> files.getAbsentEntries().findEntry(path)),
+        "GET files/absent",
+        this::listAbsentChildren,
+        "GET files/pins",
+        this::listPins);
   }
 
   private Object listAbsentChildren(ApiRequest request) throws IOException {
     String cursor = request.getParameter("after");
-    return awaitResult(request, (files, path) -> files.getAbsentEntries().listChildren(path, cursor));
+    return awaitResult(
+        request, (files, path) -> files.getAbsentEntries().listChildren(path, cursor));
   }
 
   private Object listPins(ApiRequest request) throws IOException {

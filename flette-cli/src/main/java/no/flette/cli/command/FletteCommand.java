@@ -38,7 +38,7 @@ public final class FletteCommand {
           OnDemandCommands.Open.class,
           OnDemandCommands.Pin.class,
           OnDemandCommands.Free.class,
- MountCommand.class,
+          MountCommand.class,
           ReloadCommand.class,
           CompletionCommand.class,
           UiCommand.class,

@@ -1,11 +1,11 @@
 package no.flette.cli.command;
 
 import java.io.IOException;
+import java.nio.file.Path;
 import no.flette.cli.mount.FolderMount;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
-import java.nio.file.Path;
 
 @Command(
     name = "mount",

@@ -1,20 +1,20 @@
 package no.flette.cli.mount;
 
+import java.io.IOException;
+import java.time.Duration;
 import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Semaphore;
+import no.flette.cli.api.ApiMessages;
 import no.flette.cli.api.Deadline;
 import no.flette.cli.api.DeviceClient;
-import java.util.List;
-import no.flette.cli.api.ApiMessages;
-import java.io.IOException;
-import org.jspecify.annotations.Nullable;
-import java.util.Map;
-import java.time.Duration;
 import no.flette.core.PathKeys;
 import no.flette.device.ondemand.AbsentEntries.AbsentEntry;
-import no.flette.device.ondemand.AbsentEntries.Lookup;
 import no.flette.device.ondemand.AbsentEntries.Listing;
-import java.util.concurrent.Semaphore;
-import java.util.concurrent.ConcurrentHashMap;
+import no.flette.device.ondemand.AbsentEntries.Lookup;
+import org.jspecify.annotations.Nullable;
 
 /** The entries that only the daemon has. Thread-safe. */
 final class AbsentTree {
@@ -85,7 +85,8 @@ final class AbsentTree {
     boolean isCaptured =
         new Deadline(CAPTURE_TIMEOUT).pollUntil(() -> !lookUpPath(oldDirectory).hasRow());
     if (!isCaptured) {
-      throw new IOException("the daemon has not yet seen the rename of '%s'".formatted(oldDirectory));
+      throw new IOException(
+          "the daemon has not yet seen the rename of '%s'".formatted(oldDirectory));
     }
   }
 

@@ -1,22 +1,22 @@
 package no.flette.cli.mount;
 
-import no.flette.core.Permissions;
 import java.io.IOException;
-import java.util.function.Function;
-import org.jspecify.annotations.Nullable;
-import java.util.Objects;
-import java.time.Instant;
-import java.util.Map;
-import org.cryptomator.jfuse.api.Stat;
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
 import java.lang.reflect.Method;
-import no.flette.device.ondemand.AbsentEntries.AbsentEntry;
-import java.nio.file.Path;
 import java.nio.file.Files;
 import java.nio.file.LinkOption;
 import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
+import java.time.Instant;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.Function;
+import no.flette.core.Permissions;
+import no.flette.device.ondemand.AbsentEntries.AbsentEntry;
+import org.cryptomator.jfuse.api.Stat;
+import org.jspecify.annotations.Nullable;
 
 /** The attributes of a real or an absent entry. An absent one has {@code inode} 0. */
 record FileStatus(

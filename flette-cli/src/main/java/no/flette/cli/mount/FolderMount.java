@@ -1,25 +1,26 @@
 package no.flette.cli.mount;
 
-import no.flette.cli.api.DeviceClient;
-import java.util.function.Consumer;
-import no.flette.platform.os.NativeLibrary;
-import java.util.stream.Stream;
-import no.flette.platform.fs.FileSystems;
-import no.flette.cli.home.DeviceSettings;
-import no.flette.platform.os.OperatingSystem;
-import java.time.Duration;
-import no.flette.cli.home.Home;
-import java.io.IOException;
-import no.flette.cli.setup.SelectionEditor;
 import static no.flette.cli.mount.ErrnoException.callLibc;
-import org.cryptomator.jfuse.api.Fuse;
-import org.cryptomator.jfuse.api.FuseBuilder;
-import org.cryptomator.jfuse.api.FuseMountFailedException;
+
+import java.io.IOException;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
-import java.nio.file.Path;
 import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+import no.flette.cli.api.DeviceClient;
+import no.flette.cli.home.DeviceSettings;
+import no.flette.cli.home.Home;
+import no.flette.cli.setup.SelectionEditor;
+import no.flette.platform.fs.FileSystems;
+import no.flette.platform.os.NativeLibrary;
+import no.flette.platform.os.OperatingSystem;
+import org.cryptomator.jfuse.api.Fuse;
+import org.cryptomator.jfuse.api.FuseBuilder;
+import org.cryptomator.jfuse.api.FuseMountFailedException;
 
 /** Shows one folder with files on demand at a mount point, through FUSE on Linux. */
 public final class FolderMount {
@@ -49,9 +50,12 @@ public final class FolderMount {
       throw new IOException("the mount needs Linux; use 'flette open' or the web page instead");
     }
     SelectionEditor folder = SelectionEditor.openFolder(home, name);
-    if (!DeviceSettings.readSettings(home).cacheBytesByFolderName().containsKey(folder.folderName())) {
+    if (!DeviceSettings.readSettings(home)
+        .cacheBytesByFolderName()
+        .containsKey(folder.folderName())) {
       throw new IOException(
-          "%s has all files already; 'flette folder on-demand' changes that".formatted(folder.root()));
+          "%s has all files already; 'flette folder on-demand' changes that"
+              .formatted(folder.root()));
     }
     Path directory = requireMountPoint(home, mountPoint);
     AbsentTree absent = new AbsentTree(new DeviceClient(home), folder.folderName());
@@ -76,7 +80,8 @@ public final class FolderMount {
         Thread.sleep(UNMOUNT_POLL_INTERVAL);
       }
     } catch (FuseMountFailedException | InterruptedException error) {
-      throw new IOException("the mount at %s failed: %s".formatted(directory, error.getMessage()), error);
+      throw new IOException(
+          "the mount at %s failed: %s".formatted(directory, error.getMessage()), error);
     }
   }
 

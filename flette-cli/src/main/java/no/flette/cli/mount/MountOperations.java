@@ -1,34 +1,34 @@
 package no.flette.cli.mount;
 
-import java.nio.ByteBuffer;
-import java.util.function.Consumer;
-import org.jspecify.annotations.Nullable;
-import java.time.Instant;
-import no.flette.core.PathKeys;
-import java.util.Optional;
-import java.util.Set;
-import java.nio.charset.StandardCharsets;
-import java.io.IOException;
-import no.flette.platform.Errors;
 import static no.flette.cli.mount.ErrnoException.callLibc;
-import org.cryptomator.jfuse.api.Stat;
-import org.cryptomator.jfuse.api.FuseOperations;
-import org.cryptomator.jfuse.api.Errno;
-import org.cryptomator.jfuse.api.FileInfo;
-import org.cryptomator.jfuse.api.DirFiller;
-import org.cryptomator.jfuse.api.TimeSpec;
-import org.cryptomator.jfuse.api.Statvfs;
+
+import java.io.IOException;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.AccessDeniedException;
 import java.nio.file.FileStore;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
-import java.nio.file.AccessDeniedException;
+import java.time.Instant;
 import java.util.EnumSet;
-import java.util.regex.Pattern;
-import java.nio.channels.FileChannel;
+import java.util.Set;
+import java.util.function.Consumer;
 import java.util.function.IntSupplier;
+import java.util.regex.Pattern;
+import no.flette.core.PathKeys;
+import no.flette.platform.Errors;
+import org.cryptomator.jfuse.api.DirFiller;
+import org.cryptomator.jfuse.api.Errno;
+import org.cryptomator.jfuse.api.FileInfo;
+import org.cryptomator.jfuse.api.FuseOperations;
+import org.cryptomator.jfuse.api.Stat;
+import org.cryptomator.jfuse.api.Statvfs;
+import org.cryptomator.jfuse.api.TimeSpec;
+import org.jspecify.annotations.Nullable;
 
 /** Translates the calls of FUSE for an {@link OverlayTree}, and its failures into error numbers. */
 final class MountOperations implements FuseOperations {
@@ -55,10 +55,7 @@ final class MountOperations implements FuseOperations {
   private final Consumer<String> reportError;
 
   MountOperations(
-      OverlayTree tree,
-      Errno errno,
-      IntSupplier getCallerId,
-      Consumer<String> reportError) {
+      OverlayTree tree, Errno errno, IntSupplier getCallerId, Consumer<String> reportError) {
     this.tree = tree;
     this.errno = errno;
     this.getCallerId = getCallerId;
@@ -73,46 +70,70 @@ final class MountOperations implements FuseOperations {
   @Override
   public Set<Operation> supportedOperations() {
     return EnumSet.of(
-        Operation.CHMOD, Operation.CHOWN, Operation.CREATE, Operation.FSYNC, Operation.FSYNCDIR,
-        Operation.GET_ATTR, Operation.MKDIR, Operation.OPEN, Operation.READ, Operation.READLINK,
-        Operation.READ_DIR, Operation.RELEASE, Operation.RENAME, Operation.RMDIR, Operation.STATFS,
-        Operation.SYMLINK, Operation.TRUNCATE, Operation.UNLINK, Operation.UTIMENS, Operation.WRITE);
+        Operation.CHMOD,
+        Operation.CHOWN,
+        Operation.CREATE,
+        Operation.FSYNC,
+        Operation.FSYNCDIR,
+        Operation.GET_ATTR,
+        Operation.MKDIR,
+        Operation.OPEN,
+        Operation.READ,
+        Operation.READLINK,
+        Operation.READ_DIR,
+        Operation.RELEASE,
+        Operation.RENAME,
+        Operation.RMDIR,
+        Operation.STATFS,
+        Operation.SYMLINK,
+        Operation.TRUNCATE,
+        Operation.UNLINK,
+        Operation.UTIMENS,
+        Operation.WRITE);
   }
 
   @Override
   public int getattr(String fusePath, Stat stat, @Nullable FileInfo info) {
-    return runAction(fusePath, path ->
-        (info == null ? tree.getStatus(path) : FileStatus.readDescriptor(getDescriptor(info)))
-            .writeTo(stat));
+    return runAction(
+        fusePath,
+        path ->
+            (info == null ? tree.getStatus(path) : FileStatus.readDescriptor(getDescriptor(info)))
+                .writeTo(stat));
   }
 
   @Override
   public int readdir(String fusePath, DirFiller filler, long offset, FileInfo info, int flags) {
-    return runAction(fusePath, path -> {
-      filler.fill(".");
-      filler.fill("..");
-      for (String name : tree.listNames(path)) {
-        filler.fill(name);
-      }
-    });
+    return runAction(
+        fusePath,
+        path -> {
+          filler.fill(".");
+          filler.fill("..");
+          for (String name : tree.listNames(path)) {
+            filler.fill(name);
+          }
+        });
   }
 
   @Override
   public int readlink(String fusePath, ByteBuffer buffer, long length) {
-    return runAction(fusePath, path -> {
-      byte[] target = tree.readLink(path).getBytes(StandardCharsets.UTF_8);
-      buffer.put(target, 0, Math.min(target.length, buffer.remaining() - 1)).put((byte) 0);
-    });
+    return runAction(
+        fusePath,
+        path -> {
+          byte[] target = tree.readLink(path).getBytes(StandardCharsets.UTF_8);
+          buffer.put(target, 0, Math.min(target.length, buffer.remaining() - 1)).put((byte) 0);
+        });
   }
 
   @Override
   public int open(String fusePath, FileInfo info) {
-    return runAction(fusePath, path -> {
-      if (!tree.isReal(path) && isCalledByIndexer()) {
-        throw new ErrnoException(ErrnoException.EACCES);
-      }
-      info.setFh(tree.openFile(path, info.getFlags()));
-    });
+    return runAction(
+        fusePath,
+        path -> {
+          if (!tree.isReal(path) && isCalledByIndexer()) {
+            throw new ErrnoException(ErrnoException.EACCES);
+          }
+          info.setFh(tree.openFile(path, info.getFlags()));
+        });
   }
 
   @Override
@@ -137,13 +158,17 @@ final class MountOperations implements FuseOperations {
 
   @Override
   public int fsyncdir(@Nullable String fusePath, int isDataOnly, FileInfo info) {
-    return fusePath == null ? 0 : runAction(fusePath, path -> {
-      if (tree.isReal(path)) {
-        try (FileChannel directory = FileChannel.open(tree.getRealPath(path))) {
-          directory.force(true);
-        }
-      }
-    });
+    return fusePath == null
+        ? 0
+        : runAction(
+            fusePath,
+            path -> {
+              if (tree.isReal(path)) {
+                try (FileChannel directory = FileChannel.open(tree.getRealPath(path))) {
+                  directory.force(true);
+                }
+              }
+            });
   }
 
   @Override
@@ -153,10 +178,12 @@ final class MountOperations implements FuseOperations {
 
   @Override
   public int truncate(String fusePath, long size, @Nullable FileInfo info) {
-    return runCall(fusePath, path ->
-        info == null
-            ? callLibc("truncate", tree.fetchPath(path), size)
-            : callLibc("ftruncate", getDescriptor(info), size));
+    return runCall(
+        fusePath,
+        path ->
+            info == null
+                ? callLibc("truncate", tree.fetchPath(path), size)
+                : callLibc("ftruncate", getDescriptor(info), size));
   }
 
   @Override
@@ -196,31 +223,35 @@ final class MountOperations implements FuseOperations {
 
   @Override
   public int utimens(String fusePath, TimeSpec access, TimeSpec modified, @Nullable FileInfo info) {
-    return runAction(fusePath, path -> {
-      Optional<Instant> time = modified.getOptional();
-      if (time.isPresent()) {
-        try (Arena arena = Arena.ofConfined()) {
-          MemorySegment times =
-              arena.allocateFrom(
-                  ValueLayout.JAVA_LONG, 0, UTIME_OMIT, time.get().getEpochSecond(), time.get().getNano());
-          callLibc("utimensat", AT_FDCWD, tree.fetchPath(path), times, AT_SYMLINK_NOFOLLOW);
-        }
-      }
-    });
+    return runAction(
+        fusePath,
+        path -> {
+          Instant time = modified.getOptional().orElse(null);
+          if (time != null) {
+            try (Arena arena = Arena.ofConfined()) {
+              MemorySegment times =
+                  arena.allocateFrom(
+                      ValueLayout.JAVA_LONG, 0, UTIME_OMIT, time.getEpochSecond(), time.getNano());
+              callLibc("utimensat", AT_FDCWD, tree.fetchPath(path), times, AT_SYMLINK_NOFOLLOW);
+            }
+          }
+        });
   }
 
   @Override
   public int statfs(String fusePath, Statvfs result) {
-    return runAction(fusePath, _ -> {
-      FileStore store = Files.getFileStore(tree.getRealPath(""));
-      long blockBytes = store.getBlockSize();
-      result.setBsize(blockBytes);
-      result.setFrsize(blockBytes);
-      result.setBlocks(store.getTotalSpace() / blockBytes);
-      result.setBfree(store.getUnallocatedSpace() / blockBytes);
-      result.setBavail(store.getUsableSpace() / blockBytes);
-      result.setNameMax(MAX_NAME_BYTES);
-    });
+    return runAction(
+        fusePath,
+        _ -> {
+          FileStore store = Files.getFileStore(tree.getRealPath(""));
+          long blockBytes = store.getBlockSize();
+          result.setBsize(blockBytes);
+          result.setFrsize(blockBytes);
+          result.setBlocks(store.getTotalSpace() / blockBytes);
+          result.setBfree(store.getUnallocatedSpace() / blockBytes);
+          result.setBavail(store.getUsableSpace() / blockBytes);
+          result.setNameMax(MAX_NAME_BYTES);
+        });
   }
 
   private boolean isCalledByIndexer() {
@@ -241,10 +272,12 @@ final class MountOperations implements FuseOperations {
   }
 
   private int runAction(String fusePath, Action action) {
-    return runCall(fusePath, path -> {
-      action.execute(path);
-      return 0;
-    });
+    return runCall(
+        fusePath,
+        path -> {
+          action.execute(path);
+          return 0;
+        });
   }
 
   /** An exception that reached libfuse would end the process. */

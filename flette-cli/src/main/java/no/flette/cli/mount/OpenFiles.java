@@ -1,10 +1,10 @@
 package no.flette.cli.mount;
 
 import java.io.IOException;
-import org.jspecify.annotations.Nullable;
-import java.util.Map;
 import java.util.HashMap;
+import java.util.Map;
 import no.flette.core.PathKeys;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The descriptors that applications hold through the mount. The kernel has one size and one page

@@ -1,22 +1,23 @@
 package no.flette.cli.mount;
 
-import java.util.stream.Stream;
-import no.flette.cli.api.Deadline;
-import java.io.IOException;
-import org.jspecify.annotations.Nullable;
-import java.util.Objects;
-import java.util.stream.Collectors;
-import java.time.Duration;
-import no.flette.core.PathKeys;
 import static no.flette.cli.mount.ErrnoException.callLibc;
-import org.cryptomator.jfuse.api.Stat;
-import no.flette.device.ondemand.AbsentEntries.AbsentEntry;
-import java.nio.file.Path;
+
+import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.LinkOption;
 import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Objects;
 import java.util.SortedSet;
 import java.util.TreeSet;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import no.flette.cli.api.Deadline;
+import no.flette.core.PathKeys;
+import no.flette.device.ondemand.AbsentEntries.AbsentEntry;
+import org.cryptomator.jfuse.api.Stat;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The working copy, with the absent entries wherever it has none. Every change is an ordinary

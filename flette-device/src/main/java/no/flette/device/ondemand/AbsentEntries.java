@@ -1,17 +1,18 @@
 package no.flette.device.ondemand;
 
-import no.flette.core.Version;
-import no.flette.core.Permissions;
-import no.flette.device.index.rows.Entry;
-import no.flette.device.work.FolderContext;
+import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.nio.charset.StandardCharsets;
-import org.jspecify.annotations.Nullable;
-import no.flette.core.Item;
-import no.flette.device.filter.PathFilter;
-import no.flette.core.PathView;
 import java.util.concurrent.TimeUnit;
+import no.flette.core.Item;
+import no.flette.core.PathView;
+import no.flette.core.Permissions;
+import no.flette.core.Version;
+import no.flette.device.filter.PathFilter;
+import no.flette.device.index.rows.Entry;
+import no.flette.device.work.FolderContext;
+import org.jspecify.annotations.Nullable;
+
 /** Lists what the folder has and the working copy lacks. Listing downloads nothing. */
 public final class AbsentEntries {
   private static final int PAGE_ROW_COUNT = 500;
@@ -75,7 +76,8 @@ public final class AbsentEntries {
   private boolean isAbsent(Entry entry) {
     return entry.isLive()
         && !hasRow(entry)
-        && context.filter().classifyPath(entry.path(), entry.showsDirectory()) == PathFilter.Verdict.SYNCED;
+        && context.filter().classifyPath(entry.path(), entry.showsDirectory())
+            == PathFilter.Verdict.SYNCED;
   }
 
   private boolean hasRow(Entry entry) {

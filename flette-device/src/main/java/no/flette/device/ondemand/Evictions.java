@@ -90,10 +90,10 @@ final class Evictions {
   }
 
   boolean isRunning(String path) {
- return runningPaths.contains(path);
-}
+    return runningPaths.contains(path);
+  }
 
-boolean isEvictable(String path) {
+  boolean isEvictable(String path) {
     Entry entry = context.index().getEntry(path);
     return entry.isSettled()
         && engine.getLocalState(entry) instanceof LocalState.Clean

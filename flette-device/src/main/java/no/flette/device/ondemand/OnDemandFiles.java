@@ -114,10 +114,10 @@ public final class OnDemandFiles {
   }
 
   public AbsentEntries getAbsentEntries() {
- return new AbsentEntries(context, evictions);
-}
+    return new AbsentEntries(context, evictions);
+  }
 
-public List<String> listPins() {
+  public List<String> listPins() {
     return pins.listPaths();
   }
 
