@@ -398,16 +398,18 @@ public final class RenameCandidates {
             file.snapshot());
       }
     }
+    FileStat before =
+        Objects.requireNonNull(stat != null ? stat : findFormerStat(index.getEntry(path)));
+    if (main.isDirectory() && children.isEmpty() && before.inode() == 0) {
+      // Children are better evidence, because the recorded generation may be that of a successor.
+      before = before.withGeneration(index.getMoves().inodes().getGeneration(path));
+    }
     // What a merged move has left behind is only a duplicate.
     return children.isEmpty() && RowCapture.isDuplicate(index, path, main)
         ? Optional.empty()
         : Optional.of(
             new RenameProbe.Source(
-                path,
-                index.getDiskPath(path),
-                Objects.requireNonNull(stat != null ? stat : findFormerStat(index.getEntry(path))),
-                main.snapshot().hash(),
-                children));
+                path, index.getDiskPath(path), before, main.snapshot().hash(), children));
   }
 
   private @Nullable FileStat findFormerStat(Entry entry) {

@@ -113,6 +113,12 @@ public final class RenameDetector {
   private final PreexistingFiles preexistingFiles;
   private final BatchQueue<Rename> probes;
 
+  /**
+   * The indexed directories that had no recorded inode at the start, as after a crash just after
+   * their install. The first scan may have recorded that of a successor.
+   */
+  private final Set<String> unidentifiedDirectories = new HashSet<>();
+
   /** New directories that are no rename, until their next scan. */
   private final Set<String> rejectedDirectories = new HashSet<>();
 
@@ -186,8 +192,14 @@ public final class RenameDetector {
     rejectedDirectories.remove(path);
     DirectoryInodes inodes = index.getMoves().inodes();
     DirectoryInodes.Directory known = inodes.findDirectory(stat.inode());
+    if (known == null
+        && stat.inode() != 0
+        && preexistingFiles.isFirstScanRunning()
+        && !inodes.hasRecordedInode(path)
+        && index.getDirectoryDigest(path) != 0) {
+      unidentifiedDirectories.add(path);
+    }
     if (known != null && !known.path().equals(path)) {
-
       formerDirectoriesByInode.putLast(stat.inode(), known);
       if (formerDirectoriesByInode.size() > MAX_BATCH_SIZE) {
         formerDirectoriesByInode.pollFirstEntry();
@@ -312,10 +324,8 @@ public final class RenameDetector {
         task.vanishedStat != null ? candidates.listTargets(entry) : List.of(task)) {
       LocalChange change = target.getChange();
       List<String> sourcePaths = candidates.listMoveSources(target);
-      if (!sourcePaths.isEmpty()
-          && Objects.requireNonNull(change.newFileStat).inode() == 0
-          && sourcePaths.stream()
-              .anyMatch(path -> proposeParentRename(path, target.path, generation))) {
+      if (sourcePaths.stream()
+          .anyMatch(path -> proposeParentRename(path, target.path, generation))) {
         continue;
       }
       if (!change.probedSourcePaths.containsAll(sourcePaths)) {
@@ -332,8 +342,8 @@ public final class RenameDetector {
   }
 
   /**
-   * Without inodes and events, only its moved files reveal the rename of a directory whose name is
-   * used again. Returns whether one is now examined, the outermost first.
+   * Without a recorded inode and events, only its moved entries reveal the rename of a directory
+   * whose name is used again. Returns whether one is now examined, the outermost first.
    */
   private boolean proposeParentRename(String sourcePath, String targetPath, long generation) {
     String sourceParent = PathKeys.getParent(sourcePath);
@@ -342,7 +352,9 @@ public final class RenameDetector {
         || !PathKeys.getName(sourcePath).equals(PathKeys.getName(targetPath))
         || parent == null
         || parent.change == null
-        || !isNewDirectory(index.getEntry(parent.path))) {
+        || !isNewDirectory(index.getEntry(parent.path))
+        || (index.getMoves().inodes().hasRecordedInode(sourceParent)
+            && !unidentifiedDirectories.contains(sourceParent))) {
       return false;
     }
     LocalChange change = parent.change;
@@ -374,9 +386,7 @@ public final class RenameDetector {
     }
     List<RenameProbe.Source> sources =
         renameCandidates.listDirectorySources(path, stat, context.getMonotonicNanos());
-    return (stat.inode() == 0
-            && sources.stream()
-                .anyMatch(source -> proposeParentRename(source.path(), path, generation)))
+    return sources.stream().anyMatch(source -> proposeParentRename(source.path(), path, generation))
         || startRename(path, stat, diskName, sources, generation);
   }
 

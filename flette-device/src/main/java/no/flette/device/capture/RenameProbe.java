@@ -135,7 +135,7 @@ public final class RenameProbe {
       return true;
     } else if (source.children().isEmpty()) {
       return isDirectory
-          && hasSameNumber
+          && hasSameInode(before, after)
           && birthNanos == 0
           && isOldEmptySibling(source, targetDiskPath);
     }
@@ -178,7 +178,7 @@ public final class RenameProbe {
     if (successor == null || hasLateSuccessor(source, target)) {
       return true;
     }
-    if (target.inode() == 0
+    if (source.stat().inode() == 0
         && fileSystem.readBirthNanos(targetDiskPath)
             > fileSystem.readBirthNanos(source.diskPath())) {
       return false; // The entries were moved into a new directory.

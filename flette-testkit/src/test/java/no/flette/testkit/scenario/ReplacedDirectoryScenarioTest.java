@@ -4,11 +4,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import no.flette.core.PathKeys;
+import no.flette.device.scan.Scanner;
 import no.flette.platform.fs.FileStat;
 import no.flette.simulation.FileSystemProfile;
+import no.flette.simulation.OperationHook;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -119,6 +122,51 @@ class ReplacedDirectoryScenarioTest extends BaseHistoryScenarioTest {
         Map.of("D/m", "reuse", target + "/" + file, "first", target + "/n", "concurrent"));
   }
 
+  @ParameterizedTest
+  @CsvSource({"a, F", "a, A", "sub/a, F", "a, X/Y/F"})
+  void renameWithAReusedNameIsFoundWithoutARecordedInode(String file, String target)
+      throws IOException {
+    stopDeviceBeforeItRecordsInodes("D/" + file);
+    beta.getDisk().createDirectories(PathKeys.getParent(target));
+    beta.getDisk().renamePath("D", target);
+    beta.writeText("D/m", "reuse");
+    alpha.writeText("D/n", "concurrent");
+    resumeDevices();
+
+    assertEverywhere(
+        Map.of("D/m", "reuse", target + "/" + file, "first", target + "/n", "concurrent"));
+  }
+
+  @Test
+  void moveOfAllFilesIsNoRenameWithoutARecordedInode() throws IOException {
+    stopDeviceBeforeItRecordsInodes("D/a");
+    beta.getDisk().createDirectory("F");
+    beta.getDisk().renamePath("D/a", "F/a");
+    alpha.writeText("D/n", "concurrent");
+    resumeDevices();
+
+    assertEverywhere(Map.of("F/a", "first", "D/n", "concurrent"));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"A, X", "X, A"})
+  void birthTimePairsRenamedEmptyDirectoriesWithoutInodes(String firstTarget, String secondTarget)
+      throws IOException {
+    startCluster(1, SERVER_COUNT, FileSystemProfile.WINDOWS);
+    for (String directory : List.of("D", "E")) {
+      alpha.getDisk().createDirectory(directory);
+      runFor(5);
+    }
+    setPaused(alpha, true);
+    beta.getDisk().renamePath("D", firstTarget);
+    beta.getDisk().renamePath("E", secondTarget);
+    alpha.writeText("D/n", "first");
+    alpha.writeText("E/n", "second");
+    resumeDevices();
+
+    assertEverywhere(Map.of(firstTarget + "/n", "first", secondTarget + "/n", "second"));
+  }
+
   @Test
   void moveOfAllFilesIsNoRenameWithoutInodesAndEvents() throws IOException {
     stopWindowsDeviceAfterWriting("D/a");
@@ -203,6 +251,33 @@ class ReplacedDirectoryScenarioTest extends BaseHistoryScenarioTest {
   private boolean hasLink() {
     return gamma.listEntries().values().stream()
         .anyMatch(stat -> stat.type() == FileStat.Type.SYMLINK);
+  }
+
+  /**
+   * Only a scan records the inode of an installed directory, so every scan fails until the crash.
+   */
+  private void stopDeviceBeforeItRecordsInodes(String path) throws IOException {
+    runFor(5);
+    beta.getNode()
+        .setOperationHook((operation, _, _) -> {
+          if (operation == OperationHook.Operation.STAT
+              || operation == OperationHook.Operation.LIST) {
+            failIfCalledByScanner();
+          }
+        });
+    alpha.writeText(path, "first");
+    waitUntil(() -> containsText(beta, "first"));
+    runFor(1);
+    beta.getNode().crashNode();
+    beta.getNode().setOperationHook(OperationHook.NONE);
+  }
+
+  private static void failIfCalledByScanner() throws IOException {
+    if (StackWalker.getInstance()
+        .walk(frames ->
+            frames.anyMatch(frame -> frame.getClassName().equals(Scanner.class.getName())))) {
+      throw new IOException("injected failure of a scan");
+    }
   }
 
   private void stopWindowsDeviceAfterWriting(String path) throws IOException {

@@ -95,6 +95,11 @@ public final class DirectoryInodes {
     }
   }
 
+  /** Returns what {@link #putGeneration} has recorded for {@code path}, or 0. */
+  public int getGeneration(String path) {
+    return getRow(path).generation();
+  }
+
   public FormerFiles getFormerFiles() {
     return formerFiles;
   }
@@ -163,6 +168,11 @@ public final class DirectoryInodes {
 
   public boolean containsPath(String path) {
     return !listInodes(path).isEmpty();
+  }
+
+  /** Unlike {@link #containsPath}, also true if another directory has reused the inode since. */
+  public boolean hasRecordedInode(String path) {
+    return getRow(path).inode() != 0;
   }
 
   private void removeInode(long inode) {
