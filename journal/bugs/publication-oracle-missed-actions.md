@@ -10,3 +10,14 @@
 | 22113, 24669 | A resolve's delete had to follow its save, although the user had overwritten those bytes around a crash. | An overwritten resolve explains it, as an overwritten new name does. |
 
 **Tests.** Three in `PublicationOracleTest`.
+
+## Seeds of ed2d2aac
+
+| Seeds | History | Change of the oracle |
+|---|---|---|
+| 11078 | A colleague's rename takes a queued save below an implied directory, which the save then publishes. | A save explains the directories to which others' renames lead it. |
+| 11314, 21352 | Invalid rules block a rename out of an implied directory. A wait reports only the new name. | The new name explains the directory of its source. |
+| 21400 | A user resolves a conflict and renames the kept link. Full servers take only the deletes of the rejected versions. | Those deletes need not wait for the new name. That of the kept version still must. |
+| 16720, 19331 | A restarted clone withholds a save whose base a colleague has replaced, under a retention of 4 s. Its user releases it after the directory's rename. | Only that save may be a new file at the old name. |
+
+`PublicationOracleTest` and `RaceTest` pair each with a history that is still rejected.

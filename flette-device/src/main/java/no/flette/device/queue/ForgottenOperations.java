@@ -201,7 +201,7 @@ public final class ForgottenOperations {
   private boolean isPublishedAs(QueueEntry entry, Publication publication) {
     LogRecord record = publication.record();
     NodeOperation operation = entry.getOperation();
-    if (removesLiveVersion(operation)) {
+    if (removesLiveVersion(operation) || isOnlyGuardOf(operation, record.change())) {
       return false;
     }
     // Another target shows that the earlier run found the move together with a later one.
@@ -250,6 +250,7 @@ public final class ForgottenOperations {
               .filter(record ->
                   record.author().equals(context.deviceName())
                       && !operation.base().containsDot(record.dot())
+                      && !isOnlyGuardOf(operation, record.change())
                       && isSameAction(operation, record.chain(), record.change()))
               .findFirst();
       Item item = Operations.findItem(operation);
@@ -319,6 +320,13 @@ public final class ForgottenOperations {
             && live.stream()
                 .allMatch(record ->
                     record.chain().link().moveCount() < operation.chain().link().moveCount()));
+  }
+
+  /** The guarded KEEP that precedes the rename of a directory does not rename it. */
+  private static boolean isOnlyGuardOf(NodeOperation operation, Change change) {
+    return Operations.isDirectoryMove(operation)
+        && change instanceof Change.Keep keep
+        && !keep.guard().isEmpty();
   }
 
   /** Ignores the time and the ID of a move, which differ if the action was captured again. */

@@ -168,6 +168,9 @@ final class PublicationMonitor implements SimulatedNetwork.FrameObserver {
             path, !keep.guard().isEmpty(), Objects.requireNonNullElse(previousSequence, 0L));
       }
       case Change.Attribute _ -> oracle.checkAttribute(path);
+      case Change.Remove remove
+          when remove.isResolution() && !directoryIds.contains(record.getNode()) ->
+          oracle.checkRejection(path);
       case Change.Remove _ -> oracle.checkDelete(path, directoryIds.contains(record.getNode()));
       // The only record that needs no user's action. No wait must cover it.
       case Change.Collect _ -> author.lastActionSequence = context.history.advanceSequence();

@@ -113,6 +113,22 @@ record PublicationOracle(
     }
   }
 
+  /**
+   * Checks the delete of a version that a resolution has rejected. Full servers take that without
+   * the kept version, if its user has removed that too.
+   */
+  void checkRejection(String path) {
+    Set<String> paths = listConnectedPaths(path);
+    if (!hasQueuedWrite(
+        write ->
+            write.isResolution
+                && paths.contains(write.path)
+                && write.possibleChildren.stream()
+                    .anyMatch(child -> child.isDelete() && child.machine.equals(machine)))) {
+      checkDelete(path, false);
+    }
+  }
+
   /** The kept bytes may exist nowhere any more, but the other versions stay rejected. */
   private boolean isOverwrittenResolution(Write write) {
     return write.isResolution
@@ -141,16 +157,23 @@ record PublicationOracle(
         path);
   }
 
-  /** Checks a directory's SAVE or KEEP. An action below an implied directory saves that first. */
+  /**
+   * Checks a directory's SAVE or KEEP. An action below an implied directory saves that first, also
+   * if a colleague's rename has taken its file there, or if it renames a file out of it.
+   */
   void checkDirectory(String path, boolean isMove) {
     Set<String> paths = listConnectedPaths(path);
     Predicate<String> isBelow =
-        other -> paths.stream().anyMatch(root -> PathKeys.isWithin(other, root));
+        other ->
+            history.renames.listNewPaths(other, machine).stream()
+                .anyMatch(name -> paths.stream().anyMatch(root -> PathKeys.isWithin(name, root)));
     requireCause(
         isWithinRenamedDirectory(path)
             || (!isMove
                 && (queuedActions.hasAction(EntryActions.Kind.USE_DIRECTORY, isBelow)
-                    || hasQueuedWrite(write -> isBelow.test(write.path))
+                    || hasQueuedWrite(write ->
+                        isBelow.test(write.path)
+                            || (write.rename != null && isBelow.test(write.rename.source)))
                     || !listWrites(write ->
                             write.isRepeatable && !write.isDelete() && isBelow.test(write.path))
                         .isEmpty())),

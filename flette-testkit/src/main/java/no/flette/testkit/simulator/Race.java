@@ -1,6 +1,11 @@
 package no.flette.testkit.simulator;
 
+import java.util.Arrays;
 import java.util.List;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import no.flette.testkit.simulator.Violation.Invariant;
 
 /**
@@ -92,6 +97,30 @@ record Race(String setupSteps, String steps, List<String> acceptedTrees) {
   Race allowEditAtOldName() {
     return new Race(
         setupSteps, steps, List.of(acceptedTrees.getFirst(), "D/a.dwg=y D/b.dwg=b c.dwg=x"));
+  }
+
+  /**
+   * Also accepts the save of {@code actorIndex} as a new file at {@code path}, if it was to
+   * conflict with another edit. That edit has replaced its base, which the grid may have collected.
+   */
+  Race allowReleasedSave(int actorIndex, String path) {
+    Matcher save =
+        Pattern.compile("%d (?:write|save) %s ([xy])".formatted(actorIndex, Pattern.quote(path)))
+            .matcher(steps);
+    String tree = acceptedTrees.getFirst();
+    if (!save.find() || !tree.contains("=x|y") || tree.contains(path + "=")) {
+      return this;
+    }
+    String otherText = save.group(1).equals("x") ? "y" : "x";
+    String splitTree =
+        Arrays.stream(
+                "%s %s=%s"
+                    .formatted(tree.replace("x|y", otherText), path, save.group(1))
+                    .split(" ", -1))
+            .sorted()
+            .collect(Collectors.joining(" "));
+    return new Race(
+        setupSteps, steps, Stream.concat(acceptedTrees.stream(), Stream.of(splitTree)).toList());
   }
 
   boolean movesFileOverAnother() {

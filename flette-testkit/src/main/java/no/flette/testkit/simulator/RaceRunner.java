@@ -172,13 +172,25 @@ final class RaceRunner {
       for (Map.Entry<String, Race> race : racesByDirectory.entrySet()) {
         String directory = race.getKey();
         ShownTree tree = ShownTree.readTree(actor.device, directory);
-        race.getValue().checkOutcome(actor.name, tree, listFlaggedPaths(actor, directory));
+        allowReleasedSaves(race.getValue(), directory)
+            .checkOutcome(actor.name, tree, listFlaggedPaths(actor, directory));
         if (!tree.toString()
             .equals(ShownTree.readTree(phase.actors.getFirst().device, directory).toString())) {
           throw new Violation(Invariant.P5_VISIBLE, "the devices disagree on " + directory);
         }
       }
     }
+  }
+
+  private Race allowReleasedSaves(Race race, String directory) {
+    for (int actorIndex = 0; actorIndex < ScriptedPhase.ACTOR_COUNT; actorIndex++) {
+      for (String path : phase.actors.get(actorIndex).releasedPaths) {
+        if (path.startsWith(directory + "/")) {
+          race = race.allowReleasedSave(actorIndex, path.substring(directory.length() + 1));
+        }
+      }
+    }
+    return race;
   }
 
   private static List<String> listFlaggedPaths(Workstation actor, String directory) {

@@ -46,6 +46,9 @@ final class Workstation {
   /** The directories that a user has deleted or renamed on this disk. */
   final Set<String> removedDirectories = new HashSet<>();
 
+  /** The withheld files that the user has released. */
+  final Set<String> releasedPaths = new HashSet<>();
+
   final EntryActions entryActions = new EntryActions();
 
   /** When the device lost write access; 0 once it has synced after learning of the next grant. */
@@ -313,6 +316,7 @@ final class Workstation {
       if (!withheld.isEmpty()) {
         context.world.traceMessage(name + " releases its withheld files");
         List<String> paths = withheld.stream().map(BlockedPath::path).toList();
+        releasedPaths.addAll(paths);
         reader.listVersions(_ -> true).stream()
             .filter(file -> paths.contains(file.diskPath()))
             .forEach(this::excuseCollectedVersion);

@@ -89,6 +89,25 @@ class IdentityScenarioTest extends BaseScenarioTest {
   }
 
   @Test
+  void clonesThatPublishTheSameRenameTogetherKeepIt() throws IOException {
+    writeAndSync(alpha, "d/a", "first");
+    runFor(5);
+    beta.setIsolated(true);
+    beta.writeText("d/a", "second");
+    runFor(5);
+    beta.getDisk().renamePath("d", "r");
+    runFor(5);
+    beta.getNode().crashNode();
+    cluster.cloneDevice(beta);
+    beta.setIsolated(false);
+
+    cluster.startAll();
+    syncAfterDelay();
+
+    assertEverywhere(Map.of("r/a", "second"));
+  }
+
+  @Test
   void restoredBackupReusesNoDot() throws IOException {
     writeAndSync(alpha, "f", "first");
     SimulatedNode.Snapshot backup = alpha.getNode().takeSnapshot();

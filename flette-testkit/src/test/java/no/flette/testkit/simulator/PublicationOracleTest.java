@@ -73,6 +73,40 @@ class PublicationOracleTest {
   }
 
   @Test
+  void saveExplainsTheDirectoryToWhichAColleagueHasMovedIt() {
+    history.addWrite("x", new VersionKey("d/a.dwg", 1), List.of());
+    assertUnexplained(() -> createOracle("x").checkDirectory("archive", false));
+
+    history.renames.addRename("d", "archive/r", true).machine = "y";
+
+    createOracle("x").checkDirectory("archive", false);
+    assertUnexplained(() -> createOracle("z").checkDirectory("archive", false));
+  }
+
+  @Test
+  void renameExplainsTheDirectoryOfItsSourceUntilItsTargetIsAcknowledged() {
+    Write delete = history.addWrite("x", new VersionKey("d/a.dwg", Write.NO_CONTENT), List.of());
+    Write target = history.addWrite("x", new VersionKey("b.txt", 1), List.of());
+    history.pairWrites(history.renames.addRename("d/a.dwg", "b.txt", false), delete, target);
+    delete.acknowledgedSequence = history.advanceSequence();
+    createOracle("x").checkDirectory("d", false);
+    history.acknowledgeOperations("x", _ -> true);
+    assertUnexplained(() -> createOracle("x").checkDirectory("d", false));
+  }
+
+  @Test
+  void onlyARejectedVersionMayBeDeletedBeforeTheNewNameOfTheKeptOne() {
+    Write kept = history.addWrite("y", KEY, List.of());
+    renameFile();
+    assertViolation(Invariant.RENAME, () -> createOracle("y").checkRejection("a.dwg"));
+
+    kept.isResolution = true;
+
+    createOracle("y").checkRejection("a.dwg");
+    assertViolation(Invariant.RENAME, () -> createOracle("y").checkDelete("a.dwg", false));
+  }
+
+  @Test
   void twoSavesExplainTwoRecordsInAnyOrder() {
     history.addWrite("x", KEY, List.of());
     PublicationOracle earlierSegment = createOracle("x");

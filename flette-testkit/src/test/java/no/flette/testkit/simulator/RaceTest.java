@@ -35,6 +35,17 @@ class RaceTest {
     assertViolation(Invariant.P2_REPLACED, () -> race.checkFlags("x", FLAGGED_PATHS));
   }
 
+  @Test
+  void onlyAReleasedSaveMayStayAtTheOldName() throws IOException {
+    Race race = Race.createRace("0 mv D F; 1 write D/a.dwg x; 2 save D/a.dwg y", "F/a.dwg=x|y");
+    ShownTree tree = createTree("D/a.dwg");
+    race.allowReleasedSave(1, "D/a.dwg").checkOutcome("x", tree, List.of());
+    for (Race other :
+        List.of(race, race.allowReleasedSave(2, "D/a.dwg"), race.allowReleasedSave(1, "D/b.dwg"))) {
+      assertViolation(Invariant.RACE_OUTCOME, () -> other.checkOutcome("x", tree, List.of()));
+    }
+  }
+
   private static ShownTree createTree(String secondPath) throws IOException {
     SimulatedDevice device = new SimulatedCluster(1, 10, 1).getDevice(0);
     device.writeText("race/F/a.dwg", "y");
