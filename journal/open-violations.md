@@ -61,7 +61,7 @@ confirmed cause. Scripts are in `regressions/`.
 | A26 | Access | After a `chmod 600` of a conflict copy, a main file with queued changes stays readable on its author. | `MissedRestrictionScenarioTest#restrictionOfACopyIsInstalled*` | Fixed: [the row keeps its mode](bugs/row-records-uninstalled-restriction.md) |
 | A27 | Access | After `chmod 600`, a save or rename, and a delete, a colleague's edit that is concurrent with all three is readable. | `tree-outcomes.txt`; `CaptureTest#deleteLeaves*` | Fixed: [only a `chmod` replaces a restriction](bugs/delete-removes-restriction.md) |
 | A28 | Wrong | One user deletes a directory, a second renames it and a third deletes a file in it, published in that order. The file survives. | `DirectoryRenameRaceTest#secondDelete*`; `three_device_races.py two_deletes_against_directory_rename` | [Undecidable](undecidable-cases.md#directory-renames-against-deletes), [upheld](undecidable-cases.md#second-review) |
-| A29 | Access | ccf6866 has published a `chmod 600`, and another device has queued a new extension or a rename over a file. After the upgrade the file has both names, and the new one is readable. A queued delete is undone. If the `chmod` was the queued change, there is one name, which is readable. | `races_at_upgrade.py chmod` | Open. An old `chmod` is read as a SAVE, and an old new file names no source. |
+| A29 | Access | ccf6866 has published a `chmod 600`, and another device has queued a new extension or a rename over a file. After the upgrade the file has both names, and the new one is readable. A queued delete is undone. If the `chmod` was the queued change, there is one name, which is readable. | `races_at_upgrade.py`; `MissedRestrictionScenarioTest#delayedSave*` | [Fixed](bugs/races-at-upgrade.md) |
 | A30 | Lead | A file stayed readable after three concurrent changes: `chmod 600`, a rename of its directory, and its rename over another file. | `CompoundRenameScenarioTest#restrictionFollowsARenameOverAFile*` | Not reproduced: all 6 orders of publication, with 4 kinds of target. The fix of A25 probably covers it. |
 | A31 | Access | A file with a new extension stays readable if it arrives while its source's `chmod 600` settles, and the source changes again before its capture or has no change time. | `MissedRestrictionScenarioTest#restrictionOfAFileThatChangesAgain*` | Fixed: [the install examines the source](bugs/delayed-chmod-detaches-new-file.md) |
 | B1 | Wrong | A deleted file returns if a colleague renames its directory, and that directory once survived a delete. | `UndoneDeleteScenarioTest#deleteFollowsTheRename*`; `DirectoryRenameRaceTest#deleteOfAnImplied*` | Fixed once anything has changed in the directory since. Until then: [Undecidable](undecidable-cases.md#directory-renames-against-deletes), [upheld](undecidable-cases.md#second-review) |
@@ -129,7 +129,7 @@ confirmed cause. Scripts are in `regressions/`.
 | H6 | Lead | One `restore --at` differed from the recorded tree, on b7462c8. It did not recur in 11 snapshots on ccf6866. | None | Not reproduced: only those 11 snapshots were tried. |
 | H7 | Lead | One intermediate save that 0.1.0 had queued was missing from the history after the upgrade. | `queued_saves_before_upgrade.py` | Not reproduced: 12 offline saves, 3 s apart, are all in the history. |
 | H8 | Wrong | `restore --output` skips a version of a conflict, and exits with 1, if an edited copy has the name that it gives that version. | `output_collides_with_edited_copy.py` | Fixed: [another name for the copy](bugs/restored-copy-collides-with-edited-copy.md) |
-| H9 | Wrong | ccf6866 has published one rename of a directory, and another device has queued a second. After the upgrade the second target remains as an empty directory, and `restore --remove-new` keeps it. Two queued renames end correctly. | `races_at_upgrade.py renames` | Open. Probably because the published rename gives the directory another ID than the queued one names. |
+| H9 | Wrong | ccf6866 has published one rename of a directory, and another device has queued a second. After the upgrade the second target remains as an empty directory, and `restore --remove-new` keeps it. Two queued renames end correctly. | `races_at_upgrade.py` | [Fixed](bugs/races-at-upgrade.md) |
 | H10 | Loss | A device gives a file a new extension, and a colleague uses the old name. The undo removes the renamed file, and restores nothing. | `DeviceUndoScenarioTest#reportsAFormerName*` | Fixed: [paired by content](bugs/undo-splits-a-rename.md) |
 | H11 | Access | An undo lifts a `chmod 600` that followed the device's new extension, or its rename over a file. | `DeviceUndoScenarioTest`: `#liftsNoLater*`, `#interruptedUndo*` | Fixed: [paired by content](bugs/undo-splits-a-rename.md). |
 | H12 | Wrong | The undo of an edit reverts a colleague's later `chmod +x`. | `DeviceUndoScenarioTest#keepsPermissions*` | Fixed: [the present link](bugs/undo-reverts-later-chmod.md) |

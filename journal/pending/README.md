@@ -4,7 +4,6 @@ Speed changes wait until every known loss, leak and wrong answer is closed. Appl
 
 | Patch | Base | Content | State |
 |---|---|---|---|
-| upgrade-races.patch | c9202816 | A29 and H9, and a wider `races_at_upgrade.py` | An earlier draft passed with a stopped laptop. With a paused or offline one, the renamed file stayed readable in 4 of 16 races. |
 | content-reuse.patch | 430509cf | A copy reuses stored chunks; smaller index rows | Not timed |
 | server-index.patch | d7687e35 | Time-ordered pack IDs; no index reads on a server's loop | Not timed |
 | stage-breakdown.patch | 1b211a4c | Corrects the stages that the benchmarks print | Used for the figures in [firm.md](../firm.md) |

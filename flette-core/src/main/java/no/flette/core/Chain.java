@@ -71,7 +71,7 @@ public record Chain(@Nullable Chain parent, Link link) {
    * Omits the outermost ancestors until the path is within the limits, which merged renames can
    * exceed. The node's position depends only on its parent, unless its ancestors are all implied.
    */
-  Chain truncateToLimits() {
+  public Chain truncateToLimits() {
     Chain chain = this;
     while (chain.parent != null && PathKeys.findProblem(chain.getPath()).isPresent()) {
       chain = new Chain(chain.parent.removeRoot(), link);

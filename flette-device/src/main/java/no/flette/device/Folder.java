@@ -320,6 +320,7 @@ final class Folder implements Closeable {
             writeAccess,
             massDeletes.getDeleteLog()::getRetention,
             shared.grid().openLog(access.id()),
+            shared.grid().openSearch(access.id()),
             content,
             new FolderTransfers(
                 environment,
@@ -331,12 +332,7 @@ final class Folder implements Closeable {
             new Generations(environment.scheduler()),
             shared.budgets());
     try {
-      sync =
-          new FolderSync(
-              context,
-              shared.grid().openSearch(access.id()),
-              shared.uploadSlots(),
-              shared.downloadSlots());
+      sync = new FolderSync(context, shared.uploadSlots(), shared.downloadSlots());
     } catch (IOException e) {
       retryLater(e, () -> startSync(workingCopy));
       return;

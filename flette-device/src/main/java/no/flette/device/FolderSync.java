@@ -48,12 +48,9 @@ final class FolderSync implements Closeable {
   /** Completes once every file that predates the index is matched, queued or reported. */
   private final CompletableFuture<Void> recovered;
 
-  FolderSync(
-      FolderContext context,
-      LogSearch search,
-      TransferSlots uploadSlots,
-      TransferSlots downloadSlots)
+  FolderSync(FolderContext context, TransferSlots uploadSlots, TransferSlots downloadSlots)
       throws IOException {
+    LogSearch search = context.search();
     Rebuild rebuildState = Rebuild.loadState(context.index(), context.environment().clock());
     this.context = context;
     this.previousRecords = rebuildState.records();

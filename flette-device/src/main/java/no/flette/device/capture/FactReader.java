@@ -180,6 +180,9 @@ public record FactReader(
   }
 
   private boolean awaitsRenameSearch(PathTask task, Entry entry, LocalChange change) {
+    if (change.isResumed && change.scannedStat == null && !hasPassedBarrier(change)) {
+      return true; // Only a scan relates the file to its former name.
+    }
     if (task.path.equals(PathFilter.IGNORE_FILE_PATH) && isSearchingRenames()) {
       // A rule that follows a rename would uncover other devices' files if it arrived first.
       return !context.hasElapsed(change.startNanos, MAX_RULE_DELAY);

@@ -119,11 +119,9 @@ public final class FolderEngine {
     components.retainedFiles.startPolling();
     runner.recoverIntents();
     renames.resumeMoves();
-    components
-        .queue
-        .getDelayedSaves()
-        .listPaths()
-        .forEach(path -> table.requestRead(path, Lane.INTERACTIVE, Generations.OLDEST));
+    for (String path : components.queue.getDelayedSaves().listPaths()) {
+      table.requestRead(path, Lane.INTERACTIVE, Generations.OLDEST).getChange().isResumed = true;
+    }
     index.listConflictPaths("", Integer.MAX_VALUE).forEach(path -> requestInstall(path, Lane.BULK));
     if (index.getCount(Counter.UNSETTLED) > 0 || !context.filter().hasOnlyDefaults()) {
       requestSweep(Generations.OLDEST);

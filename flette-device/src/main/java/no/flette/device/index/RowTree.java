@@ -158,8 +158,15 @@ public final class RowTree implements WorkingTree {
   private boolean keepsUnseenVersion(LiveRecord keep) {
     NodeState node = index.getState(keep.getNode());
     Dot keptDot = Objects.requireNonNull(keep.findVersion()).dot();
+    // A move in log format 2 gives the version of a directory another node.
+    boolean isShownAsMoved =
+        node.id().isLegacyDirectory()
+            && index.getHomeState(node.id().homePath()).live().stream()
+                .filter(record -> record.dot().equals(keptDot))
+                .anyMatch(record -> !index.listLocalPaths(record.getNode()).isEmpty());
     // The SAVE of a version that is not dead may have yet to arrive.
-    return index.listLocalPaths(node.id()).isEmpty()
+    return !isShownAsMoved
+        && index.listLocalPaths(node.id()).isEmpty()
         && (node.hasEnabledRecord() || !node.deadDots().containsDot(keptDot));
   }
 

@@ -53,7 +53,14 @@ public final class OperationQueue {
     this.legacyEdits = new LegacyEdits(context.index(), this);
     this.legacyKeeps = new LegacyKeeps(context, this);
     this.scheduler =
-        new UnitScheduler(context, store, spool, largeUploads, uploadSlots, backups, legacyEdits);
+        new UnitScheduler(
+            context,
+            store,
+            spool,
+            largeUploads,
+            uploadSlots,
+            backups,
+            new LegacyRaces(context, this, store));
     this.withdrawals = new Withdrawals(context, store, scheduler);
     loadOperations();
   }

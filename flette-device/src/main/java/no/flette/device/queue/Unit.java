@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.List;
 import no.flette.device.filter.PathFilter;
 import no.flette.device.work.Generations;
+import no.flette.grid.history.LegacyHistory;
 import no.flette.platform.Lane;
 import no.flette.platform.Scheduler;
 import org.jspecify.annotations.Nullable;
@@ -57,6 +58,9 @@ final class Unit {
 
   /** The ignore rules that are known to cover none of its new nodes. */
   @Nullable PathFilter checkedFilter;
+
+  /** Set once {@link LegacyRaces} has read the old records of its nodes. */
+  @Nullable LegacyHistory legacyHistory;
 
   Unit(long sequence, Lane lane, long generation) {
     this.sequence = sequence;

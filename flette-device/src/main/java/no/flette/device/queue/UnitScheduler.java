@@ -51,8 +51,7 @@ final class UnitScheduler implements SegmentLane.Listener, Outbox.Listener {
 
   private final FolderContext context;
   private final EntryStore store;
-  private final LegacyEdits legacyEdits;
-  private final LegacyMoves legacyMoves;
+  private final LegacyRaces legacyRaces;
   private final Spool spool;
   private final AutomaticBackups backups;
   private final DependencyGraph graph;
@@ -74,11 +73,10 @@ final class UnitScheduler implements SegmentLane.Listener, Outbox.Listener {
       LargeUploads largeUploads,
       TransferSlots slots,
       AutomaticBackups backups,
-      LegacyEdits legacyEdits) {
+      LegacyRaces legacyRaces) {
     this.context = context;
     this.store = store;
-    this.legacyEdits = legacyEdits;
-    this.legacyMoves = new LegacyMoves(context.index(), store);
+    this.legacyRaces = legacyRaces;
     this.spool = spool;
     this.largeUploads = largeUploads;
     this.backups = backups;
@@ -274,15 +272,24 @@ final class UnitScheduler implements SegmentLane.Listener, Outbox.Listener {
 
   @Override
   public boolean confirmUnit(Unit unit) {
-    if (hasMatch(
-            mapList(unit.entries, QueueEntry::getOperation),
-            operation ->
-                LegacyMoves.deletesOldNode(operation) || LegacyEdits.renamesOldFile(operation))
+    if (hasMatch(mapList(unit.entries, QueueEntry::getOperation), LegacyRaces::dependsOnOldRecords)
         && getListener().isMergingReachableLogs()) {
       states.deferUnit(unit, null);
       return false;
     }
+    if (legacyRaces.needsHistory(unit)) {
+      legacyRaces.readHistory(unit, this::onHistoryRead);
+      return false;
+    }
     return creationFilter.confirmUnit(unit);
+  }
+
+  private void onHistoryRead(Unit unit, @Nullable IOException error) {
+    if (error != null) {
+      onFailed(unit, error);
+    } else {
+      states.deferUnit(unit, Duration.ZERO);
+    }
   }
 
   /** Binds the dots: the commit, the merge and the new bases become durable in one transaction. */
@@ -302,7 +309,7 @@ final class UnitScheduler implements SegmentLane.Listener, Outbox.Listener {
     outbox.addCommit(prepared, entries);
     units.forEach(unit -> states.setState(unit, Unit.State.SEALED));
     entries.forEach(this::closeEntry);
-    entries.forEach(entry -> legacyEdits.moveEdit(entry.getOperation(), lane));
+    entries.forEach(entry -> legacyRaces.queueFollowUps(entry, lane));
   }
 
   @Override
@@ -456,13 +463,7 @@ final class UnitScheduler implements SegmentLane.Listener, Outbox.Listener {
 
   private SegmentLane getSegmentLane(Lane lane) {
     return segmentLanes.computeIfAbsent(
-        lane,
-        _ ->
-            new SegmentLane(
-                context,
-                lane,
-                operation -> legacyEdits.resolveOperation(legacyMoves.resolveOperation(operation)),
-                this));
+        lane, _ -> new SegmentLane(context, lane, legacyRaces::resolveOperation, this));
   }
 
   /** Gives the prerequisites of a save its lane, so that it does not wait behind an import. */

@@ -78,6 +78,9 @@ public final class LocalChange {
   /** Whether its first event shows that it came from another path: see {@code PreexistingFiles}. */
   public boolean isMovedIn;
 
+  /** Whether it began with a delayed copy of an earlier run, and so before the first scan. */
+  public boolean isResumed;
+
   /** The possible restore that this change is part of. */
   public @Nullable RestoreBurst restoreBurst;
 

@@ -18,6 +18,7 @@ import no.flette.device.index.FolderIndex;
 import no.flette.device.transfer.FolderTransfers;
 import no.flette.grid.client.OpenNotices;
 import no.flette.grid.content.FolderContent;
+import no.flette.grid.history.LogSearch;
 import no.flette.grid.log.FolderLog;
 import no.flette.platform.Environment;
 import no.flette.platform.Futures;
@@ -40,6 +41,7 @@ public record FolderContext(
     WriteAccess writeAccess,
     Supplier<Duration> retention,
     FolderLog log,
+    LogSearch search,
     FolderContent content,
     FolderTransfers transfers,
     OpenNotices notices,

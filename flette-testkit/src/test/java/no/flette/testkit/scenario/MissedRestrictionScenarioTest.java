@@ -129,6 +129,26 @@ class MissedRestrictionScenarioTest extends BaseSpoolScenarioTest {
   }
 
   @Test
+  void delayedSaveWithANewExtensionKeepsARestrictionAfterARestart() throws IOException {
+    writeAndSync(alpha, "a/b/c/d/e/salaries.txt", "first");
+    setPaused(beta, true);
+    alpha.getDisk().setPermissions("a/b/c/d/e/salaries.txt", OWNER_ONLY);
+    beta.writeText(".fletteignore", "Payroll\\*\n");
+    runFor(SETTLE_SECONDS);
+    beta.getDisk().renamePath("a/b/c/d/e/salaries.txt", "a/b/c/d/e/salaries.csv");
+    saveTexts(beta, "a/b/c/d/e/salaries.csv", List.of("second"));
+    beta.getNode().losePower();
+    beta.getDisk().deleteFile(".fletteignore");
+    beta.startProcess();
+    runFor(SETTLE_SECONDS);
+    setPaused(beta, false);
+    syncAfterDelay();
+
+    assertEverywhere(Map.of("a/b/c/d/e/salaries.csv", "second"));
+    assertOwnerOnlyEverywhere("a/b/c/d/e/salaries.csv");
+  }
+
+  @Test
   void editedFileWithANewExtensionKeepsARestrictionAfterARestart() throws IOException {
     editedFileWithANewExtensionKeepsARestriction("edit first", true);
   }

@@ -73,10 +73,13 @@ final class LegacyQueue {
 
   private final Set<String> signedPaths = new HashSet<>();
 
-  /** Version 7 queued a rename as a new file. Empty for the later versions. */
+  /** Version 7 queued every rename as a new file, and the later ones those that are no moves. */
+  private final boolean isFirstRelease;
+
   private final Set<Long> spooledInodes = new HashSet<>();
 
   private final Map<Long, String> pathsByInode = new HashMap<>();
+  private final Map<Long, Map<String, LocalFile>> sourcesByInode = new HashMap<>();
   private long nextSequence = 1;
 
   LegacyQueue(FolderIndex index, KeyValueStore store, boolean isFirstRelease) {
@@ -84,12 +87,11 @@ final class LegacyQueue {
     this.store = store;
     this.table = index.getJournal().getQueueTable();
     table.listCommits().forEach(commit -> signedPaths.addAll(commit.paths()));
-    if (isFirstRelease) {
-      Table.LEGACY_SPOOL
-          .scanAll(store)
-          .forEach(row -> spooledInodes.add(decodeRow(row).file().snapshot().stat().inode()));
-      spooledInodes.remove(0L);
-    }
+    this.isFirstRelease = isFirstRelease;
+    Table.LEGACY_SPOOL
+        .scanAll(store)
+        .forEach(row -> spooledInodes.add(decodeRow(row).file().snapshot().stat().inode()));
+    spooledInodes.remove(0L);
   }
 
   /** Notes an unpublished location. Writes nothing. */
@@ -122,6 +124,7 @@ final class LegacyQueue {
   void addEntry(String path, LegacyLocalFile old) {
     if (old.copy() == null && spooledInodes.contains(old.snapshot().stat().inode())) {
       pathsByInode.put(old.snapshot().stat().inode(), path);
+      addSource(path, Objects.requireNonNull(index.getEntry(path).local()));
     }
     if (old.deletedLevels() > 0) {
       settledDeletesByPath.put(path, old);
@@ -143,7 +146,7 @@ final class LegacyQueue {
     Table.LEGACY_SPOOL.clearRows(store);
     Table.DELAYED_SAVES.scanAll(store).forEach(row -> table.putDelayed(decodeRow(row).file(), 0));
     convertCommits(rowsBySequence);
-    settledDeletesByPath
+    selectUrgentDeletes(rowsBySequence.values())
         .descendingMap()
         .forEach((path, old) -> {
           RowCapture action = beginAction(old.removedMillis());
@@ -163,6 +166,29 @@ final class LegacyQueue {
         .filter(row -> row.removed() == null)
         .forEach(this::captureSave);
     table.setSequenceLimit(nextSequence);
+  }
+
+  /**
+   * Returns the settled deletes that other queued work depends on. The others stay removed rows,
+   * because the first scan may find their files under new names, which the spool does not have.
+   */
+  private NavigableMap<String, LegacyLocalFile> selectUrgentDeletes(
+      Collection<LegacySpoolRow> rows) {
+    Set<String> reusedPaths = new HashSet<>();
+    Stream.concat(rows.stream().map(row -> row.file().path()), moves.stream().map(Move::targetPath))
+        .flatMap(path -> Stream.iterate(path, ancestor -> !ancestor.isEmpty(), PathKeys::getParent))
+        .filter(settledDeletesByPath::containsKey)
+        .forEach(reusedPaths::add);
+    NavigableMap<String, LegacyLocalFile> deletes = new TreeMap<>();
+    settledDeletesByPath.forEach((path, old) -> {
+      if (old.copy() != null
+          || old.deletedLevels() > 1
+          || reusedPaths.contains(path)
+          || PathKeys.findAncestor(path, deletes::containsKey) != null) {
+        deletes.put(path, old);
+      }
+    });
+    return deletes;
   }
 
   /** A move that is in the outbox, or that a delete has met, relied on a later republication. */
@@ -211,6 +237,7 @@ final class LegacyQueue {
         continue;
       }
       String path = row.file().path();
+      addSource(path, removed.toLocalFile(path, index, movedNodes::contains));
       PathView view =
           Objects.requireNonNullElseGet(
               viewsByPath.remove(path),
@@ -306,18 +333,43 @@ final class LegacyQueue {
     RowCapture action = beginAction(file.getSaveMillis());
     long inode = file.snapshot().stat().inode();
     String sourcePath = pathsByInode.get(inode);
-    if (sourcePath != null && isRename(sourcePath, file)) {
+    if (isFirstRelease && sourcePath != null && isRename(sourcePath, file)) {
       action.addFileMove(sourcePath, file.path(), file.diskName());
       commitAction(action, null);
     } else {
       action.addSave(
           new Save(
-              file.path(), createItem(file), file.snapshot(), file.diskName(), null, false, null));
+              file.path(),
+              createItem(file),
+              file.snapshot(),
+              file.diskName(),
+              findSource(file),
+              false,
+              null));
       commitAction(action, file);
     }
     if (spooledInodes.contains(inode)) {
       pathsByInode.put(inode, file.path());
     }
+  }
+
+  private void addSource(String path, LocalFile row) {
+    long inode = row.snapshot().stat().inode();
+    if (row.snapshot().isFile() && spooledInodes.contains(inode)) {
+      sourcesByInode.computeIfAbsent(inode, _ -> new TreeMap<>()).put(path, row);
+    }
+  }
+
+  /** Returns the row that the inode of {@code file} had before a rename, if there was one. */
+  private @Nullable LocalFile findSource(SpooledFile file) {
+    Map<String, LocalFile> rowsByPath =
+        sourcesByInode.getOrDefault(file.snapshot().stat().inode(), Map.of());
+    return rowsByPath.entrySet().stream()
+        .filter(source -> !source.getKey().equals(file.path()))
+        .map(Map.Entry::getValue)
+        .filter(row -> !row.view().isEmpty())
+        .findFirst()
+        .orElse(null);
   }
 
   /** Returns whether the new {@code file} is the unchanged one that had {@code sourcePath}. */
