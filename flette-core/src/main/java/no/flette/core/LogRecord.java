@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
  * @param usesContext false if it replaces only {@code extraContext}. A record that may show no
  *     version must not remove one whose successor is missing, because the file would then be
  *     absent.
- * @param colocated the dots of the nodes that the writer had at the written path
+ * @param colocated the dots of its node, and of those that the writer had at the written path
  * @param predecessors the versions that the user replaced or removed, of any node at the path. Only
  *     the history reads them.
  * @param sourcePath the node's previous path, if the user renamed it or an ancestor

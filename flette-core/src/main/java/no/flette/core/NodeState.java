@@ -59,6 +59,11 @@ public record NodeState(
                 || hasMatch(keep.guard(), guard -> deadDots.containsDot(guard.dot()))));
   }
 
+  /** Returns whether the SAVE of the kept version {@code dot} is neither live nor known as dead. */
+  boolean lacksSave(Dot dot) {
+    return !deadDots.containsDot(dot) && !hasMatch(records, record -> record.dot().equals(dot));
+  }
+
   /** Returns false if the node has no path, unless its descendants imply it. */
   public boolean hasEnabledRecord() {
     return hasMatch(records, this::isEnabled);

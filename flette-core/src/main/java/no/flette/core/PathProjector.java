@@ -1,5 +1,6 @@
 package no.flette.core;
 
+import static no.flette.core.SmallLists.filterList;
 import static no.flette.core.SmallLists.mapList;
 
 import java.util.ArrayList;
@@ -14,7 +15,8 @@ public final class PathProjector {
       Comparator.comparingLong(LiveRecord::timeMillis).thenComparing(LiveRecord::dot);
 
   /** An enabled KEEP that no SAVE supersedes. */
-  private record KeptVersion(LiveRecord record, Change.Keep keep, boolean isDead) {}
+  private record KeptVersion(
+      LiveRecord record, Change.Keep keep, boolean isDead, boolean hasLiveSave) {}
 
   private PathProjector() {}
 
@@ -33,6 +35,10 @@ public final class PathProjector {
       if (!node.state().hasDeparted(departed)) {
         (node.state().isDirectory() ? directories : files).add(node);
       }
+    }
+    // The writer of another node's record may have had this node at another path.
+    if (!departed.isEmpty() && files.size() == 1) {
+      files.set(0, omitPredecessors(files.getFirst(), departed));
     }
     List<NodeView> views = new ArrayList<>(nodes.size());
     for (List<PlacedNode> peers : List.of(directories, files)) {
@@ -57,6 +63,46 @@ public final class PathProjector {
       }
     }
     return new PathView(views);
+  }
+
+  /**
+   * Omits each departed SAVE that precedes a kept version whose own SAVE has not arrived. A KEEP
+   * that ignores its context does not replace it, which would be a false conflict (P2).
+   */
+  private static PlacedNode omitPredecessors(PlacedNode node, DotSet departed) {
+    NodeState state = node.state();
+    List<LiveRecord> records =
+        filterList(state.records(), record -> !isDepartedPredecessor(state, record, departed));
+    return new PlacedNode(
+        new NodeState(state.id(), records, state.deadDots(), state.hasOwnerOnlySource()),
+        node.link(),
+        node.parent(),
+        node.isDerived());
+  }
+
+  private static boolean isDepartedPredecessor(NodeState node, LiveRecord save, DotSet departed) {
+    if (!(save.change() instanceof Change.Save) || !departed.containsDot(save.dot())) {
+      return false;
+    }
+    Version version = Objects.requireNonNull(save.findVersion());
+    boolean hasSuccessor = false;
+    for (LiveRecord record : node.records()) {
+      if (record.change() instanceof Change.Keep keep && !departed.containsDot(record.dot())) {
+        if (keep.version().dot().equals(save.dot()) || keep.rivals().containsDot(save.dot())) {
+          return false;
+        }
+        hasSuccessor |=
+            node.isEnabled(record)
+                && node.lacksSave(keep.version().dot())
+                && mayPrecede(version, keep.version());
+      }
+    }
+    return hasSuccessor;
+  }
+
+  private static boolean mayPrecede(Version version, Version other) {
+    return (other.node().equals(version.node()) || other.absorbed().contains(version.node()))
+        && version.editCount() < other.editCount();
   }
 
   /**
@@ -88,7 +134,9 @@ public final class PathProjector {
           // The SAVE of a version that is not known to be dead may only be missing.
           boolean isDead = node.deadDots().containsDot(keep.version().dot());
           if (!isDead || !hasSupersedingSave(node.id(), keep, peers)) {
-            keeps.add(new KeptVersion(record, keep, isDead));
+            keeps.add(
+                new KeptVersion(
+                    record, keep, isDead, !isDead && !node.lacksSave(keep.version().dot())));
           }
         }
       }
@@ -109,16 +157,17 @@ public final class PathProjector {
                 && !save.spared().containsDot(keep.version().dot()));
   }
 
-  /** Returns whether {@code kept} is dead, and may be a predecessor of another dead version. */
+  /**
+   * Returns whether {@code kept} is dead, and may precede another version that only a KEEP shows.
+   */
   private static boolean isOutdated(KeptVersion kept, List<KeptVersion> keeps) {
     Version version = kept.keep.version();
     return kept.isDead
         && keeps.stream()
-            .filter(KeptVersion::isDead)
+            .filter(other -> !other.hasLiveSave)
             .map(other -> other.keep.version())
             .anyMatch(other ->
-                (other.node().equals(version.node()) || other.absorbed().contains(version.node()))
-                    && version.editCount() < other.editCount()
+                mayPrecede(version, other)
                     && !hasRival(keeps, version, other)
                     && !hasRival(keeps, other, version));
   }

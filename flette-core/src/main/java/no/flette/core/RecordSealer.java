@@ -50,6 +50,9 @@ public final class RecordSealer {
       // The log does not store them, and the writer's state must equal that of each reader.
       change = keep.withVersion(keep.version().withHolders(ServerSet.EMPTY));
     }
+    // A concurrent rename may have given the node another path. Its records are not departed.
+    List<LiveRecord> ownRecords =
+        filterList(home.live(), record -> record.getNode().equals(operation.getNode()));
     return new LogRecord(
         operation.chain(),
         change,
@@ -57,7 +60,9 @@ public final class RecordSealer {
         usesContext,
         usesContext ? collectMergedDots(home.live()).computeDifference(base) : DotSet.EMPTY,
         usesContext ? home.pending().computeUnion(base).computeDifference(knowledge) : base,
-        collectMergedDots(colocated).computeDifference(base),
+        collectMergedDots(colocated)
+            .computeUnion(collectMergedDots(ownRecords))
+            .computeDifference(base),
         operation.predecessors(),
         operation.sourcePath());
   }

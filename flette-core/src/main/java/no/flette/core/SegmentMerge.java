@@ -86,11 +86,20 @@ public final class SegmentMerge {
    */
   public DotSet getDepartedDots(int recordIndex) {
     LogRecord record = committed.segment().records().get(recordIndex);
-    return missingContext.isEmpty()
-            || !record.change().canBeLive()
-            || record.change() instanceof Change.Attribute
-        ? DotSet.EMPTY
-        : committed.segment().context().computeDifference(record.colocated());
+    if (missingContext.isEmpty()
+        || !record.change().canBeLive()
+        || record.change() instanceof Change.Attribute) {
+      return DotSet.EMPTY;
+    }
+    // A set is dropped once all its dots have arrived, and must last until a kept version has.
+    DotSet missingVersion =
+        record.change() instanceof Change.Keep keep && !record.usesContext()
+            ? DotSet.of(keep.version().dot()).intersect(missingContext)
+            : DotSet.EMPTY;
+    return committed
+        .segment()
+        .context()
+        .computeDifference(record.colocated().computeDifference(missingVersion));
   }
 
   /** Returns whether {@code record}, of this segment, replaces {@code dot} at its path. */

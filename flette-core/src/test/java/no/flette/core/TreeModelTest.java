@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
+import java.util.BitSet;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.stream.LongStream;
@@ -12,6 +14,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvFileSource;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Tests capture, sealing, merge and projection together. */
 class TreeModelTest {
@@ -34,6 +37,30 @@ class TreeModelTest {
       assertThat(new TreeHistory(seed).runScriptWithGap(script))
           .as("seed %d", seed)
           .isEqualTo(expected);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "save D/a x a0 > save D/a y x | mv D/a c",
+        "save D/a x a0 > mv D/a c | rm D/a",
+        "save D/a x a0 > mv D/ F/ | rm D/",
+        "mv D/a c | save D/a x a0; mv D/a e"
+      })
+  void keptVersionHasNoConflictWithItsPredecessorInAnyGap(String script) {
+    for (int seed = 0; seed < 8; seed++) {
+      TreeHistory history = new TreeHistory(seed);
+      history.runScript(script);
+      List<CommittedSegment> segments = history.listSegments();
+      for (int subset = 0; subset < 1 << segments.size(); subset++) {
+        ModelFolder reader = new ModelFolder();
+        BitSet.valueOf(new long[] {subset}).stream()
+            .forEach(index -> reader.mergeSegment(segments.get(index)));
+        assertThat(reader.getShownTree().formatEntries())
+            .as("seed %d, segment subset %s", seed, Integer.toBinaryString(subset))
+            .doesNotContain(",");
+      }
     }
   }
 

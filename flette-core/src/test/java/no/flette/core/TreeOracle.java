@@ -107,9 +107,17 @@ final class TreeOracle {
     List<Dot> shown = tree.listVersionDots();
     requireProperty(Set.copyOf(shown).size() == shown.size(), "version at two paths", shown);
     Set<FileId> visibleNodes = findPaths(tree).keySet();
+    List<Dot> undeparted = folder.getShownTree().listVersionDots();
+    Set<FileId> departedNodes = folder.findDepartedNodes();
     saves.forEach((dot, save) -> {
       if (folder.getKnowledge().containsDot(dot)) {
         requireProperty(removed.contains(dot) || shown.contains(dot), "lost version", dot);
+        requireProperty(
+            removed.contains(dot)
+                || undeparted.contains(dot)
+                || departedNodes.contains(save.node()),
+            "departed dots hide a live version",
+            dot);
         requireProperty(
             removedNodes.contains(save.node())
                 || visibleNodes.contains(save.node())
