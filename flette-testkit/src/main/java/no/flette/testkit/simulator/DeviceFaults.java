@@ -230,9 +230,21 @@ final class DeviceFaults {
     if (context.scenario.hasShortRetention()) {
       excuseCollectedVersions(workstation, listUnrecordedFiles(workstation.disk, files));
     }
+    excuseRenamedCopies(workstation, files);
     context.history.listUnacknowledged(workstation.name).forEach(context.history::forgetBase);
     workstation.inheritedWrites.forEach(write -> write.certainParents.clear());
     recordIndexReset(workstation, true);
+  }
+
+  /** At the target of a forgotten rename, nothing relates a conflict copy to its version. */
+  private void excuseRenamedCopies(Workstation workstation, List<ShownVersion> files) {
+    for (Write write : context.history.listUnacknowledged(workstation.name)) {
+      RenameGraph.Rename rename = write.rename;
+      files.stream()
+          .filter(file -> file.role() == WorkingCopyReader.Role.CONFLICT_COPY)
+          .filter(file -> rename != null && PathKeys.isWithin(file.key().path(), rename.target))
+          .forEach(file -> context.republishableCopyNames.add(PathKeys.getName(file.diskPath())));
+    }
   }
 
   /** Returns those {@code files} whose content has no row in the recovery journal. */

@@ -39,11 +39,8 @@ record PublicationOracle(
     List<Write> versions = listWrites(write -> contentIds.contains(write.contentId));
     List<Write> saves = versions.stream().filter(this::isQueued).toList();
     saves.forEach(write -> markPublished(write, path));
-    versions.stream()
-        .filter(write -> followsForgottenRename(write, path))
-        .forEach(write -> write.duplicatePaths.add(path));
-    if (versions.stream()
-        .anyMatch(write -> write.isRepeatable || followsForgottenRename(write, path))) {
+    if (markDuplicates(versions, WorkingCopyReader.removeCopyMarkers(path))
+        || versions.stream().anyMatch(write -> write.isRepeatable)) {
       return;
     }
     Write save = assignWrite(saves, path, new HashSet<>());
@@ -162,6 +159,11 @@ record PublicationOracle(
    * if a colleague's rename has taken its file there, or if it renames a file out of it.
    */
   void checkDirectory(String path, boolean isMove) {
+    int contentId =
+        ContentRegistry.parseId(PathKeys.getName(path), ContentRegistry.EMPTY_DIRECTORY_PREFIX);
+    if (!isMove) {
+      var _ = markDuplicates(listWrites(write -> write.contentId == contentId), path);
+    }
     Set<String> paths = listConnectedPaths(path);
     Predicate<String> isBelow =
         other ->
@@ -250,6 +252,14 @@ record PublicationOracle(
         || (write.machine.equals(machine)
             && write.sequence < sequence
             && (write.isRepeatable || write.acknowledgedSequence > sequence));
+  }
+
+  /** Returns whether one of {@code versions} may be published again at {@code path}. */
+  private boolean markDuplicates(List<Write> versions, String path) {
+    List<Write> duplicates =
+        versions.stream().filter(write -> followsForgottenRename(write, path)).toList();
+    duplicates.forEach(write -> write.duplicatePaths.add(path));
+    return !duplicates.isEmpty();
   }
 
   /**

@@ -142,9 +142,13 @@ final class Write {
     return publishedSequence != Long.MAX_VALUE;
   }
 
-  /** Returns whether a wait that names {@code blockedPath} may leave this write unacknowledged. */
+  /**
+   * Returns whether a wait that names {@code blockedPath} may leave this write unacknowledged. The
+   * delete of an old name waits for the new name.
+   */
   boolean mayBeQueuedAt(String blockedPath) {
-    return queuedPaths.stream().anyMatch(queued -> Oracle.areRelated(queued, blockedPath));
+    return queuedPaths.stream().anyMatch(queued -> Oracle.areRelated(queued, blockedPath))
+        || (pairedWrite != null && pairedWrite.mayBeQueuedAt(blockedPath));
   }
 
   VersionKey getKey() {

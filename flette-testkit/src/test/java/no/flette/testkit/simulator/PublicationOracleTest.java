@@ -54,6 +54,31 @@ class PublicationOracleTest {
   }
 
   @Test
+  void emptyDirectoryAtARenameTargetIsADuplicateOnlyAfterAnIndexLoss() {
+    VersionKey source = new VersionKey("d/a.dwg", 1);
+    history.addWrite("x", source, List.of());
+    Write delete = history.addWrite("y", new VersionKey("d/a.dwg", 0), List.of(source));
+    Write target = history.addWrite("y", new VersionKey("e/a.dwg", 1), List.of());
+    history.pairWrites(history.renames.addRename("d", "e", true), delete, target);
+    actions.addAction(EntryActions.Kind.RENAME_DIRECTORY, "e", history.advanceSequence());
+    Write created = history.addWrite("x", new VersionKey("d/empty-2", 2), List.of());
+    createOracle("y").checkDirectory("e/empty-2", false);
+    assertThat(created.duplicatePaths).isEmpty();
+    history.forgetBase(target);
+    createOracle("y").checkDirectory("e/empty-2", false);
+    assertThat(created.duplicatePaths).containsExactly("e/empty-2");
+  }
+
+  @Test
+  void blockedNewNameLeavesOnlyItsOwnOldNameUnacknowledged() {
+    Write save = history.addWrite("y", KEY, List.of());
+    renameFile();
+    assertThat(save.possibleChildren.getFirst().mayBeQueuedAt("b.dwg")).isTrue();
+    assertThat(save.possibleChildren.getFirst().mayBeQueuedAt("c.dwg")).isFalse();
+    assertThat(save.mayBeQueuedAt("b.dwg")).isFalse();
+  }
+
+  @Test
   void saveExplainsOneRecord() {
     history.addWrite("x", KEY, List.of());
     createOracle("x").checkEdit("a.dwg", List.of(1));
