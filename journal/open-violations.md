@@ -176,7 +176,7 @@ confirmed cause. Scripts are in `regressions/`.
 | U17 | Lead | Seed 46185 on 8dc5638d: a clone renames a file that its twin deletes. A checkpoint shows the twin's records, so `ForgottenOperations` withdraws the KEEP as collected, and the file is lost. | `CollectedRenameScenarioTest` | Fixed: [the file is withheld](bugs/withdrawn-rename-loses-last-copy.md) |
 | U18 | Wrong | Seeds 4841, 7253, 56544, 59055, 64399 and 64629 of U16: a delete precedes its new name, or a leftover directory is published. | `DeleteOrderScenarioTest` | Fixed: [the order of an action](bugs/overwritten-version-goes-before-its-successor.md), [an unscanned directory](bugs/unscanned-successor-hides-new-name.md), [a restart](bugs/restart-forgets-queued-new-name.md), [the leftover](bugs/action-publishes-leftover-directory.md) |
 | U19 | Wrong | Seeds 5176 and 7109 on 676cb364: a colleague's new file does not follow a directory's rename, or follows the wrong one. | `ReplacedDirectoryScenarioTest#*WithoutARecordedInode`, `#birthTimePairs*` | [Fixed](bugs/directory-without-recorded-inode.md) |
-| U20 | Wrong | Seed 2664 on 676cb364: a device that has merged a KEEP of version 12 and the SAVE of its predecessor 10, but not 12's own SAVE, shows 10 as a conflict copy. The KEEP was sealed without the segment's context, so it does not replace 10. | `TreeModelTest#keptVersionHasNoConflict*` | [Fixed](bugs/kept-version-conflicts-with-predecessor.md) for a file at the KEEP's path. Open if a second rename or a second file is involved. |
+| U20 | Wrong | Seed 2664 on 676cb364: a device that has merged a KEEP of version 12 and the SAVE of its predecessor 10, but not 12's own SAVE, shows 10 as a conflict copy. The KEEP was sealed without the segment's context, so it does not replace 10. | `TreeModelTest#keptVersionHasNoConflict*`; the expected failure `#keptVersionStillConflicts*` | [Fixed](bugs/kept-version-conflicts-with-predecessor.md) for a file at the KEEP's path. Open if a second rename or a second file is involved. |
 | U21 | Loss | On macOS, a privileged save to a replaced file starts and closes between the last `stat` and the `delete`. The argument for E1's rest has had no reviewer. | None; read from the code | Open |
 | U22 | Lead | Beside E2 and E4: a document's first lock file comes and goes while the daemon is stopped; a save by replacement follows a rename before that is captured. | None; read from the code | Open |
 | U23 | Wrong | Seeds 243, 1508, 4409, 5206, 6141 and 6877 on 1802e179: a replaced version is shown, or flagged against its successor (P2). | `UnobservedSavesTest`; `UndecidableCaseScenarioTest#saveUnderALockFile*` | Fixed: [the oracle lacked an undecidable case](bugs/oracle-rejects-conflict-after-a-stop.md) |
@@ -202,8 +202,9 @@ Any change of a device's I/O changes which seeds fail, so replay a seed on its o
 | 11c5e953 | 1 to 10,000 | 8 | 4 |
 | 4a735c36 | 1 to 10,000 | 6 | 1 |
 | 7852c43e | 1 to 10,000 | 5 | 1 |
+| ed2d2aac | 10,001 to 25,000 | 17 | 6 |
 
-The last two rows follow fixes of those very seeds, so they understate the rate. On unused seeds it is about 1 in 1,000, and nearly every failure has its own cause.
+The rows of 4a735c36 and 7852c43e follow fixes of those very seeds, so they understate the rate. On unused seeds it is about 1 in 1,000, and nearly every failure has its own cause.
 These fail on 7852c43e:
 
 | Seeds | Check | Finding |
@@ -248,6 +249,9 @@ Each correction accepts one history that [the rules](tree-model.md) decide. `Ren
 | 22469 | A save that leaves a chosen predecessor beside it stays in conflict with it. |
 | 21555, 24411 | A version that is published again, after a loss of index and journal under an unpublished rename, is also shown. |
 | 23476, 38770, 40275, 54789, 55224 | A restarted clone withholds a save that is older than a retention of seconds. The scripts now release it. |
+| 13255 on ed2d2aac | A wait that names a blocked new name has not acknowledged the delete of the old name. |
+| 12953, 17561 on ed2d2aac | After a loss of index and journal under an unpublished rename, an empty directory or a conflict copy at its target is published again too. |
+| 11627, 17465, 22463 on ed2d2aac | [A save that a stop hides conflicts](bugs/oracle-rejects-conflict-after-a-stop.md) with the version that it overwrote (U23). |
 
 Seed 58060 is probably like 46515, but its device excluded the file between the rename and its capture. The oracle still rejects that.
 

@@ -19,5 +19,6 @@ The departed dots last until the missing SAVE arrives, and a record's `colocated
 | Departed dots, for a path with one file (chosen) | Hides no such version. 28 of 3,000 histories still have the conflict. |
 
 In those that remain, the KEEP's writer lacked the same SAVE, another rename has given the file another path, or the path has a second file. Every version is shown, and the conflict ends with the gap.
+The last two need each KEEP's own context in the index and in checkpoints, shared between the KEEPs of a segment. That was not built.
 
 **Test.** `TreeModelTest#keptVersionHasNoConflictWithItsPredecessorInAnyGap`, for every subset of the segments. `TreeOracle` rejects a live version that departed dots hide.

@@ -64,6 +64,15 @@ class TreeModelTest {
     }
   }
 
+  /** An expected failure: the KEEP's departed dots are at the name that has lost. */
+  @Test
+  void keptVersionStillConflictsWithItsPredecessorAfterRacingRenames() {
+    assertThatThrownBy(() ->
+            keptVersionHasNoConflictWithItsPredecessorInAnyGap(
+                "save D/a x a0 > mv D/ F/ | mv D/ G/ | rm D/"))
+        .hasMessageContaining("/a=a0,x");
+  }
+
   @Test
   void satisfiesOracleInRandomHistories() {
     Map<Long, String> failures = new TreeMap<>();
