@@ -167,3 +167,14 @@ The cause is not established. These are the leads:
 
 Question: do the briefly absent versions (U4) and late deliveries (U5) of the earlier long runs still occur with the tree model? On one machine the
 plan ran at a load average of 300, which explains any delay, so it needs its 51 machines.
+
+**It failed**, on `f2541bbd` with seed 1: 35,212 operations under 774 faults, of which 69 were power losses. No device finished the healed phase.
+
+| Reports | Cause |
+|---|---|
+| 11 of 20 devices exited with a `StackOverflowError`, some at every start | `RowTree.getView`, `isShown` and `RowCapture.isDuplicate` called each other. |
+| 2 devices ran out of heap, and 5 filled their disks. Acknowledgements took up to 9 minutes (43 of P6), and deliveries up to 20 (7,352 of P5). | [Pending sets were rewritten per gap](bugs/pending-sets-rewritten-per-gap.md), also on devices that never crashed. |
+| 12 of P2, 1 of P3, 48 of P4, 673 of INTEGRITY | See below. |
+
+Question for the next run: does a device still fall behind 19 other writers once those two causes are gone? The collapse needs that many writers with
+cores of their own. The simulator charges no time for computation, and one machine is overloaded by the plan itself.

@@ -9,6 +9,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Iterator;
 import java.util.List;
+import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
@@ -117,6 +118,32 @@ class FolderIndexTest {
     assertThat(Table.PENDING_SETS.scanAll(store).stream().mapToInt(row -> row.value().length).sum())
         .isLessThan(11 * 1000);
     assertThat(Table.ENTRIES.scanAll(store)).allMatch(row -> row.value().length < 100);
+  }
+
+  @Test
+  void arrivalOfAMissingDotRewritesNoPendingSet() {
+    List<Dot> gaps = IntStream.range(0, 1000).mapToObj(replica -> new Dot(replica, 1)).toList();
+    DotSet context = DotSet.ofDots(gaps);
+    for (int number = 0; number < 50; number++) {
+      Dot dot = new Dot(-1, number + 1);
+      mergeSegment(createSegment(dot, context, IntStream.of(number)));
+      context = context.computeUnion(DotSet.of(dot));
+    }
+    index.getTransactions().commitTransaction();
+    long setBytes =
+        Table.PENDING_SETS.scanAll(store).stream().mapToLong(row -> row.value().length).sum();
+    LongSummaryStatistics transactionBytes = new LongSummaryStatistics();
+    index.getMirror().setCommitListener(changes -> transactionBytes.accept(changes.length));
+
+    for (Dot gap : gaps) {
+      mergeSegment(
+          createSegment(gap, DotSet.EMPTY, IntStream.of(PATH_COUNT + (int) gap.replicaId())));
+      index.getTransactions().commitTransaction();
+    }
+
+    assertThat(index.getCount(Counter.PENDING)).isZero();
+    assertThat(transactionBytes.getMax()).isLessThan(setBytes / 4);
+    assertThat(transactionBytes.getSum()).isLessThan(setBytes * 4);
   }
 
   @Test

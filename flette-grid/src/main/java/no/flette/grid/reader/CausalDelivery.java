@@ -161,7 +161,7 @@ final class CausalDelivery {
 
   /** The last dot of an interval normally arrives after the others. */
   private static Dot getAwaitedDot(Item item) {
-    DotSet.Interval interval = item.missingDots.listIntervals().getFirst();
+    DotSet.Interval interval = item.missingDots.getInterval(0);
     return new Dot(interval.replicaId(), interval.last());
   }
 

@@ -8,6 +8,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SequencedMap;
+import java.util.SplittableRandom;
 import no.flette.core.Dot;
 import no.flette.core.DotSet;
 import no.flette.core.Hash;
@@ -111,9 +112,14 @@ public final class PendingSets {
     return Table.addToCount(store, Table.PENDING_PATH_COUNTS.getKey(id, ""), delta);
   }
 
-  /** Lists the set under one missing dot, whose arrival revisits it. */
+  /**
+   * Lists the set under one missing dot, whose arrival revisits it. With a pseudorandom interval,
+   * the number of revisits is logarithmic for any order of arrival, and sets with the same gaps
+   * await different dots.
+   */
   private void writeSet(Hash id, DotSet dots, DotSet missing) {
-    DotSet.Interval awaited = missing.getInterval(0);
+    SplittableRandom random = new SplittableRandom(id.word0() + missing.countDots());
+    DotSet.Interval awaited = missing.getInterval(random.nextInt(missing.countIntervals()));
     PendingSetProto set =
         PendingSetProto.newBuilder()
             .setDots(WireTypes.toProto(dots))

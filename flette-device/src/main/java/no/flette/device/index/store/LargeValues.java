@@ -3,6 +3,7 @@ package no.flette.device.index.store;
 import java.io.ByteArrayOutputStream;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
+import java.util.Iterator;
 import java.util.List;
 import no.flette.platform.store.KeyValueStore;
 
@@ -23,12 +24,17 @@ public final class LargeValues {
     return value.toByteArray();
   }
 
+  /** Writes only the fragments that differ from the stored ones. */
   public static void putValue(KeyValueStore store, byte[] key, byte[] value) {
-    deleteValue(store, key);
+    Iterator<KeyValueStore.Row> stored = listFragments(store, key).iterator();
     for (int offset = 0; offset < value.length; offset += FRAGMENT_BYTES) {
-      int end = Math.min(value.length, offset + FRAGMENT_BYTES);
-      store.putValue(getFragmentKey(key, offset), Arrays.copyOfRange(value, offset, end));
+      byte[] fragment =
+          Arrays.copyOfRange(value, offset, Math.min(value.length, offset + FRAGMENT_BYTES));
+      if (!stored.hasNext() || !Arrays.equals(stored.next().value(), fragment)) {
+        store.putValue(getFragmentKey(key, offset), fragment);
+      }
     }
+    stored.forEachRemaining(row -> store.deleteKey(row.key()));
   }
 
   /** Returns whether there was a value. */
