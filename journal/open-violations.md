@@ -181,7 +181,8 @@ confirmed cause. Scripts are in `regressions/`.
 | U22 | Lead | Beside E2 and E4: a document's first lock file comes and goes while the daemon is stopped; a save by replacement follows a rename before that is captured. | None; read from the code | Open |
 | U23 | Wrong | Seeds 243, 1508, 4409, 5206, 6141 and 6877 on 1802e179: a replaced version is shown, or flagged against its successor (P2). | `UnobservedSavesTest`; `UndecidableCaseScenarioTest#saveUnderALockFile*` | Fixed: [the oracle lacked an undecidable case](bugs/oracle-rejects-conflict-after-a-stop.md) |
 | U24 | Lead | Under Wine the daemon's own read changes a document's access time, and so passes for the editor's reload. Real Windows was not run. | `HostFileSystemContract#ownRead*`, which fails under Wine and is excluded there | Open |
-| U25 | Stall | In the long plan on f2541bbd, with real power loss, a device crashed at every start: `RowTree.getView`, `isShown` and `RowCapture.isDuplicate` recurse. Acknowledgements and deliveries were 5 to 9 minutes late. The checker also reported P2, P3, P4 and INTEGRITY. | None | Open. The reports are not traced. |
+| U25 | Stall | In the long plan on f2541bbd, with real power loss, 11 of 20 devices crashed with a `StackOverflowError`, 2 ran out of heap and 5 filled their disks. Deliveries were up to 20 minutes late, and no device finished. | `FolderIndexTest#arrivalOfAMissingDot*` | Fixed: the recursion, and [the pending sets](bugs/pending-sets-rewritten-per-gap.md). [promise-checker.md](promise-checker.md#the-long-plan-with-real-power-loss) traces the other reports. |
+| U26 | Wrong | In the same run, a renamed file was briefly at neither name, on devices that were catching up. A new file had taken its old name. | None | Open |
 
 ## Simulator
 

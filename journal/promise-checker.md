@@ -174,7 +174,13 @@ plan ran at a load average of 300, which explains any delay, so it needs its 51 
 |---|---|
 | 11 of 20 devices exited with a `StackOverflowError`, some at every start | `RowTree.getView`, `isShown` and `RowCapture.isDuplicate` called each other. |
 | 2 devices ran out of heap, and 5 filled their disks. Acknowledgements took up to 9 minutes (43 of P6), and deliveries up to 20 (7,352 of P5). | [Pending sets were rewritten per gap](bugs/pending-sets-rewritten-per-gap.md), also on devices that never crashed. |
-| 12 of P2, 1 of P3, 48 of P4, 673 of INTEGRITY | See below. |
+| 673 of INTEGRITY, 1 of P3 and 37 of P4 | [The checker did not know a directory's earlier name](bugs/checker-rejects-earlier-directory-name.md). |
+| 11 of P2: a conflict of a version with its descendant | U20. Each was on a device that was catching up, after a colleague had renamed the directory or removed another version, which publishes a KEEP. |
+| 5 of P4: a version at neither name | U26. In the two that were traced, a device that was catching up had merged a new file at the path, and a rename of the directory, but not the rename of the old file. |
+| 6 of P4 and 1 of P2: a deleted or replaced version returned | A device that was minutes behind had renamed the file or its directory, which [keeps the version](../docs/guarantees.md#limits). The checker's bound does not cover several such renames. One was not traced. |
 
 Question for the next run: does a device still fall behind 19 other writers once those two causes are gone? The collapse needs that many writers with
 cores of their own. The simulator charges no time for computation, and one machine is overloaded by the plan itself.
+
+Question for the plans with power loss, lost indexes, and full disks with clock jumps: do they still pass since the tree model, when a machine's cache, disk and
+clock really are its own? One machine cannot make file times jump with the clock, and has no 2 idle cores per device. Each gets the machines that its row lists.

@@ -52,6 +52,9 @@ final class Ancestry {
     /** Whether the content was written at another path, and has followed a rename to this one. */
     boolean hasFollowedRename;
 
+    /** The directory rename that the content's writer had applied, and that this path lacks. */
+    Optional<Operation> skippedRename = Optional.empty();
+
     Version(FileContent key) {
       this.key = key;
     }
@@ -126,6 +129,15 @@ final class Ancestry {
       if (paths.canFollow(source.key.file(), shown.file())) {
         Version moved = addVersion(key, source.writers.getFirst());
         moved.hasFollowedRename = true;
+        return Optional.of(moved);
+      }
+    }
+    for (Version source : versionsByContentId.getOrDefault(key.contentId(), List.of())) {
+      Optional<Operation> rename = paths.findSkippedRename(source.key.file(), shown.file());
+      if (rename.isPresent()) {
+        Version moved = addVersion(key, source.writers.getFirst());
+        moved.hasFollowedRename = true;
+        moved.skippedRename = rename;
         return Optional.of(moved);
       }
     }

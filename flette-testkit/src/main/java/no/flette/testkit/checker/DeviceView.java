@@ -107,6 +107,16 @@ final class DeviceView {
     return scans.size();
   }
 
+  /** Returns the scans from {@code startMillis} to before {@link #findBindingScan}. */
+  BitSet findScans(String path, long startMillis, long acknowledgedMillis) {
+    int firstIndex =
+        NodeHistory.findFirst(
+            scans, scan -> scan.timeMillis() + Ancestry.CLOCK_TOLERANCE_MILLIS >= startMillis);
+    BitSet indices = new BitSet();
+    indices.set(firstIndex, Math.max(firstIndex, findBindingScan(path, acknowledgedMillis)));
+    return indices;
+  }
+
   /**
    * Returns whether {@code operation} may have removed only a second file of {@code version}. A
    * conflict copy that takes over the path is installed there before the copy is removed. Only the

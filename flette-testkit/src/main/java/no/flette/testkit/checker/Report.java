@@ -10,7 +10,7 @@ import java.util.function.BinaryOperator;
 
 /** The figures and violations of one run. */
 final class Report {
-  private static final int MAX_PRINTED_VIOLATION_COUNT = 25;
+  private static final int MAX_PRINTED_VIOLATION_COUNT = 100;
 
   private static final class Row {
     long checkCount;

@@ -10,6 +10,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import no.flette.testkit.checker.Ancestry.Version;
 
 /** Checks that each device shows a version while it is live, and stops once it is displaced. */
@@ -48,7 +49,11 @@ final class VersionChecks {
         checkPresence(version, writer);
       }
     }
-    findFinalDisplacer(version).ifPresent(displacer -> checkAbsence(version, displacer));
+    Stream.concat(
+            findFinalDisplacer(version).stream(),
+            version.skippedRename.filter(Operation::hasBase).stream())
+        .min(Comparator.comparingLong(Operation::acknowledgedMillis))
+        .ifPresent(displacer -> checkAbsence(version, displacer));
   }
 
   /** Returns whether one of the two devices was offline from the save until the call had ended. */
@@ -83,13 +88,19 @@ final class VersionChecks {
     }
     promises.forEach(promise -> report.addChecks(promise, 1));
     long displacedMillis = ancestry.findFirstDisplacementMillis(version, writer);
+    long undoMillis =
+        writer.getKind() == OperationKind.RENAME_DIRECTORY
+            ? ancestry.paths.findUndoMillis(writer)
+            : Long.MAX_VALUE;
     List<String> lackingDevices = new ArrayList<>();
     for (DeviceView view : views.values()) {
       BitSet showingScans = new BitSet();
       for (Version alias : ancestry.listAliases(version)) {
-        if (!writer.getKind().isRename() || !writer.displaced().contains(alias.key)) {
-          showingScans.or(view.findShowingScans(alias));
+        BitSet aliasScans = view.findShowingScans(alias);
+        if (writer.getKind().isRename() && writer.displaced().contains(alias.key)) {
+          aliasScans.and(view.findScans(alias.key.file(), undoMillis, Long.MAX_VALUE));
         }
+        showingScans.or(aliasScans);
       }
       // A scan is not atomic, so one scan can miss a version that moves to another name.
       int endIndex =
@@ -139,6 +150,9 @@ final class VersionChecks {
     for (DeviceView view : views.values()) {
       BitSet showingScans = view.findShowingScans(version);
       showingScans.andNot(view.staleScans);
+      if (!showingScans.isEmpty()) {
+        showingScans.andNot(findEarlierNameScans(view, version, displacer));
+      }
       int staleIndex =
           showingScans.nextSetBit(
               view.findBindingScan(version.key.file(), lastCause.acknowledgedMillis()));
@@ -160,6 +174,37 @@ final class VersionChecks {
           "%s was displaced by %s, but is shown after a sync on %s"
               .formatted(version, displacer, showingDevices));
     }
+  }
+
+  /**
+   * Returns the scans that may show {@code version} under the name that its directory had before a
+   * rename, while the content is live under another name. A rename that is concurrent with {@code
+   * displacer} keeps the files before it renames the directory, and a later delete undoes it.
+   */
+  private BitSet findEarlierNameScans(DeviceView view, Version version, Operation displacer) {
+    List<Operation> renames =
+        Stream.concat(version.displacers.stream(), version.skippedRename.stream())
+            .filter(operation -> operation.getKind() == OperationKind.RENAME_DIRECTORY)
+            .toList();
+    BitSet scans = new BitSet();
+    if (renames.isEmpty()) {
+      return scans;
+    }
+    long deadMillis =
+        ancestry.listAliases(version).stream()
+            .filter(alias -> !alias.hasFollowedRename)
+            .mapToLong(alias ->
+                findFinalDisplacer(alias).map(Operation::acknowledgedMillis).orElse(Long.MAX_VALUE))
+            .max()
+            .orElse(Long.MIN_VALUE);
+    String path = version.key.file();
+    for (Operation rename : renames) {
+      if (!rename.equals(displacer)) {
+        scans.or(view.findScans(path, rename.getStartMillis(), rename.acknowledgedMillis()));
+      }
+      scans.or(view.findScans(path, ancestry.paths.findUndoMillis(rename), deadMillis));
+    }
+    return scans;
   }
 
   private void checkDelay(

@@ -26,6 +26,7 @@ class CheckerTest {
   private static final String READER = "d002";
   private static final String PATH = "shared/plan.dwg";
   private static final String RENAMED_PATH = "shared/final.dwg";
+  private static final String MOVED_PATH = "moved/plan.dwg";
   private static final String COPY = "shared/plan.conflict-d001-20270107-101500-3fa9c1.dwg";
   private static final String NO_SPACE = "No space left on device";
   private static final long RETENTION_MILLIS = 60_000;
@@ -433,7 +434,7 @@ class CheckerTest {
     saveFile(SECOND, "v2", "v1");
     assertThat(finishWith(Map.of(RENAMED_PATH, "v2"))).isEmpty();
     scanFiles(FIRST, Map.of(RENAMED_PATH, "v2", PATH, "v2"));
-    assertThat(listViolations()).containsExactly(Promise.INTEGRITY);
+    assertThat(listViolations()).containsExactly(Promise.P4, Promise.CONVERGENCE);
   }
 
   @Test
@@ -532,6 +533,45 @@ class CheckerTest {
     assertThat(finishWith(Map.of(RENAMED_PATH, "v1"))).containsExactly(Promise.P4);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void acceptsTheEarlierNameOfADirectoryOnlyBeforeASync(boolean isSynced) {
+    saveInRenamedDirectory();
+    if (isSynced) {
+      syncDevices(Map.of(PATH, "v2"), SECOND);
+    } else {
+      scanFiles(SECOND, Map.of(PATH, "v2"));
+    }
+
+    assertThat(finishWith(Map.of(operationPath, "v2")))
+        .isEqualTo(isSynced ? List.of(Promise.P4) : List.of());
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void acceptsOnlyASurvivorUnderTheEarlierNameOfADeletedDirectory(boolean isSeen) {
+    saveInRenamedDirectory();
+    deleteDirectory("moved", isSeen ? "v2" : "v1");
+
+    assertThat(finishWith(Map.of(PATH, "v2"))).isEqualTo(isSeen ? List.of(Promise.P4) : List.of());
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void acceptsAKeptFileAtTheOldNameOnlyUntilItsDirectoryIsRenamed(boolean isRenameSynced) {
+    deleteDirectory("shared", "v1");
+    syncDevices(Map.of(), SECOND);
+    renamePath(FIRST, OperationKind.RENAME_DIRECTORY, "shared", "moved");
+    if (isRenameSynced) {
+      syncDevices(Map.of(PATH, "v1"), SECOND);
+    } else {
+      scanFiles(SECOND, Map.of(PATH, "v1"));
+    }
+
+    assertThat(finishWith(Map.of(MOVED_PATH, "v1")))
+        .isEqualTo(isRenameSynced ? List.of(Promise.P4) : List.of());
+  }
+
   @Test
   void rejectsAnIgnoredFileOnAnotherDevice() {
     scanFiles(FIRST, Map.of(PATH, "v1", "secret-d000-0", ""));
@@ -597,6 +637,21 @@ class CheckerTest {
             List.of(new FileContent(PATH.replace(source, target), "v1")),
             List.of(new FileContent(PATH, "v1"))));
     addEvent(device, new Event.Acknowledged(advanceTime(), advanceTime()));
+  }
+
+  private void saveInRenamedDirectory() {
+    renamePath(FIRST, OperationKind.RENAME_DIRECTORY, "shared", "moved");
+    operationPath = MOVED_PATH;
+    saveFile(FIRST, "v2", "v1");
+  }
+
+  /** {@code SECOND} deletes {@code directory}, whose only file has {@code seenId}. */
+  private void deleteDirectory(String directory, String seenId) {
+    OperationKind kind = OperationKind.DELETE_DIRECTORY;
+    List<FileContent> seen = List.of(new FileContent(PATH.replace("shared", directory), seenId));
+    addEvent(SECOND, new Event.OperationStarted(advanceTime(), "delete", kind, directory, "", 0));
+    addEvent(SECOND, new Event.OperationEnded(advanceTime(), "delete", List.of(), seen));
+    addEvent(SECOND, new Event.Acknowledged(advanceTime(), advanceTime()));
   }
 
   /** Lets {@code FIRST} show a replaced version after a wait that reports {@code blocked}. */

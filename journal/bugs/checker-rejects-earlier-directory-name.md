@@ -1,0 +1,17 @@
+# The promise checker rejected a directory's earlier name
+
+**Found by.** The long plan on `f2541bbd`: 673 files that "nobody wrote there", and 38 reports of P3 and P4 that followed from them.
+
+**Cause.** The checker's rule predates the tree model, in which a directory has the name of its live records. Three correct states have an earlier name:
+
+| History | State |
+|---|---|
+| `mv D F`, then a save of `F/a`. A device merges the save first. | `D/a` has the new content, until the rename arrives. |
+| `rm -r D` against `mv D F` | The guarded KEEPs precede the directory's own, so `D/a` returns for a moment and then moves to `F/a`. |
+| `mv D F`, then `rm -r F` against a save in `D` | The delete replaces the rename. The survivors are in `D`, and so are files whose delete has not been merged yet. |
+
+A user's edit or delete under such a name was not attributed to the version, which then counted as missing.
+
+**Fix.** The checker accepts the earlier name until the device's sync after the rename. After a delete under a new name, it accepts it while the content is live under any name.
+
+**Tests.** `CheckerTest#accepts*EarlierName*` and `#acceptsAKeptFileAtTheOldName*` pair each history with one that is still rejected.
