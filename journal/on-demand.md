@@ -25,9 +25,17 @@ during that time, so an attempt ends within 20 ms of finding the file in use, in
 
 **The size of a join** is read from the checkpoint and the log before the daemon reads them again, which doubles a join's metadata. Servers report no size per folder to devices.
 
-## Not done
+## What a tester found
 
-`OnDemandScenarioTest` and one test of the commands are the only tests. The scenarios all passed while the daemon ignored `cache.NAME`; the first run of the commands showed that. The random simulator and the promise checker have no such device. There is no mount, and the page has no controls.
+The first scenarios all passed while the daemon ignored `cache.NAME`; the first run of the commands showed that. A tester (a model) then ran 38 cases on real processes.
+None lost a version, and four were wrong. Each cause was a rule that read only the local rows.
+
+| Find | Fix |
+|---|---|
+| A restore or an undo skipped absent paths as "being installed" | It downloads a path that must change, and repeats its checks. The download's change time must not count as an edit after the request. |
+| An exchange of two directories moved only the fetched files | A rename over a directory is captured entry by entry. `AbsentChildren` moves the other children, which it selects by their parent node. |
+| A new directory with all *fetched* names passed for the save of a bundle | A directory with an absent child cannot have been saved whole. |
+| A pin did not follow a colleague's exchange | It follows the new directory's first source. |
 
 ## The mount
 

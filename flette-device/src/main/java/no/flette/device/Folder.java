@@ -344,7 +344,7 @@ final class Folder implements Closeable {
             findWriteProblem,
             shared.grid().openSearch(access.id()),
             shared.openMilestones(access),
-            sync.createRestorations(),
+            sync.createRestorations(path -> Objects.requireNonNull(onDemandFiles).fetchPath(path)),
             massDeletes,
             sync.getWaits()::awaitUnblockedSynced);
 

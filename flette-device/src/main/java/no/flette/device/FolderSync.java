@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
+import java.util.function.Function;
 import no.flette.core.DotSet;
 import no.flette.device.checkpoint.HiddenNodeCollector;
 import no.flette.device.engine.ChangeDiscarder;
@@ -128,8 +129,8 @@ final class FolderSync implements Closeable {
     return new MilestoneCapture(context, waits::awaitUnblockedAcknowledged);
   }
 
-  Restorations createRestorations() {
-    return engine.getCommands().createRestorations();
+  Restorations createRestorations(Function<String, CompletableFuture<Void>> fetchPath) {
+    return engine.getCommands().createRestorations(fetchPath);
   }
 
   CompletableFuture<Void> resolveConflict(String path, String keepPath, @Nullable String versionId)

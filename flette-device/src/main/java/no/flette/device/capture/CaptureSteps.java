@@ -275,7 +275,9 @@ public record CaptureSteps(
 
   /** Adds the {@link RecreatedDirectories} above {@code path}, whose change has settled. */
   void addRecreations(RowCapture action, String path) {
-    action.addRecreations(new RecreatedDirectories(context, table).takeAncestors(path));
+    List<String> directories = new RecreatedDirectories(context, table).takeAncestors(path);
+    new AbsentChildren(context, this).listReplacements(directories).forEach(action::addReplacement);
+    action.addRecreations(directories);
   }
 
   /** Stores the rows and the operations of an action that has no new content. */
@@ -308,6 +310,7 @@ public record CaptureSteps(
         requestIfUnsettled(path, lane);
       }
     }
+    new AbsentChildren(context, this).moveChildren(action.listReplacements(), lane, generation);
   }
 
   void storeRow(String path, @Nullable LocalFile row, Lane lane, long generation) {

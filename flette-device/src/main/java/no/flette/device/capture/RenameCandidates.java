@@ -16,6 +16,7 @@ import java.util.Optional;
 import java.util.SequencedMap;
 import java.util.SequencedSet;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import no.flette.core.BackupNames;
 import no.flette.core.Item;
@@ -71,6 +72,7 @@ public final class RenameCandidates {
   private final FolderIndex index;
   private final PathTable table;
   private final String deviceName;
+  private final Predicate<Entry> isOnlyOnGrid;
 
   /** A source outlives its task, because a scan may reach the new name after the delete. */
   private final NavigableMap<Key, RenameSource> sources = new TreeMap<>(Key.ORDER);
@@ -89,7 +91,9 @@ public final class RenameCandidates {
 
   private final SequencedMap<String, Long> vanishedDirectories = new LinkedHashMap<>();
 
-  public RenameCandidates(FolderIndex index, PathTable table, String deviceName) {
+  public RenameCandidates(
+      FolderIndex index, PathTable table, String deviceName, Predicate<Entry> isOnlyOnGrid) {
+    this.isOnlyOnGrid = isOnlyOnGrid;
     this.deviceName = deviceName;
     this.index = index;
     this.table = table;
@@ -387,8 +391,10 @@ public final class RenameCandidates {
       return Optional.empty();
     }
     Map<String, Snapshot> children = new LinkedHashMap<>();
+    boolean hasAbsentChild = false;
     for (Entry child :
         main.isDirectory() ? index.listChildren(path, "", SAMPLED_CHILD_COUNT) : List.<Entry>of()) {
+      hasAbsentChild |= isOnlyOnGrid.test(child);
       LocalFile file = child.getMain();
       if (file != null
           && !file.hasUnknownBase()
@@ -409,7 +415,12 @@ public final class RenameCandidates {
         ? Optional.empty()
         : Optional.of(
             new RenameProbe.Source(
-                path, index.getDiskPath(path), before, main.snapshot().hash(), children));
+                path,
+                index.getDiskPath(path),
+                before,
+                main.snapshot().hash(),
+                children,
+                hasAbsentChild));
   }
 
   private @Nullable FileStat findFormerStat(Entry entry) {

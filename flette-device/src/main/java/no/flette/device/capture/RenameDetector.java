@@ -165,7 +165,7 @@ public final class RenameDetector {
       FileStat stat = Snapshot.ofDirectory(Permissions.DEFAULT).stat();
       RenameProbe.Source source =
           new RenameProbe.Source(
-              move.sourcePath(), move.sourcePath(), stat, Snapshot.DIRECTORY_HASH, Map.of());
+              move.sourcePath(), move.sourcePath(), stat, Snapshot.DIRECTORY_HASH, Map.of(), false);
       Rename rename = new Rename(move.targetPath(), null, List.of(source), Generations.OLDEST);
 
       awaitIdlePaths(rename, () -> moveRows(rename));

@@ -30,9 +30,15 @@ public final class RenameProbe {
    *
    * @param stat what is known of its metadata
    * @param children some published children of a directory, by their names on disk
+   * @param hasAbsentChild whether it has a child that this device has not downloaded
    */
   public record Source(
-      String path, String diskPath, FileStat stat, Hash hash, Map<String, Snapshot> children) {}
+      String path,
+      String diskPath,
+      FileStat stat,
+      Hash hash,
+      Map<String, Snapshot> children,
+      boolean hasAbsentChild) {}
 
   /**
    * A new directory under the old name of a renamed one, with the NFC names of its children.
@@ -190,7 +196,7 @@ public final class RenameProbe {
         return true; // A saved bundle has all its former names.
       }
     }
-    return source.children().isEmpty();
+    return source.children().isEmpty() || source.hasAbsentChild();
   }
 
   /** A running daemon would have accepted the rename before the old name was used again. */

@@ -5,7 +5,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Predicate;
-import no.flette.core.Capture;
 import no.flette.core.DirectoryMove;
 import no.flette.core.DotSet;
 import no.flette.core.PathKeys;
@@ -371,15 +370,8 @@ public final class RowMover {
    */
   private void captureOwnMove(String movedPath, String path, Request request) {
     RowCapture action = beginAction(_ -> true);
-    PathView view = action.getView(path);
     action.getTree().moveView(path, movedPath);
-    Capture capture = action.getCapture();
-    if (!view.listFiles().isEmpty()) {
-      capture.moveFile(movedPath, path);
-    }
-    if (!view.listDirectories().isEmpty()) {
-      capture.finishDirectoryMove(capture.beginDirectoryMove(movedPath, path), movedPath);
-    }
+    action.addNodeMoves(movedPath, path);
     commitAction(action, Lane.INTERACTIVE, request);
     restoreDetector.addUsedDirectories(path);
   }

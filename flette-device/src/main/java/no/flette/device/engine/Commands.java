@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import no.flette.core.CopyNames;
 import no.flette.core.NodeState;
 import no.flette.core.PathKeys;
@@ -73,8 +74,9 @@ public final class Commands {
     this.table = table;
   }
 
-  public Restorations createRestorations() {
-    return new Restorations(context, table, localRows, restoreRemovals, this, false);
+  /** {@code fetchPath} downloads an entry of a folder with files on demand. */
+  public Restorations createRestorations(Function<String, CompletableFuture<Void>> fetchPath) {
+    return new Restorations(context, table, localRows, restoreRemovals, this, fetchPath, false);
   }
 
   /** Queues a COLLECT for each of {@code nodes}, which no path shows. */

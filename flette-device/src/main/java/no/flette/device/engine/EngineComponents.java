@@ -66,7 +66,12 @@ final class EngineComponents {
     this.plans = new PathPlans(context, table, rebuild);
     this.queue = new OperationQueue(context, uploadSlots, automaticBackups);
     this.localRows = new LocalRows(context, table, scans, queue, rebuild);
-    this.renameCandidates = new RenameCandidates(context.index(), table, context.deviceName());
+    this.renameCandidates =
+        new RenameCandidates(
+            context.index(),
+            table,
+            context.deviceName(),
+            entry -> context.filter().isOnlyOnGrid(entry));
     this.renamePairs = new RenamePairs(table, context.index(), renameCandidates);
     this.suspensions = new Suspensions(scans);
     this.catchUp = new CatchUp(context);

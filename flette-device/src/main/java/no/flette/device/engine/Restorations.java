@@ -5,6 +5,8 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Function;
+import no.flette.core.Item;
 import no.flette.core.PathKeys;
 import no.flette.core.PathView;
 import no.flette.core.Permissions;
@@ -47,6 +49,7 @@ public final class Restorations {
   private final FolderIndex index;
   private final PathTable table;
   private final Commands commands;
+  private final Function<String, CompletableFuture<Void>> fetchPath;
   private final boolean isDryRun;
   private final Set<String> plannedRemovals = ConcurrentHashMap.newKeySet();
 
@@ -56,6 +59,7 @@ public final class Restorations {
       LocalRows localRows,
       RestoreRemovals restoreRemovals,
       Commands commands,
+      Function<String, CompletableFuture<Void>> fetchPath,
       boolean isDryRun) {
     this.localRows = localRows;
     this.restoreRemovals = restoreRemovals;
@@ -63,12 +67,13 @@ public final class Restorations {
     this.index = context.index();
     this.table = table;
     this.commands = commands;
+    this.fetchPath = fetchPath;
     this.isDryRun = isDryRun;
   }
 
   /** Returns an instance that makes the same checks on the index, and changes nothing. */
   public Restorations createDryRun() {
-    return new Restorations(context, table, localRows, restoreRemovals, commands, true);
+    return new Restorations(context, table, localRows, restoreRemovals, commands, fetchPath, true);
   }
 
   /** Returns the entry at {@code path}, which is empty if this dry run has removed it. */
@@ -89,6 +94,9 @@ public final class Restorations {
   public CompletableFuture<Boolean> restorePath(
       String path, @Nullable Version version, boolean mayReplace, Lane lane) {
     Entry entry = getEntry(path);
+    if (context.filter().isOnlyOnGrid(entry)) {
+      return restoreAbsentPath(entry, version, mayReplace);
+    }
     LocalFile local = entry.local();
     if (version != null && local != null && local.view().getPermissions().isOwnerOnly()) {
       // Only a chmod lifts a restriction.
@@ -119,6 +127,36 @@ public final class Restorations {
     return runOperation(new Operation(path, local, target), lane);
   }
 
+  /** Downloads no file that already has the content and mode of {@code version}. */
+  private CompletableFuture<Boolean> restoreAbsentPath(
+      Entry entry, @Nullable Version version, boolean mayReplace) {
+    boolean isDirectory = version == null || version.item() instanceof Item.Directory;
+    if (isDirectory && entry.showsDirectory()) {
+      return isDryRun ? CompletableFuture.completedFuture(false) : fetchAndRetry(entry.path());
+    }
+    if (version != null
+        && !entry.isConflict()
+        && entry.getLive().stream().anyMatch(version::hasContentOf)
+        && entry.view().getPermissions().equals(version.item().permissions())) {
+      return CompletableFuture.completedFuture(false);
+    }
+    return isDryRun ? CompletableFuture.completedFuture(mayReplace) : fetchAndRetry(entry.path());
+  }
+
+  /** A device changes only what it has, and the caller must repeat its checks on that. */
+  private CompletableFuture<Boolean> fetchAndRetry(String path) {
+    return fetchPath
+        .apply(path)
+        .thenCompose(
+            _ -> CompletableFuture.failedFuture(new BusyException("the path is being downloaded")));
+  }
+
+  private boolean hasAbsentChild(Entry entry) {
+    return entry.childCount() > 0
+        && index.listChildren(entry.path()).stream()
+            .anyMatch(child -> context.filter().isOnlyOnGrid(getEntry(child.path())));
+  }
+
   /**
    * Deletes a file whose version the grid has acknowledged, or an empty directory. Returns like
    * {@link #restorePath}.
@@ -126,10 +164,15 @@ public final class Restorations {
   public CompletableFuture<Boolean> removePath(String path, Lane lane) {
     Entry entry = index.getEntry(path);
     LocalFile local = entry.getMain();
+    boolean isAbsent = context.filter().isOnlyOnGrid(entry);
     try {
-      requireIdle(entry, entry.isLocalDirectory());
+      if (!isAbsent) {
+        requireIdle(entry, entry.isLocalDirectory());
+      }
       if (entry.isConflict()) {
         throw new IOException("the path has a conflict; resolve it first");
+      } else if (hasAbsentChild(entry)) {
+        throw new IOException("the directory is not empty");
       }
       if (localRows.getLocalState(entry) instanceof LocalState.Committed) {
         throw new BusyException("the path has a change that is not acknowledged yet");
@@ -137,7 +180,9 @@ public final class Restorations {
     } catch (IOException e) {
       return CompletableFuture.failedFuture(e);
     }
-    if (local == null) {
+    if (isAbsent) {
+      return isDryRun ? planRemoval(index.getDiskPath(path), false, lane) : fetchAndRetry(path);
+    } else if (local == null) {
       return CompletableFuture.completedFuture(false);
     }
     if (isDryRun) {
@@ -153,8 +198,16 @@ public final class Restorations {
   public CompletableFuture<Boolean> renamePath(String path, String targetPath, Lane lane)
       throws IOException {
     Entry entry = index.getEntry(path);
-    requireIdle(entry, entry.showsDirectory());
-    requireIdle(index.getEntry(targetPath), entry.showsDirectory());
+    if (context.filter().isOnlyOnGrid(getEntry(targetPath))) {
+      throw new IOException("'%s' is in use".formatted(targetPath));
+    } else if (!context.filter().isOnlyOnGrid(entry)) {
+      requireIdle(entry, entry.showsDirectory());
+    } else if (!isDryRun) {
+      return fetchAndRetry(path);
+    }
+    if (!context.filter().isOnlyOnGrid(index.getEntry(targetPath))) {
+      requireIdle(index.getEntry(targetPath), entry.showsDirectory());
+    }
     if (isDryRun) {
       plannedRemovals.add(index.getDiskPath(path));
       return CompletableFuture.completedFuture(true);
@@ -164,6 +217,9 @@ public final class Restorations {
 
   /** Resolves the conflict at {@code path} with {@code kept}. */
   public CompletableFuture<Void> keepVersion(String path, Version kept) {
+    if (!isDryRun && context.filter().isOnlyOnGrid(index.getEntry(path))) {
+      return fetchPath.apply(path).thenCompose(_ -> keepVersion(path, kept));
+    }
     String keepPath =
         index.getEntry(path).copyPaths().stream()
             .filter(copy -> {

@@ -80,6 +80,16 @@ public final class PinnedPaths {
         return pin;
       }
     }
+    for (NodeView node :
+        path.isEmpty() ? List.<NodeView>of() : index.getEntry(path).view().listDirectories()) {
+      // A directory that was renamed over another is a new node, with the renamed one as its first
+      // source.
+      Pin pin =
+          node.link().sources().isEmpty() ? null : pinsByNode.get(node.link().sources().getFirst());
+      if (pin != null) {
+        return pin;
+      }
+    }
     Pin pin = pinsByPath.get(path);
     return pin != null && findShownPath(pin) == null ? pin : null;
   }

@@ -82,7 +82,7 @@ final class NewPathRemover {
           || Arrays.binarySearch(sortedHashes, hashPath(entry.path())) >= 0) {
         continue;
       }
-      if (entry.isLocalDirectory()) {
+      if (entry.isDirectoryOnceFetched()) {
         newDirectories.add(entry.path());
       } else {
         removals.add(removePath.apply(entry.path()));

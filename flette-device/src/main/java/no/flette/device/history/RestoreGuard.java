@@ -2,9 +2,11 @@ package no.flette.device.history;
 
 import java.io.IOException;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import no.flette.core.DotSet;
@@ -29,6 +31,9 @@ final class RestoreGuard {
 
   /** Replacing one of these paths sets the change time of its other hard links. */
   private final Map<InodeState, String> pathsByUnchangedInode = new HashMap<>();
+
+  /** The paths that this restore downloads, so their change times show no edit. */
+  private final Set<String> fetchedPaths = new HashSet<>();
 
   private final FolderContext context;
   private final boolean removesNewPaths;
@@ -103,6 +108,7 @@ final class RestoreGuard {
 
   /** Fails unless {@code version} may replace the file of {@code entry}, if that differs. */
   void checkReplacement(Entry entry, Version version) throws IOException {
+    recordIfAbsent(entry);
     if (hasOtherContent(entry, List.of(version))) {
       checkRemoval(entry);
       if (!removesNewPaths && !(isVersionChosen && wasCreatedAgain(entry, version))) {
@@ -152,6 +158,7 @@ final class RestoreGuard {
 
   /** Fails unless the file of {@code entry} was shown at the request, and is not protected. */
   void checkRemoval(Entry entry) throws IOException {
+    recordIfAbsent(entry);
     LocalFile main = entry.getMain();
     if (main == null || main.isDirectory()) {
       return;
@@ -178,6 +185,12 @@ final class RestoreGuard {
         && entry.view().listFiles().stream().allMatch(node -> node.link().moveCount() == 0);
   }
 
+  private void recordIfAbsent(Entry entry) {
+    if (context.filter().isOnlyOnGrid(entry)) {
+      fetchedPaths.add(entry.path());
+    }
+  }
+
   private static boolean hasOtherContent(Entry entry, List<Version> versions) {
     LocalFile main = entry.getMain();
     return main != null
@@ -194,6 +207,9 @@ final class RestoreGuard {
   /** The change time also covers local saves, and versions that were merged but not installed. */
   private boolean hasChangedSinceRequest(String path, LocalFile main) {
     Version version = main.version();
+    if (version != null && fetchedPaths.contains(path)) {
+      return !requestKnowledge.containsDot(version.dot());
+    }
     long changeMillis = TimeUnit.NANOSECONDS.toMillis(main.snapshot().stat().changeNanos());
     FileStat stat = main.snapshot().stat();
     InodeState inode = new InodeState(stat.inode(), stat.modifiedNanos(), main.snapshot().hash());

@@ -34,7 +34,7 @@ final class RestorePlanner {
     }
     former.copies().stream().map(Sibling::version).forEach(versions::add);
     List<Step> steps = new ArrayList<>(versions.size());
-    if (!versions.isEmpty() && !former.isDirectory() && !current.isLocalDirectory()) {
+    if (!versions.isEmpty() && !former.isDirectory() && !current.isDirectoryOnceFetched()) {
       // A version that has the name now keeps it, or its sibling would replace it.
       LocalFile main = current.getMain();
       Version named =

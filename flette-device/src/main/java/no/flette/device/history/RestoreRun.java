@@ -270,7 +270,7 @@ final class RestoreRun implements HistoryApi.Restore {
 
   private void startPath(String path, List<Version> versions) {
     if (destination.removesNewPaths()
-        && destination.getEntry(path).isLocalDirectory()
+        && destination.getEntry(path).isDirectoryOnceFetched()
         && !hasRemainingDescendant(path)
         && versions.stream().noneMatch(version -> version.item() instanceof Item.Directory)
         && deferredVersionsByPath.putIfAbsent(path, versions) == null) {

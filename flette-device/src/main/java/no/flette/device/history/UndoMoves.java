@@ -18,6 +18,7 @@ import no.flette.core.FileId;
 import no.flette.core.PathKeys;
 import no.flette.device.engine.Restorations;
 import no.flette.device.history.UndoStatus.Outcome;
+import no.flette.device.index.rows.Entry;
 import no.flette.device.work.FolderContext;
 import no.flette.grid.history.UndoPlan.Move;
 import no.flette.platform.AsyncLoop;
@@ -152,7 +153,8 @@ final class UndoMoves {
 
   private CompletableFuture<Void> runStep(Step step) {
     pendingMoves.remove(step.move().chain().getNode());
-    if (context.index().getEntry(step.targetPath()).local() != null) {
+    Entry target = context.index().getEntry(step.targetPath());
+    if (target.local() != null || context.filter().isOnlyOnGrid(target)) {
       report.skipRename(step.path(), step.targetPath());
       return completedFuture(null);
     }

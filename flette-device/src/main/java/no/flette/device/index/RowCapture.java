@@ -3,6 +3,7 @@ package no.flette.device.index;
 import static no.flette.core.SmallLists.filterList;
 import static no.flette.core.SmallLists.mapList;
 
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -33,6 +34,10 @@ import org.jspecify.annotations.Nullable;
  * Changes nothing itself. docs/device.md has the table.
  */
 public final class RowCapture {
+  /** The directory with the nodes {@code origins}, at {@code originPath}, is now {@code path}. */
+  public record Replacement(String path, String originPath, List<FileId> origins) {}
+
+  private final List<Replacement> replacements = new ArrayList<>(0);
   private final FolderIndex index;
   private final RowTree tree;
   private final Capture capture;
@@ -58,6 +63,15 @@ public final class RowCapture {
 
   public boolean isSettled(String path) {
     return settledPaths.contains(path);
+  }
+
+  /** Records that absent entries must follow {@code replacement} after this action. */
+  public void addReplacement(Replacement replacement) {
+    replacements.add(replacement);
+  }
+
+  public List<Replacement> listReplacements() {
+    return List.copyOf(replacements);
   }
 
   public RowTree getTree() {
@@ -215,6 +229,17 @@ public final class RowCapture {
         LocalFile moved = copy.withCopy(new LocalFile.Copy(targetPath, false));
         ownRowsByPath.put(copyPath, copy.isRemoved() ? moved : RowTree.applyView(moved, view));
       }
+    }
+  }
+
+  /** Adds the moves of the nodes at {@code sourcePath}, without changing a row's path. */
+  public void addNodeMoves(String sourcePath, String targetPath) {
+    PathView view = getView(sourcePath);
+    if (!view.listFiles().isEmpty()) {
+      capture.moveFile(sourcePath, targetPath);
+    }
+    if (!view.listDirectories().isEmpty()) {
+      capture.finishDirectoryMove(capture.beginDirectoryMove(sourcePath, targetPath), sourcePath);
     }
   }
 

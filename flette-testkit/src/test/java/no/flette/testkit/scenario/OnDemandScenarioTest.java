@@ -10,9 +10,12 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import no.flette.device.DeviceConfig;
+import no.flette.device.history.HistoryApi;
 import no.flette.device.ondemand.OnDemandFiles;
 import no.flette.platform.Futures;
+import no.flette.testkit.ExpectedFailure;
 import no.flette.testkit.simulator.SimulatedCluster;
+import no.flette.testkit.simulator.SimulatedDevice;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -249,6 +252,132 @@ class OnDemandScenarioTest extends BaseHistoryScenarioTest {
 
     assertThat(beta.readAllTexts()).isEmpty();
     assertThat(alpha.readAllTexts()).isEqualTo(FILES);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "d/a.dwg, x/x.dwg",
+    "d/b.dwg, x/b.dwg",
+    "d/a.dwg, x/b.dwg",
+    "d/e/c.dwg, x/x.dwg",
+    "d/e/c.dwg, x/e/y.dwg",
+    "d/a.dwg, x"
+  })
+  void exchangeOfPartlyFetchedDirectoriesMovesAllTheirFiles(String firstPath, String secondPath)
+      throws IOException {
+    writeFiles(alpha, Map.of("x/x.dwg", "x", "x/b.dwg", "other b", "x/e/y.dwg", "y"));
+    fetchPath(firstPath);
+    fetchPath(secondPath);
+    runFor(5);
+    exchangeDirectories(beta);
+
+    syncAfterDelay();
+
+    assertThat(alpha.readAllTexts())
+        .isEqualTo(
+            Map.of(
+                "top.txt",
+                "top",
+                "x/a.dwg",
+                "a",
+                "x/b.dwg",
+                "b",
+                "x/e/c.dwg",
+                "c",
+                "d/x.dwg",
+                "x",
+                "d/b.dwg",
+                "other b",
+                "d/e/y.dwg",
+                "y"));
+  }
+
+  @Test
+  @ExpectedFailure(messagePart = "a conflict is flagged")
+  void exchangeOfAbsentFilesWithOneNameFlagsNoConflict() throws IOException {
+    writeFiles(alpha, Map.of("x/x.dwg", "x", "x/b.dwg", "other b"));
+    fetchPath("d/a.dwg");
+    fetchPath("x/x.dwg");
+    runFor(5);
+    exchangeDirectories(beta);
+
+    assertThat(
+            cluster
+                .getWorld()
+                .runUntil(() -> !gamma.listConflicts().isEmpty(), Duration.ofSeconds(60)))
+        .as("a conflict is flagged")
+        .isFalse();
+  }
+
+  @Test
+  void renameOverADeletedDirectoryMovesAllItsFiles() throws IOException {
+    writeAndSync(alpha, "x/x.dwg", "x");
+    fetchPath("d/a.dwg");
+    fetchPath("x/x.dwg");
+    runFor(5);
+    beta.getDisk().deleteRecursively("x");
+    beta.getDisk().renamePath("d", "x");
+    syncAfterDelay();
+
+    assertThat(alpha.readAllTexts()).containsOnlyKeys("top.txt", "x/a.dwg", "x/b.dwg", "x/e/c.dwg");
+    assertThat(alpha.listEntries()).doesNotContainKey("d");
+  }
+
+  @Test
+  void pinFollowsAColleaguesExchange() throws IOException {
+    writeAndSync(alpha, "x/x.dwg", "x");
+    runCommand(files -> files.pinPath("d"));
+    syncAfterDelay();
+    exchangeDirectories(alpha);
+    syncAfterDelay();
+    writeFiles(alpha, Map.of("x/later.dwg", "pinned", "d/later.dwg", "not pinned"));
+
+    assertThat(beta.readAllTexts()).containsValue("pinned").doesNotContainValue("not pinned");
+  }
+
+  @Test
+  void newDirectoryWithTheFetchedNamesIsNoSaveOfTheRenamedOne() throws IOException {
+    fetchPath("d/a.dwg");
+    runFor(5);
+    beta.getDisk().renamePath("d", "r");
+    beta.writeText("d/a.dwg", "template");
+    syncAfterDelay();
+
+    assertThat(alpha.readAllTexts())
+        .containsOnlyKeys("top.txt", "d/a.dwg", "r/a.dwg", "r/b.dwg", "r/e/c.dwg");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void restoreAndUndoDownloadOnlyWhatTheyChange(boolean isUndo) throws IOException {
+    long timeMillis = markTime().timeMillis();
+    gamma.getDisk().deleteFile("d/b.dwg");
+    gamma.getDisk().renamePath("d/e", "d/f");
+    writeFiles(gamma, Map.of("d/a.dwg", "damaged", "d/new/n.dwg", "new"));
+    syncAfterDelay();
+
+    if (isUndo) {
+      beta.awaitResult(() ->
+          getHistory(beta)
+              .startDeviceUndo(gamma.getDeviceName(), timeMillis, false)
+              .awaitCompletion());
+    } else {
+      assertThat(
+              restorePath(beta, "", new HistoryApi.Time(timeMillis, false, false, true, false))
+                  .skipped())
+          .isEmpty();
+    }
+    syncAfterDelay();
+
+    assertThat(alpha.readAllTexts()).isEqualTo(FILES);
+    assertThat(alpha.listEntries()).doesNotContainKeys("d/new", "d/f");
+    assertThat(beta.listEntries()).doesNotContainKey("top.txt");
+  }
+
+  private static void exchangeDirectories(SimulatedDevice device) throws IOException {
+    device.getDisk().renamePath("d", "t");
+    device.getDisk().renamePath("x", "d");
+    device.getDisk().renamePath("t", "x");
   }
 
   private void restartWithCache(long cacheBytes) throws IOException {

@@ -104,6 +104,11 @@ public record Entry(
     return local != null && local.copy() == null ? local : null;
   }
 
+  /** Returns whether the working copy has a directory here, or would get one by a download. */
+  public boolean isDirectoryOnceFetched() {
+    return local == null ? showsDirectory() : isLocalDirectory();
+  }
+
   public boolean isLocalDirectory() {
     return local != null && local.isDirectory();
   }
