@@ -39,7 +39,8 @@ record PublicationOracle(
     List<Write> versions = listWrites(write -> contentIds.contains(write.contentId));
     List<Write> saves = versions.stream().filter(this::isQueued).toList();
     saves.forEach(write -> markPublished(write, path));
-    if (markDuplicates(versions, WorkingCopyReader.removeCopyMarkers(path))
+    if (markDuplicates(versions, path)
+        || markDuplicates(versions, WorkingCopyReader.removeCopyMarkers(path))
         || versions.stream().anyMatch(write -> write.isRepeatable)) {
       return;
     }
