@@ -46,8 +46,8 @@ public record BaseRecord(
               dot, Kind.ATTRIBUTE, attribute.versionDot(), DotSet.EMPTY, DotSet.EMPTY, false);
       case Change.Location _ ->
           new BaseRecord(dot, Kind.LOCATION, null, DotSet.EMPTY, DotSet.EMPTY, false);
-      case Change.Remove _, Change.Collect _ ->
-          throw new IllegalArgumentException("change is never live: " + change);
+      case Change.Remove _, Change.Collect _, Change.Claim _ ->
+          throw new IllegalArgumentException("change is never applied: " + change);
     };
   }
 

@@ -122,6 +122,24 @@ public sealed interface Change {
   record Collect() implements Change {}
 
   /**
+   * The notice that its author works on a file. It is the only record of its node, which has the
+   * home path {@link #HOME_PATH} and is never shown. A COLLECT releases it.
+   *
+   * @param file the claimed node
+   * @param path the path of {@code file} on the author
+   */
+  record Claim(FileId file, String path, long expiryMillis, String note) implements Change {
+    public static final String HOME_PATH = ".flette-claims";
+    public static final int MAX_NOTE_LENGTH = 200;
+
+    /** Returns whether {@code note} is one line of at most {@link #MAX_NOTE_LENGTH} characters. */
+    public static boolean isValidNote(String note) {
+      return note.codePoints().count() <= MAX_NOTE_LENGTH
+          && note.codePoints().noneMatch(Character::isISOControl);
+    }
+  }
+
+  /**
    * A move in log format 2. It supplies a link, and shows no version.
    *
    * @param renameCount the number of moves of this file with depth 0, including this one
@@ -134,6 +152,11 @@ public sealed interface Change {
   /** Returns false if the record only replaces others. */
   default boolean canBeLive() {
     return !(this instanceof Remove || this instanceof Collect);
+  }
+
+  /** Returns false for a COLLECT and a CLAIM, which describe no change of a working copy. */
+  default boolean isWorkingCopyChange() {
+    return !(this instanceof Collect || this instanceof Claim);
   }
 
   /** Replaces provisional dots. {@code mapping} must return every other dot unchanged. */

@@ -44,6 +44,10 @@ public record Permissions(int bits) {
     return (bits & PARTIAL) != 0;
   }
 
+  public Permissions withReadOnly(boolean isReadOnly) {
+    return of(isReadOnly ? bits | READ_ONLY : bits & ~READ_ONLY);
+  }
+
   /** Returns these flags without {@link #PARTIAL}, which only local state can store. */
   public Permissions withoutPartialMark() {
     return isPartial() ? of(bits & ALL_BITS) : this;

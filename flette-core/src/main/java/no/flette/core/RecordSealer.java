@@ -34,7 +34,7 @@ public final class RecordSealer {
           case Change.Save _, Change.Remove _ -> true;
           case Change.Keep keep ->
               keep.guard().isEmpty() && !home.isDead(keep.version().dot(), knowledge);
-          case Change.Attribute _, Change.Collect _, Change.Location _ -> false;
+          case Change.Attribute _, Change.Collect _, Change.Location _, Change.Claim _ -> false;
         };
     if (change instanceof Change.Save save) {
       // Only a moved conflict copy ranks below its time, so that it stays a copy.

@@ -88,7 +88,8 @@ public final class SegmentMerge {
     LogRecord record = committed.segment().records().get(recordIndex);
     if (missingContext.isEmpty()
         || !record.change().canBeLive()
-        || record.change() instanceof Change.Attribute) {
+        || record.change() instanceof Change.Attribute
+        || record.change() instanceof Change.Claim) {
       return DotSet.EMPTY;
     }
     // A set is dropped once all its dots have arrived, and must last until a kept version has.

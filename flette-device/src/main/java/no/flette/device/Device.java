@@ -15,6 +15,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import no.flette.core.PathKeys;
 import no.flette.device.DeviceApi.Status;
+import no.flette.device.claims.FolderClaims;
 import no.flette.device.disk.RestoredBackupException;
 import no.flette.device.engine.ChangeDiscarder;
 import no.flette.device.history.HistoryApi;
@@ -281,6 +282,11 @@ public final class Device implements DeviceApi, Closeable {
   @Override
   public OnDemandFiles getOnDemandFiles(String folderName) throws IOException {
     return folders.getOpenFolder(folderName).getOnDemandFiles();
+  }
+
+  @Override
+  public FolderClaims getClaims(String folderName) throws IOException {
+    return folders.getOpenFolder(folderName).getSync().getClaims();
   }
 
   @Override

@@ -7,6 +7,8 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
+import no.flette.device.claims.FileClaim;
+import no.flette.device.claims.FolderClaims;
 import no.flette.device.engine.ChangeDiscarder;
 import no.flette.device.filter.PathWarning;
 import no.flette.device.history.HistoryApi;
@@ -62,13 +64,15 @@ public interface DeviceApi {
       List<BlockedPath> blocked,
       long warningCount,
       List<PathWarning> warnings,
-      List<OpenDocument> openElsewhere) {
+      List<OpenDocument> openElsewhere,
+      List<FileClaim> claims) {
     static final FolderStatus EMPTY =
-        new FolderStatus(0, 0, 0, 0, 0, List.of(), List.of(), 0, List.of(), List.of());
+        new FolderStatus(0, 0, 0, 0, 0, List.of(), List.of(), 0, List.of(), List.of(), List.of());
 
-    /** A daemon of release 0.1.0 sends no {@code warnings}. */
+    /** A daemon of release 0.1.0 sends neither {@code warnings} nor {@code claims}. */
     public FolderStatus {
       warnings = Objects.requireNonNullElse(warnings, List.of());
+      claims = Objects.requireNonNullElse(claims, List.of());
     }
 
     FolderStatus withProblem(String problem) {
@@ -90,7 +94,8 @@ public interface DeviceApi {
           blocked,
           warningCount,
           warnings,
-          openElsewhere);
+          openElsewhere,
+          claims);
     }
   }
 
@@ -137,6 +142,9 @@ public interface DeviceApi {
 
   /** Returns the commands of a running folder with files on demand, or throws with the reason. */
   OnDemandFiles getOnDemandFiles(String folder) throws IOException;
+
+  /** Returns the claims of a running folder, or throws with the reason. */
+  FolderClaims getClaims(String folder) throws IOException;
 
   /** Returns the milestones of a shared folder, also if it is archived or not joined. */
   MilestoneAccess getMilestones(String folder) throws IOException;

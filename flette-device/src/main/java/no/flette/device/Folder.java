@@ -195,6 +195,7 @@ final class Folder implements Closeable {
         List.of(),
         0,
         List.of(),
+        List.of(),
         List.of());
   }
 

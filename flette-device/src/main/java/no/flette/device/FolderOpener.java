@@ -14,6 +14,7 @@ import no.flette.device.disk.DisplacedName;
 import no.flette.device.disk.MarkerNames;
 import no.flette.device.disk.Orphans;
 import no.flette.device.disk.PrivateArea;
+import no.flette.device.disk.ProtectedFiles;
 import no.flette.device.disk.RestoredBackupException;
 import no.flette.device.disk.RootEvidence;
 import no.flette.device.disk.RootMarker;
@@ -296,7 +297,11 @@ final class FolderOpener {
                   PrivateArea.prepareDirectories(root, isKnown ? knownPaths : usedPaths);
                   LegacyLogs.deleteLogs(root);
                   return SharedFileSystem.wrapWorkingCopy(
-                      new WorkingCopy(root, environment.clock(), marker));
+                      new WorkingCopy(
+                          root,
+                          environment.clock(),
+                          marker,
+                          ProtectedFiles.loadFiles(root, evidence.hasProtectedFiles())));
                 }))
         .thenApply(workingCopy -> {
           RootMarker marker = workingCopy.marker();

@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
 import no.flette.device.checkpoint.CheckpointMerger;
+import no.flette.device.claims.FolderClaims;
 import no.flette.device.engine.EngineStatus;
 import no.flette.device.filter.FilterLoader;
 import no.flette.device.filter.PathWarning;
@@ -25,13 +26,16 @@ final class FolderStatusReporter {
   private final EngineStatus engine;
   private final CheckpointMerger merger;
   private final DisplacedFileRecovery orphans;
+  private final FolderClaims claims;
 
   FolderStatusReporter(
       FolderContext context,
       Scanner scanner,
       EngineStatus engine,
       CheckpointMerger merger,
-      DisplacedFileRecovery orphans) {
+      DisplacedFileRecovery orphans,
+      FolderClaims claims) {
+    this.claims = claims;
     this.context = context;
     this.scanner = scanner;
     this.engine = engine;
@@ -107,7 +111,8 @@ final class FolderStatusReporter {
             .flatMap(notice ->
                 notice.getValue().stream()
                     .map(path -> new DeviceApi.OpenDocument(path, notice.getKey())))
-            .toList());
+            .toList(),
+        claims.listClaims());
   }
 
   List<BlockedPath> listBlocked(BlockedPath.Kind kind) {

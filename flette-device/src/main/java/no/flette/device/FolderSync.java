@@ -9,6 +9,8 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import no.flette.core.DotSet;
 import no.flette.device.checkpoint.HiddenNodeCollector;
+import no.flette.device.claims.ClaimProtection;
+import no.flette.device.claims.FolderClaims;
 import no.flette.device.engine.ChangeDiscarder;
 import no.flette.device.engine.EngineStatus;
 import no.flette.device.engine.FolderEngine;
@@ -43,6 +45,8 @@ final class FolderSync implements Closeable {
   private final PreviousRecords previousRecords;
   private final LogReceiver receiver;
   private final FolderWaits waits;
+  private final FolderClaims claims;
+  private final ClaimProtection protection;
   private final UncoveredPaths uncoveredPaths;
   private final FolderStatusReporter statusReporter;
 
@@ -61,13 +65,16 @@ final class FolderSync implements Closeable {
     this.monitor = new ChangeMonitor(context, engine, scans);
     this.receiver = new LogReceiver(context, engine, rebuildState);
     DisplacedFileRecovery displacedFiles = engine.createDisplacedFileRecovery(search);
+    this.claims = new FolderClaims(context, engine.getQueue());
+    this.protection = new ClaimProtection(context, claims);
     this.statusReporter =
         new FolderStatusReporter(
             context,
             monitor.getScanner(),
             engine.getStatus(),
             receiver.getMerger(),
-            displacedFiles);
+            displacedFiles,
+            claims);
     this.rebuild =
         new IndexRebuild(
             context,
@@ -77,7 +84,8 @@ final class FolderSync implements Closeable {
             search,
             () -> statusReporter.listBlocked(BlockedPath.Kind.UNSAVED));
     this.recovered = rebuild.awaitRebuilt().thenCompose(_ -> displacedFiles.recoverSaves());
-    this.waits = new FolderWaits(context, monitor, engine, rebuild, statusReporter, recovered);
+    this.waits =
+        new FolderWaits(context, monitor, engine, rebuild, statusReporter, protection, recovered);
   }
 
   void startSync() {
@@ -94,6 +102,7 @@ final class FolderSync implements Closeable {
     engine.getBarrier().startTracking(monitor::flushWatcher);
     context.getScheduler().observeFuture(recovered, _ -> {});
     rebuild.startRebuild();
+    protection.startTracking();
   }
 
   DeviceApi.FolderStatus getStatus() {
@@ -114,6 +123,10 @@ final class FolderSync implements Closeable {
 
   List<TransferProgress> listTransfers() {
     return context.transfers().listProgress();
+  }
+
+  FolderClaims getClaims() {
+    return claims;
   }
 
   FolderWaits getWaits() {
@@ -170,6 +183,7 @@ final class FolderSync implements Closeable {
 
   @Override
   public void close() throws IOException {
+    protection.stopTracking();
     engine.getLoadedDocuments().close();
     engine.getRestoreDetector().close();
 

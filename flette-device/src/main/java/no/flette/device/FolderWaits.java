@@ -9,6 +9,7 @@ import java.io.IOException;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
+import no.flette.device.claims.ClaimProtection;
 import no.flette.device.engine.FolderEngine;
 import no.flette.device.filter.PathFilter;
 import no.flette.device.index.rows.PathSet;
@@ -25,6 +26,7 @@ record FolderWaits(
     FolderEngine engine,
     IndexRebuild rebuild,
     FolderStatusReporter status,
+    ClaimProtection protection,
     CompletableFuture<Void> recovered) {
   CompletableFuture<Void> awaitFirstScan() {
     return monitor.getScanner().awaitFirstScan();
@@ -75,7 +77,9 @@ record FolderWaits(
         _ -> {
           context.filterLoader().retryRules();
           engine.retryInstalls();
-          return composeCancellable(context.generations().awaitWork(INSTALLATION), _ -> unsaved);
+          return composeCancellable(
+              context.generations().awaitWork(INSTALLATION),
+              _ -> composeCancellable(protection.awaitUpdate(), _ -> unsaved));
         });
   }
 

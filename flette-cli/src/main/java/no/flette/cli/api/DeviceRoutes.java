@@ -36,6 +36,7 @@ public final class DeviceRoutes {
     Map<String, LocalApiServer.Handler> handlers =
         new HashMap<>(HistoryRoutes.createRoutes(device, loop));
     handlers.putAll(new MilestoneRoutes(device, loop).createRoutes());
+    handlers.putAll(new ClaimRoutes(device, loop).createRoutes());
     handlers.putAll(new OnDemandRoutes(device, loop).createRoutes());
     handlers.putAll(
         Map.of(

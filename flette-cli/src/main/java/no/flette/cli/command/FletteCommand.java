@@ -39,6 +39,8 @@ public final class FletteCommand {
           OnDemandCommands.Pin.class,
           OnDemandCommands.Free.class,
           MountCommand.class,
+          ClaimCommands.Claim.class,
+          ClaimCommands.Release.class,
           ReloadCommand.class,
           CompletionCommand.class,
           UiCommand.class,

@@ -1,11 +1,14 @@
 package no.flette.cli.command;
 
 import java.time.Instant;
+import java.time.ZoneId;
 import java.util.ArrayList;
 import java.util.List;
 import no.flette.cli.home.Sizes;
+import no.flette.cli.home.Times;
 import no.flette.device.DeviceApi.FolderStatus;
 import no.flette.device.DeviceApi.Status;
+import no.flette.device.claims.FileClaim;
 import no.flette.device.filter.PathWarning;
 import no.flette.device.history.HistoryApi;
 import no.flette.device.transfer.TransferProgress;
@@ -52,9 +55,21 @@ final class StatusText {
               .forEach(document ->
                   lines.add(
                       "  %s/%s is open on %s".formatted(name, document.path(), document.device())));
+          folder.claims().forEach(claim -> lines.add("  " + formatClaim(name, claim)));
         });
     status.massDeletes().forEach(notice -> lines.add(formatMassDelete(notice)));
     return lines;
+  }
+
+  static String formatClaim(String folderName, FileClaim claim) {
+    return "%s/%s is claimed by %s until %s%s%s"
+        .formatted(
+            folderName,
+            claim.path(),
+            claim.isOwn() ? "this device" : claim.device(),
+            Times.formatTime(claim.expiryMillis(), ZoneId.systemDefault()),
+            claim.isQueued() ? " (not published yet)" : "",
+            claim.note().isEmpty() ? "" : ": " + claim.note());
   }
 
   private static String formatTransfer(String folderName, TransferProgress transfer) {

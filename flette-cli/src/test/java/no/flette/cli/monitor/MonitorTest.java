@@ -22,7 +22,17 @@ class MonitorTest {
   void escapesAFolderNameAndOmitsFileNames() {
     FolderStatus folder =
         new FolderStatus(
-            1, 2, 3, 4, 5, List.of("secret.rvt is shared"), List.of(), 0, List.of(), List.of());
+            1,
+            2,
+            3,
+            4,
+            5,
+            List.of("secret.rvt is shared"),
+            List.of(),
+            0,
+            List.of(),
+            List.of(),
+            List.of());
     Report report =
         NodeReports.describeDevice(new Status(10, 12, false, Map.of("Ø\"} 1\\", folder)));
 

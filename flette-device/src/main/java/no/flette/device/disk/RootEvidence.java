@@ -18,6 +18,7 @@ import org.jspecify.annotations.Nullable;
  * @param markerBirthNanos the birth time of the only marker; 0 if unknown
  * @param markerInode its inode; 0 if unknown
  * @param shownLogSize the size of the log of shown versions; the maximum if unknown
+ * @param hasProtectedFiles whether the list of {@link ProtectedFiles} exists
  */
 public record RootEvidence(
     List<String> markerNames,
@@ -26,7 +27,8 @@ public record RootEvidence(
     long changeCount,
     long markerBirthNanos,
     long markerInode,
-    long shownLogSize) {
+    long shownLogSize,
+    boolean hasProtectedFiles) {
   /** FAT and exFAT, which have this resolution, can renumber a renamed file. */
   private static final long FAT_BIRTH_TICK_NANOS = 10_000_000;
 

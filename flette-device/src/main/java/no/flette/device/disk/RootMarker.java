@@ -195,8 +195,10 @@ public final class RootMarker {
     RootIdentity identity = readIdentity(fileSystem, folderId, cached);
     List<String> markerNames = new ArrayList<>();
     List<String> foreignNames = new ArrayList<>();
+    boolean hasProtectedFiles = false;
     if (identity != null || fileSystem.statPath(PathKeys.METADATA_DIRECTORY) != null) {
       for (String name : fileSystem.listNames(PathKeys.METADATA_DIRECTORY)) {
+        hasProtectedFiles |= name.startsWith(ProtectionList.NAME_PREFIX);
         if (name.startsWith(MarkerNames.PREFIX)) {
           (MarkerNames.belongsToFolder(name, folderId) ? markerNames : foreignNames).add(name);
         }
@@ -222,7 +224,8 @@ public final class RootMarker {
         changeCount,
         birthNanos,
         birthNanos == 0 ? 0 : readInode(fileSystem, markerNames.getFirst()),
-        shownLog == null ? Long.MAX_VALUE : shownLog.size());
+        shownLog == null ? Long.MAX_VALUE : shownLog.size(),
+        hasProtectedFiles);
   }
 
   /** Returns {@code cached} if the file is unchanged, which saves reading the birth time. */

@@ -28,12 +28,16 @@ import org.jspecify.annotations.Nullable;
 /**
  * A tree whose files other programs have open or write-protected. Reads yield to those programs,
  * and a sync also covers the files that cannot be flushed. Neither has an effect outside Windows.
+ * {@link ProtectedFiles} appear with the permissions that they had before.
  */
 public final class SharedFileSystem implements FileSystem {
   private final FileSystem delegate;
   private final UnflushedCopies copies;
+  private final ProtectedFiles protectedFiles;
 
-  private SharedFileSystem(FileSystem delegate, UnflushedCopies copies) {
+  private SharedFileSystem(
+      FileSystem delegate, UnflushedCopies copies, ProtectedFiles protectedFiles) {
+    this.protectedFiles = protectedFiles;
     this.delegate = delegate;
     this.copies = copies;
   }
@@ -43,14 +47,21 @@ public final class SharedFileSystem implements FileSystem {
     UnflushedCopies copies = new UnflushedCopies(original);
     copies.recoverFiles();
     return new WorkingCopy(
-        new SharedFileSystem(original.fileSystem(), copies), original.clock(), original.marker());
+        new SharedFileSystem(original.fileSystem(), copies, original.protectedFiles()),
+        original.clock(),
+        original.marker(),
+        original.protectedFiles());
   }
 
   @Override
   public FileHandle openFile(String path, OpenMode mode) throws IOException {
-    return mode == OpenMode.READ && isUserPath(path)
-        ? delegate.openYielding(path)
-        : delegate.openFile(path, mode);
+    if (mode != OpenMode.READ) {
+      return delegate.openFile(path, mode);
+    }
+    return new MaskedFileHandle(
+        isUserPath(path) ? delegate.openYielding(path) : delegate.openFile(path, mode),
+        path,
+        protectedFiles);
   }
 
   @Override
@@ -75,12 +86,14 @@ public final class SharedFileSystem implements FileSystem {
 
   @Override
   public @Nullable FileStat statPath(String path) throws IOException {
-    return delegate.statPath(path);
+    ProtectedFiles.Mask mask = protectedFiles.createMask();
+    FileStat stat = delegate.statPath(path);
+    return stat == null ? null : mask.maskStat(path, stat);
   }
 
   @Override
   public List<DirectoryEntry> listDirectory(String path) throws IOException {
-    return delegate.listDirectory(path);
+    return protectedFiles.createMask().maskEntries(path, delegate.listDirectory(path));
   }
 
   @Override
@@ -95,7 +108,7 @@ public final class SharedFileSystem implements FileSystem {
 
   @Override
   public FileHandle openYielding(String path) throws IOException {
-    return delegate.openYielding(path);
+    return new MaskedFileHandle(delegate.openYielding(path), path, protectedFiles);
   }
 
   @Override
@@ -121,17 +134,19 @@ public final class SharedFileSystem implements FileSystem {
 
   @Override
   public void renamePath(String source, String target) throws IOException {
-    delegate.renamePath(source, target);
+    protectedFiles.runUnprotected(
+        List.of(source, target), () -> delegate.renamePath(source, target));
   }
 
   @Override
   public void replaceFile(String source, String target, String displaced) throws IOException {
-    delegate.replaceFile(source, target, displaced);
+    protectedFiles.runUnprotected(
+        List.of(source, target), () -> delegate.replaceFile(source, target, displaced));
   }
 
   @Override
   public void setPermissions(String path, Permissions permissions) throws IOException {
-    delegate.setPermissions(path, permissions);
+    protectedFiles.runUnprotected(List.of(path), () -> delegate.setPermissions(path, permissions));
   }
 
   @Override
@@ -248,7 +263,7 @@ public final class SharedFileSystem implements FileSystem {
     return delegate.listMappedFiles(maxAge);
   }
 
-  private static boolean isUserPath(String path) {
+  static boolean isUserPath(String path) {
     return !path.startsWith(PathKeys.METADATA_DIRECTORY + "/");
   }
 }

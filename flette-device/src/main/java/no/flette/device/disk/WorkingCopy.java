@@ -19,7 +19,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Blocking, thread-safe reads of a working copy that the scanner, publisher and installer share.
  */
-public record WorkingCopy(FileSystem fileSystem, Clock clock, RootMarker marker) {
+public record WorkingCopy(
+    FileSystem fileSystem, Clock clock, RootMarker marker, ProtectedFiles protectedFiles) {
   /** Covers the timestamp ticks of Linux (at most 10 ms) and Windows (15.6 ms). */
   private static final Duration FINE_TICK = Duration.ofMillis(20);
 

@@ -58,12 +58,19 @@ public final class HiddenNodes {
         ? List.of()
         : nodes.stream()
             .filter(node -> !hasShownDependent(node.id()) && !hasLegacyRename(node))
+            .filter(node -> !hasUnexpiredClaim(node, wallMillis))
             .toList();
   }
 
   private boolean hasShownDependent(FileId source) {
     return index.listDependents(source).stream()
         .anyMatch(id -> index.getState(id).hasEnabledRecord());
+  }
+
+  private static boolean hasUnexpiredClaim(NodeState node, long wallMillis) {
+    return node.records().stream()
+        .anyMatch(record ->
+            record.change() instanceof Change.Claim claim && claim.expiryMillis() > wallMillis);
   }
 
   private static boolean hasLegacyRename(NodeState node) {

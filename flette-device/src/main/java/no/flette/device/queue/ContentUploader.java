@@ -12,7 +12,6 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import no.flette.core.Change;
 import no.flette.core.Content;
 import no.flette.core.Item;
 import no.flette.core.NodeOperation;
@@ -191,7 +190,7 @@ final class ContentUploader {
   /** Returns the disk paths whose state a power loss must not undo once the record is published. */
   private Set<String> listChangedPaths(QueueEntry entry) {
     NodeOperation operation = entry.getOperation();
-    if (Operations.isGuardedKeep(operation) || operation.change() instanceof Change.Collect) {
+    if (Operations.isGuardedKeep(operation) || !operation.change().isWorkingCopyChange()) {
       return Set.of();
     }
     Set<String> paths = new LinkedHashSet<>();

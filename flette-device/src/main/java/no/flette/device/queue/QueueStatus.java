@@ -6,7 +6,6 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Stream;
-import no.flette.core.Change;
 import no.flette.device.index.rows.OutboxCommit;
 import no.flette.device.work.BlockedPath;
 import no.flette.device.work.FolderContext;
@@ -55,8 +54,7 @@ public final class QueueStatus {
         store
             .streamEntries()
             .filter(entry ->
-                !(entry.getOperation().change() instanceof Change.Collect)
-                    && listedPaths.add(entry.path))
+                entry.getOperation().change().isWorkingCopyChange() && listedPaths.add(entry.path))
             .limit(MAX_ACTIVITY_PATH_COUNT)
             .map(entry -> new Activity.QueuedPath(entry.path, getQueueReason(entry.unit)))
             .toList(),

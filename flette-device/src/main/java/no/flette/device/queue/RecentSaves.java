@@ -5,7 +5,6 @@ import java.util.Deque;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import no.flette.core.Change;
 import no.flette.core.LogRecord;
 import no.flette.device.queue.Activity.SavedPath;
 
@@ -20,7 +19,7 @@ final class RecentSaves {
     recordsBySequence.put(
         sequence,
         records.stream()
-            .filter(record -> !(record.change() instanceof Change.Collect))
+            .filter(record -> record.change().isWorkingCopyChange())
             .limit(MAX_PATH_COUNT)
             .toList());
   }

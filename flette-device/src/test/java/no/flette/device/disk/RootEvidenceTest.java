@@ -31,7 +31,8 @@ class RootEvidenceTest {
     metadata.setRootMarkers(MARKER_NAMES);
     metadata.setShownLogSize(indexedSize);
 
-    RootEvidence evidence = new RootEvidence(MARKER_NAMES, List.of(), null, 0, 0, 0, actualSize);
+    RootEvidence evidence =
+        new RootEvidence(MARKER_NAMES, List.of(), null, 0, 0, 0, actualSize, false);
 
     assertThat(evidence.findRestoreSign(metadata).isPresent()).isEqualTo(isRestore);
     assertThat(evidence.isOlderThan(metadata)).isEqualTo(isRestore);
@@ -58,7 +59,8 @@ class RootEvidenceTest {
             0,
             birthNanos,
             markerInode,
-            0);
+            0,
+            false);
     assertThat(evidence.findRestoreSign(binding).isPresent()).as(history).isEqualTo(isRestore);
   }
 

@@ -112,6 +112,7 @@ final class RecordDecoder {
       case LOCATION ->
           LegacyCodec.decodeLocation(
               proto.getLocation().getMove(), timeMillis + proto.getLocation().getRankDelta());
+      case CLAIM -> decodeClaim(proto.getClaim(), node);
       case KIND_NOT_SET -> throw new FormatException("change has no known kind");
     };
   }
@@ -168,6 +169,20 @@ final class RecordDecoder {
   private static Change decodeAttribute(ChangeProto.Attribute proto) throws FormatException {
     return new Change.Attribute(
         proto.hasVersion() ? decodeDot(proto.getVersion()) : null, proto.getModifiedNanos());
+  }
+
+  private static Change decodeClaim(ChangeProto.Claim proto, FileId node) throws FormatException {
+    if (!node.homePath().equals(Change.Claim.HOME_PATH)) {
+      throw new FormatException("the home path of a CLAIM is not " + Change.Claim.HOME_PATH);
+    }
+    if (!Change.Claim.isValidNote(proto.getNote())) {
+      throw new FormatException("the note of a CLAIM is too long or has a control character");
+    }
+    return new Change.Claim(
+        decodeNode(proto.getFile()),
+        WireTypes.checkPath("claim", proto.getPath()),
+        proto.getExpiryMillis(),
+        proto.getNote());
   }
 
   private static List<FileId> decodeNodes(String countName, List<NodeProto> protos, int maxCount)

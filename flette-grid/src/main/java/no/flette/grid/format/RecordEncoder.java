@@ -119,6 +119,13 @@ final class RecordEncoder {
                   .setIsRestore(remove.isRestore())
                   .setRankDelta(remove.rank() - timeMillis));
       case Change.Collect _ -> proto.setCollect(true);
+      case Change.Claim claim ->
+          proto.setClaim(
+              ChangeProto.Claim.newBuilder()
+                  .setFile(encodeNode(claim.file()))
+                  .setPath(claim.path())
+                  .setExpiryMillis(claim.expiryMillis())
+                  .setNote(claim.note()));
       case Change.Location location ->
           proto.setLocation(
               ChangeProto.Location.newBuilder()

@@ -66,7 +66,7 @@ public record PathChange(LiveRecord record, @Nullable String sourcePath) {
       case Change.Remove remove -> remove.rank();
       case Change.Location location -> location.rank();
       case Change.Keep keep -> Math.max(record.timeMillis(), keep.version().rank() + 1);
-      case Change.Attribute _, Change.Collect _ -> record.timeMillis();
+      case Change.Attribute _, Change.Collect _, Change.Claim _ -> record.timeMillis();
     };
   }
 

@@ -138,7 +138,8 @@ public final class RecentChanges implements LogSearch.Visitor {
   private boolean isListed(PathChange change) {
     FileScope scope = query.scope();
     Change kind = change.record().change();
-    return !(kind instanceof Change.Attribute || kind instanceof Change.Collect)
+    return kind.isWorkingCopyChange()
+        && !(kind instanceof Change.Attribute)
         && (scope.containsPath(change.getPath())
             || scope.containsMovedFile(change.getNode())
             || (change.sourcePath() != null && scope.containsPath(change.sourcePath())));

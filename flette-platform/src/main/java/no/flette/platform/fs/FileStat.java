@@ -80,6 +80,19 @@ public record FileStat(
         newGeneration);
   }
 
+  public FileStat withPermissions(Permissions newPermissions) {
+    return new FileStat(
+        type,
+        size,
+        modifiedNanos,
+        changeNanos,
+        inode,
+        newPermissions,
+        isMountPoint,
+        linkCount,
+        generation);
+  }
+
   public FileStat withoutLinks() {
     return linkCount == 1
         ? this

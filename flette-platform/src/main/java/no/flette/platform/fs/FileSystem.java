@@ -1,6 +1,7 @@
 package no.flette.platform.fs;
 
 import java.io.IOException;
+import java.nio.file.NoSuchFileException;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.List;
@@ -107,6 +108,18 @@ public interface FileSystem {
    * grants no more than the umask does.
    */
   void setPermissions(String path, Permissions permissions) throws IOException;
+
+  /**
+   * Sets or clears the owner's write permission of a regular file, and changes no other bit of its
+   * mode. The default suits a platform that has only a read-only flag.
+   */
+  default void setOwnerWritable(String path, boolean isWritable) throws IOException {
+    FileStat stat = statPath(path);
+    if (stat == null) {
+      throw new NoSuchFileException(path);
+    }
+    setPermissions(path, stat.permissions().withReadOnly(!isWritable));
+  }
 
   /**
    * Gives the staged entry {@code source} the group, mode and access control lists of the entry of

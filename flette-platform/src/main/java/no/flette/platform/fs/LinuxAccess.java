@@ -35,6 +35,10 @@ final class LinuxAccess {
     }
   }
 
+  static void setOwnerWritable(Descriptor file, boolean isWritable) throws IOException {
+    setMode(file, PosixModes.applyOwnerWritable(file.getStat().mode(), isWritable));
+  }
+
   /** Implements {@link FileSystem#inheritAccess}. */
   static void inheritAccess(LinuxRoot root, String source, String target, Permissions permissions)
       throws IOException {

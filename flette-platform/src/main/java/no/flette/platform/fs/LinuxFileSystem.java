@@ -157,6 +157,13 @@ final class LinuxFileSystem implements FileSystem {
   }
 
   @Override
+  public void setOwnerWritable(String path, boolean isWritable) throws IOException {
+    try (Descriptor file = root.openPath(path, Descriptor.READ_FLAGS)) {
+      LinuxAccess.setOwnerWritable(file, isWritable);
+    }
+  }
+
+  @Override
   public void setPermissions(String path, Permissions permissions) throws IOException {
     try (Descriptor entry = root.openPath(path, Descriptor.READ_FLAGS)) {
       LinuxAccess.setPermissions(entry, permissions);

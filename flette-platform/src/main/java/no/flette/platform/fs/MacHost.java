@@ -78,6 +78,11 @@ class MacHost implements NioHost {
     writeMode(entry, PosixModes.applyPermissions(readMode(entry), permissions, UMASK));
   }
 
+  @Override
+  public void setOwnerWritable(Path file, boolean isWritable) throws IOException {
+    writeMode(file, PosixModes.applyOwnerWritable(readMode(file), isWritable));
+  }
+
   /** A new entry always has the group of its directory on macOS. */
   @Override
   public void inheritAccess(Path source, Path target, Permissions permissions) throws IOException {

@@ -140,6 +140,11 @@ final class NioFileSystem implements FileSystem {
   }
 
   @Override
+  public void setOwnerWritable(String path, boolean isWritable) throws IOException {
+    host.setOwnerWritable(resolveEntry(path), isWritable);
+  }
+
+  @Override
   public void setPermissions(String path, Permissions permissions) throws IOException {
     host.setPermissions(resolveEntry(path), permissions);
   }

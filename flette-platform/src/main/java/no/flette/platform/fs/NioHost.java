@@ -19,6 +19,9 @@ interface NioHost {
   /** Implements {@link FileSystem#setPermissions}. */
   void setPermissions(Path entry, Permissions permissions) throws IOException;
 
+  /** Implements {@link FileSystem#setOwnerWritable}. */
+  void setOwnerWritable(Path file, boolean isWritable) throws IOException;
+
   /** Implements {@link FileSystem#inheritAccess} for a file or directory, without the sync. */
   void inheritAccess(Path source, Path target, Permissions permissions) throws IOException;
 

@@ -50,6 +50,10 @@ final class PosixModes {
     return result;
   }
 
+  static int applyOwnerWritable(int mode, boolean isWritable) {
+    return isWritable ? mode | 0200 : mode & ~0200;
+  }
+
   /**
    * Returns whether a new entry takes its access rights from the old one. An owner-only entry has
    * none for other users to pass on.

@@ -54,6 +54,11 @@ final class WindowsHost implements NioHost {
     return new YieldingFileHandle(file, /* keepsAccessTime= */ true);
   }
 
+  @Override
+  public void setOwnerWritable(Path file, boolean isWritable) throws IOException {
+    setPermissions(file, Permissions.DEFAULT.withReadOnly(!isWritable));
+  }
+
   /** Windows has only the read-only flag. A read-only file cannot be flushed later. */
   @Override
   public void setPermissions(Path entry, Permissions permissions) throws IOException {

@@ -174,6 +174,7 @@ final class PublicationMonitor implements SimulatedNetwork.FrameObserver {
       case Change.Remove _ -> oracle.checkDelete(path, directoryIds.contains(record.getNode()));
       // The only record that needs no user's action. No wait must cover it.
       case Change.Collect _ -> author.lastActionSequence = context.history.advanceSequence();
+      case Change.Claim _ -> {}
       case Change.Location _ ->
           throw new Violation(
               Invariant.I10_USER_ACTION, author.name + " publishes a format 2 move at " + path);

@@ -42,6 +42,7 @@ public final class RecordRows {
   private static final int IS_RESTORE = 2;
 
   private static final int LOCATION = 7;
+  private static final int CLAIM = 8;
 
   private RecordRows() {}
 
@@ -95,6 +96,13 @@ public final class RecordRows {
             (remove.isResolution() ? IS_RESOLUTION : 0) | (remove.isRestore() ? IS_RESTORE : 0));
       }
       case Change.Collect _ -> row.writeNumber(COLLECT);
+      case Change.Claim claim -> {
+        row.writeNumber(CLAIM);
+        VersionRows.writeNode(row, claim.file());
+        row.writePath(claim.path());
+        row.writeSignedNumber(claim.expiryMillis());
+        row.writeText(claim.note());
+      }
       case Change.Location location -> {
         row.writeNumber(LOCATION);
         row.writePath(location.sourcePath());
@@ -123,6 +131,9 @@ public final class RecordRows {
         yield new Change.Remove((flags & IS_RESOLUTION) != 0, 0, (flags & IS_RESTORE) != 0);
       }
       case COLLECT -> new Change.Collect();
+      case CLAIM ->
+          new Change.Claim(
+              VersionRows.readNode(row), row.readPath(), row.readSignedNumber(), row.readText());
       case LOCATION ->
           new Change.Location(
               row.readPath(),

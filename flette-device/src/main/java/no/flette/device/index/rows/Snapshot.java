@@ -146,19 +146,7 @@ public record Snapshot(FileStat stat, Hash hash, boolean isRacy) {
   }
 
   public Snapshot withPermissions(Permissions permissions) {
-    return new Snapshot(
-        new FileStat(
-            stat.type(),
-            stat.size(),
-            stat.modifiedNanos(),
-            stat.changeNanos(),
-            stat.inode(),
-            permissions,
-            stat.isMountPoint(),
-            stat.linkCount(),
-            stat.generation()),
-        hash,
-        isRacy);
+    return new Snapshot(stat.withPermissions(permissions), hash, isRacy);
   }
 
   public Snapshot markRacy() {

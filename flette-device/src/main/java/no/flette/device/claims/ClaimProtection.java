@@ -1,0 +1,146 @@
+package no.flette.device.claims;
+
+import java.time.Duration;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
+import no.flette.core.Change;
+import no.flette.device.disk.ProtectedFiles;
+import no.flette.device.index.FolderIndex;
+import no.flette.device.work.FolderContext;
+import no.flette.platform.Lane;
+import no.flette.platform.Workers;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Keeps the {@link ProtectedFiles} equal to the local files that only other devices have claimed.
+ * It schedules nothing in a folder without claims. Confined to the event loop.
+ */
+public final class ClaimProtection {
+  /** Combines the changes of a burst into one update. */
+  private static final Duration UPDATE_DELAY = Duration.ofMillis(200);
+
+  /** Finds expired claims, also after a suspend, and retries failures. */
+  private static final Duration POLL_INTERVAL = Duration.ofSeconds(5);
+
+  private final FolderContext context;
+  private final FolderIndex index;
+  private final FolderClaims claims;
+  private final ProtectedFiles protectedFiles;
+  private CompletableFuture<Void> lastUpdate = CompletableFuture.completedFuture(null);
+  private boolean hasClaims;
+  private boolean hasFailed;
+  private boolean isUpdateScheduled;
+  private boolean isPollScheduled;
+  private boolean isStopped;
+
+  public ClaimProtection(FolderContext context, FolderClaims claims) {
+    this.context = context;
+    this.index = context.index();
+    this.claims = claims;
+    this.protectedFiles = context.workingCopy().protectedFiles();
+  }
+
+  public void startTracking() {
+    index.setKnowledgeObserver(this::observeRecords);
+    claims.setChangeObserver(() -> {
+      observeRecords();
+      return awaitUpdate();
+    });
+    index.addLocalObserver((_, _) -> requestUpdate());
+    protectedFiles.setMoveObserver(() -> context.getScheduler().execute(this::requestUpdate));
+    observeRecords();
+  }
+
+  public void stopTracking() {
+    isStopped = true;
+  }
+
+  /** Completes when the modes reflect the current claims, or the attempt has failed. */
+  public CompletableFuture<Void> awaitUpdate() {
+    if (isActive()) {
+      lastUpdate = lastUpdate.thenCompose(_ -> updateFiles());
+    }
+    return lastUpdate.copy();
+  }
+
+  private void observeRecords() {
+    hasClaims = !index.getEntry(Change.Claim.HOME_PATH).nodes().isEmpty();
+    requestUpdate();
+  }
+
+  private boolean isActive() {
+    return !isStopped && (hasClaims || hasFailed || protectedFiles.hasFiles());
+  }
+
+  private void requestUpdate() {
+    if (!isUpdateScheduled && isActive()) {
+      isUpdateScheduled = true;
+      context.getScheduler().observeFuture(lastUpdate, _ -> scheduleUpdate());
+    }
+  }
+
+  private void scheduleUpdate() {
+    context
+        .getScheduler()
+        .scheduleTask(
+            UPDATE_DELAY,
+            () -> {
+              isUpdateScheduled = false;
+              context.getScheduler().observeFuture(awaitUpdate(), _ -> schedulePoll());
+            });
+  }
+
+  private void schedulePoll() {
+    if (!isPollScheduled && isActive()) {
+      isPollScheduled = true;
+      context
+          .getScheduler()
+          .scheduleTask(
+              POLL_INTERVAL,
+              () -> {
+                isPollScheduled = false;
+                requestUpdate();
+              });
+    }
+  }
+
+  private CompletableFuture<Void> updateFiles() {
+    // Such an index lacks claims or local files.
+    if (isStopped || index.getMetadata().isRebuilding() || index.isMergingCheckpoint()) {
+      return CompletableFuture.completedFuture(null);
+    }
+    List<FileClaim> current = claims.listClaims();
+    hasClaims = !current.isEmpty();
+    Set<String> diskPaths = selectDiskPaths(current);
+    if (diskPaths.isEmpty() && !hasFailed && !protectedFiles.hasFiles()) {
+      return CompletableFuture.completedFuture(null);
+    }
+    hasFailed = false;
+    return FolderContext.recoverFromFailure(
+        Workers.runAction(
+            context.getScheduler(),
+            Lane.INTERACTIVE,
+            () -> {
+              context.workingCopy().verifyRoot();
+              protectedFiles.updateFiles(diskPaths);
+            }),
+        error -> {
+          hasFailed = true;
+          LoggerFactory.getLogger(ClaimProtection.class)
+              .debug("folder {}: cannot update the claimed files", context.folderName(), error);
+        });
+  }
+
+  private Set<String> selectDiskPaths(List<FileClaim> current) {
+    Set<String> ownPaths =
+        current.stream().filter(FileClaim::isOwn).map(FileClaim::path).collect(Collectors.toSet());
+    return current.stream()
+        .map(FileClaim::path)
+        .filter(path -> !ownPaths.contains(path) && index.getEntry(path).getMain() != null)
+        .map(index::getDiskPath)
+        .collect(Collectors.toCollection(TreeSet::new));
+  }
+}

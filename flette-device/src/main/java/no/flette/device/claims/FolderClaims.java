@@ -1,0 +1,244 @@
+package no.flette.device.claims;
+
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
+import no.flette.core.Chain;
+import no.flette.core.Change;
+import no.flette.core.DotSet;
+import no.flette.core.FileId;
+import no.flette.core.Item;
+import no.flette.core.Link;
+import no.flette.core.LiveRecord;
+import no.flette.core.NodeOperation;
+import no.flette.core.Version;
+import no.flette.device.index.FolderIndex;
+import no.flette.device.index.rows.Entry;
+import no.flette.device.index.rows.StoredNode;
+import no.flette.device.queue.OperationQueue;
+import no.flette.device.queue.UserAction;
+import no.flette.device.work.FolderContext;
+import no.flette.platform.Lane;
+
+/** Creates, releases and lists the claims of one folder. Confined to the event loop. */
+public final class FolderClaims {
+  public static final Duration MAX_DURATION = Duration.ofDays(366);
+
+  /** All claims of a folder are in one row of the index. */
+  private static final int MAX_CLAIM_COUNT = 1_000;
+
+  /** A device whose clock is ahead by less than this removes no claim of another too early. */
+  private static final Duration COLLECTION_DELAY = Duration.ofDays(7);
+
+  private static final Duration ACKNOWLEDGEMENT_TIMEOUT = Duration.ofSeconds(5);
+  private static final Duration POLL_INTERVAL = Duration.ofMillis(20);
+
+  /**
+   * The outcome of a command.
+   *
+   * @param isPublished false if the change is only queued, as on a device that is offline
+   * @param claims those that the file has afterwards
+   */
+  public record Result(boolean isPublished, List<FileClaim> claims) {}
+
+  private record StoredClaim(LiveRecord record, Change.Claim change, FileClaim description) {}
+
+  private final FolderContext context;
+  private final FolderIndex index;
+  private final OperationQueue queue;
+  private Supplier<CompletableFuture<Void>> changeObserver =
+      () -> CompletableFuture.completedFuture(null);
+
+  public FolderClaims(FolderContext context, OperationQueue queue) {
+    this.context = context;
+    this.index = context.index();
+    this.queue = queue;
+  }
+
+  /** Returns the unexpired claims of all devices, by path and then oldest first. */
+  public List<FileClaim> listClaims() {
+    long wallMillis = getWallMillis();
+    return listStoredClaims().stream()
+        .map(StoredClaim::description)
+        .filter(claim -> claim.expiryMillis() > wallMillis)
+        .sorted(Comparator.comparing(FileClaim::path).thenComparingLong(FileClaim::timeMillis))
+        .toList();
+  }
+
+  /** Claims the file at {@code path}, in place of this device's previous claim of it. */
+  public CompletableFuture<Result> claimFile(String path, Duration duration, String note)
+      throws IOException {
+    if (!duration.isPositive() || duration.compareTo(MAX_DURATION) > 0) {
+      throw new IOException("a claim lasts from 1s to %dd".formatted(MAX_DURATION.toDays()));
+    }
+    if (!Change.Claim.isValidNote(note)) {
+      throw new IOException(
+          "the note must be one line of at most %d characters"
+              .formatted(Change.Claim.MAX_NOTE_LENGTH));
+    }
+    requireWriteAccess();
+    Version version =
+        findFileVersion(index.getEntry(path))
+            .orElseThrow(() ->
+                new IOException(
+                    "'%s' is not a synced file; a directory, a link, a conflict copy or an ignored file cannot be claimed"
+                        .formatted(path)));
+    Predicate<FileClaim> isReplaced = claim -> claim.isOwn() && claim.path().equals(path);
+    if (listClaims().stream().filter(isReplaced.negate()).count() >= MAX_CLAIM_COUNT) {
+      throw new IOException(
+          "folder '%s' has the maximum of %d claims; release one first"
+              .formatted(context.folderName(), MAX_CLAIM_COUNT));
+    }
+    FileId node =
+        FileId.ofRandom(Change.Claim.HOME_PATH, context.environment().random().nextLong());
+    List<NodeOperation> operations = new ArrayList<>();
+    addOperation(
+        operations,
+        new Chain(null, Link.ofNewNode(node, Change.Claim.HOME_PATH)),
+        new Change.Claim(version.node(), path, getWallMillis() + duration.toMillis(), note),
+        DotSet.EMPTY);
+    addCollects(operations, isReplaced);
+    return publishOperations(path, operations);
+  }
+
+  /** Ends this device's claim of {@code path} and, if {@code isForced}, those of other devices. */
+  public CompletableFuture<Result> releaseFile(String path, boolean isForced) throws IOException {
+    requireWriteAccess();
+    List<FileClaim> claims = listClaims(path);
+    if (claims.isEmpty()) {
+      throw new IOException("'%s' is not claimed".formatted(path));
+    }
+    if (!isForced && claims.stream().noneMatch(FileClaim::isOwn)) {
+      throw new IOException(
+          "'%s' is claimed by %s, and not by this device; --force releases it anyway"
+              .formatted(
+                  path, String.join(" and ", claims.stream().map(FileClaim::device).toList())));
+    }
+    List<NodeOperation> operations = new ArrayList<>();
+    addCollects(operations, claim -> claim.path().equals(path) && (isForced || claim.isOwn()));
+    return publishOperations(path, operations);
+  }
+
+  /** {@code observer} runs after each command has changed the index, and delays its result. */
+  void setChangeObserver(Supplier<CompletableFuture<Void>> observer) {
+    changeObserver = observer;
+  }
+
+  private List<FileClaim> listClaims(String path) {
+    return listClaims().stream().filter(claim -> claim.path().equals(path)).toList();
+  }
+
+  private List<StoredClaim> listStoredClaims() {
+    List<StoredClaim> claims = new ArrayList<>();
+    for (StoredNode node : index.getEntry(Change.Claim.HOME_PATH).nodes()) {
+      for (LiveRecord record : node.state().records()) {
+        if (record.change() instanceof Change.Claim claim) {
+          claims.add(new StoredClaim(record, claim, describeClaim(record, claim)));
+        }
+      }
+    }
+    return claims;
+  }
+
+  private FileClaim describeClaim(LiveRecord record, Change.Claim claim) {
+    return new FileClaim(
+        findCurrentPath(claim),
+        record.author(),
+        claim.note(),
+        record.timeMillis(),
+        claim.expiryMillis(),
+        record.author().equals(context.deviceName()),
+        queue.isUnacknowledged(record.getNode()));
+  }
+
+  /** If the node is deleted, a file that took its path or was made from it has the claim. */
+  private String findCurrentPath(Change.Claim claim) {
+    Chain chain = index.findChain(claim.file());
+    if (chain != null) {
+      return chain.getPath();
+    }
+    return index.getEntry(claim.path()).hasLiveFile()
+        ? claim.path()
+        : index.listDependents(claim.file()).stream()
+            .map(index::findChain)
+            .filter(Objects::nonNull)
+            .map(Chain::getPath)
+            .findFirst()
+            .orElse(claim.path());
+  }
+
+  private static Optional<Version> findFileVersion(Entry entry) {
+    return entry.getLive().stream()
+        .filter(version -> version.item() instanceof Item.File)
+        .findFirst();
+  }
+
+  private void requireWriteAccess() throws IOException {
+    if (!context.writeAccess().isGranted()) {
+      throw new IOException(
+          "this device has no write access to folder '%s'".formatted(context.folderName()));
+    }
+  }
+
+  /** Adds a COLLECT for each claim that {@code isReleased} accepts, and for the expired ones. */
+  private void addCollects(List<NodeOperation> operations, Predicate<FileClaim> isReleased) {
+    for (StoredClaim stored : listStoredClaims()) {
+      FileClaim claim = stored.description();
+      long delayMillis = claim.isOwn() ? 0 : COLLECTION_DELAY.toMillis();
+      if (isReleased.test(claim) || claim.expiryMillis() <= getWallMillis() - delayMillis) {
+        LiveRecord record = stored.record();
+        addOperation(operations, record.chain(), new Change.Collect(), DotSet.of(record.dot()));
+      }
+    }
+  }
+
+  private void addOperation(
+      List<NodeOperation> operations, Chain chain, Change change, DotSet base) {
+    long sequence = queue.getNextSequence() + operations.size();
+    operations.add(
+        new NodeOperation(sequence, getWallMillis(), chain, change, base, DotSet.EMPTY, null));
+  }
+
+  private CompletableFuture<Result> publishOperations(String path, List<NodeOperation> operations) {
+    queue.addAction(UserAction.of(operations, Lane.INTERACTIVE, context.getGeneration()));
+    CompletableFuture<Result> result = new CompletableFuture<>();
+    long startNanos = context.getMonotonicNanos();
+    context
+        .getScheduler()
+        .observeFuture(
+            index
+                .getTransactions()
+                .syncStore(Lane.INTERACTIVE)
+                .thenCompose(_ -> changeObserver.get()),
+            _ -> pollAcknowledgement(path, operations, startNanos, result));
+    return result;
+  }
+
+  private void pollAcknowledgement(
+      String path,
+      List<NodeOperation> operations,
+      long startNanos,
+      CompletableFuture<Result> result) {
+    boolean isPublished =
+        operations.stream().map(NodeOperation::getNode).noneMatch(queue::isUnacknowledged);
+    if (isPublished || context.hasElapsed(startNanos, ACKNOWLEDGEMENT_TIMEOUT)) {
+      result.complete(new Result(isPublished, listClaims(path)));
+    } else {
+      context
+          .getScheduler()
+          .scheduleTask(
+              POLL_INTERVAL, () -> pollAcknowledgement(path, operations, startNanos, result));
+    }
+  }
+
+  private long getWallMillis() {
+    return context.environment().clock().getWallMillis();
+  }
+}

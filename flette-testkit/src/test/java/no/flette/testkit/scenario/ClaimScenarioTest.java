@@ -1,0 +1,295 @@
+package no.flette.testkit.scenario;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import no.flette.device.claims.FileClaim;
+import no.flette.simulation.FileSystemProfile;
+import no.flette.simulation.SimulatedNode;
+import no.flette.testkit.simulator.SimulatedCluster;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+class ClaimScenarioTest extends BaseClaimScenarioTest {
+  @ParameterizedTest
+  @EnumSource(FileSystemProfile.class)
+  void claimOutlastsItsDeviceAndPublishesNoMode(FileSystemProfile profile) throws IOException {
+    startCluster(1, SERVER_COUNT, profile);
+    createClaimedFile();
+    assertClaimedByAlpha(PATH);
+    alpha.getNode().crashNode();
+    runFor(300);
+    beta.restartProcess();
+    beta.awaitSynced();
+    assertThat(beta.getFolderStatus().claims()).map(FileClaim::note).containsExactly("site visit");
+    assertThat(listReadOnlyPaths(beta)).containsExactly(PATH);
+
+    alpha.startProcess();
+    writeAndSync(alpha, PATH, "second");
+    assertClaimedByAlpha(PATH);
+    assertThat(releaseFile(alpha, PATH, false).isPublished()).isTrue();
+    assertUnclaimed();
+    assertEverywhere(Map.of(PATH, "second"));
+    assertThat(listVersions(beta, "")).allMatch(entry -> entry.device().equals("d000"));
+    assertThat(listVersions(beta, "")).allMatch(entry -> entry.path().startsWith("Model"));
+  }
+
+  @Test
+  void claimExpiresOnADeviceThatIsOffline() throws IOException {
+    writeAndSync(alpha, PATH, "first");
+    claimFile(alpha, PATH, Duration.ofSeconds(100), "");
+    runFor(2);
+    setPaused(beta, true);
+    assertThat(listReadOnlyPaths(beta)).containsExactly(PATH);
+    runFor(105);
+    assertThat(listReadOnlyPaths(beta)).isEmpty();
+    setPaused(beta, false);
+    assertUnclaimed();
+  }
+
+  @Test
+  void secondClaimReplacesTheFirst() throws IOException {
+    createClaimedFile();
+    assertThat(claimFile(alpha, PATH, DURATION, "longer").claims())
+        .map(FileClaim::note)
+        .containsExactly("longer");
+    assertClaimedByAlpha(PATH);
+  }
+
+  @Test
+  void concurrentClaimsBothShow() throws IOException {
+    writeAndSync(alpha, PATH, "first");
+    setPaused(beta, true);
+    assertThat(claimFile(beta, PATH).isPublished()).isFalse();
+    beta.getNode().losePower();
+    beta.startProcess();
+    claimFile(alpha, PATH);
+    setPaused(beta, false);
+    assertClaims("d000 " + PATH, "d001 " + PATH);
+    assertThat(listReadOnlyPaths(alpha)).isEmpty();
+    assertThat(listReadOnlyPaths(beta)).isEmpty();
+    assertThat(listReadOnlyPaths(gamma)).containsExactly(PATH);
+    releaseFile(beta, PATH, false);
+    assertClaimedByAlpha(PATH);
+  }
+
+  @Test
+  void claimOfANewFileIsQueuedAndReleasedOffline() throws IOException {
+    setPaused(alpha, true);
+    alpha.writeText(PATH, "first");
+    alpha.writeText("other", "other");
+    runFor(5);
+    claimFile(alpha, PATH);
+    claimFile(alpha, "other");
+    releaseFile(alpha, "other", false);
+    alpha.restartProcess();
+    setPaused(alpha, false);
+    assertClaimedByAlpha(PATH);
+  }
+
+  @Test
+  void onlyForceReleasesTheClaimOfAnotherDevice() throws IOException {
+    createClaimedFile();
+    assertThatThrownBy(() -> releaseFile(beta, PATH, false))
+        .hasMessageContaining("d000", "--force");
+    releaseFile(beta, PATH, true);
+    assertThat(listReadOnlyPaths(beta)).isEmpty();
+    assertUnclaimed();
+    assertThatThrownBy(() -> releaseFile(beta, PATH, true)).hasMessageContaining("not claimed");
+  }
+
+  @Test
+  void invalidArgumentsAreRefused() throws IOException {
+    writeAndSync(alpha, PATH, "first");
+    for (String path : List.of("", "Model", "missing")) {
+      assertThatThrownBy(() -> claimFile(alpha, path)).hasMessageContaining("not a synced file");
+    }
+    for (String note : List.of("two\nlines", "x".repeat(201))) {
+      assertThatThrownBy(() -> claimFile(alpha, PATH, DURATION, note)).hasMessageContaining("note");
+    }
+    assertThatThrownBy(() -> claimFile(alpha, PATH, Duration.ofDays(367), ""))
+        .hasMessageContaining("366d");
+    assertUnclaimed();
+  }
+
+  @ParameterizedTest
+  @EnumSource(FileSystemProfile.class)
+  void claimFollowsRenames(FileSystemProfile profile) throws IOException {
+    startCluster(1, SERVER_COUNT, profile);
+    writeAndSync(alpha, PATH, "first");
+    setPaused(alpha, true);
+    claimFile(alpha, PATH);
+    gamma.getDisk().renamePath("Model", "Final");
+    gamma.awaitAcknowledged();
+    setPaused(alpha, false);
+    assertClaimedByAlpha("Final/main.txt");
+
+    beta.getDisk().renamePath("Final/main.txt", "Final/house.txt");
+    assertClaimedByAlpha("Final/house.txt");
+    beta.getNode().crashNode();
+    beta.getDisk().renamePath("Final", "Issued");
+    beta.startProcess();
+    assertClaimedByAlpha("Issued/house.txt");
+    alpha.getDisk().renamePath("Issued/house.txt", "Issued/house.md");
+    assertClaimedByAlpha("Issued/house.md");
+    releaseFile(alpha, "Issued/house.md", false);
+    assertUnclaimed();
+  }
+
+  @Test
+  void fileThatIsRenamedWhileTheDaemonIsStoppedLosesItsProtection() throws IOException {
+    createClaimedFile();
+    beta.getNode().crashNode();
+    beta.getDisk().renamePath(PATH, "moved.txt");
+    releaseFile(alpha, PATH, false);
+    beta.startProcess();
+    assertUnclaimed();
+  }
+
+  @ParameterizedTest
+  @EnumSource(FileSystemProfile.class)
+  void saveDespiteAClaimIsKeptWithoutItsMode(FileSystemProfile profile) throws IOException {
+    startCluster(1, SERVER_COUNT, profile);
+    createClaimedFile();
+    saveWithCopiedMode(beta, PATH, "second");
+    assertEverywhere(Map.of(PATH, "second"));
+    assertClaimedByAlpha(PATH);
+
+    setPaused(alpha, true);
+    alpha.writeText(PATH, "from alpha");
+    saveWithCopiedMode(beta, PATH, "from beta");
+    beta.awaitAcknowledged();
+    setPaused(alpha, false);
+    assertConflictEverywhere(PATH, "from alpha", "from beta");
+    assertClaimedByAlpha(PATH);
+    releaseFile(alpha, PATH, false);
+    assertUnclaimed();
+  }
+
+  @Test
+  void backupOfAProtectedFileBecomesWritable() throws IOException {
+    createClaimedFile();
+    beta.getDisk().renamePath(PATH, "Model/main.bak");
+    beta.writeText(PATH, "second");
+    syncAfterDelay();
+    assertEverywhere(Map.of(PATH, "second", "Model/main.bak", "first"));
+    assertClaimedByAlpha(PATH);
+  }
+
+  @Test
+  void overrideLastsAndALaterChmodIsTheUsersOwn() throws IOException {
+    createClaimedFile();
+    beta.getDisk().setOwnerWritable(PATH, true);
+    syncAfterDelay();
+    writeAndSync(beta, PATH, "second");
+    beta.restartProcess();
+    syncAfterDelay();
+    assertThat(listReadOnlyPaths(beta)).isEmpty();
+
+    beta.getDisk().setOwnerWritable(PATH, false);
+    cluster.awaitSynced();
+    releaseFile(alpha, PATH, false);
+    assertUnclaimed(PATH);
+  }
+
+  @Test
+  void editorThatRestoresTheModeAfterItsWritePublishesNoMode() throws IOException {
+    createClaimedFile();
+    beta.getDisk().setOwnerWritable(PATH, true);
+    runFor(10);
+    beta.writeText(PATH, "second");
+    beta.getDisk().setOwnerWritable(PATH, false);
+    assertEverywhere(Map.of(PATH, "second"));
+    releaseFile(alpha, PATH, false);
+    assertUnclaimed();
+  }
+
+  @ParameterizedTest
+  @EnumSource(FileSystemProfile.class)
+  void readOnlyFlagOfAUserOutlastsTheClaim(FileSystemProfile profile) throws IOException {
+    startCluster(1, SERVER_COUNT, profile);
+    createClaimedFile();
+    writeAndSync(beta, "issued", "text");
+    beta.getDisk().setOwnerWritable("issued", false);
+    cluster.awaitSynced();
+    claimFile(alpha, "issued");
+    alpha.getDisk().setOwnerWritable(PATH, false);
+    syncAfterDelay();
+    releaseFile(alpha, PATH, false);
+    releaseFile(alpha, "issued", false);
+    assertUnclaimed(PATH, "issued");
+  }
+
+  @Test
+  void claimOfADeletedFileAppliesToItsSuccessor() throws IOException {
+    createClaimedFile();
+    beta.getDisk().deleteFile(PATH);
+    assertEverywhere(Map.of());
+    assertClaims("d000 " + PATH);
+    writeAndSync(alpha, PATH, "second");
+    assertClaimedByAlpha(PATH);
+  }
+
+  /** The ways in which a device loses its index. */
+  enum IndexLoss {
+    INDEX,
+    INDEX_AND_JOURNAL,
+    COPIED_ROOT,
+    RESTORED_BACKUP
+  }
+
+  @ParameterizedTest
+  @EnumSource(IndexLoss.class)
+  void claimAndProtectionSurviveALostIndex(IndexLoss loss) throws IOException {
+    createClaimedFile();
+    for (var device : List.of(alpha, beta)) {
+      device.getDisk().syncAll();
+      var snapshot = device.getDisk().takeSnapshot();
+      device.getNode().crashNode();
+      switch (loss) {
+        case INDEX -> device.getNode().wipeStores();
+        case INDEX_AND_JOURNAL -> device.wipeIndexAndJournal();
+        case COPIED_ROOT -> device.wipeIndexOfCopiedRoot();
+        case RESTORED_BACKUP -> device.getDisk().restoreSnapshot(snapshot);
+      }
+      device.startProcess();
+    }
+    syncAfterDelay();
+    assertClaimedByAlpha(PATH);
+    releaseFile(alpha, PATH, false);
+    assertUnclaimed();
+  }
+
+  @Test
+  void backupFromTheTimeOfAClaimRestoresNoProtection() throws IOException {
+    createClaimedFile();
+    beta.getDisk().syncAll();
+    SimulatedNode.Snapshot backup = beta.getNode().takeSnapshot();
+    releaseFile(alpha, PATH, false);
+    assertUnclaimed();
+    beta.getNode().restoreSnapshot(backup);
+    beta.startProcess();
+    assertUnclaimed();
+  }
+
+  @Test
+  void claimOutlastsTheRetentionAndReachesAJoiningDevice() throws IOException {
+    startCluster(
+        new SimulatedCluster(1, SERVER_COUNT, 3, Duration.ofMinutes(10)), FileSystemProfile.LINUX);
+    createClaimedFile();
+    for (int round = 0; round < 8; round++) {
+      writeAndSync(alpha, "other", "round " + round);
+      runFor(400);
+    }
+    gamma.getNode().wipeDisks();
+    gamma.startProcess();
+    syncAfterDelay();
+    assertThat(listVersions(gamma, "other")).hasSizeLessThan(8);
+    assertClaimedByAlpha(PATH);
+  }
+}
