@@ -21,7 +21,7 @@ to 4 with its first change. They are frozen when `bin/create-fixture 0.2.0` runs
 
 ## Plan
 
-The first and the last row are built. The others are designs.
+Predecessor links, claims and milestones are built. The others are designs.
 
 | Feature | Wire | Stored | If it misses 0.2 |
 |---|---|---|---|
@@ -49,10 +49,7 @@ dot. Chunks go into today's partial downloads, and count only if the signed mani
 **Relay.** `RelayStripe` from the device to one holder, a forwarding request between servers, and `ExpectShares` with the digests from
 the device to each holder. Relayed bytes stay in memory until their digest matches, so volumes, Prepare and commits do not change.
 
-**Claims.** A new case of `ChangeProto` with an expiry time and a note. It is live like an ATTRIBUTE, and follows renames through its
-node. Only a release or a later claim has it in its base, so a save leaves it as a survivor. A release is the same record with an expiry
-in the past, and a COLLECT removes expired ones. A notice would end when the laptop leaves, and a file in the folder would show up in conflicts
-and the history.
+**Claims.** A new case of `ChangeProto` with an expiry time and a note. [What was built](claims.md) gives it a node of its own, and releases it with a COLLECT.
 
 **Milestones.** A checkpoint of a subtree, with a name and an expiry, signed in a digest domain of its own so that it can never become a
 base. Home paths scatter a subtree, so its entry pages list the *projected* versions by shown path, each as one SAVE. Its reference pages

@@ -65,7 +65,7 @@ final class FolderSync implements Closeable {
     this.monitor = new ChangeMonitor(context, engine, scans);
     this.receiver = new LogReceiver(context, engine, rebuildState);
     DisplacedFileRecovery displacedFiles = engine.createDisplacedFileRecovery(search);
-    this.claims = new FolderClaims(context, engine.getQueue());
+    this.claims = new FolderClaims(context, engine, monitor::flushWatcher);
     this.protection = new ClaimProtection(context, claims);
     this.statusReporter =
         new FolderStatusReporter(

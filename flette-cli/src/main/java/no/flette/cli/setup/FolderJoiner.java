@@ -9,6 +9,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.BiConsumer;
 import no.flette.cli.api.DeviceClient;
@@ -17,6 +18,7 @@ import no.flette.cli.home.FolderRoots;
 import no.flette.cli.home.Home;
 import no.flette.cli.home.Sizes;
 import no.flette.device.Device;
+import no.flette.device.disk.ProtectedFiles;
 import no.flette.device.disk.RootMarker;
 import no.flette.device.filter.Selection;
 import no.flette.grid.FolderId;
@@ -248,7 +250,10 @@ public record FolderJoiner(Home home) {
   /** A backup of the index would otherwise still describe the root, and publish its changes. */
   private static void removeMarkers(Path root, FolderId folderId) {
     try {
-      RootMarker.removeMarkers(FileSystems.openRoot(root), folderId);
+      FileSystem files = FileSystems.openRoot(root);
+      RootMarker.removeMarkers(files, folderId);
+      // No daemon will end the claims there.
+      ProtectedFiles.loadFiles(files, /* hasList= */ true).updateFiles(Set.of());
     } catch (IOException error) {
       // A folder can be left because its root is gone.
       LoggerFactory.getLogger(FolderJoiner.class)

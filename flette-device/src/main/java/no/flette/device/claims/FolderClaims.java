@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import no.flette.core.Chain;
@@ -19,12 +20,15 @@ import no.flette.core.Link;
 import no.flette.core.LiveRecord;
 import no.flette.core.NodeOperation;
 import no.flette.core.Version;
+import no.flette.device.engine.EngineStatus;
+import no.flette.device.engine.FolderEngine;
 import no.flette.device.index.FolderIndex;
 import no.flette.device.index.rows.Entry;
 import no.flette.device.index.rows.StoredNode;
 import no.flette.device.queue.OperationQueue;
 import no.flette.device.queue.UserAction;
 import no.flette.device.work.FolderContext;
+import no.flette.device.work.Generations;
 import no.flette.platform.Lane;
 
 /** Creates, releases and lists the claims of one folder. Confined to the event loop. */
@@ -37,7 +41,7 @@ public final class FolderClaims {
   /** A device whose clock is ahead by less than this removes no claim of another too early. */
   private static final Duration COLLECTION_DELAY = Duration.ofDays(7);
 
-  private static final Duration ACKNOWLEDGEMENT_TIMEOUT = Duration.ofSeconds(5);
+  private static final Duration POLL_TIMEOUT = Duration.ofSeconds(5);
   private static final Duration POLL_INTERVAL = Duration.ofMillis(20);
 
   /**
@@ -48,18 +52,27 @@ public final class FolderClaims {
    */
   public record Result(boolean isPublished, List<FileClaim> claims) {}
 
+  private interface Command {
+    CompletableFuture<Result> start() throws IOException;
+  }
+
   private record StoredClaim(LiveRecord record, Change.Claim change, FileClaim description) {}
 
   private final FolderContext context;
   private final FolderIndex index;
   private final OperationQueue queue;
+  private final EngineStatus status;
+  private final Supplier<CompletableFuture<Void>> flushWatcher;
   private Supplier<CompletableFuture<Void>> changeObserver =
       () -> CompletableFuture.completedFuture(null);
 
-  public FolderClaims(FolderContext context, OperationQueue queue) {
+  public FolderClaims(
+      FolderContext context, FolderEngine engine, Supplier<CompletableFuture<Void>> flushWatcher) {
     this.context = context;
     this.index = context.index();
-    this.queue = queue;
+    this.queue = engine.getQueue();
+    this.status = engine.getStatus();
+    this.flushWatcher = flushWatcher;
   }
 
   /** Returns the unexpired claims of all devices, by path and then oldest first. */
@@ -84,6 +97,41 @@ public final class FolderClaims {
               .formatted(Change.Claim.MAX_NOTE_LENGTH));
     }
     requireWriteAccess();
+    return runAfterCapture(path, () -> publishClaim(path, duration, note));
+  }
+
+  /**
+   * Ends this device's claim of {@code path} and, if {@code isForced}, those of other devices. The
+   * release is published after this device's saves of the file.
+   */
+  public CompletableFuture<Result> releaseFile(String path, boolean isForced) throws IOException {
+    requireWriteAccess();
+    return runAfterCapture(path, () -> publishRelease(path, isForced));
+  }
+
+  /** {@code observer} runs after each command has changed the index, and delays its result. */
+  void setChangeObserver(Supplier<CompletableFuture<Void>> observer) {
+    changeObserver = observer;
+  }
+
+  /** The user may have created, renamed or saved the file just before the command. */
+  private CompletableFuture<Result> runAfterCapture(String path, Command command) {
+    CompletableFuture<Void> detected =
+        flushWatcher
+            .get()
+            .thenCompose(_ -> context.generations().awaitWork(Generations.Kind.DETECTION));
+    return pollUntil(() -> detected.isDone() && !status.hasUncapturedChange(path))
+        .thenCompose(_ -> {
+          try {
+            return command.start();
+          } catch (IOException e) {
+            return CompletableFuture.failedFuture(e);
+          }
+        });
+  }
+
+  private CompletableFuture<Result> publishClaim(String path, Duration duration, String note)
+      throws IOException {
     Version version =
         findFileVersion(index.getEntry(path))
             .orElseThrow(() ->
@@ -105,12 +153,11 @@ public final class FolderClaims {
         new Change.Claim(version.node(), path, getWallMillis() + duration.toMillis(), note),
         DotSet.EMPTY);
     addCollects(operations, isReplaced);
-    return publishOperations(path, operations);
+    return publishOperations(path, operations, List.of());
   }
 
-  /** Ends this device's claim of {@code path} and, if {@code isForced}, those of other devices. */
-  public CompletableFuture<Result> releaseFile(String path, boolean isForced) throws IOException {
-    requireWriteAccess();
+  private CompletableFuture<Result> publishRelease(String path, boolean isForced)
+      throws IOException {
     List<FileClaim> claims = listClaims(path);
     if (claims.isEmpty()) {
       throw new IOException("'%s' is not claimed".formatted(path));
@@ -121,14 +168,20 @@ public final class FolderClaims {
               .formatted(
                   path, String.join(" and ", claims.stream().map(FileClaim::device).toList())));
     }
+    if (!isForced && status.hasUncapturedChange(path)) {
+      throw new IOException(
+          "'%s' is still being saved; release it after 'flette wait --until acknowledged'"
+              .formatted(path));
+    }
     List<NodeOperation> operations = new ArrayList<>();
     addCollects(operations, claim -> claim.path().equals(path) && (isForced || claim.isOwn()));
-    return publishOperations(path, operations);
-  }
-
-  /** {@code observer} runs after each command has changed the index, and delays its result. */
-  void setChangeObserver(Supplier<CompletableFuture<Void>> observer) {
-    changeObserver = observer;
+    return publishOperations(
+        path,
+        operations,
+        index.getEntry(path).nodes().stream()
+            .map(node -> queue.findLastSequence(node.id()))
+            .filter(Objects::nonNull)
+            .toList());
   }
 
   private List<FileClaim> listClaims(String path) {
@@ -206,35 +259,36 @@ public final class FolderClaims {
         new NodeOperation(sequence, getWallMillis(), chain, change, base, DotSet.EMPTY, null));
   }
 
-  private CompletableFuture<Result> publishOperations(String path, List<NodeOperation> operations) {
-    queue.addAction(UserAction.of(operations, Lane.INTERACTIVE, context.getGeneration()));
-    CompletableFuture<Result> result = new CompletableFuture<>();
-    long startNanos = context.getMonotonicNanos();
-    context
-        .getScheduler()
-        .observeFuture(
-            index
-                .getTransactions()
-                .syncStore(Lane.INTERACTIVE)
-                .thenCompose(_ -> changeObserver.get()),
-            _ -> pollAcknowledgement(path, operations, startNanos, result));
+  private CompletableFuture<Result> publishOperations(
+      String path, List<NodeOperation> operations, List<Long> dependencies) {
+    queue.addAction(
+        UserAction.of(operations, Lane.INTERACTIVE, context.getGeneration())
+            .withDependencies(dependencies));
+    List<FileId> nodes = operations.stream().map(NodeOperation::getNode).toList();
+    return index
+        .getTransactions()
+        .syncStore(Lane.INTERACTIVE)
+        .thenCompose(_ -> changeObserver.get())
+        .thenCompose(_ -> pollUntil(() -> nodes.stream().noneMatch(queue::isUnacknowledged)))
+        .thenApply(isPublished -> new Result(isPublished, listClaims(path)));
+  }
+
+  /** Completes with false if {@code condition} does not hold within {@link #POLL_TIMEOUT}. */
+  private CompletableFuture<Boolean> pollUntil(BooleanSupplier condition) {
+    CompletableFuture<Boolean> result = new CompletableFuture<>();
+    pollCondition(condition, context.getMonotonicNanos(), result);
     return result;
   }
 
-  private void pollAcknowledgement(
-      String path,
-      List<NodeOperation> operations,
-      long startNanos,
-      CompletableFuture<Result> result) {
-    boolean isPublished =
-        operations.stream().map(NodeOperation::getNode).noneMatch(queue::isUnacknowledged);
-    if (isPublished || context.hasElapsed(startNanos, ACKNOWLEDGEMENT_TIMEOUT)) {
-      result.complete(new Result(isPublished, listClaims(path)));
+  private void pollCondition(
+      BooleanSupplier condition, long startNanos, CompletableFuture<Boolean> result) {
+    boolean isTrue = condition.getAsBoolean();
+    if (isTrue || context.hasElapsed(startNanos, POLL_TIMEOUT)) {
+      result.complete(isTrue);
     } else {
       context
           .getScheduler()
-          .scheduleTask(
-              POLL_INTERVAL, () -> pollAcknowledgement(path, operations, startNanos, result));
+          .scheduleTask(POLL_INTERVAL, () -> pollCondition(condition, startNanos, result));
     }
   }
 

@@ -62,10 +62,14 @@ public final class EngineStatus {
 
   /** Returns whether {@code path} has a local change that is not acknowledged. */
   public boolean isQueued(String path) {
-    PathTask task = table.findTask(path);
     LocalFile row = context.index().getEntry(path).local();
-    return (row != null && queue.isUnacknowledged(row))
-        || (task != null && task.share.isIn(TaskCounts.Group.QUEUED));
+    return (row != null && queue.isUnacknowledged(row)) || hasUncapturedChange(path);
+  }
+
+  /** Returns whether {@code path} has a local change that has no queued operation yet. */
+  public boolean hasUncapturedChange(String path) {
+    PathTask task = table.findTask(path);
+    return task != null && task.share.isIn(TaskCounts.Group.QUEUED);
   }
 
   /** Returns the warning about replaced files whose space only a reboot frees. */

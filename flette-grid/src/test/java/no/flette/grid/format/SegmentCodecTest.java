@@ -3,6 +3,7 @@ package no.flette.grid.format;
 import static no.flette.grid.format.WireTypesTest.assertRejected;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -52,6 +53,25 @@ class SegmentCodecTest {
   @Test
   void roundTripsAllFields() throws FormatException {
     assertThat(Samples.decodeSegment(ENCODED)).isEqualTo(SEGMENT);
+  }
+
+  @Test
+  void roundTripsAClaim() throws FormatException {
+    Segment segment = createClaimSegment(Change.Claim.HOME_PATH, "a/b", "på befaring");
+
+    assertThat(Samples.decodeSegment(SegmentCodec.encodeSegment(segment))).isEqualTo(segment);
+  }
+
+  @Test
+  void refusesAnInvalidClaim() {
+    for (Segment segment :
+        List.of(
+            createClaimSegment("a", "a/b", ""),
+            createClaimSegment(Change.Claim.HOME_PATH, "../b", ""),
+            createClaimSegment(Change.Claim.HOME_PATH, "a/b", "\033[2J"))) {
+      assertThatThrownBy(() -> SegmentCodec.encodeSegment(segment))
+          .hasCauseInstanceOf(FormatException.class);
+    }
   }
 
   @Test
@@ -298,5 +318,16 @@ class SegmentCodecTest {
             null));
     DotSet context = DotSet.ofRange(-3, 1, 99).computeUnion(DotSet.ofRange(4, 2, 300));
     return new Segment(new Dot(-3, 100), context, records);
+  }
+
+  private static Segment createClaimSegment(String homePath, String path, String note) {
+    Change claim = new Change.Claim(Samples.createChain("a/c").getNode(), path, 5, note);
+    DotSet none = DotSet.EMPTY;
+    return new Segment(
+        new Dot(1, 1),
+        none,
+        List.of(
+            new LogRecord(
+                Samples.createChain(homePath), claim, 1, false, none, none, none, none, null)));
   }
 }

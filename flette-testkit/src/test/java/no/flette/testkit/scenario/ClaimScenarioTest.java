@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import no.flette.device.FolderView;
 import no.flette.device.claims.FileClaim;
 import no.flette.simulation.FileSystemProfile;
 import no.flette.simulation.SimulatedNode;
@@ -90,6 +91,28 @@ class ClaimScenarioTest extends BaseClaimScenarioTest {
     alpha.restartProcess();
     setPaused(alpha, false);
     assertClaimedByAlpha(PATH);
+  }
+
+  @Test
+  void commandsCoverAChangeThatPrecedesThem() throws IOException {
+    alpha.writeText(PATH, "first");
+    claimFile(alpha, PATH);
+    alpha.getDisk().renamePath(PATH, "Model/house.txt");
+    releaseFile(alpha, "Model/house.txt", false);
+    assertUnclaimed();
+  }
+
+  @Test
+  void releaseIsPublishedAfterTheSaveThatPrecedesIt() throws IOException {
+    createClaimedFile();
+    setPaused(alpha, true);
+    alpha.getDisk().writeFile(PATH, createRandomBytes(3 << 20, 1));
+    assertThat(releaseFile(alpha, PATH, false).isPublished()).isFalse();
+    setPaused(alpha, false);
+    FolderView view = beta.getProgram().getView(SimulatedCluster.FOLDER);
+    FolderView.FileVersions before = view.getVersions(PATH);
+    waitUntil(() -> beta.getFolderStatus().claims().isEmpty());
+    assertThat(view.getVersions(PATH)).isNotEqualTo(before);
   }
 
   @Test
