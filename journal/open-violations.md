@@ -149,7 +149,7 @@ confirmed cause. Scripts are in `regressions/`.
 | I9 | Lead | One server was unreachable for 60 s, once, at a load average of 150. | `undo_revives_rejected_conflict_versions.py` | Open. One more run passed, at a load average of 85. |
 | I10 | Lead | `refusedPageKeys` is volatile, so a full server that restarts often may block collection. Read from the code. | `FailingServerTest#restartsOfAFullServer*` | Fixed: [stored tasks count at the start](bugs/full-holder-after-truncation.md) |
 | I11 | Lead | Deletes that were queued shortly before `retire-folder` were undone once. Five directed variants kept them. | `AccessLapseScenarioTest#deleteThatIsStillSettling*` | Fixed: [a settling delete](bugs/settling-delete-at-retirement.md) |
-| I12 | Stall | While one server is `full`, another one can stop donating, and the phase stays `MOVING`. It stayed at 70% beside 19 to 33% for 3 minutes, and continued 25 s after the full disk was enlarged. | None; seen once, not reduced. Of 15 servers, shrink one disk below its reserve and three to 64 MiB, drain one, wipe 7. | Open. A guess: `Trimmer#isCandidate` counts a full server as a substitute that never confirms, so `isReleasingMove` stays true. |
+| I12 | Stall | While one server is `full`, another one can stop donating, and the phase stays `MOVING`. It stayed at 70% beside 19 to 33% for 3 minutes, and continued 25 s after the full disk was enlarged. | `RebalanceTest#substituteForAFullServer*` | [Fixed](bugs/substitute-stops-donating.md) |
 | J1 | Wrong | A root in quotes or with `$HOME` is taken literally. A no-break space in a folder's name gives "not shared". | `DeviceSettingsTest`, `PastedNameScenarioTest` | Fixed: [pasted text](bugs/pasted-rules-and-paths.md) |
 | J2 | Wrong | The folder index loses its SQLite lock, so another client unlinks its WAL. | `SqliteStoreTest#readingTheBirthTime*` | Fixed: [cause](bugs/birth-time-released-index-lock.md) |
 | J3 | Wrong | The start-up cache runs old classes after a jar changes. | `InstallationTest#startUpCacheRuns*` | Fixed: [cause](bugs/start-up-cache-ran-old-classes.md) |

@@ -85,6 +85,27 @@ class RebalanceTest {
     assertThat(moving.getReleasedBytes()).isZero();
   }
 
+  /** The substitutes for the draining server include some that the full one would precede. */
+  @Test
+  void substituteForAFullServerKeepsDonating() throws IOException {
+    MovingGrid moving = new MovingGrid(1, 15, CONFIG);
+    moving.writeSets(SEGMENT_COUNT / 2, 1);
+    addServers(moving, 1);
+    // The server stays below its reserve after it has donated every share.
+    moving.grid.getDisk(0).setUsableBytes(CONFIG.reservedBytes() / 4);
+    moving.runUntilSettled();
+    moving.grid.changeMembership(edit -> edit.setServerDraining(1, true));
+    moving.runForSeconds(30);
+    listRange(2, 5).forEach(number -> moving.setCapacity(number, CAPACITY_BYTES / 3));
+    // An idle server reads its capacity every 10 minutes.
+    moving.grid.world.runFor(Duration.ofMinutes(10));
+
+    GridStatus status = moving.runUntilSettled().getLast();
+
+    assertThat(status.servers().getFirst().state()).isEqualTo(GridStatus.State.FULL);
+    assertThat(status.servers().subList(2, 16)).allMatch(server -> server.fillPercent() <= 40);
+  }
+
   @Test
   void movesKeepThreeSharesOutsideEachSite() throws IOException {
     MovingGrid moving = new MovingGrid(1, 12, CONFIG);

@@ -24,6 +24,7 @@ import no.flette.platform.Scheduler;
 import no.flette.server.config.ServerConfig;
 import no.flette.server.feed.CheckpointLog;
 import no.flette.server.feed.CommitLog;
+import no.flette.server.store.AssignmentLog;
 import no.flette.server.store.Availability;
 import no.flette.server.store.CheckpointIndex;
 import no.flette.server.store.Pin;
@@ -228,9 +229,12 @@ public final class RepairServices {
    * Returns whether this server has pins that it releases once their assigned holders confirm them.
    */
   public boolean isReleasingMove() {
+    AssignmentLog assignments = store.getAssignments();
+    // A substitute that only full servers precede gets no confirmation, because they take no copy.
     return store.getHolderSets().listSets().stream()
-        .anyMatch(
-            set -> trimmer.isCandidate(set) && store.getAssignments().getAssignment(set).isMoved());
+        .filter(set -> assignments.getAssignment(set).isMoved() && trimmer.isCandidate(set))
+        .anyMatch(set ->
+            !Holders.shouldHold(peers.getSelfNumber(), set, assignments, peers.getAvailability()));
   }
 
   /** Resumes repair and trimming after pins were added or dropped. */
