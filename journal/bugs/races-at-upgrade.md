@@ -19,6 +19,9 @@ delete stays a removed row unless other queued work needs its path. The read of 
 | Fixes 1 and 2 | 16 | 12 |
 | All three | 16 | 16 |
 
+The script has 18 races now.
+
 **Wrong guess.** Finding the source by inode in the migration does not help an unchanged file, because that is not in the spool. It is kept for edited ones.
+At first it compared only the inode number, so an unrelated new file that had reused one became owner-only.
 
 **Tests.** `regressions/load/races_at_upgrade.py`; `MissedRestrictionScenarioTest#delayedSaveWithANewExtension*`.

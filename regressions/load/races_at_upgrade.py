@@ -17,6 +17,8 @@ RACES = [
     (FILES, ["chmod 600 a.txt"], "mv a.txt b.txt", "b.txt!"),
     (FILES, ["chmod 600 b.txt"], "mv a.txt b.txt", "b.txt!"),
     (FILES, ["chmod 600 a.txt"], "rm a.txt", "b.txt"),
+    (FILES, ["chmod 600 a.txt"], "rm a.txt; echo new > c.txt", "b.txt c.txt"),
+    (FILES, ["chmod 600 a.txt"], "mv a.txt a.md; echo edit >> a.md", "a.md! b.txt"),
     (FILES, ["chmod 755 a.txt", "chmod 700 a.txt"], "mv a.txt a.md", "a.md! b.txt"),
     (FILES, ["echo edit > a.txt", "chmod 600 a.txt"], "mv a.txt a.md", "a.md! a.txt! b.txt"),
     (FILES, ["mv a.txt a.md"], "chmod 600 a.txt", "a.md! b.txt"),

@@ -288,7 +288,9 @@ public final class RenameCandidates {
             ? null
             : streamSources(task.path, stat)
                 .filter(other -> other.file().version() != null)
-                .filter(other -> other.matchesFile(stat, snapshot.hash()) || other.hasInodeOf(stat))
+                .filter(other ->
+                    other.matchesFile(stat, snapshot.hash())
+                        || other.file().snapshot().hasInodeOf(stat))
                 .findFirst()
                 .orElse(task.getChange().renamedFrom);
     return new Save(

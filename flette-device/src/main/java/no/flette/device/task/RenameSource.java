@@ -18,15 +18,6 @@ public record RenameSource(String path, LocalFile file) {
         && (stat.inode() != 0 || hash == null || hash.equals(snapshot.hash()));
   }
 
-  /** Also identifies a file that was written in place, if {@code stat} has a generation. */
-  public boolean hasInodeOf(FileStat stat) {
-    FileStat former = file.snapshot().stat();
-    return stat.inode() != 0
-        && stat.inode() == former.inode()
-        && stat.generation() != 0
-        && stat.generation() == former.generation();
-  }
-
   /**
    * Returns where the main file is if it has moved to the directory of {@code targetPath} too. Null
    * unless this file is a conflict copy that has kept its name.

@@ -47,6 +47,7 @@ import no.flette.device.index.rows.StoredNode;
 import no.flette.device.index.store.Table;
 import no.flette.device.proto.OutboxCommitProto;
 import no.flette.platform.Lane;
+import no.flette.platform.fs.FileStat;
 import no.flette.platform.store.KeyValueStore;
 import org.jspecify.annotations.Nullable;
 
@@ -362,12 +363,13 @@ final class LegacyQueue {
 
   /** Returns the row that the inode of {@code file} had before a rename, if there was one. */
   private @Nullable LocalFile findSource(SpooledFile file) {
-    Map<String, LocalFile> rowsByPath =
-        sourcesByInode.getOrDefault(file.snapshot().stat().inode(), Map.of());
-    return rowsByPath.entrySet().stream()
+    FileStat stat = file.snapshot().stat();
+    return sourcesByInode.getOrDefault(stat.inode(), Map.of()).entrySet().stream()
         .filter(source -> !source.getKey().equals(file.path()))
         .map(Map.Entry::getValue)
         .filter(row -> !row.view().isEmpty())
+        // A new file may have reused the inode number.
+        .filter(row -> row.snapshot().isSameFile(stat) || row.snapshot().hasInodeOf(stat))
         .findFirst()
         .orElse(null);
   }

@@ -153,6 +153,14 @@ public record Snapshot(FileStat stat, Hash hash, boolean isRacy) {
     return new Snapshot(stat, hash, !isDirectory());
   }
 
+  /** Also identifies a file that was written in place, if {@code current} has a generation. */
+  public boolean hasInodeOf(FileStat current) {
+    return current.inode() != 0
+        && current.inode() == stat.inode()
+        && current.generation() != 0
+        && current.generation() == stat.generation();
+  }
+
   /** Compares the metadata that a rename preserves. */
   public boolean isSameFile(FileStat current) {
     return current.type() == stat.type()
