@@ -100,23 +100,27 @@ record Race(String setupSteps, String steps, List<String> acceptedTrees) {
   }
 
   /**
-   * Also accepts the save of {@code actorIndex} as a new file at {@code path}, if it was to
-   * conflict with another edit. That edit has replaced its base, which the grid may have collected.
+   * Also accepts the save of {@code actorIndex} as a new file at {@code path}, if another step
+   * edits or deletes that file. That has replaced the save's base, which the grid may have
+   * collected.
    */
   Race allowReleasedSave(int actorIndex, String path) {
     Matcher save =
         Pattern.compile("%d (?:write|save) %s ([xy])".formatted(actorIndex, Pattern.quote(path)))
             .matcher(steps);
     String tree = acceptedTrees.getFirst();
-    if (!save.find() || !tree.contains("=x|y") || tree.contains(path + "=")) {
+    if (!save.find()
+        || tree.contains(path + "=")
+        || !(tree.contains("=x|y") || steps.contains(" rm " + path))) {
       return this;
     }
-    String otherText = save.group(1).equals("x") ? "y" : "x";
+    String text = save.group(1);
+    Stream<String> otherFiles =
+        Arrays.stream(tree.split(" ", -1))
+            .filter(file -> !file.endsWith("=" + text))
+            .map(file -> file.replace("x|y", text.equals("x") ? "y" : "x"));
     String splitTree =
-        Arrays.stream(
-                "%s %s=%s"
-                    .formatted(tree.replace("x|y", otherText), path, save.group(1))
-                    .split(" ", -1))
+        Stream.concat(otherFiles, Stream.of(path + "=" + text))
             .sorted()
             .collect(Collectors.joining(" "));
     return new Race(

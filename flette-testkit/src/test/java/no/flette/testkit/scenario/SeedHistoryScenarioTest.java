@@ -7,6 +7,9 @@ import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
+import no.flette.platform.fs.FileHandle;
+import no.flette.platform.fs.FileSystem.OpenMode;
 import no.flette.simulation.SimulatedNode;
 import no.flette.testkit.simulator.SimulatedDevice;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -62,6 +65,25 @@ class SeedHistoryScenarioTest extends BaseSpoolScenarioTest {
       case "crash" -> device.getNode().crashNode();
       case "start" -> device.startProcess();
       case "lose-index" -> device.getNode().wipeStores();
+      case "lose-journal" -> device.wipeIndexAndJournal();
+      case "lose-power" -> {
+        device.getDisk().syncAll();
+        device.getNode().losePower();
+      }
+      case "break-rules" -> device.writeText(".fletteignore", "Payroll\\*\n");
+      case "touch" -> {
+        try (FileHandle file = device.getDisk().openFile(path, OpenMode.READ_WRITE)) {
+          long nowMillis = device.getEnvironment().clock().getWallMillis();
+          file.setAttributes(TimeUnit.MILLISECONDS.toNanos(nowMillis), false);
+        }
+      }
+      case "expect-always" ->
+          assertThat(
+                  cluster
+                      .getWorld()
+                      .runUntil(() -> !containsText(device, operand), Duration.ofSeconds(10)))
+              .as("absence of the text %s", operand)
+              .isFalse();
       case "back-up" -> backups.push(device.getNode().takeSnapshot());
       case "restore-home" -> device.getNode().restoreStores(backups.pop());
       case "restore-image" -> device.getNode().restoreSnapshot(backups.pop());

@@ -1,6 +1,7 @@
 package no.flette.testkit.simulator;
 
 import static no.flette.testkit.simulator.OracleTest.assertViolation;
+import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
 import java.util.List;
@@ -44,6 +45,15 @@ class RaceTest {
         List.of(race, race.allowReleasedSave(2, "D/a.dwg"), race.allowReleasedSave(1, "D/b.dwg"))) {
       assertViolation(Invariant.RACE_OUTCOME, () -> other.checkOutcome("x", tree, List.of()));
     }
+  }
+
+  @Test
+  void releasedSaveMustFollowARenameWhileItsBaseIsLive() {
+    Race edit = Race.createRace("0 mv D F; 1 write D/a.dwg x", "F/a.dwg=x F/b.dwg=b");
+    Race delete = Race.createRace(edit.steps() + "; 2 rm D/a.dwg", "F/a.dwg=x F/b.dwg=b");
+    assertThat(edit.allowReleasedSave(1, "D/a.dwg")).isEqualTo(edit);
+    assertThat(delete.allowReleasedSave(1, "D/a.dwg").acceptedTrees())
+        .containsExactly("F/a.dwg=x F/b.dwg=b", "D/a.dwg=x F/b.dwg=b");
   }
 
   private static ShownTree createTree(String secondPath) throws IOException {
