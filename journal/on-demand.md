@@ -37,6 +37,9 @@ None lost a version, and four were wrong. Each cause was a rule that read only t
 | A new directory with all *fetched* names passed for the save of a bundle | A directory with an absent child cannot have been saved whole. |
 | A pin did not follow a colleague's exchange | It follows the new directory's first source. |
 
+`OnDemandFaultScenarioTest` runs random opens, pins, evictions, saves and renames, each followed by a crash, a lost index, a partition or a server's restart. Seeds 0 to 149 pass.
+Its actions do not race with each other, and the main simulator's oracles know no such device.
+
 ## The mount
 
 The mount is a process of its own, and an overlay without state: the working copy's entry if there is one, otherwise what the daemon lists as absent. It passes each call to libc,
