@@ -1,5 +1,6 @@
 package no.flette.device;
 
+import no.flette.device.history.NameQuery;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
@@ -60,7 +61,7 @@ public final class FolderView {
   /** A path that no longer exists, with its last delete. */
   public record DeletedInfo(String path, String device, long timeMillis) {}
 
-  /** The first matches of a search, and the reasons why others may be missing. */
+  /** One page of the matches of a search, and the reasons why others may be missing. */
   public record Matches<T>(List<T> items, boolean hasMore, List<String> problems) {}
 
   /** The live versions of a path, and whether the device has a change that is not acknowledged. */
@@ -148,8 +149,8 @@ public final class FolderView {
         .thenApply(_ -> sizes);
   }
 
-  /** Finds the live paths below {@code directory} whose names have all words of {@code text}. */
-  public CompletableFuture<Matches<PathInfo>> searchLivePaths(String directory, String text) {
+  /** Finds the live paths below {@code directory} whose names have all words of {@code text}, after the first {@code offset} matches. */
+  public CompletableFuture<Matches<PathInfo>> searchLivePaths(String directory, String text, long offset) {
     NameQuery query = NameQuery.parseQuery(text);
     Set<String> paths = new LinkedHashSet<>();
     return index
@@ -161,24 +162,24 @@ public final class FolderView {
               names.stream()
                   .filter(query::matchesText)
                   .forEach(name -> paths.add(PathKeys.joinPath(parent, parseName(name).name())));
-              return paths.size() <= PAGE_ROW_COUNT;
+              return paths.size() <= offset + PAGE_ROW_COUNT;
             })
         .thenApply(_ ->
-            new Matches<>(describePaths(paths.stream()), paths.size() > PAGE_ROW_COUNT, List.of()));
+            new Matches<>(describePaths(paths.stream().skip(offset)), paths.size() > offset + PAGE_ROW_COUNT, List.of()));
   }
 
   /** Like {@link #searchLivePaths}, for the deletes in the retention period, newest first. */
-  public CompletableFuture<Matches<DeletedInfo>> searchDeletedPaths(String directory, String text) {
+  public CompletableFuture<Matches<DeletedInfo>> searchDeletedPaths(String directory, String text, long offset) {
     return deleteLog
         .readSkippedSegments()
         .thenCompose(problems ->
-            searchIndexedDeletes(directory, text)
+            searchIndexedDeletes(directory, text, offset)
                 .thenApply(matches -> new Matches<>(matches.items(), matches.hasMore(), problems)));
   }
 
   /** Like {@link #searchDeletedPaths}, without the deletes that only the servers have. */
   public CompletableFuture<Matches<DeletedInfo>> searchIndexedDeletes(
-      String directory, String text) {
+      String directory, String text, long offset) {
     NameQuery query = NameQuery.parseQuery(text);
     Map<String, DeletedInfo> matches = new LinkedHashMap<>();
     return index
@@ -193,12 +194,12 @@ public final class FolderView {
                 matches.putIfAbsent(
                     path, new DeletedInfo(path, delete.device(), delete.timeMillis()));
               }
-              return matches.size() <= PAGE_ROW_COUNT;
+              return matches.size() <= offset + PAGE_ROW_COUNT;
             })
         .thenApply(_ ->
             new Matches<>(
-                matches.values().stream().limit(PAGE_ROW_COUNT).toList(),
-                matches.size() > PAGE_ROW_COUNT,
+                matches.values().stream().skip(offset).limit(PAGE_ROW_COUNT).toList(),
+                matches.size() > offset + PAGE_ROW_COUNT,
                 List.of()));
   }
 

@@ -2,6 +2,8 @@ package no.flette.cli.api;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import java.nio.file.Path;
+import java.nio.file.Files;
 import com.sun.net.httpserver.HttpExchange;
 import java.io.IOException;
 import java.net.HttpURLConnection;
@@ -18,6 +20,7 @@ public final class ApiRequest {
   private static final Duration HEARTBEAT_INTERVAL = Duration.ofSeconds(1);
 
   private final HttpExchange exchange;
+  private boolean hasSentAttachment;
 
   ApiRequest(HttpExchange exchange) {
     this.exchange = exchange;
@@ -80,7 +83,23 @@ public final class ApiRequest {
   }
 
   void sendResponse(int statusCode, Object body) throws IOException {
-    writeResponse(statusCode, Json.formatValue(body));
+    if (!hasSentAttachment) {
+      writeResponse(statusCode, Json.formatValue(body));
+    }
+  }
+
+  /**
+   * Sends {@code file} as the whole response, with headers that keep a browser from rendering it.
+   * After a failure the body is shorter than its declared length, and no error text follows it.
+   */
+  void sendAttachment(Path file) throws IOException {
+    long size = Files.size(file);
+    exchange.getResponseHeaders().set("Content-Type", "application/octet-stream");
+    exchange.getResponseHeaders().set("Content-Disposition", "attachment");
+    exchange.getResponseHeaders().set("Content-Security-Policy", "default-src 'none'; sandbox");
+    hasSentAttachment = true;
+    exchange.sendResponseHeaders(HttpURLConnection.HTTP_OK, size == 0 ? -1 : size);
+    Files.copy(file, exchange.getResponseBody());
   }
 
   private void writeResponse(int statusCode, String text) throws IOException {

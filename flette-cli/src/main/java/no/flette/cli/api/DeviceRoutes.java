@@ -60,6 +60,7 @@ public final class DeviceRoutes {
             request -> routes.releaseWithheldFiles(request, false),
             "POST resolve",
             routes::resolveConflict));
+    handlers.put("GET changes", new ChangesRoute(device, loop));
     handlers.put("POST discard", routes::discardChanges);
     return handlers;
   }

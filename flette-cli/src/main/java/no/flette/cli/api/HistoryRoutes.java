@@ -203,6 +203,10 @@ public final class HistoryRoutes {
   }
 
   private HistoryApi getOnlineHistory(String folder) throws IOException {
+    return getOnlineHistory(device, folder);
+  }
+
+  static HistoryApi getOnlineHistory(DeviceApi device, String folder) throws IOException {
     if (device.getStatus().isPaused()) {
       throw new IOException("syncing is paused; resume it to read the history or to restore");
     }

@@ -24,6 +24,10 @@ public final class PageRoutes {
     CompletableFuture<?> runQuery(FolderView view, String directory, String argument);
   }
 
+  private interface SearchQuery {
+    CompletableFuture<?> runQuery(FolderView view, String directory, String text, long offset);
+  }
+
   private final DeviceApi device;
   private final GridInspector inspector;
   private final LoopBridge loop;
@@ -51,11 +55,11 @@ public final class PageRoutes {
             "GET folder/sizes",
             request -> routes.queryDirectory(request, "after", FolderView::computeSizes),
             "GET folder/search",
-            request -> routes.queryDirectory(request, "query", FolderView::searchLivePaths),
+            request -> routes.searchDirectory(request, FolderView::searchLivePaths),
             "GET folder/search-deleted",
-            request -> routes.queryDirectory(request, "query", FolderView::searchDeletedPaths),
+            request -> routes.searchDirectory(request, FolderView::searchDeletedPaths),
             "GET folder/search-indexed-deletes",
-            request -> routes.queryDirectory(request, "query", FolderView::searchIndexedDeletes),
+            request -> routes.searchDirectory(request, FolderView::searchIndexedDeletes),
             "GET folder/versions",
             request -> routes.queryPath(request, FolderView::getVersions),
             "GET folder/conflict",
@@ -81,6 +85,11 @@ public final class PageRoutes {
       throws IOException {
     String path = request.getParameter("path");
     return queryView(request, view -> query.apply(view, path));
+  }
+
+  private Object searchDirectory(ApiRequest request, SearchQuery query) throws IOException {
+    long offset = request.findParameter("offset").isPresent() ? request.getNumber("offset") : 0;
+    return queryDirectory(request, "query", (view, directory, text) -> query.runQuery(view, directory, text, offset));
   }
 
   private Object queryDirectory(ApiRequest request, String argumentName, DirectoryQuery query)

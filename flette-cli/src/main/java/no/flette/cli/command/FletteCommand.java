@@ -51,6 +51,7 @@ public final class FletteCommand {
           ConflictsCommand.class,
           ResolveCommand.class,
           DiscardCommand.class,
+          ChangesCommand.class,
           HistoryCommand.class,
           RestoreCommand.class,
           UndoCommand.class,

@@ -49,15 +49,13 @@ final class OnDemandCommands {
         "A directory is created, without its files, and shown in the file manager."
       })
   static final class Open extends PathCommand {
-    record OpenedPath(String path) {}
-
     @Option(names = "--no-launch", description = "Only download it and print its path.")
     boolean isLaunchDisabled;
 
     @Override
     void runCommand() throws IOException {
       Path file = FileOpener.fetchPath(getHome(), resolveFolderPath(path));
-      printResult(json, new OpenedPath(file.toString()), List.of(file.toString()));
+      printResult(json, new FileOpener.OpenedPath(file.toString()), List.of(file.toString()));
       if (!isLaunchDisabled) {
         FileOpener.launchApplication(file);
       }

@@ -1,5 +1,8 @@
 package no.flette.cli.daemon;
 
+import no.flette.cli.home.FolderPath;
+import no.flette.cli.setup.FileOpener;
+import no.flette.cli.api.DownloadRoute;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -130,6 +133,8 @@ public record DeviceNode(
             context.loop(),
             monitor,
             this::requestRestart);
+    routes.put("GET download", new DownloadRoute(device, context.loop(), home));
+    routes.put("POST files/open", request -> FileOpener.openPath(home, new FolderPath(request.getParameter("folder"), request.getParameter("path"))));
     routes.put("POST reload", reloader);
     routes.put("POST folder/selection", reloader::selectDirectory);
     for (String route : List.of("POST pause", "POST resume")) {

@@ -15,7 +15,17 @@ import no.flette.platform.Errors;
 
 /** Opens a path of a joined folder, whether or not the working copy has it yet. */
 public final class FileOpener {
+  /** The absolute path of an entry of the working copy. */
+  public record OpenedPath(String path) {}
+
   private FileOpener() {}
+
+  /** Fetches {@code target} if necessary, and starts its application. */
+  public static OpenedPath openPath(Home home, FolderPath target) throws IOException {
+    Path file = fetchPath(home, target);
+    launchApplication(file);
+    return new OpenedPath(file.toString());
+  }
 
   /**
    * Returns the local path of {@code target}, after its download if files are fetched on demand.

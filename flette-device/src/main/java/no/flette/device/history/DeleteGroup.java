@@ -34,7 +34,7 @@ record DeleteGroup(
   static final long MAX_GAP_MILLIS = 5_000;
 
   /** A large delete can stall for this long, as on a slow disk or at a confirmation dialog. */
-  private static final long MAX_STALL_MILLIS = 30_000;
+  static final long MAX_STALL_MILLIS = 30_000;
 
   private static final int MIN_LARGE_FILE_COUNT = 10;
 
@@ -168,7 +168,7 @@ record DeleteGroup(
         isRestore);
   }
 
-  private static String findCommonPath(String left, String right) {
+  static String findCommonPath(String left, String right) {
     return Objects.requireNonNull(
         PathKeys.findAncestor(left, ancestor -> PathKeys.isWithin(right, ancestor)));
   }

@@ -39,6 +39,7 @@ public final class FolderHistory implements HistoryApi {
   /** How long a request waits for changes that are on their way to or from the working copy. */
   private static final Duration FILE_SYNC_TIMEOUT = Duration.ofSeconds(2);
 
+  private static final Duration LISTING_SYNC_TIMEOUT = Duration.ofMillis(250);
   private static final Duration DIRECTORY_SYNC_TIMEOUT = Duration.ofSeconds(30);
   private static final Duration UNDO_SYNC_TIMEOUT = Duration.ofMinutes(10);
 
@@ -59,6 +60,7 @@ public final class FolderHistory implements HistoryApi {
   private final MilestoneAccess milestones;
   private final RestoreRuns runs;
   private final UndoRuns undoRuns;
+  private final ChangeListings listings;
   private int runningQueryCount;
 
   public FolderHistory(
@@ -81,6 +83,7 @@ public final class FolderHistory implements HistoryApi {
     this.restorations = restorations;
     this.massDeletes = massDeletes;
     this.awaitSynced = awaitSynced;
+    this.listings = new ChangeListings(context, search, () -> awaitSyncedWithin(LISTING_SYNC_TIMEOUT));
     this.undoRuns =
         new UndoRuns(context, search, restorations, () -> awaitSyncedWithin(UNDO_SYNC_TIMEOUT));
   }
@@ -112,6 +115,16 @@ public final class FolderHistory implements HistoryApi {
             result::complete,
             result::completeExceptionally);
     return result;
+  }
+
+  @Override
+  public CompletableFuture<ChangePage> readChanges(ChangeQuery query, int limit) throws IOException {
+    return listings.readFirstPage(query.withPath(resolvePath(query.path())), limit);
+  }
+
+  @Override
+  public CompletableFuture<ChangePage> readMoreChanges(String cursor, int limit) throws IOException {
+    return listings.readNextPage(cursor, limit);
   }
 
   @Override

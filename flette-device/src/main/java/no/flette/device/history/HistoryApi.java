@@ -199,6 +199,12 @@ public interface HistoryApi {
   /** Reads at most {@code limit} changes from the grid. The caller may cancel the future. */
   CompletableFuture<History> readHistory(String path, int limit) throws IOException;
 
+  /** Reads the first {@code limit} rows of a new listing. The caller may cancel the future. */
+  CompletableFuture<ChangePage> readChanges(ChangeQuery query, int limit) throws IOException;
+
+  /** Continues a listing at a {@link ChangePage#nextCursor}. The caller may cancel the future. */
+  CompletableFuture<ChangePage> readMoreChanges(String cursor, int limit) throws IOException;
+
   /** Starts a restore into the working copy or, if it is not null, into {@code output}. */
   Restore startRestore(String path, Source source, @Nullable Output output) throws IOException;
 

@@ -1,5 +1,8 @@
 package no.flette.grid.checkpoint;
 
+import no.flette.grid.coding.ReedSolomon;
+import no.flette.core.DotSet;
+import java.time.Duration;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -68,6 +71,18 @@ public final class BaseCheckpoints {
   /** Returns the checkpoints that are neither verified nor a base. */
   public CompletableFuture<List<ParsedCheckpoint>> listUnverified() {
     return listCheckpoints(report -> !isTrusted(report));
+  }
+
+  /** Returns the vector of the newest trusted checkpoint that 3 servers have had for {@code age}. */
+  public CompletableFuture<DotSet> readDotsOlderThan(Duration age) {
+    Predicate<CheckpointStatus> isOld = status -> status.getAgeMillis() >= age.toMillis();
+    return collectReports()
+        .thenCompose(reports ->
+            reports.values().stream()
+                .filter(report -> isTrusted(report) && report.evidence().countServers(isOld) >= ReedSolomon.FRAGMENT_COUNT)
+                .max(Comparator.comparingLong(report -> report.checkpoint().timeMillis()))
+                .map(report -> fetchHeader(report, 0).thenApply(ParsedCheckpoint::vector))
+                .orElseGet(() -> CompletableFuture.completedFuture(DotSet.EMPTY)));
   }
 
   /** Completes as soon as {@link CheckpointEvidence#isReplicated} holds, and fails otherwise. */

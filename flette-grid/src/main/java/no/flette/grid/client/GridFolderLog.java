@@ -1,5 +1,7 @@
 package no.flette.grid.client;
 
+import no.flette.core.CommittedSegment;
+import java.time.Duration;
 import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.util.EnumMap;
@@ -190,6 +192,16 @@ final class GridFolderLog implements FolderLog, ServerPool.Listener {
   @Override
   public boolean hasCheckpoint() {
     return !catalog.listNewest().isEmpty();
+  }
+
+  @Override
+  public CompletableFuture<DotSet> readDotsOlderThan(Duration age) {
+    return baseCheckpoints.readDotsOlderThan(age);
+  }
+
+  @Override
+  public CompletableFuture<DotSet> readOverlappingSegments(DotSet dots, Consumer<CommittedSegment> consumer) {
+    return SegmentScan.createOverlapSource(pool, permissions, transfer).readSegments(dots, consumer);
   }
 
   @Override

@@ -1,5 +1,7 @@
 package no.flette.grid.log;
 
+import java.util.function.Consumer;
+import java.time.Duration;
 import com.google.protobuf.ByteString;
 import java.util.List;
 import java.util.Optional;
@@ -81,6 +83,19 @@ public interface FolderLog {
    * the retained log they have every restorable version. Fails if no server answers.
    */
   CompletableFuture<List<CheckpointReader>> listBaseCheckpoints();
+
+  /**
+   * Returns the vector of the newest checkpoint that has been on the servers for {@code age}, or no
+   * dots. Fails if no server answers.
+   */
+  CompletableFuture<DotSet> readDotsOlderThan(Duration age);
+
+  /**
+   * Passes each verified segment that has one of {@code dots} to {@code consumer}, in any order.
+   *
+   * @return the dots whose segments were not found or not readable
+   */
+  CompletableFuture<DotSet> readOverlappingSegments(DotSet dots, Consumer<CommittedSegment> consumer);
 
   /**
    * Returns why nothing can be written now, such as too few reachable servers, if there is a

@@ -54,6 +54,9 @@ public final class SegmentScan implements SegmentLoader.Listener {
 
   private boolean hasAllAnswers = true;
 
+  /** Whether a segment is also delivered if only some of its dots were requested. */
+  private boolean acceptsOverlap;
+
   SegmentScan(
       ServerPool pool,
       FolderPermissions permissions,
@@ -75,6 +78,16 @@ public final class SegmentScan implements SegmentLoader.Listener {
         new SegmentScan(pool, permissions, transfer, dots, consumer)
             .runScan()
             .thenApply(Gaps::dots);
+  }
+
+  /** Like {@link #createSource}, but a segment needs only one of its dots to be requested. */
+  public static SegmentSource createOverlapSource(
+      ServerPool pool, FolderPermissions permissions, ShareTransfer transfer) {
+    return (dots, consumer) -> {
+      SegmentScan scan = new SegmentScan(pool, permissions, transfer, dots, consumer);
+      scan.acceptsOverlap = true;
+      return scan.runScan().thenApply(Gaps::dots);
+    };
   }
 
   CompletableFuture<Gaps> runScan() {
@@ -133,7 +146,7 @@ public final class SegmentScan implements SegmentLoader.Listener {
     List<AnnouncedSegment> segments = new ArrayList<>();
     for (SignedCommit commit : commits) {
       if (commit.folder().equals(permissions.getFolderId())
-          && absentDots.containsAll(commit.getDots())) {
+          && (acceptsOverlap ? !absentDots.intersect(commit.getDots()).isEmpty() : absentDots.containsAll(commit.getDots()))) {
         absentDots = absentDots.computeDifference(commit.getDots());
         segments.add(new AnnouncedSegment(commit, /* isUrgent= */ false, /* isLive= */ false));
         loads.put(segments.getLast(), new CompletableFuture<>());

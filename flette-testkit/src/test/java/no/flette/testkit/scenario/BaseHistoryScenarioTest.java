@@ -2,6 +2,7 @@ package no.flette.testkit.scenario;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import no.flette.core.Permissions;
 import java.io.IOException;
 import java.util.List;
 import no.flette.device.history.HistoryApi;
@@ -72,5 +73,34 @@ abstract class BaseHistoryScenarioTest extends BaseScenarioTest {
     long timeMillis = alpha.getEnvironment().clock().getWallMillis();
     runFor(1);
     return new HistoryApi.Time(timeMillis, false, false);
+  }
+
+  /** Runs commands such as {@code mv A B; beta rm C}, on {@code gamma} unless they name {@code beta}. */
+  final void runCommands(String commands) throws IOException {
+    for (String group : commands.split("; ", -1)) {
+      for (String command : group.split(" && ", -1)) {
+        runCommand(command);
+      }
+      runFor(40);
+    }
+    cluster.awaitSynced();
+  }
+
+  private void runCommand(String command) throws IOException {
+    SimulatedDevice device = command.startsWith("beta ") ? beta : gamma;
+    String[] words = command.replace("beta ", "").split(" ", -1);
+    switch (words[0]) {
+      case "write" -> device.writeText(words[1], words[2]);
+      case "mv" -> device.getDisk().renamePath(words[1], words[2]);
+      case "replace" -> device.getDisk().renameReplacing(words[1], words[2]);
+      case "rm" -> device.getDisk().deleteRecursively(words[1]);
+      case "restrict" ->
+          device.getDisk().setPermissions(words[1], Permissions.of(Permissions.OWNER_ONLY));
+      case "unrestrict" -> device.getDisk().setPermissions(words[1], Permissions.DEFAULT);
+      case "executable" ->
+          device.getDisk().setPermissions(words[1], Permissions.of(Permissions.EXECUTABLE));
+      case "pause", "resume" -> setPaused(device, words[0].equals("pause"));
+      default -> throw new IllegalArgumentException("unknown command: " + command);
+    }
   }
 }

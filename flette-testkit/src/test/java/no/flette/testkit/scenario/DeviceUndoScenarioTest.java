@@ -334,31 +334,4 @@ class DeviceUndoScenarioTest extends BaseHistoryScenarioTest {
   }
 
   /** No time passes between commands that "&&" joins. */
-  private void runCommands(String commands) throws IOException {
-    for (String group : commands.split("; ", -1)) {
-      for (String command : group.split(" && ", -1)) {
-        runCommand(command);
-      }
-      runFor(40);
-    }
-    cluster.awaitSynced();
-  }
-
-  private void runCommand(String command) throws IOException {
-    SimulatedDevice device = command.startsWith("beta ") ? beta : gamma;
-    String[] words = command.replace("beta ", "").split(" ", -1);
-    switch (words[0]) {
-      case "write" -> device.writeText(words[1], words[2]);
-      case "mv" -> device.getDisk().renamePath(words[1], words[2]);
-      case "replace" -> device.getDisk().renameReplacing(words[1], words[2]);
-      case "rm" -> device.getDisk().deleteRecursively(words[1]);
-      case "restrict" ->
-          device.getDisk().setPermissions(words[1], Permissions.of(Permissions.OWNER_ONLY));
-      case "unrestrict" -> device.getDisk().setPermissions(words[1], Permissions.DEFAULT);
-      case "executable" ->
-          device.getDisk().setPermissions(words[1], Permissions.of(Permissions.EXECUTABLE));
-      case "pause", "resume" -> setPaused(device, words[0].equals("pause"));
-      default -> throw new IllegalArgumentException("unknown command: " + command);
-    }
-  }
 }

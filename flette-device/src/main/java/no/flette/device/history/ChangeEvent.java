@@ -1,0 +1,80 @@
+package no.flette.device.history;
+
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import no.flette.core.Chain;
+import no.flette.core.Change;
+import no.flette.core.CommittedSegment;
+import no.flette.core.Dot;
+import no.flette.core.FileId;
+import no.flette.core.FolderState;
+import no.flette.core.Item;
+import no.flette.core.LogRecord;
+import no.flette.device.history.ChangePage.Action;
+import org.jspecify.annotations.Nullable;
+
+/** A record as the action of a user on one file or directory. */
+record ChangeEvent(
+    Dot dot,
+    long timeMillis,
+    String device,
+    Action action,
+    Chain chain,
+    @Nullable String sourcePath,
+    boolean isDirectory,
+    long size) {
+  static final Comparator<ChangeEvent> NEWEST_FIRST =
+      Comparator.comparingLong(ChangeEvent::timeMillis).thenComparing(ChangeEvent::dot).reversed();
+
+  /** Omits attribute changes, and the records of the descendants of a renamed directory. */
+  static List<ChangeEvent> listEvents(CommittedSegment committed, FolderState folder) {
+    Map<Dot, Boolean> isFileByDelete = new HashMap<>();
+    SegmentDeletes.listDeletes(committed, folder)
+        .forEach(delete -> isFileByDelete.put(delete.dot(), delete.isFile()));
+    List<ChangeEvent> events = new ArrayList<>();
+    List<LogRecord> records = committed.segment().records();
+    for (int index = 0; index < records.size(); index++) {
+      LogRecord record = records.get(index);
+      Dot dot = committed.segment().getDot(index);
+      Action action = findAction(dot, record);
+      Item item = record.findItem();
+      if (action != null) {
+        events.add(
+            new ChangeEvent(
+                dot,
+                record.timeMillis(),
+                committed.author(),
+                action,
+                record.chain(),
+                record.sourcePath(),
+                item instanceof Item.Directory || !isFileByDelete.getOrDefault(dot, true),
+                item == null ? 0 : item.getFileSize()));
+      }
+    }
+    return events;
+  }
+
+  private static @Nullable Action findAction(Dot dot, LogRecord record) {
+    return switch (record.change()) {
+      case Change.Keep keep when !keep.guard().isEmpty() -> null;
+      case Change.Keep _ -> record.sourcePath() == null ? Action.RESOLVED : Action.RENAMED;
+      case Change.Save _ when record.sourcePath() != null -> Action.RENAMED;
+      case Change.Save save when save.origin() != null -> Action.RESOLVED;
+      case Change.Save save ->
+          isCreation(dot, record.getNode(), save) ? Action.CREATED : Action.EDITED;
+      case Change.Location location -> location.depth() == 0 ? Action.RENAMED : null;
+      case Change.Remove remove -> remove.isResolution() ? Action.RESOLVED : Action.DELETED;
+      case Change.Attribute _, Change.Collect _ -> null;
+    };
+  }
+
+  /** Log formats 1 and 2 have no edit count. */
+  private static boolean isCreation(Dot dot, FileId node, Change.Save save) {
+    return save.lineage() != null && node.hasCreationDot()
+        ? node.nonce().equals(dot)
+        : save.editCount() == 0;
+  }
+}
