@@ -20,6 +20,9 @@ const DEVICES = ["d000", "d001"];
 
 const cluster = fs.mkdtempSync(path.join(os.tmpdir(), "flette-page-"));
 
+/** The daemons' xdg-open copies its file here. */
+const OPENED_FILE = path.join(cluster, "opened");
+
 /** @type {import("playwright-core").Browser} */
 let browser;
 /** @type {import("playwright-core").Page} */
@@ -128,7 +131,37 @@ async function requestStatusCode(method, target, headers) {
   return response.statusCode;
 }
 
+/** Returns the name and the text of the file that `button` saves. @param {import("playwright-core").Locator} button */
+async function downloadFile(button) {
+  const [download] = await Promise.all([page.waitForEvent("download"), button.click()]);
+  return [download.suggestedFilename(), fs.readFileSync(await download.path(), "utf8")];
+}
+
+/** @param {Record<string, string>} valuesByLabel */
+async function filterActivity(valuesByLabel) {
+  for (const [label, value] of Object.entries(valuesByLabel)) {
+    await page.getByLabel(label, { exact: true }).fill(value);
+  }
+  const form = await page.getByRole("search").elementHandle();
+  await page.getByRole("button", { name: "Show changes" }).click();
+  await form?.waitForElementState("hidden");
+}
+
+/** Returns a value for a time input, later than all changes so far. Inputs have whole seconds. */
+async function markLocalTime() {
+  syncDevices();
+  await setTimeout(1000);
+  const localTime = new Date(Date.now() - new Date().getTimezoneOffset() * 60_000);
+  return localTime.toISOString().slice(0, 19).replace(/:00$/, "");
+}
+
 before(async () => {
+  const programDirectory = fs.mkdtempSync(path.join(os.tmpdir(), "flette-page-bin-"));
+  process.on("exit", () => fs.rmSync(programDirectory, { recursive: true }));
+  fs.writeFileSync(path.join(programDirectory, "xdg-open"), `#!/bin/sh\ncp "$1" ${OPENED_FILE}\n`, {
+    mode: 0o755,
+  });
+  process.env.PATH = programDirectory + path.delimiter + process.env.PATH;
   runFlette("cluster", "init", cluster, "--servers=11", "--devices=2", `--folders=${FOLDER},Maler`);
   runFlette("cluster", "up", cluster);
   browser = await launchBrowser();
@@ -360,7 +393,7 @@ test("an earlier version is restored from a file's history", async () => {
   await page.getByRole("row", { name: /d001 kept or restored by d000 .* Current/ }).waitFor();
   await clickLink("Skole");
   await clickLink("Romprogram.xlsx");
-  await page.getByRole("row", { name: "5 bytes" }).getByRole("button").click();
+  await page.getByRole("row", { name: "5 bytes" }).getByRole("button", { name: "Restore" }).click();
   await page.getByRole("row", { name: "5 bytes Current" }).waitFor();
   await page.getByRole("row", { name: /d001 kept or restored by d000 .* Current/ }).waitFor();
   await saveScreenshot("history");
@@ -391,7 +424,10 @@ test("a deleted file is found in its directory's recent changes and restored", a
   syncDevices();
   await clickLink(FOLDER);
   await page.getByText("Recent changes and deleted files").click();
-  await page.getByRole("row", { name: "notat.txt d000" }).getByRole("button").click();
+  await page
+    .getByRole("row", { name: "notat.txt d000" })
+    .getByRole("button", { name: "Restore" })
+    .click();
   await page.getByText("notat.txt: restored 1 item").waitFor();
   syncDevices();
   assert.equal(readFile("d001", "notat.txt"), "draft");
@@ -399,10 +435,7 @@ test("a deleted file is found in its directory's recent changes and restored", a
 
 test("a directory is restored to a time that is typed in", async () => {
   writeFile("d000", "Skole/Anbud.pdf", "tender");
-  syncDevices();
-  // The input has a resolution of one second.
-  await setTimeout(1000);
-  const localTime = new Date(Date.now() - new Date().getTimezoneOffset() * 60_000);
+  const localTime = await markLocalTime();
   writeFile("d001", "Skole/Anbud.pdf", "overwritten");
   syncDevices();
   await clickLink("Skole");
@@ -412,7 +445,7 @@ test("a directory is restored to a time that is typed in", async () => {
   await page.getByRole("button", { name: "Restore directory" }).click();
   await page.getByText("That time is in the future").waitFor();
   await page.getByRole("button", { name: "Close" }).last().click();
-  await page.getByLabel("Time").fill(localTime.toISOString().slice(0, 19).replace(/:00$/, ""));
+  await page.getByLabel("Time").fill(localTime);
   await page.getByLabel("Also revert changed files").check();
   await page.getByRole("button", { name: "Restore directory" }).click();
   await page.getByRole("dialog").getByRole("row", { name: "Skole/Anbud.pdf Restored" }).waitFor();
@@ -671,6 +704,200 @@ test("names like markup or commands stay text in the page and in the terminal", 
   }
   syncDevices();
   plainNames.forEach((name) => assert.equal(readFile("d000", name), "d001"));
+});
+
+test("the activity has one row per import, wraps long paths, and is filtered and paged", async () => {
+  const longPath = `Bad/${"Fasade".repeat(30)}.dwg`;
+  writeFile("d001", "Bad/Plan.dwg", "plan");
+  const since = await markLocalTime();
+  writeFile("d000", longPath, "facade");
+  fs.renameSync(getPath("d001", "Bad/Plan.dwg"), getPath("d001", "Bad/A101.dwg"));
+  for (let number = 100; number < 320; number++) {
+    writeFile("d001", `Befaring/IMG-${number}.jpg`, `photo ${number}`);
+  }
+  syncDevices();
+  await openTab("Activity");
+  await page.getByLabel("Folder").selectOption(FOLDER);
+  await filterActivity({ Since: since });
+  await page.getByRole("row", { name: "Befaring Added 220 files" }).waitFor();
+  assert.equal(await page.locator("tbody tr").count(), 3);
+  assert.ok(await page.evaluate("document.querySelector('table').clientWidth < innerWidth"));
+  await saveScreenshot("activity");
+
+  for (const [filter, expectedRow] of /** @type {const} */ ([
+    [{ Device: "d000" }, "Fasade.dwg Created"],
+    [{ Device: "", Search: "plan*.DWG" }, "Bad/A101.dwg was Bad/Plan.dwg Renamed"],
+    [{ Search: "", Directory: "Befaring/" }, "Added 220 files"],
+  ])) {
+    await filterActivity(filter);
+    await page.getByRole("row", { name: expectedRow }).waitFor();
+    assert.equal(await page.locator("tbody tr").count(), 1);
+  }
+
+  await clickLink("List files");
+  const names = new Set();
+  for (const rowCount of [100, 100, 20]) {
+    await page.getByRole("button", { name: "Download" }).first().waitFor();
+    const table = await page.getByRole("table").elementHandle();
+    (await page.getByRole("link", { name: "IMG-" }).allTextContents()).forEach((name) =>
+      names.add(name),
+    );
+    if (rowCount === 100) {
+      await clickLink("Next page");
+      await table?.waitForElementState("hidden");
+    }
+  }
+  assert.equal(names.size, 220);
+  await filterActivity({ Device: "d999" });
+  await page.locator("main .notice.error").getByText("d999").waitFor();
+});
+
+test("the changes command pages the same listing", () => {
+  const commandLine = ["changes", `${FOLDER}/Befaring`, "--since", "1h"];
+  assert.match(runOnDevice("d000", ...commandLine), /d001 +imported +Befaring\/ +\(220 files/);
+  const readPage = (/** @type {string[]} */ ...options) =>
+    JSON.parse(
+      runOnDevice(
+        "d000",
+        ...commandLine,
+        "--expand",
+        "--search=IMG-1",
+        "--limit=60",
+        "--json",
+        ...options,
+      ),
+    );
+  const first = readPage();
+  const second = readPage("--after", first.next_cursor);
+  assert.equal(first.changes[0].action, "created");
+  assert.deepEqual([first.changes.length, second.changes.length], [60, 40]);
+  assert.equal(second.next_cursor, undefined);
+});
+
+test("a search and a directory's history have further pages", async () => {
+  await openTab("Files");
+  await page.getByLabel("Search in all folders").fill("img-*.jpg");
+  await page.keyboard.press("Enter");
+  const matches = page.getByLabel("Existing files");
+  const names = new Set();
+  for (const hasNextPage of [true, true, false]) {
+    const table = await matches.getByRole("table").elementHandle();
+    (await matches.getByRole("link").allTextContents()).forEach((name) => names.add(name));
+    if (hasNextPage) {
+      await matches.getByRole("button", { name: "Next page" }).click();
+      await table?.waitForElementState("hidden");
+    }
+  }
+  assert.equal(names.size, 220);
+
+  await openTab("Files");
+  await clickLink(FOLDER);
+  await clickLink("Befaring");
+  await page.getByRole("heading", { name: "Befaring" }).waitFor();
+  await page.getByText("Recent changes and deleted files").click();
+  const history = page.locator("details[open]");
+  for (let pageIndex = 0; pageIndex < 2; pageIndex++) {
+    const table = await history.getByRole("table").elementHandle();
+    await history.getByRole("button", { name: "Next page" }).click();
+    await table?.waitForElementState("hidden");
+  }
+  assert.equal(await history.locator("tbody tr").count(), 21);
+  assert.equal(await history.getByRole("button", { name: "Next page" }).count(), 0);
+});
+
+test("one device is undone after a preview, and a colleague's work stays", async () => {
+  const since = await markLocalTime();
+  writeFile("d001", "Bad/A101.dwg", "scrambled");
+  writeFile("d001", "Bad/ransom.txt", "pay");
+  writeFile("d000", "Bad/A102.dwg", "good");
+  syncDevices();
+  await clickLink("Activity here");
+  await filterActivity({ Since: since, Device: "d001", Directory: "" });
+  await page.getByRole("button", { name: "Undo this device" }).click();
+  await page.getByRole("dialog").getByRole("row", { name: "Bad/ransom.txt Removed" }).waitFor();
+  await saveScreenshot("device-undo");
+  assert.equal(readFile("d000", "Bad/A101.dwg"), "scrambled");
+  await page.getByRole("button", { name: "Undo 2 changes" }).click();
+  await page.getByText("Undid 2 changes of d001").waitFor();
+  syncDevices();
+  assert.equal(readFile("d001", "Bad/A101.dwg"), "plan");
+  assert.equal(readFile("d001", "Bad/A102.dwg"), "good");
+  assert.ok(!fs.existsSync(getPath("d001", "Bad/ransom.txt")));
+});
+
+test("a replaced version is downloaded as an attachment, and a link is not followed", async () => {
+  await clickLink("Bad/A101.dwg");
+  const button = page
+    .getByRole("row", { name: "9 bytes" })
+    .getByRole("button", { name: "Download" });
+  const response = page.waitForResponse("**/download?*");
+  assert.deepEqual(await downloadFile(button), ["A101.dwg", "scrambled"]);
+  const headers = (await response).headers();
+  assert.equal(headers["content-type"], "application/octet-stream");
+  assert.equal(headers["content-disposition"], "attachment");
+  assert.equal(await requestStatusCode("GET", (await response).url(), {}), 403);
+
+  fs.symlinkSync(getPath("d000", "Bad/A101.dwg"), getPath("d001", "Bad/link"));
+  syncDevices();
+  const [{ version }] = JSON.parse(
+    runOnDevice("d000", "history", `${FOLDER}/Bad/link`, "--json"),
+  ).versions;
+  const target = `/api/v1/download?${new URLSearchParams({ folder: FOLDER, path: "Bad/link", version })}`;
+  assert.equal(
+    await requestStatusCode("GET", target, { Authorization: `Bearer ${await readToken()}` }),
+    400,
+  );
+  fs.rmSync(getPath("d001", "Bad/link"));
+  await waitUntil(
+    () => fs.readdirSync(path.join(cluster, "devices/d000/run/downloads")).length === 0,
+  );
+});
+
+test("conflicting images and texts are shown side by side, and markup stays text", async () => {
+  const markup = (/** @type {string} */ device) => `<svg onload="alert(1)">\n${device}</svg>`;
+  DEVICES.forEach((device) => runOnDevice(device, "pause"));
+  for (const [index, device] of DEVICES.entries()) {
+    writeFile(device, "Bad/logo.svg", markup(device));
+    const clip = { x: 0, y: 0, width: 200 + index, height: 100 };
+    await page.screenshot({ path: getPath(device, "Bad/view.png"), clip });
+  }
+  DEVICES.forEach((device) => runOnDevice(device, "resume"));
+  syncDevices();
+  await openTab("Conflicts");
+  for (const name of ["logo.svg", "view.png"]) {
+    await page.locator(".card", { hasText: name }).getByRole("button", { name: "Compare" }).click();
+    await page.locator(".card", { hasText: name }).locator(".preview").nth(1).waitFor();
+  }
+  assert.deepEqual((await page.locator("pre").allTextContents()).sort(), DEVICES.map(markup));
+  await page.getByRole("img", { name: "200 × 100" }).waitFor();
+  await page.getByRole("img", { name: "201 × 100" }).waitFor();
+  await saveScreenshot("compare");
+});
+
+test("files on demand are opened, pinned and freed", async () => {
+  runOnDevice("d000", "folder", "on-demand", FOLDER);
+  await openTab("Files");
+  await clickLink(FOLDER);
+  await page.getByRole("button", { name: "Free Befaring" }).click();
+  await page.getByText("Freed 220 files").waitFor();
+  assert.ok(!fs.existsSync(getPath("d000", "Befaring/IMG-100.jpg")));
+
+  await clickLink("Befaring");
+  await page.getByRole("button", { name: "Open IMG-100.jpg" }).click();
+  await waitUntil(
+    () => fs.existsSync(OPENED_FILE) && fs.readFileSync(OPENED_FILE, "utf8") === "photo 100",
+  );
+  await page.getByRole("button", { name: "Free IMG-100.jpg" }).waitFor();
+  await saveScreenshot("on-demand");
+  assert.deepEqual(fs.readdirSync(getPath("d000", "Befaring")), ["IMG-100.jpg"]);
+
+  await page.getByRole("button", { name: "Pin Befaring" }).click();
+  await page.getByText("Befaring is ready for offline use: 220 files").waitFor();
+  assert.equal(readFile("d000", "Befaring/IMG-319.jpg"), "photo 319");
+  await page.getByRole("row", { name: /IMG-101.jpg .* Pinned/ }).waitFor();
+  runOnDevice("d000", "folder", "on-demand", FOLDER, "--off");
+  syncDevices();
+  assert.equal(readFile("d001", "Befaring/IMG-319.jpg"), "photo 319");
 });
 
 test("the grid's picture shows a drained server", async () => {

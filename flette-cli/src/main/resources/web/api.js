@@ -73,24 +73,37 @@ export class SessionError extends Error {}
  * @returns {Promise<any>}
  */
 export function sendRequest(method, route, parameters = {}, signal) {
-  const sendOnce = () =>
-    fetchJson(method, `/api/v1/${route}?${new URLSearchParams(parameters)}`, signal);
+  const sendOnce = () => fetchBody(method, route, parameters, signal);
   // A change of settings disconnects the running requests, and delays the next until it is applied.
   return sendOnce().catch((error) =>
     method === "GET" && error instanceof SessionError ? sendOnce() : Promise.reject(error),
   );
 }
 
-/** @param {string} method @param {string} url @param {AbortSignal} [signal] */
-async function fetchJson(method, url, signal) {
+/**
+ * Returns the bytes of a version.
+ * @param {string} folder @param {string} path @param {string} version
+ * @returns {Promise<Blob>}
+ */
+export function fetchVersion(folder, path, version) {
+  return sendRequest("GET", "download", { folder, path, version });
+}
+
+/**
+ * @param {string} method
+ * @param {string} route
+ * @param {Record<string, string>} parameters
+ * @param {AbortSignal} [signal]
+ */
+async function fetchBody(method, route, parameters, signal) {
   let response, body;
   try {
-    response = await fetch(url, {
+    response = await fetch(`/api/v1/${route}?${new URLSearchParams(parameters)}`, {
       method,
       signal,
       headers: { Authorization: `Bearer ${localStorage.getItem(TOKEN_KEY) ?? ""}` },
     });
-    body = await response.json();
+    body = await (response.headers.has("Content-Disposition") ? response.blob() : response.json());
   } catch (cause) {
     throw new SessionError("Flette has stopped or restarted on this computer.", { cause });
   }

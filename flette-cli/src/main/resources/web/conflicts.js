@@ -3,6 +3,7 @@
 import { sendRequest } from "./api.js";
 import { createBadge, createButton, createElement, createFileLink, createHint } from "./dom.js";
 import { createNotice, createPageLinks, renderChanges, setChildren } from "./dom.js";
+import { createDownloadButton, createPreview } from "./download.js";
 import { formatBytes, formatError, formatPath, formatTime, formatUrl, getName } from "./format.js";
 
 /** @import { Page, View } from "./api.js" */
@@ -100,7 +101,7 @@ export function createConflictsView(selectedFolder, after, deviceName) {
       {},
       createElement("h1", {}, "Conflicts"),
       createHint(
-        "These files were changed on several computers at the same time, or while one was offline. Open the versions to compare them, then keep one. The others stay in the file's history.",
+        "These files were changed on several computers at the same time, or while one was offline. Compare or open the versions, then keep one. The others stay in the file's history.",
       ),
       folderLinks,
       list,
@@ -176,6 +177,8 @@ async function findRenamedConflict({ folder, versions }) {
 function createConflictCard({ folder, path, versions }, deviceName, tryKeepVersion) {
   const title = createElement("h2", {}, createFileLink(folder, path, formatPath(folder, path)));
   const choices = createElement("div", { className: "versions" });
+  /** @type {[Version, HTMLElement][]} */
+  const previews = [];
   for (const version of versions.toSorted((left, right) => right.time_millis - left.time_millis)) {
     const button = createButton(`Keep the version from ${version.device}`, async () => {
       if (await tryKeepVersion(version.version)) {
@@ -183,6 +186,8 @@ function createConflictCard({ folder, path, versions }, deviceName, tryKeepVersi
         button.replaceWith(createNotice("ok", "Kept"));
       }
     });
+    const preview = createElement("div");
+    previews.push([version, preview]);
     choices.append(
       createElement(
         "div",
@@ -195,9 +200,23 @@ function createConflictCard({ folder, path, versions }, deviceName, tryKeepVersi
         ),
         createElement("p", {}, `${formatTime(version.time_millis)} · ${formatBytes(version.size)}`),
         createHint("File: ", createElement("span", { className: "name" }, getName(version.file))),
+        preview,
+        createDownloadButton(folder, path, version.version, version.size),
         button,
       ),
     );
   }
-  return createElement("section", { className: "card" }, title, choices);
+  // A folder runs only two restores at once, so the previews are read one after the other.
+  const compareButton = createButton("Compare", async () => {
+    for (const [{ version, size }, preview] of previews) {
+      setChildren(preview, createHint("Loading…"));
+      setChildren(preview, await createPreview(folder, path, version, size));
+    }
+  });
+  return createElement(
+    "section",
+    { className: "card" },
+    createElement("div", { className: "row" }, title, versions.length > 0 && compareButton),
+    choices,
+  );
 }

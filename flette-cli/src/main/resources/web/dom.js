@@ -4,6 +4,9 @@ import { escapeControls, formatError, formatUrl, getName } from "./format.js";
 
 /** @typedef {Node | string | false} Child */
 
+/** The daemon's searches have the same page size. */
+export const PAGE_ROW_COUNT = 100;
+
 const MESSAGE_TIMEOUT_MILLIS = 8000;
 
 /** @type {WeakMap<Element, string>} */
@@ -189,4 +192,50 @@ export function showDialog(label, ...children) {
   document.body.append(dialog);
   dialog.showModal();
   return dialog;
+}
+
+/** Opens a view, or loads it again if it is the current one. @param {string} url */
+export function openUrl(url) {
+  if (url === location.hash) {
+    location.reload();
+  } else {
+    location.hash = url;
+  }
+}
+
+/**
+ * Buttons for the previous and the next page of a list that is not in the URL.
+ * @param {number} offset the index of the page's first row
+ * @param {boolean} hasMore
+ * @param {(offset: number) => Promise<void>} showPage
+ */
+export function createPageButtons(offset, hasMore, showPage) {
+  return createElement(
+    "p",
+    { className: "page-links" },
+    offset > 0 && createButton("Previous page", () => showPage(offset - PAGE_ROW_COUNT)),
+    hasMore && createButton("Next page", () => showPage(offset + PAGE_ROW_COUNT)),
+  );
+}
+
+/**
+ * A scrolling table that has the rows of one page at a time.
+ * @template T
+ * @param {string[]} headings
+ * @param {T[]} items
+ * @param {(item: T) => Child[]} createCells
+ */
+export function createPagedTable(headings, items, createCells) {
+  const element = createElement("div");
+  /** @param {number} offset */
+  async function showPage(offset) {
+    const rows = items.slice(offset, offset + PAGE_ROW_COUNT).map(createCells);
+    setChildren(
+      element,
+      createElement("div", { className: "listing" }, createTable(headings, rows)),
+      createPageButtons(offset, offset + PAGE_ROW_COUNT < items.length, showPage),
+    );
+  }
+  void showPage(0);
+  return element;
 }

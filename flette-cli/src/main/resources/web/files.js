@@ -3,9 +3,10 @@
 import { sendRequest } from "./api.js";
 import { createBadge, createBreadcrumbs, createDirectoryLink, createElement } from "./dom.js";
 import { createFileLink, createHint, createNotice, createPageLinks, createTable } from "./dom.js";
-import { renderChanges, setChildren, showMessage } from "./dom.js";
+import { createPageButtons, openUrl, renderChanges, setChildren, showMessage } from "./dom.js";
 import { formatBytes, formatError, formatPath, formatTime, formatUrl, getName } from "./format.js";
 import { createDirectoryTools } from "./history.js";
+import { createOpenButton, createPinButtons, findPin, readPins } from "./on-demand.js";
 
 /** @import { Page, View } from "./api.js" */
 /** @import { Child } from "./dom.js" */
@@ -92,14 +93,16 @@ export function createFilesView(folder, path, after, signal) {
       } else {
         /** @type {Page<PathInfo>} */
         const page = await sendRequest("GET", "folder/directory", { folder, path, after });
+        const pins = await readPins(folder);
         renderListing = () =>
-          renderChanges(listing, [page, ...sizesByPath], () => [
+          renderChanges(listing, [page, pins, ...sizesByPath], () => [
+            pins !== null && createDirectoryPinRow(folder, path, pins),
             page.items.length === 0
               ? createHint("No files.")
               : createTable(
-                  ["Name", "Changed by", "When", "Size", "Sync here"],
+                  ["Name", "Changed by", "When", "Size", pins === null ? "Sync here" : "", ""],
                   page.items.map((item) =>
-                    createPathRow(folder, item, formatSize(folder, item.path)),
+                    createPathRow(folder, item, formatSize(folder, item.path), pins),
                   ),
                 ),
             createPageLinks("files", { folder, path, after }, page.next_cursor),
@@ -121,12 +124,14 @@ export function createFilesView(folder, path, after, signal) {
 export function createSearchView(folder, path, query, signal) {
   const results = createElement("div");
 
-  /** @param {string} route @param {string} name */
-  async function searchFolder(route, name) {
+  /** @param {string} route @param {string} name @param {number} offset */
+  async function searchFolder(route, name, offset) {
+    const parameters = { folder: name, path, query, offset: String(offset) };
     /** @type {{items: PathInfo[], has_more: boolean, problems: string[]}} */
-    const matches = await sendRequest("GET", route, { folder: name, path, query }, signal).catch(
-      (error) => ({ items: [], problems: [formatError(error)] }),
-    );
+    const matches = await sendRequest("GET", route, parameters, signal).catch((error) => ({
+      items: [],
+      problems: [formatError(error)],
+    }));
     return {
       ...matches,
       rows: matches.items.map((item) => createNameCells(name, item, formatPath(name, item.path))),
@@ -139,9 +144,10 @@ export function createSearchView(folder, path, query, signal) {
    */
   function createResultCard(title, routes, authorHeading, folders) {
     const content = createElement("div", {}, createHint("Searching…"));
-    async function showMatches() {
+    /** @param {number} offset applies to each folder */
+    async function showMatches(offset) {
       for (const route of routes) {
-        const matches = await Promise.all(folders.map((name) => searchFolder(route, name)));
+        const matches = await Promise.all(folders.map((name) => searchFolder(route, name, offset)));
         const rows = matches.flatMap((match) => match.rows);
         setChildren(
           content,
@@ -152,12 +158,16 @@ export function createSearchView(folder, path, query, signal) {
           route === routes.at(-1)
             ? rows.length === 0 && createHint("No matches.")
             : createHint("Searching the older history on the servers…"),
-          matches.some(({ has_more }) => has_more) &&
-            createHint("There are more matches. Add a word, or search in a directory."),
+          route === routes.at(-1) &&
+            createPageButtons(
+              offset,
+              matches.some(({ has_more }) => has_more),
+              showMatches,
+            ),
         );
       }
     }
-    void showMatches();
+    void showMatches(0);
     return createElement(
       "section",
       { className: "card matches", ariaLabel: title },
@@ -205,21 +215,48 @@ function createTitleRow(folder, path, query) {
       input.value.trim() === ""
         ? formatUrl("files", { folder, path })
         : formatUrl("search", { folder, path, query: input.value });
-    if (url === location.hash) {
-      location.reload();
-    } else {
-      location.hash = url;
-    }
+    openUrl(url);
   });
   return createElement("div", { className: "row" }, createBreadcrumbs(folder, path), form);
 }
 
-/** @param {string} folder @param {PathInfo} item @param {string} directorySize @returns {Child[]} */
-function createPathRow(folder, item, directorySize) {
+/** @param {string} folder @param {string} path @param {string[]} pins */
+function createDirectoryPinRow(folder, path, pins) {
+  return createElement(
+    "div",
+    { className: "row" },
+    createHint(
+      findPin(pins, path) === undefined
+        ? "Files are downloaded when you open them. Pin what you need offline."
+        : "Pinned: all files here are kept on this computer.",
+    ),
+    createElement("div", { className: "actions" }, ...createPinButtons(folder, path, pins, true)),
+  );
+}
+
+/**
+ * @param {string} folder
+ * @param {PathInfo} item
+ * @param {string} directorySize
+ * @param {string[] | null} pins null unless the folder has files on demand
+ * @returns {Child[]}
+ */
+function createPathRow(folder, item, directorySize, pins) {
+  const { path, is_directory, is_on_device } = item;
+  const isIgnored = item.verdict === "IGNORED";
+  const isOnDemand = pins !== null && !isIgnored;
   return [
-    ...createNameCells(folder, item, getName(item.path)),
-    item.is_directory ? directorySize : formatBytes(item.size),
-    item.is_directory && item.verdict !== "IGNORED" && createSyncCheckbox(folder, item),
+    ...createNameCells(folder, item, getName(path)),
+    is_directory ? directorySize : formatBytes(item.size),
+    isOnDemand
+      ? findPin(pins, path) !== undefined && createBadge("ok", "Pinned")
+      : is_directory && !isIgnored && createSyncCheckbox(folder, item),
+    createElement(
+      "div",
+      { className: "actions" },
+      !is_directory && (is_on_device || isOnDemand) && createOpenButton(folder, path),
+      ...(isOnDemand ? createPinButtons(folder, path, pins, is_on_device) : []),
+    ),
   ];
 }
 

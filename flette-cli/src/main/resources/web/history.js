@@ -3,9 +3,10 @@
 import { sendRequest } from "./api.js";
 import { createBadge, createBreadcrumbs, createButton, createDirectoryLink } from "./dom.js";
 import { createElement, createFileLink, createHint, createNotice, createTable } from "./dom.js";
-import { setChildren } from "./dom.js";
-import { formatBytes, formatCount, formatError, formatSentence } from "./format.js";
-import { formatTime, getName } from "./format.js";
+import { PAGE_ROW_COUNT, createPageButtons, setChildren } from "./dom.js";
+import { createDownloadButton } from "./download.js";
+import { formatBytes, formatError, formatSentence } from "./format.js";
+import { formatTime, formatUrl, getName } from "./format.js";
 import { previewRestore, runRestore } from "./restore.js";
 
 /** @import { View } from "./api.js" */
@@ -27,7 +28,7 @@ import { previewRestore, runRestore } from "./restore.js";
  * @property {boolean} is_live
  */
 
-const HISTORY_LIMIT = 200;
+const MAX_HISTORY_LIMIT = 100_000;
 
 /** @param {string} folder @param {string} path @param {AbortSignal} signal @returns {View} */
 export function createHistoryView(folder, path, signal) {
@@ -87,6 +88,7 @@ export function createDirectoryTools(folder, path, signal) {
   return createElement(
     "section",
     { className: "card tools" },
+    createElement("a", { href: formatUrl("activity", { folder, path }) }, "Activity here"),
     changes,
     createElement(
       "details",
@@ -114,14 +116,17 @@ function readVersions(folder, path) {
  * @param {string} folder
  * @param {string} path
  * @param {AbortSignal} signal
+ * @param {number} offset the index of the first row
  */
-async function loadHistory(element, folder, path, signal) {
+async function loadHistory(element, folder, path, signal, offset = 0) {
   if (element.querySelector("table") === null) {
     setChildren(element, createHint("Reading the history from the servers…"));
   }
-  const reload = () => loadHistory(element, folder, path, signal);
+  const reload = () => loadHistory(element, folder, path, signal, offset);
   try {
-    const parameters = { folder, path, limit: String(HISTORY_LIMIT) };
+    // The daemon omits repeated records after it applies the limit, so a page needs a margin.
+    const limit = Math.min(2 * (offset + PAGE_ROW_COUNT), MAX_HISTORY_LIMIT);
+    const parameters = { folder, path, limit: String(limit) };
     /** @type {{versions: HistoryEntry[], omitted_count: number, problems: string[]}} */
     const history = await sendRequest("GET", "history", parameters, signal);
     const current = await readVersions(folder, path);
@@ -139,11 +144,17 @@ async function loadHistory(element, folder, path, signal) {
       history.versions.length === 0
         ? createHint("No saved versions.")
         : createTable(
-            ["File", "Saved by", "When", "Size", "Version"],
-            history.versions.map((entry) => createHistoryRow(folder, path, entry, current, reload)),
+            ["File", "Saved by", "When", "Size", "Version", ""],
+            history.versions
+              .slice(offset, offset + PAGE_ROW_COUNT)
+              .map((entry) => createHistoryRow(folder, path, entry, current, reload)),
           ),
-      history.omitted_count > 0 &&
-        createHint(`and ${formatCount(history.omitted_count, "older change")}`),
+      createPageButtons(
+        offset,
+        history.versions.length > offset + PAGE_ROW_COUNT ||
+          (history.omitted_count > 0 && limit < MAX_HISTORY_LIMIT),
+        (newOffset) => loadHistory(element, folder, path, signal, newOffset),
+      ),
     );
   } catch (error) {
     if (!signal.aborted) {
@@ -172,7 +183,7 @@ function createHistoryRow(folder, listedPath, entry, current, onRestored) {
   if (kind === "delete") {
     state = createBadge("neutral", "Deleted");
   } else if (kind === "move") {
-    state = createBadge("neutral", `Moved from ${entry.source_path}`);
+    state = createElement("span", { className: "hint name" }, `Moved from ${entry.source_path}`);
   } else if (entry.is_live && !current.is_queued) {
     // Only `listedPath` is polled, so another path's badge would become stale.
     state =
@@ -192,5 +203,6 @@ function createHistoryRow(folder, listedPath, entry, current, onRestored) {
     formatTime(entry.time_millis),
     kind === "file" && formatBytes(entry.size),
     state,
+    kind === "file" && createDownloadButton(folder, path, version, entry.size),
   ];
 }

@@ -1,5 +1,6 @@
 // Logs in, selects the view that the URL names, and polls the device's status.
 
+import { createActivityView } from "./activity.js";
 import { SessionError, redeemLoginCode, sendRequest } from "./api.js";
 import { createConflictsView } from "./conflicts.js";
 import { createBadge, createButton, createElement, createHint, createNotice } from "./dom.js";
@@ -17,6 +18,7 @@ const POLL_INTERVAL_MILLIS = 1000;
 const POLL_TIMEOUT_MILLIS = 15_000;
 const TITLES_BY_TAB = {
   overview: "Overview",
+  activity: "Activity",
   conflicts: "Conflicts",
   files: "Files",
   milestones: "Milestones",
@@ -40,6 +42,8 @@ function createView(query, signal) {
   const path = query.get("path") ?? "";
   const after = query.get("after") ?? "";
   switch (query.get("view")) {
+    case "activity":
+      return ["activity", createActivityView(query, signal)];
     case "conflicts":
       return ["conflicts", createConflictsView(folder, after, deviceName)];
     case "files":

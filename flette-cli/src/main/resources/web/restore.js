@@ -1,7 +1,7 @@
 // Runs a restore and reports its progress and outcome.
 
 import { sendRequest } from "./api.js";
-import { createButton, createElement, createHint, createTable } from "./dom.js";
+import { createButton, createElement, createHint, createPagedTable } from "./dom.js";
 import { showDialog, showMessage } from "./dom.js";
 import { formatCount, formatPath } from "./format.js";
 import { findSaveProblem } from "./servers.js";
@@ -21,7 +21,6 @@ import { findSaveProblem } from "./servers.js";
  */
 
 const MAX_LISTED_SKIP_COUNT = 5;
-const MAX_PREVIEW_PATH_COUNT = 200;
 
 /**
  * @param {string} folder
@@ -60,7 +59,7 @@ export async function previewRestore(folder, path, source) {
   }
   const rows = [
     ...plan.skipped.map((skip) => [skip.path, `Skipped: ${skip.reason}`]),
-    ...plan.planned.slice(0, MAX_PREVIEW_PATH_COUNT).map((change) => [change.path, "Restored"]),
+    ...plan.planned.map((change) => [change.path, "Restored"]),
   ];
   const unlistedCount = plan.restored_count + plan.skipped_count - rows.length;
   /** @type {HTMLDialogElement} */
@@ -70,7 +69,7 @@ export async function previewRestore(folder, path, source) {
     ...plan.warnings.map((warning) => createHint(warning)),
     rows.length === 0
       ? createHint("There is nothing to restore from that time.")
-      : createElement("div", { className: "listing" }, createTable(["Path", "Will be"], rows)),
+      : createPagedTable(["Path", "Will be"], rows, (cells) => cells),
     unlistedCount > 0 && createHint(`and ${formatCount(unlistedCount, "more item")}`),
     createElement(
       "div",

@@ -1,6 +1,5 @@
 package no.flette.device;
 
-import no.flette.device.history.NameQuery;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
@@ -23,6 +22,7 @@ import no.flette.device.DeviceApi.Conflict;
 import no.flette.device.DeviceApi.ConflictVersion;
 import no.flette.device.filter.PathFilter;
 import no.flette.device.history.DeleteLog;
+import no.flette.device.history.NameQuery;
 import no.flette.device.index.FolderIndex;
 import no.flette.device.index.rows.Entry;
 import no.flette.device.index.rows.LocalFile;
@@ -149,8 +149,12 @@ public final class FolderView {
         .thenApply(_ -> sizes);
   }
 
-  /** Finds the live paths below {@code directory} whose names have all words of {@code text}, after the first {@code offset} matches. */
-  public CompletableFuture<Matches<PathInfo>> searchLivePaths(String directory, String text, long offset) {
+  /**
+   * Finds the live paths below {@code directory} whose names have all words of {@code text}, after
+   * the first {@code offset} matches.
+   */
+  public CompletableFuture<Matches<PathInfo>> searchLivePaths(
+      String directory, String text, long offset) {
     NameQuery query = NameQuery.parseQuery(text);
     Set<String> paths = new LinkedHashSet<>();
     return index
@@ -165,11 +169,15 @@ public final class FolderView {
               return paths.size() <= offset + PAGE_ROW_COUNT;
             })
         .thenApply(_ ->
-            new Matches<>(describePaths(paths.stream().skip(offset)), paths.size() > offset + PAGE_ROW_COUNT, List.of()));
+            new Matches<>(
+                describePaths(paths.stream().skip(offset)),
+                paths.size() > offset + PAGE_ROW_COUNT,
+                List.of()));
   }
 
   /** Like {@link #searchLivePaths}, for the deletes in the retention period, newest first. */
-  public CompletableFuture<Matches<DeletedInfo>> searchDeletedPaths(String directory, String text, long offset) {
+  public CompletableFuture<Matches<DeletedInfo>> searchDeletedPaths(
+      String directory, String text, long offset) {
     return deleteLog
         .readSkippedSegments()
         .thenCompose(problems ->

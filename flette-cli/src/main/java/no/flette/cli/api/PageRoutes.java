@@ -89,7 +89,8 @@ public final class PageRoutes {
 
   private Object searchDirectory(ApiRequest request, SearchQuery query) throws IOException {
     long offset = request.findParameter("offset").isPresent() ? request.getNumber("offset") : 0;
-    return queryDirectory(request, "query", (view, directory, text) -> query.runQuery(view, directory, text, offset));
+    return queryDirectory(
+        request, "query", (view, directory, text) -> query.runQuery(view, directory, text, offset));
   }
 
   private Object queryDirectory(ApiRequest request, String argumentName, DirectoryQuery query)

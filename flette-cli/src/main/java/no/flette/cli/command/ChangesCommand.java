@@ -4,7 +4,6 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.ZoneId;
 import java.util.HashMap;
-import java.util.Locale;
 import java.util.Map;
 import no.flette.cli.home.FolderPath;
 import no.flette.cli.home.Sizes;
@@ -31,7 +30,8 @@ final class ChangesCommand extends HomeCommand {
   @Option(
       names = "--since",
       paramLabel = "TIME",
-      description = "A time such as '2027-01-07 14:30', '14:30' or '2h'. Default: ${DEFAULT-VALUE}.")
+      description =
+          "A time such as '2027-01-07 14:30', '14:30' or '2h'. Default: ${DEFAULT-VALUE}.")
   String since = "7d";
 
   @Option(names = "--until", paramLabel = "TIME", description = "Omit later changes.")

@@ -1,8 +1,5 @@
 package no.flette.cli.daemon;
 
-import no.flette.cli.home.FolderPath;
-import no.flette.cli.setup.FileOpener;
-import no.flette.cli.api.DownloadRoute;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -15,15 +12,18 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import no.flette.cli.api.ApiMessages;
 import no.flette.cli.api.DeviceRoutes;
+import no.flette.cli.api.DownloadRoute;
 import no.flette.cli.api.LocalApiServer;
 import no.flette.cli.api.PageRoutes;
 import no.flette.cli.home.DeviceSettings;
 import no.flette.cli.home.DiskSpace;
+import no.flette.cli.home.FolderPath;
 import no.flette.cli.home.Home;
 import no.flette.cli.home.HomeReserve;
 import no.flette.cli.home.Release;
 import no.flette.cli.monitor.Monitor;
 import no.flette.cli.monitor.NodeReports;
+import no.flette.cli.setup.FileOpener;
 import no.flette.device.Device;
 import no.flette.device.DeviceConfig;
 import no.flette.grid.coding.CodingWarmUp;
@@ -134,7 +134,12 @@ public record DeviceNode(
             monitor,
             this::requestRestart);
     routes.put("GET download", new DownloadRoute(device, context.loop(), home));
-    routes.put("POST files/open", request -> FileOpener.openPath(home, new FolderPath(request.getParameter("folder"), request.getParameter("path"))));
+    routes.put(
+        "POST files/open",
+        request ->
+            FileOpener.openPath(
+                home,
+                new FolderPath(request.getParameter("folder"), request.getParameter("path"))));
     routes.put("POST reload", reloader);
     routes.put("POST folder/selection", reloader::selectDirectory);
     for (String route : List.of("POST pause", "POST resume")) {

@@ -1,6 +1,5 @@
 package no.flette.cli.home;
 
-import no.flette.device.history.ChangePage;
 import com.google.gson.FieldNamingPolicy;
 import com.google.gson.Gson;
 import com.google.gson.GsonBuilder;
@@ -8,16 +7,18 @@ import com.google.gson.JsonParseException;
 import com.google.gson.JsonPrimitive;
 import com.google.gson.JsonSerializer;
 import java.io.IOException;
+import no.flette.device.history.ChangePage;
 import no.flette.device.history.UndoStatus;
 
 /** Maps records to JSON objects with snake_case keys. */
 public final class Json {
-  private static final JsonSerializer<Object> AS_STRING = (value, _, _) -> new JsonPrimitive(value.toString());
+  private static final JsonSerializer<Object> AS_STRING =
+      (value, _, _) -> new JsonPrimitive(value.toString());
   private static final Gson GSON =
       new GsonBuilder()
           .setFieldNamingPolicy(FieldNamingPolicy.LOWER_CASE_WITH_UNDERSCORES)
           .registerTypeAdapter(UndoStatus.Outcome.class, AS_STRING)
-.registerTypeAdapter(ChangePage.Action.class, AS_STRING)
+          .registerTypeAdapter(ChangePage.Action.class, AS_STRING)
           .disableHtmlEscaping()
           .setPrettyPrinting()
           .create();

@@ -73,7 +73,7 @@ record ChangeEvent(
 
   /** Log formats 1 and 2 have no edit count. */
   private static boolean isCreation(Dot dot, FileId node, Change.Save save) {
-    return save.lineage() != null && node.hasCreationDot()
+    return (save.lineage() != null && node.hasCreationDot())
         ? node.nonce().equals(dot)
         : save.editCount() == 0;
   }

@@ -12,7 +12,7 @@ import java.util.function.BooleanSupplier;
 import no.flette.core.CommittedSegment;
 import no.flette.core.PathKeys;
 import no.flette.device.history.ChangePage.Row;
-import no.flette.grid.history.ReverseLogReader;
+import no.flette.grid.reader.ReverseLogReader;
 import no.flette.platform.AsyncLoop;
 import no.flette.platform.Scheduler;
 
@@ -85,7 +85,8 @@ final class ChangeListing {
         return completedFuture(false);
       }
       ChangeEvent next = unsortedEvents.peek();
-      long nextMillis = Math.max(watermarkMillis, next == null ? watermarkMillis : next.timeMillis());
+      long nextMillis =
+          Math.max(watermarkMillis, next == null ? watermarkMillis : next.timeMillis());
       // No event before the query's range can extend a burst.
       if (rows.tryFinishSlot(nextMillis < query.sinceMillis() ? Long.MIN_VALUE : nextMillis)) {
         continue;

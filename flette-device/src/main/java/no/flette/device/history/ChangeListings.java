@@ -15,7 +15,7 @@ import no.flette.core.DotSet;
 import no.flette.device.work.FolderContext;
 import no.flette.grid.format.ParsedCheckpoint;
 import no.flette.grid.history.LogSearch;
-import no.flette.grid.history.ReverseLogReader;
+import no.flette.grid.reader.ReverseLogReader;
 import no.flette.platform.Scheduler;
 
 /** Keeps the recent listings of one folder, so that later changes do not shift their pages. */

@@ -83,7 +83,8 @@ public final class FolderHistory implements HistoryApi {
     this.restorations = restorations;
     this.massDeletes = massDeletes;
     this.awaitSynced = awaitSynced;
-    this.listings = new ChangeListings(context, search, () -> awaitSyncedWithin(LISTING_SYNC_TIMEOUT));
+    this.listings =
+        new ChangeListings(context, search, () -> awaitSyncedWithin(LISTING_SYNC_TIMEOUT));
     this.undoRuns =
         new UndoRuns(context, search, restorations, () -> awaitSyncedWithin(UNDO_SYNC_TIMEOUT));
   }
@@ -118,12 +119,14 @@ public final class FolderHistory implements HistoryApi {
   }
 
   @Override
-  public CompletableFuture<ChangePage> readChanges(ChangeQuery query, int limit) throws IOException {
+  public CompletableFuture<ChangePage> readChanges(ChangeQuery query, int limit)
+      throws IOException {
     return listings.readFirstPage(query.withPath(resolvePath(query.path())), limit);
   }
 
   @Override
-  public CompletableFuture<ChangePage> readMoreChanges(String cursor, int limit) throws IOException {
+  public CompletableFuture<ChangePage> readMoreChanges(String cursor, int limit)
+      throws IOException {
     return listings.readNextPage(cursor, limit);
   }
 

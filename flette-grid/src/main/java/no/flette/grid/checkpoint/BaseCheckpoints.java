@@ -1,9 +1,7 @@
 package no.flette.grid.checkpoint;
 
-import no.flette.grid.coding.ReedSolomon;
-import no.flette.core.DotSet;
-import java.time.Duration;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
@@ -12,8 +10,10 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 import java.util.function.Predicate;
+import no.flette.core.DotSet;
 import no.flette.core.Hash;
 import no.flette.grid.checkpoint.CheckpointCatalog.Sender;
+import no.flette.grid.coding.ReedSolomon;
 import no.flette.grid.format.FormatException;
 import no.flette.grid.format.ParsedCheckpoint;
 import no.flette.grid.format.SignedCheckpoint;
@@ -73,13 +73,17 @@ public final class BaseCheckpoints {
     return listCheckpoints(report -> !isTrusted(report));
   }
 
-  /** Returns the vector of the newest trusted checkpoint that 3 servers have had for {@code age}. */
+  /**
+   * Returns the vector of the newest trusted checkpoint that 3 servers have had for {@code age}.
+   */
   public CompletableFuture<DotSet> readDotsOlderThan(Duration age) {
     Predicate<CheckpointStatus> isOld = status -> status.getAgeMillis() >= age.toMillis();
     return collectReports()
         .thenCompose(reports ->
             reports.values().stream()
-                .filter(report -> isTrusted(report) && report.evidence().countServers(isOld) >= ReedSolomon.FRAGMENT_COUNT)
+                .filter(report ->
+                    isTrusted(report)
+                        && report.evidence().countServers(isOld) >= ReedSolomon.FRAGMENT_COUNT)
                 .max(Comparator.comparingLong(report -> report.checkpoint().timeMillis()))
                 .map(report -> fetchHeader(report, 0).thenApply(ParsedCheckpoint::vector))
                 .orElseGet(() -> CompletableFuture.completedFuture(DotSet.EMPTY)));

@@ -1,9 +1,8 @@
 package no.flette.grid.client;
 
-import no.flette.core.CommittedSegment;
-import java.time.Duration;
 import com.google.protobuf.ByteString;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
@@ -12,6 +11,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import no.flette.core.CommittedSegment;
 import no.flette.core.DotSet;
 import no.flette.core.LogRecord;
 import no.flette.core.ServerSet;
@@ -200,8 +200,10 @@ final class GridFolderLog implements FolderLog, ServerPool.Listener {
   }
 
   @Override
-  public CompletableFuture<DotSet> readOverlappingSegments(DotSet dots, Consumer<CommittedSegment> consumer) {
-    return SegmentScan.createOverlapSource(pool, permissions, transfer).readSegments(dots, consumer);
+  public CompletableFuture<DotSet> readOverlappingSegments(
+      DotSet dots, Consumer<CommittedSegment> consumer) {
+    return SegmentScan.createOverlapSource(pool, permissions, transfer)
+        .readSegments(dots, consumer);
   }
 
   @Override

@@ -1,11 +1,11 @@
 package no.flette.grid.log;
 
-import java.util.function.Consumer;
-import java.time.Duration;
 import com.google.protobuf.ByteString;
+import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import no.flette.core.CommittedSegment;
 import no.flette.core.DotSet;
 import no.flette.core.LogRecord;
@@ -95,7 +95,8 @@ public interface FolderLog {
    *
    * @return the dots whose segments were not found or not readable
    */
-  CompletableFuture<DotSet> readOverlappingSegments(DotSet dots, Consumer<CommittedSegment> consumer);
+  CompletableFuture<DotSet> readOverlappingSegments(
+      DotSet dots, Consumer<CommittedSegment> consumer);
 
   /**
    * Returns why nothing can be written now, such as too few reachable servers, if there is a

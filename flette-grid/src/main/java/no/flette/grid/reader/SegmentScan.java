@@ -146,7 +146,9 @@ public final class SegmentScan implements SegmentLoader.Listener {
     List<AnnouncedSegment> segments = new ArrayList<>();
     for (SignedCommit commit : commits) {
       if (commit.folder().equals(permissions.getFolderId())
-          && (acceptsOverlap ? !absentDots.intersect(commit.getDots()).isEmpty() : absentDots.containsAll(commit.getDots()))) {
+          && (acceptsOverlap
+              ? !absentDots.intersect(commit.getDots()).isEmpty()
+              : absentDots.containsAll(commit.getDots()))) {
         absentDots = absentDots.computeDifference(commit.getDots());
         segments.add(new AnnouncedSegment(commit, /* isUrgent= */ false, /* isLive= */ false));
         loads.put(segments.getLast(), new CompletableFuture<>());

@@ -2,9 +2,9 @@ package no.flette.testkit.scenario;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
-import no.flette.core.Permissions;
 import java.io.IOException;
 import java.util.List;
+import no.flette.core.Permissions;
 import no.flette.device.history.HistoryApi;
 import no.flette.device.history.HistoryApi.History;
 import no.flette.device.history.HistoryApi.HistoryEntry;
@@ -75,7 +75,10 @@ abstract class BaseHistoryScenarioTest extends BaseScenarioTest {
     return new HistoryApi.Time(timeMillis, false, false);
   }
 
-  /** Runs commands such as {@code mv A B; beta rm C}, on {@code gamma} unless they name {@code beta}. */
+  /**
+   * Runs commands such as {@code mv A B; beta rm C}, on {@code gamma} unless they name {@code
+   * beta}.
+   */
   final void runCommands(String commands) throws IOException {
     for (String group : commands.split("; ", -1)) {
       for (String command : group.split(" && ", -1)) {

@@ -101,7 +101,8 @@ class SearchScenarioTest extends BaseScenarioTest {
     texts.keySet().removeIf(path -> !PathKeys.isWithin(path, directory));
     assertThat(beta.awaitResult(() -> getView(beta).computeSizes(directory, "")))
         .containsEntry(directory, texts.values().stream().mapToLong(String::length).sum());
-    assertThat(beta.awaitResult(() -> getView(beta).searchLivePaths(directory, "77 øST", 0)).items())
+    assertThat(
+            beta.awaitResult(() -> getView(beta).searchLivePaths(directory, "77 øST", 0)).items())
         .extracting(PathInfo::path)
         .containsExactlyInAnyOrderElementsOf(
             texts.keySet().stream().filter(path -> path.contains("77")).toList());

@@ -1,4 +1,4 @@
-package no.flette.grid.history;
+package no.flette.grid.reader;
 
 import java.util.ArrayList;
 import java.util.Comparator;
