@@ -77,7 +77,7 @@ abstract class BaseHistoryScenarioTest extends BaseScenarioTest {
 
   /**
    * Runs commands such as {@code mv A B; beta rm C}, on {@code gamma} unless they name {@code
-   * beta}.
+   * beta}. No time passes between commands that "&&" joins.
    */
   final void runCommands(String commands) throws IOException {
     for (String group : commands.split("; ", -1)) {

@@ -332,6 +332,4 @@ class DeviceUndoScenarioTest extends BaseHistoryScenarioTest {
         .allMatch(
             path -> expected.keySet().stream().anyMatch(file -> PathKeys.isWithin(file, path)));
   }
-
-  /** No time passes between commands that "&&" joins. */
 }
