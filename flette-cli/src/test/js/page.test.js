@@ -872,6 +872,7 @@ test("conflicting images and texts are shown side by side, and markup stays text
   await page.getByRole("img", { name: "200 × 100" }).waitFor();
   await page.getByRole("img", { name: "201 × 100" }).waitFor();
   await saveScreenshot("compare");
+  runOnDevice("d000", "resolve", `${FOLDER}/Bad`, "--keep-device", "d000");
 });
 
 test("files on demand are opened, pinned and freed", async () => {

@@ -254,7 +254,7 @@ function createPathRow(folder, item, directorySize, pins) {
     createElement(
       "div",
       { className: "actions" },
-      !is_directory && (is_on_device || isOnDemand) && createOpenButton(folder, path),
+      !is_directory && (is_on_device || isOnDemand) && createOpenButton(folder, path, isOnDemand),
       ...(isOnDemand ? createPinButtons(folder, path, pins, is_on_device) : []),
     ),
   ];

@@ -26,11 +26,18 @@ export function findPin(pins, path) {
   return pins.find((pin) => pin === "" || pin === path || path.startsWith(`${pin}/`));
 }
 
-/** @param {string} folder @param {string} path */
-export function createOpenButton(folder, path) {
+/** @param {string} folder @param {string} path @param {boolean} isOnDemand */
+export function createOpenButton(folder, path, isOnDemand) {
   return createPathButton("Open", folder, path, async () => {
     const message = showMessage("busy", `Opening ${formatPath(folder, path)}`);
-    await sendRequest("POST", "files/open", { folder, path }).finally(() => message.remove());
+    try {
+      if (isOnDemand) {
+        await sendRequest("POST", "files/fetch", { folder, path });
+      }
+      await sendRequest("POST", "files/open", { folder, path });
+    } finally {
+      message.remove();
+    }
   });
 }
 

@@ -20,9 +20,12 @@ public final class FileOpener {
 
   private FileOpener() {}
 
-  /** Fetches {@code target} if necessary, and starts its application. */
+  /**
+   * Starts the application of an entry of the working copy. Unlike {@link #fetchPath} it may run in
+   * the daemon, where a {@link DeviceClient} would release the home's lock by probing it.
+   */
   public static OpenedPath openPath(Home home, FolderPath target) throws IOException {
-    Path file = fetchPath(home, target);
+    Path file = getLocalPath(SelectionEditor.openFolder(home, target.folder()), target);
     launchApplication(file);
     return new OpenedPath(file.toString());
   }
@@ -42,6 +45,10 @@ public final class FileOpener {
               Map.of("folder", folder.folderName(), "path", target.path()),
               ApiMessages.Empty.class);
     }
+    return getLocalPath(folder, target);
+  }
+
+  private static Path getLocalPath(SelectionEditor folder, FolderPath target) throws IOException {
     Path file = folder.root().resolve(target.path()).normalize();
     if (!file.startsWith(folder.root()) || !Files.exists(file, LinkOption.NOFOLLOW_LINKS)) {
       throw new IOException("'%s' is not on this device".formatted(target));
