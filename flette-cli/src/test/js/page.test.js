@@ -875,6 +875,30 @@ test("conflicting images and texts are shown side by side, and markup stays text
   runOnDevice("d000", "resolve", `${FOLDER}/Bad`, "--keep-device", "d000");
 });
 
+test("a colleague's claim is shown, and one's own is made and released", async () => {
+  const file = `${FOLDER}/Bad/A101.dwg`;
+  runOnDevice("d001", "claim", file, "--for", "3d", "--note", "<b>site visit</b>");
+  await openTab("Overview");
+  await page
+    .getByRole("row", { name: /Bad\/A101.dwg Claimed by d001 .*: <b>site visit/ })
+    .waitFor();
+  await clickLink("Bad/A101.dwg");
+  await clickLink("Bad");
+  await page.getByRole("row", { name: "A101.dwg Claimed by d001" }).waitFor();
+  await clickLink("A101.dwg");
+  await page.getByRole("button", { name: "Claim…" }).click();
+  await page.getByLabel("Note").fill("revision B");
+  await page.getByRole("button", { name: "Claim file" }).click();
+  await page.getByText(/Claimed by this computer .*: revision B/).waitFor();
+  await saveScreenshot("claims");
+  await waitUntil(() => runOnDevice("d001", "status").includes("revision B"));
+  await page.getByRole("button", { name: "Release" }).click();
+  await waitUntil(() => !runOnDevice("d001", "status").includes("revision B"));
+  runOnDevice("d001", "release", file);
+  await page.getByText("Claimed by").first().waitFor({ state: "detached" });
+  assert.doesNotMatch(runOnDevice("d000", "changes", FOLDER), /claims/);
+});
+
 test("files on demand are opened, pinned and freed", async () => {
   runOnDevice("d000", "folder", "on-demand", FOLDER);
   await openTab("Files");

@@ -12,6 +12,17 @@
  * @property {number} warning_count
  * @property {{path: string, reason: string}[]} warnings
  * @property {{path: string, device: string}[]} open_elsewhere
+ * @property {Claim[]} claims
+ */
+
+/**
+ * @typedef {object} Claim
+ * @property {string} path
+ * @property {string} device
+ * @property {string} note
+ * @property {number} expiry_millis
+ * @property {boolean} is_own
+ * @property {boolean} is_queued
  */
 
 /**

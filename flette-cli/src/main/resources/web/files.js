@@ -1,6 +1,7 @@
 // Directory listings and the search by name.
 
 import { sendRequest } from "./api.js";
+import { listClaims } from "./claims.js";
 import { createBadge, createBreadcrumbs, createDirectoryLink, createElement } from "./dom.js";
 import { createFileLink, createHint, createNotice, createPageLinks, createTable } from "./dom.js";
 import { createPageButtons, openUrl, renderChanges, setChildren, showMessage } from "./dom.js";
@@ -21,6 +22,7 @@ import { createOpenButton, createPinButtons, findPin, readPins } from "./on-dema
  * @property {boolean} is_conflict
  * @property {boolean} is_on_device
  * @property {"SYNCED" | "IGNORED" | "UNSELECTED"} verdict
+ * @property {string[]} [claimants] the devices that have claimed it, which the page adds
  */
 
 /**
@@ -93,6 +95,12 @@ export function createFilesView(folder, path, after, signal) {
       } else {
         /** @type {Page<PathInfo>} */
         const page = await sendRequest("GET", "folder/directory", { folder, path, after });
+        const claims = listClaims(status, folder);
+        for (const item of page.items) {
+          item.claimants = claims
+            .filter((claim) => claim.path === item.path)
+            .map((claim) => claim.device);
+        }
         const pins = await readPins(folder);
         renderListing = () =>
           renderChanges(listing, [page, pins, ...sizesByPath], () => [
@@ -272,6 +280,7 @@ function createNameCells(folder, item, text) {
     {},
     (item.is_directory ? createDirectoryLink : createFileLink)(folder, item.path, text),
     item.is_conflict === true && createBadge("warning", "Conflict"),
+    ...(item.claimants ?? []).map((device) => createBadge("warning", `Claimed by ${device}`)),
     item.is_on_device === false && createBadge("neutral", "Not on this computer"),
   );
   return [name, item.device, !item.is_directory && formatTime(item.time_millis)];

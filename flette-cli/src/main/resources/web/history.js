@@ -1,9 +1,10 @@
 // The history of a file or a directory.
 
 import { sendRequest } from "./api.js";
+import { createClaimButton, createClaimNotices, listClaims } from "./claims.js";
 import { createBadge, createBreadcrumbs, createButton, createDirectoryLink } from "./dom.js";
 import { createElement, createFileLink, createHint, createNotice, createTable } from "./dom.js";
-import { PAGE_ROW_COUNT, createPageButtons, setChildren } from "./dom.js";
+import { PAGE_ROW_COUNT, createPageButtons, renderChanges, setChildren } from "./dom.js";
 import { createDownloadButton } from "./download.js";
 import { formatBytes, formatError, formatSentence } from "./format.js";
 import { formatTime, formatUrl, getName } from "./format.js";
@@ -33,21 +34,29 @@ const MAX_HISTORY_LIMIT = 100_000;
 /** @param {string} folder @param {string} path @param {AbortSignal} signal @returns {View} */
 export function createHistoryView(folder, path, signal) {
   const history = createElement("section", { className: "card" });
+  const claimButton = createElement("div");
+  const claimNotices = createElement("div");
   let loadedState = "";
   let loading = new AbortController();
   return {
     element: createElement(
       "div",
       {},
-      createBreadcrumbs(folder, path),
+      createElement("div", { className: "row" }, createBreadcrumbs(folder, path), claimButton),
       createHint(
         "Restoring makes a version the current one on every computer. The replaced version stays in this list.",
       ),
+      claimNotices,
       history,
     ),
     // A history query reads from the servers, so it is repeated only when the file changes.
     async update(status) {
-      const state = JSON.stringify([status.is_paused, await readVersions(folder, path)]);
+      const current = await readVersions(folder, path);
+      const claims = listClaims(status, folder).filter((claim) => claim.path === path);
+      const isLive = current.versions.length > 0;
+      renderChanges(claimButton, isLive, () => [isLive && createClaimButton(folder, path)]);
+      renderChanges(claimNotices, claims, () => createClaimNotices(folder, path, claims));
+      const state = JSON.stringify([status.is_paused, current]);
       if (state !== loadedState) {
         loadedState = state;
         loading.abort();

@@ -1,6 +1,7 @@
 // The state of the device and of each folder.
 
 import { SessionError, sendRequest } from "./api.js";
+import { formatClaim } from "./claims.js";
 import { createBadge, createButton, createElement, createFileLink, createHint } from "./dom.js";
 import { createNotice, createTable, renderChanges } from "./dom.js";
 import {
@@ -159,9 +160,10 @@ function createFolderCard(name) {
   const blocked = createListing("Not syncing", ["File", "Reason"], true);
   const warnings = createListing("Warnings", ["File", "Reason"], true);
   const opened = createListing("Open on other computers", ["File", "Open on"], true);
+  const claimed = createListing("Claimed files", ["File", "Claim"], true);
   const queued = createListing("Waiting to be saved", ["File", "State"], false);
   const saved = createListing("Recently saved from this computer", ["File", "When"], false);
-  const listings = [transfers, blocked, warnings, opened, queued, saved].map(
+  const listings = [transfers, blocked, warnings, opened, claimed, queued, saved].map(
     (listing) => listing.element,
   );
   /** The largest backlog since the folder was last idle, which stands for 100%. */
@@ -194,6 +196,7 @@ function createFolderCard(name) {
         folder.warning_count,
       );
       opened.setRows(folder.open_elsewhere.map(({ path, device }) => [path, device]));
+      claimed.setRows(folder.claims.map((claim) => [claim.path, formatClaim(claim)]));
       queued.setRows(
         activity.queued.map(({ path, reason }) => [
           path,

@@ -29,7 +29,7 @@ record ChangeEvent(
   static final Comparator<ChangeEvent> NEWEST_FIRST =
       Comparator.comparingLong(ChangeEvent::timeMillis).thenComparing(ChangeEvent::dot).reversed();
 
-  /** Omits attribute changes, and the records of the descendants of a renamed directory. */
+  /** Omits attribute changes, claims, and the records of the descendants of a renamed directory. */
   static List<ChangeEvent> listEvents(CommittedSegment committed, FolderState folder) {
     Map<Dot, Boolean> isFileByDelete = new HashMap<>();
     SegmentDeletes.listDeletes(committed, folder)
@@ -67,7 +67,7 @@ record ChangeEvent(
           isCreation(dot, record.getNode(), save) ? Action.CREATED : Action.EDITED;
       case Change.Location location -> location.depth() == 0 ? Action.RENAMED : null;
       case Change.Remove remove -> remove.isResolution() ? Action.RESOLVED : Action.DELETED;
-      case Change.Attribute _, Change.Collect _ -> null;
+      case Change.Attribute _, Change.Collect _, Change.Claim _ -> null;
     };
   }
 
