@@ -83,6 +83,9 @@ final class StatusPoller {
         status.openElsewhere().stream()
             .filter(document -> openPaths.contains(document.path()))
             .toList(),
+        status.claims().stream()
+            .filter(claim -> !claim.isOwn() && openPaths.contains(claim.path()))
+            .toList(),
         status.blocked().stream().filter(path -> path.kind() == BlockedPath.Kind.UNSAVED).toList(),
         device.findSaveProblem(folderName).orElse(null));
   }

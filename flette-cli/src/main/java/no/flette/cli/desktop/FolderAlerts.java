@@ -8,6 +8,7 @@ import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import no.flette.device.DeviceApi;
+import no.flette.device.claims.FileClaim;
 import no.flette.device.history.HistoryApi;
 import no.flette.device.work.BlockedPath;
 import org.jspecify.annotations.Nullable;
@@ -27,6 +28,7 @@ public final class FolderAlerts {
    *
    * @param conflictPaths the first of the {@code conflictCount} paths
    * @param sharedDocuments those that are open both here and on another device
+   * @param openClaims those of other devices whose document is open here
    * @param saveProblem why the folder as a whole cannot save its changes
    */
   public record Sample(
@@ -34,11 +36,13 @@ public final class FolderAlerts {
       List<String> conflictPaths,
       List<HistoryApi.MassDelete> massDeletes,
       List<DeviceApi.OpenDocument> sharedDocuments,
+      List<FileClaim> openClaims,
       List<BlockedPath> unsavedPaths,
       @Nullable String saveProblem) {}
 
   private final String folderName;
-  private Sample previous = new Sample(0, List.of(), List.of(), List.of(), List.of(), null);
+  private Sample previous =
+      new Sample(0, List.of(), List.of(), List.of(), List.of(), List.of(), null);
   private Sample conflictBaseline = previous;
   private @Nullable Long conflictAlertNanos;
   private @Nullable Long problemStartNanos;
@@ -71,6 +75,14 @@ public final class FolderAlerts {
         "A colleague also has this document open",
         streamAdded(previous.sharedDocuments(), sample.sharedDocuments(), document -> document)
             .map(document -> formatPath(document.path()) + " is open on " + document.device()));
+    addAlert(
+        alerts,
+        "A colleague has claimed this document",
+        streamAdded(
+                previous.openClaims(),
+                sample.openClaims(),
+                claim -> List.of(claim.path(), claim.device()))
+            .map(claim -> formatPath(claim.path()) + " is claimed by " + claim.device()));
     addAlert(
         alerts,
         "Work cannot be saved",

@@ -151,6 +151,7 @@ class ClaimRaceScenarioTest extends BaseClaimScenarioTest {
 
   private static void startIfStopped(SimulatedDevice device) throws IOException {
     if (!device.isRunning()) {
+      device.getNode().setOperationHook(OperationHook.NONE);
       device.startProcess();
     }
   }

@@ -7,8 +7,14 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import no.flette.core.Change;
+import no.flette.device.DeviceApi;
 import no.flette.device.FolderView;
 import no.flette.device.claims.FileClaim;
+import no.flette.device.history.HistoryApi;
+import no.flette.device.history.UndoStatus;
+import no.flette.platform.fs.FileHandle;
+import no.flette.platform.fs.FileSystem;
 import no.flette.simulation.FileSystemProfile;
 import no.flette.simulation.SimulatedNode;
 import no.flette.testkit.simulator.SimulatedCluster;
@@ -258,6 +264,70 @@ class ClaimScenarioTest extends BaseClaimScenarioTest {
     assertClaimedByAlpha(PATH);
   }
 
+  @ParameterizedTest
+  @EnumSource(FileSystemProfile.class)
+  void protectionIsNoReadOfAnInstalledVersion(FileSystemProfile profile) throws IOException {
+    startCluster(1, SERVER_COUNT, profile);
+    writeFiles(alpha, Map.of("stale.psd", "first", "reloaded.psd", "first"));
+    for (String path : List.of("stale.psd", "reloaded.psd")) {
+      claimFile(alpha, path);
+      syncAfterDelay();
+      loadDocument(path);
+      alpha.writeText(path, "second");
+      syncAfterDelay();
+      if (path.startsWith("reloaded")) {
+        loadDocument(path);
+      }
+      saveWithCopiedMode(beta, path, "third");
+      syncAfterDelay();
+    }
+    assertThat(alpha.listConflicts()).map(DeviceApi.Conflict::path).containsExactly("stale.psd");
+  }
+
+  @Test
+  void restoreAndUndoChangeNeitherClaimsNorModes() throws IOException {
+    writeFiles(alpha, Map.of(PATH, "first", "other", "other"));
+    HistoryApi.Time time = markTime();
+    claimFile(alpha, "other");
+    claimFile(alpha, PATH);
+    releaseFile(alpha, "other", false);
+    writeAndSync(alpha, PATH, "second");
+    UndoStatus undo =
+        beta.awaitResult(() ->
+            getHistory(beta).startDeviceUndo("d000", time.timeMillis(), false).awaitCompletion());
+    assertThat(undo.error()).isNull();
+    assertEverywhere(Map.of(PATH, "first", "other", "other"));
+    assertClaimedByAlpha(PATH);
+
+    HistoryApi.Time claimedTime = markTime();
+    writeAndSync(alpha, PATH, "third");
+    assertThat(restorePath(beta, "", claimedTime).restoredCount()).isOne();
+    assertEverywhere(Map.of(PATH, "first", "other", "other"));
+    assertClaimedByAlpha(PATH);
+    releaseFile(alpha, PATH, false);
+    assertUnclaimed();
+  }
+
+  @Test
+  void fileAtTheHomePathOfClaimsIsAnOrdinaryFile() throws IOException {
+    createClaimedFile();
+    writeAndSync(beta, Change.Claim.HOME_PATH, "text");
+    assertEverywhere(Map.of(PATH, "first", Change.Claim.HOME_PATH, "text"));
+    gamma.getDisk().deleteFile(Change.Claim.HOME_PATH);
+    assertEverywhere(Map.of(PATH, "first"));
+    assertClaimedByAlpha(PATH);
+  }
+
+  @Test
+  void claimEndsOnAFullDisk() throws IOException {
+    createClaimedFile();
+    fillDiskAfterStartup(beta);
+    releaseFile(alpha, PATH, false);
+    waitUntil(() -> listReadOnlyPaths(beta).isEmpty());
+    beta.getDisk().setUsableBytes(1L << 40);
+    assertUnclaimed();
+  }
+
   /** The ways in which a device loses its index. */
   enum IndexLoss {
     INDEX,
@@ -314,5 +384,12 @@ class ClaimScenarioTest extends BaseClaimScenarioTest {
     syncAfterDelay();
     assertThat(listVersions(gamma, "other")).hasSizeLessThan(8);
     assertClaimedByAlpha(PATH);
+  }
+
+  private void loadDocument(String path) throws IOException {
+    try (FileHandle file = beta.getDisk().openFile(path, FileSystem.OpenMode.READ)) {
+      file.readBytes(0, new byte[1], 0, 1);
+    }
+    runFor(2);
   }
 }
