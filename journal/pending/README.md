@@ -6,4 +6,3 @@ Speed changes wait until every known loss, leak and wrong answer is closed. Appl
 |---|---|---|---|
 | content-reuse.patch | 430509cf | A copy reuses stored chunks; smaller index rows | Not timed |
 | server-index.patch | d7687e35 | Time-ordered pack IDs; no index reads on a server's loop | Not timed |
-| stage-breakdown.patch | 1b211a4c | Corrects the stages that the benchmarks print | Used for the figures in [firm.md](../firm.md) |

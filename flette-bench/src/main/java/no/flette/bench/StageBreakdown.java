@@ -17,6 +17,7 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import no.flette.device.work.SaveTrace;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Summarizes the stage traces that devices on one machine, with one monotonic clock, have logged.
@@ -24,32 +25,79 @@ import no.flette.device.work.SaveTrace;
 public final class StageBreakdown {
   private static final Pattern LINE = Pattern.compile(" stage ([A-Z]+) (\\d+) (.*)");
 
-  private record Event(Path log, SaveTrace stage, long nanos, String file) {}
+  private static final int SLOWEST_SAVE_COUNT = 10;
+
+  private record Event(Path log, SaveTrace stage, long nanos, String file) {
+    String getDevice() {
+      return log.toString().replaceFirst(".*\\b(d\\d+)\\b.*", "$1");
+    }
+  }
 
   private record Step(String source, SaveTrace stage, String file) {}
 
+  /** An event, and those of the same save that led to it. */
+  private record Trace(Event event, @Nullable Trace previous) {
+    Event getFirstEvent() {
+      return previous == null ? event : previous.getFirstEvent();
+    }
+
+    long getTotalNanos() {
+      return event.nanos() - getFirstEvent().nanos();
+    }
+
+    /** Lists the stages that took at least {@code minNanos}. */
+    String formatStages(long minNanos) {
+      if (previous == null) {
+        return "";
+      }
+      long nanos = event.nanos() - previous.event.nanos();
+      String name = event.stage().name().toLowerCase(Locale.ROOT);
+      return previous.formatStages(minNanos)
+          + (nanos < minNanos ? "" : " " + name + "=" + nanos / 1_000_000);
+    }
+
+    String formatLine() {
+      return "  slowest %d ms, %s to %s:%s"
+          .formatted(
+              getTotalNanos() / 1_000_000,
+              getFirstEvent().getDevice(),
+              event.getDevice(),
+              formatStages(getTotalNanos() / 12));
+    }
+  }
+
   private StageBreakdown() {}
 
-  /** Returns, per stage, the percentiles of the time since the previous stage. */
+  /**
+   * Returns, per stage, the percentiles of the time since the previous stage, and then the longest
+   * stages of the slowest saves.
+   */
   public static List<String> summarizeLogs(Path directory) throws IOException {
-    Map<Step, Long> lastNanos = new HashMap<>();
+    Map<Step, Trace> tracesByStep = new HashMap<>();
+    Map<Event, Trace> slowestByFirstEvent = new HashMap<>();
     Map<SaveTrace, List<Long>> delays = new EnumMap<>(SaveTrace.class);
     List<SaveTrace> stages = List.of(SaveTrace.values());
     for (Event event : readEvents(directory)) {
       // A commit is the previous stage on every reader; the other stages stay on their device.
       String source = event.log().toString();
-      lastNanos.put(
-          new Step(event.stage() == SaveTrace.COMMITTED ? "" : source, event.stage(), event.file()),
-          event.nanos());
       int index = stages.indexOf(event.stage());
-      Long previous =
+      Trace previous =
           index == 0
               ? null
               : event.stage() == SaveTrace.MERGED
-                  ? lastNanos.get(new Step("", SaveTrace.COMMITTED, event.file()))
-                  : lastNanos.remove(new Step(source, stages.get(index - 1), event.file()));
+                  ? tracesByStep.get(new Step("", SaveTrace.COMMITTED, event.file()))
+                  : tracesByStep.remove(new Step(source, stages.get(index - 1), event.file()));
+      Trace trace = new Trace(event, previous);
+      tracesByStep.put(
+          new Step(event.stage() == SaveTrace.COMMITTED ? "" : source, event.stage(), event.file()),
+          trace);
       if (previous != null) {
-        delays.computeIfAbsent(event.stage(), _ -> new ArrayList<>()).add(event.nanos() - previous);
+        delays
+            .computeIfAbsent(event.stage(), _ -> new ArrayList<>())
+            .add(event.nanos() - previous.event.nanos());
+      }
+      if (event.stage() == SaveTrace.INSTALLED) {
+        slowestByFirstEvent.put(trace.getFirstEvent(), trace);
       }
     }
     List<String> lines = new ArrayList<>();
@@ -64,6 +112,10 @@ public final class StageBreakdown {
               nanos.get(nanos.size() * 99 / 100) / 1e6,
               nanos.size()));
     });
+    slowestByFirstEvent.values().stream()
+        .sorted(Comparator.comparingLong(Trace::getTotalNanos).reversed())
+        .limit(SLOWEST_SAVE_COUNT)
+        .forEach(trace -> lines.add(trace.formatLine()));
     return lines;
   }
 

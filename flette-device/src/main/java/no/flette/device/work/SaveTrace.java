@@ -13,8 +13,8 @@ import org.slf4j.LoggerFactory;
 public enum SaveTrace {
   EVENT,
   DETECTED,
-  CAPTURED,
   STORED,
+  CAPTURED,
   SEALED,
   PREPARED,
   COMMITTED,
