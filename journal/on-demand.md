@@ -61,7 +61,7 @@ One run, with 10 servers on loopback, data on tmpfs, 8 cores and a load average 
 | Open and read an absent 100 kB file, 100 times | Median 9 ms, p99 16 ms, the first 44 ms |
 | Read an absent 500 MiB file; read it again, three times | 1.2 s; 1.4 to 1.5 GB/s |
 | Write 300 MiB | 0.45 s |
-| `ls`; `ls -l` of 10,000 absent files | 0.14 to 0.41 s; 7 to 13 s. Answers are cached for 1 s, after which each `stat` is a request to the daemon. |
+| `ls`; `ls -l` of 10,000 absent files | 0.14 to 0.41 s; 7 to 13 s. Answers are cached for 1 s, after which each `stat` was a request to the daemon. Reading a page of siblings on a miss made it 2.7 to 3.9 s, at a load average of 88. |
 
 LibreOffice 7.4 loaded an absent document and saved it twice. The other device got both edits, without a conflict or a stray file. `regressions/files/mount.py` has the other traps.
 The first listing was empty, because `classifyEntry` calls an absent file unselected.

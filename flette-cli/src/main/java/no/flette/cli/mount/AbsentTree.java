@@ -31,6 +31,8 @@ final class AbsentTree {
   /** Replaced as a whole, so that an answer that precedes a fetch is not stored after it. */
   private volatile EntryCache cache = new EntryCache();
 
+  private volatile String listedDirectory = "";
+
   private record EntryCache(Deadline expiry, Map<String, AbsentEntry> entriesByPath) {
     EntryCache() {
       this(new Deadline(CACHE_LIFETIME), new ConcurrentHashMap<>());
@@ -49,6 +51,10 @@ final class AbsentTree {
       entry = lookUpPath(path).entry();
       if (entry != null) {
         entriesByPath.put(path, entry);
+        if (PathKeys.getParent(path).equals(listedDirectory)) {
+          // `ls -l` asks for the following entries next.
+          readPage(listedDirectory, path);
+        }
       }
     }
     return entry;
@@ -57,15 +63,19 @@ final class AbsentTree {
   List<String> listNames(String directory) throws IOException {
     List<String> names = new ArrayList<>();
     for (String cursor = ""; cursor != null; ) {
-      Map<String, AbsentEntry> entriesByPath = getCachedEntries();
-      Listing page = sendRequest("GET", "files/absent", directory, cursor, Listing.class);
-      for (AbsentEntry entry : page.entries()) {
-        entriesByPath.put(entry.path(), entry);
-        names.add(PathKeys.getName(entry.path()));
-      }
+      Listing page = readPage(directory, cursor);
+      page.entries().forEach(entry -> names.add(PathKeys.getName(entry.path())));
       cursor = page.nextCursor();
     }
+    listedDirectory = directory;
     return names;
+  }
+
+  private Listing readPage(String directory, String cursor) throws IOException {
+    Map<String, AbsentEntry> entriesByPath = getCachedEntries();
+    Listing page = sendRequest("GET", "files/absent", directory, cursor, Listing.class);
+    page.entries().forEach(entry -> entriesByPath.put(entry.path(), entry));
+    return page;
   }
 
   void fetchPath(String path) throws IOException {
