@@ -34,8 +34,10 @@ copy", and narrows that only for open documents. A backup or a virus scanner rea
 | A program reads `notes.txt` and exits. Later a script overwrites the next version. | An editor reads it, and later saves its buffer. | `staleSaveEqualsAnExport*` |
 | The editor reloads. | A preview reads the new version. | `previewEquals*` |
 | The editor reloads, on a volume without access times. | It does not. | `*WithoutAccessTimes` |
+| During a stop, a preview reads `a.dwg` and another drawing is edited. Later "Save As" overwrites the next version. | During a stop, `a.dwg` is loaded and its first lock file vanishes. The lock returns with the save. | `firstLockFile*` |
+| During a stop, `a.psd` is deleted and `b.psd` created. | It is renamed, and the stale buffer replaces `b.psd`. | `renameAndStaleSave*` |
 
-The replaced version stays in the history. Only the identity of the processes differs in the first two, and no unprivileged interface reports it. `lockless_types` is the user's statement
+The last one also occurs if the save precedes the daemon's first look at the rename, which takes milliseconds. The replaced version stays in the history. Only the identity of the processes differs in the first two, and no unprivileged interface reports it. `lockless_types` is the user's statement
 that a type's readers are editors.
 
 In three more cases the evidence existed and is gone. The save is a conflict, which keeps both versions.

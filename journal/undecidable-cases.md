@@ -65,10 +65,10 @@ lists them only to administrators. A colleague then saves more versions than the
 last save never arrives (P5), and other programs' saves fail on the full disk (E17). `RetainedFileLimitScenarioTest#handleOfAnotherMachineEqualsNoHandle` requires equal digests.
 
 Every version that exists at the delete is kept; only a later write through that handle is not. NFS fails it with `ESTALE`. Larger limits only move the boundary.
-The same holds for a system account's handle on this machine, or any under `hidepid`, as long as the machine is not rebooted.
+The same holds for a system account's handle on this machine, except on macOS and NFS, where [an unlink shows it](bugs/hidden-handle-after-many-installs.md).
 
-**Where to attack.** An NFS client renames an unlinked file that is open locally to `.nfsXXXX`, which shows root's handle, but only once the delete is irrevocably scheduled.
-On macOS, a privileged save that starts and closes between the last `stat` and the `delete` is missed, since no call does both.
+**Where to attack.** That probe needs a hard link. On a Mac's exFAT or SMB volume the only call that shows root's handle is the `delete` itself, so a save that closes just before it is missed.
+Waiting for a reboot there is E17.
 
 ## Servers
 

@@ -38,6 +38,10 @@ It now answers like the real one. The calls to libproc and a real network drive 
 another login user who may write to it has a process. The rest is [undecidable](../undecidable-cases.md#replaced-files). Probing with `delete` on a second hard link was rejected: it changes the file's
 change time, so each probe would cost a hash, and SMB and exFAT have no hard links. Neither `delete` nor a network drive was run.
 
+**Fifth fix.** That rejection left two gaps: on macOS a privileged save that closed between the last `stat` and the `delete`, and on NFS any handle of a system account.
+`UnlinkProbe` now deletes the file's name while a hard link keeps it. macOS refuses that for an open file, and NFS leaves a `.nfsXXXX` name, which the link count shows. The file is hashed
+after that proof, and only then deleted. A file that stays in use is not hashed again. The NFS client's behaviour is a substitute in `UnlinkProbeTest`.
+
 **Cost.** On macOS and network drives the retained files use their space budget more often. A start and a wait examine each of them, and a lost index hashes them.
 Without a wait, a save to one of 250,000 files can take 41 minutes to be found. If the file was renamed meanwhile, the save can appear at the old name.
 

@@ -122,6 +122,17 @@ final class ProcessFileSystem implements FileSystem {
   }
 
   @Override
+  public boolean isInUse(String path, String linkPath) throws IOException {
+    runHook(Operation.DELETE, path);
+    if (disk.isInUse(path, linkPath)) {
+      return true;
+    }
+    disk.renamePath(path, linkPath);
+    renamePath(linkPath, path);
+    return false;
+  }
+
+  @Override
   public void deleteDirectory(String path) throws IOException {
     runHook(Operation.DELETE, path);
     disk.deleteDirectory(path);

@@ -187,8 +187,17 @@ public final class SimulatedDisk implements FileSystem {
 
   @Override
   public boolean deleteUnlessBusy(String path) throws IOException {
-    return (tree.profile != FileSystemProfile.MACOS || tree.requireInode(path).writerCount == 0)
-        && FileSystem.super.deleteUnlessBusy(path);
+    return !isBusy(path) && FileSystem.super.deleteUnlessBusy(path);
+  }
+
+  @Override
+  public boolean isInUse(String path, String linkPath) throws IOException {
+    tree.requireInode(path).changeNanos = tree.getTimestampNanos();
+    return tree.hasHardLinks && isBusy(path);
+  }
+
+  private boolean isBusy(String path) throws IOException {
+    return tree.profile == FileSystemProfile.MACOS && tree.requireInode(path).writerCount > 0;
   }
 
   @Override

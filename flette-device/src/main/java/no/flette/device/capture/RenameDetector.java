@@ -79,6 +79,10 @@ public final class RenameDetector {
 
     boolean hasSettled;
     boolean isTargetAbsent;
+
+    /** Set for an unread version, which a stale save may replace while the rename settles. */
+    boolean survivesSave;
+
     int failureCount;
     int busyPollCount;
     RenameProbe.@Nullable Successor successor;
@@ -499,6 +503,9 @@ public final class RenameDetector {
       String diskPath = diskPaths.get(position);
       try {
         RenameProbe.Source source = probe.findSource(rename.sources, diskPath, rename.hasSettled);
+        if (source == null && rename.survivesSave && isSavedAtTarget(rename, diskPath)) {
+          source = rename.sources.getFirst();
+        }
         if (rename.isDirectory) {
           rename.successor = source == null ? null : probe.findSuccessor(source, diskPath);
           rename.isTargetAbsent =
@@ -520,6 +527,13 @@ public final class RenameDetector {
     return found;
   }
 
+  private boolean isSavedAtTarget(Rename rename, String targetDiskPath) throws IOException {
+    FileStat target = context.getFileSystem().statPath(targetDiskPath);
+    return target != null
+        && target.type() == FileStat.Type.FILE
+        && context.getFileSystem().statPath(rename.sources.getFirst().diskPath()) == null;
+  }
+
   private void recordProbe(Rename rename, Map<Rename, Optional<RenameProbe.Source>> sources) {
     RenameProbe.Source source = sources.getOrDefault(rename, Optional.empty()).orElse(null);
     if (!sources.containsKey(rename) && rename.failureCount < MAX_FAILURE_COUNT) {
@@ -531,6 +545,8 @@ public final class RenameDetector {
     } else if (!rename.hasSettled) {
       rename.sources = List.of(source);
       rename.hasSettled = true;
+      rename.survivesSave =
+          rowMover.getLoadedDocuments().beginRename(source.path(), rename.targetPath);
       context.getScheduler().scheduleTask(DeleteRules.SETTLE_DELAY, () -> probes.addValue(rename));
     } else {
       awaitIdlePaths(rename, () -> acceptRename(rename));
@@ -682,6 +698,7 @@ public final class RenameDetector {
   }
 
   private void resumePaths(Rename rename) {
+    rowMover.getLoadedDocuments().endRename(rename.targetPath);
     for (PathTask task : streamTasks(rename).toList()) {
       // The scan finds the task's change again under its new path.
       suspensions.addWork(

@@ -111,6 +111,10 @@ public final class RowMover {
     return isBusy;
   }
 
+  LoadedDocuments getLoadedDocuments() {
+    return loadedDocuments;
+  }
+
   /** Moves the rows at and below the source. After a crash it may be repeated for the remainder. */
   void moveRows(Request request, Runnable onDone) {
     String sourcePath = request.move().sourcePath();

@@ -43,7 +43,7 @@ public record Orphans(List<String> paths, List<DisplacedFile> displacedFiles) {
       FileSystem fileSystem, Set<String> usedPaths, RandomGenerator random) throws IOException {
     String directory = formatRoot(HexFormat.of().toHexDigits(random.nextLong()));
     Set<String> changedDirectories = new TreeSet<>();
-    for (String path : PrivateArea.listFiles(fileSystem)) {
+    for (String path : PrivateArea.recoverFiles(fileSystem)) {
       if (!usedPaths.contains(path)) {
         FileOperations.ensureDirectory(fileSystem, directory);
         fileSystem.renamePath(path, PathKeys.joinPath(directory, PathKeys.getName(path)));

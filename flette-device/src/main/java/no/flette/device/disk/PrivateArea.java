@@ -22,6 +22,7 @@ import org.slf4j.LoggerFactory;
 public final class PrivateArea {
   static final String ROOT = PathKeys.METADATA_DIRECTORY + "/files";
   private static final int BULK_DIRECTORY_COUNT = 7;
+  private static final String PROBE_SUFFIX = ".link";
 
   private final String runPrefix;
   private long fileCount;
@@ -42,6 +43,11 @@ public final class PrivateArea {
     return PathKeys.joinPath(directory, runPrefix + fileCount++);
   }
 
+  /** Returns the name that {@link FileSystem#isInUse} gives to {@code privatePath}. */
+  public static String getProbePath(String privatePath) {
+    return privatePath + PROBE_SUFFIX;
+  }
+
   /** Creates the directories and deletes the files that are not in {@code usedPaths}. Blocking. */
   public static void prepareDirectories(FileSystem fileSystem, Set<String> usedPaths)
       throws IOException {
@@ -51,13 +57,10 @@ public final class PrivateArea {
       String directory = getDirectory(index);
       FileOperations.ensureDirectory(fileSystem, directory);
       fileSystem.makePrivate(directory);
-      discardFiles(
-          fileSystem,
-          fileSystem.listNames(directory).stream()
-              .map(name -> PathKeys.joinPath(directory, name))
-              .filter(path -> !usedPaths.contains(path))
-              .toList());
     }
+    discardFiles(
+        fileSystem,
+        recoverFiles(fileSystem).stream().filter(path -> !usedPaths.contains(path)).toList());
     fileSystem.syncPaths(List.of(ROOT, PathKeys.METADATA_DIRECTORY));
   }
 
@@ -96,18 +99,30 @@ public final class PrivateArea {
     }
   }
 
-  static List<String> listFiles(FileSystem fileSystem) throws IOException {
+  /** Returns all private files, after renaming back those that a crash has left in a probe. */
+  static List<String> recoverFiles(FileSystem fileSystem) throws IOException {
     List<String> paths = new ArrayList<>();
 
     for (int index = 0; index <= BULK_DIRECTORY_COUNT; index++) {
       String directory = getDirectory(index);
       if (fileSystem.statPath(directory) != null) {
-        fileSystem
-            .listDirectory(directory)
-            .forEach(entry -> paths.add(PathKeys.joinPath(directory, entry.name())));
+        for (String name : fileSystem.listNames(directory)) {
+          paths.add(restoreName(fileSystem, PathKeys.joinPath(directory, name)));
+        }
       }
     }
     return paths;
+  }
+
+  private static String restoreName(FileSystem fileSystem, String path) throws IOException {
+    if (path.endsWith(PROBE_SUFFIX)) {
+      String ownPath = path.substring(0, path.length() - PROBE_SUFFIX.length());
+      if (fileSystem.statPath(ownPath) == null) {
+        fileSystem.renamePath(path, ownPath);
+        return ownPath;
+      }
+    }
+    return path;
   }
 
   private static String getDirectory(int index) {

@@ -176,6 +176,11 @@ public final class SharedFileSystem implements FileSystem {
   }
 
   @Override
+  public boolean isInUse(String path, String linkPath) throws IOException {
+    return delegate.isInUse(path, linkPath);
+  }
+
+  @Override
   public void deleteDirectory(String path) throws IOException {
     delegate.deleteDirectory(path);
   }

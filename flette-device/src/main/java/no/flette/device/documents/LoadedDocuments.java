@@ -4,6 +4,7 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.NoSuchFileException;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -11,6 +12,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.SequencedMap;
 import java.util.SequencedSet;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Stream;
@@ -67,6 +69,9 @@ public final class LoadedDocuments implements Closeable {
   /** Has the paths that are pinned or in a swap. */
   private final Map<String, Phase> phasesByPath = new HashMap<>();
 
+  /** The new names of unread versions whose rows have not moved yet. */
+  private final Set<String> renameTargetPaths = new HashSet<>();
+
   private final AtomicBoolean hasLoggedFailure = new AtomicBoolean();
 
   /** Every access since this wall time is recorded. */
@@ -87,7 +92,9 @@ public final class LoadedDocuments implements Closeable {
     this.unreadVersions = new UnreadVersions(context, table, !monitor.equals(ReadMonitor.NONE));
     long bootMillis = context.index().getMetadata().getBootMillis();
     for (LoadedDocument document : journal.listLoaded()) {
-      if (document.readMillis() < bootMillis) {
+      if (document.readMillis() < bootMillis
+          && (document.pinned() == null
+              || !unreadVersions.isOverwrittenBeforeBoot(document.path()))) {
         journal.removeLoaded(document.path());
         continue;
       }
@@ -248,6 +255,20 @@ public final class LoadedDocuments implements Closeable {
     }
   }
 
+  /** Call when a user's rename is first confirmed. Returns whether it moves an unread version. */
+  public boolean beginRename(String sourcePath, String targetPath) {
+    if (!hasUnreadVersion(sourcePath)) {
+      return false;
+    }
+    monitor.deliverEvents();
+    renameTargetPaths.add(targetPath);
+    return true;
+  }
+
+  public void endRename(String targetPath) {
+    renameTargetPaths.remove(targetPath);
+  }
+
   /**
    * Call after the row {@code file} has followed its user's rename.
    *
@@ -277,12 +298,13 @@ public final class LoadedDocuments implements Closeable {
   public boolean mayBeInStaleSave(PathTask task) {
     PathTask newName = task.getChange().partner;
     return (newName == null || !types.changesType(task.path, newName.path))
-        && (hasUnreadVersion(task.path)
-            || (types.matchesPath(task.path) && unreadVersions.findPin(task.path).isPresent()));
+        && hasUnreadVersion(task.path);
   }
 
+  /** Returns whether an application may still have a predecessor of the file at {@code path}. */
   private boolean hasUnreadVersion(String path) {
-    return mayBeOpen(path) && hasOutdatedPin(path);
+    return (mayBeOpen(path) && hasOutdatedPin(path))
+        || (types.matchesPath(path) && unreadVersions.findPin(path).isPresent());
   }
 
   private boolean mayBeOpen(String path) {
@@ -428,6 +450,8 @@ public final class LoadedDocuments implements Closeable {
       if (event.kind() == ReadMonitor.Kind.WRITTEN) {
         unlocked.recordLock(path, document -> phasesByPath.get(document) != Phase.OVERWRITTEN);
       }
+    } else if (event.kind() == ReadMonitor.Kind.WRITTEN && renameTargetPaths.contains(path)) {
+      phasesByPath.put(path, Phase.OVERWRITTEN);
     } else if (event.kind() == ReadMonitor.Kind.WRITTEN) {
       advancePhase(path);
       if (documentsByPath.containsKey(path)

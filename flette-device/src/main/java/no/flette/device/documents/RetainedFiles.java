@@ -26,7 +26,6 @@ import no.flette.device.work.FolderContext;
 import no.flette.platform.Errors;
 import no.flette.platform.Lane;
 import no.flette.platform.Workers;
-import no.flette.platform.fs.FileStat;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
 
@@ -58,6 +57,7 @@ public final class RetainedFiles {
   private final OperationQueue queue;
   private final SaveCapture saveCapture;
   private final RetainedFileTable rows;
+  private final RetainedFileAccess access;
 
   /** The private paths that have a row, and whose orphan is yet to be moved there. */
   private final Set<String> pendingOrphanPaths = new HashSet<>();
@@ -75,6 +75,7 @@ public final class RetainedFiles {
     this.backups = backups;
     this.context = context;
     this.queue = queue;
+    this.access = new RetainedFileAccess(context);
     this.saveCapture = saveCapture;
     this.rows =
         new RetainedFileTable(
@@ -265,7 +266,7 @@ public final class RetainedFiles {
     context.workingCopy().verifyRoot();
     for (RetainedFile file : files) {
       try {
-        observations.add(new Observation(file, readSnapshot(file)));
+        observations.add(new Observation(file, access.readSnapshot(file)));
       } catch (IOException e) {
         LoggerFactory.getLogger(RetainedFiles.class)
             .warn(
@@ -347,28 +348,16 @@ public final class RetainedFiles {
   }
 
   private boolean deleteIfUnchanged(RetainedFile file) {
-    try {
-      Snapshot current = readSnapshot(file);
-      return current != null
-          && current.hasContentOf(file.snapshot())
-          && context.getFileSystem().deleteUnlessBusy(file.privatePath());
-    } catch (IOException e) {
-      LoggerFactory.getLogger(RetainedFiles.class).warn("cannot delete {}", file.privatePath(), e);
-      return false;
-    }
-  }
-
-  private @Nullable Snapshot readSnapshot(RetainedFile file) throws IOException {
-    FileStat stat = context.getFileSystem().statPath(file.privatePath());
-    return stat != null && file.snapshot().isCurrent(stat)
-        ? file.snapshot()
-        : context.workingCopy().takeRacySnapshot(file.privatePath());
+    return access.deleteIfUnchanged(file, /* mayBeOpen= */ !predatesBoot(file));
   }
 
   /** A reboot has closed even the descriptors that no probe reports. */
+  private boolean predatesBoot(RetainedFile file) {
+    return file.displacedMillis() < context.lockNames().getBootMillis();
+  }
+
   private CompletableFuture<List<RetainedFile>> selectClosedFiles(List<RetainedFile> files) {
-    long bootMillis = context.lockNames().getBootMillis();
-    Predicate<RetainedFile> predatesBoot = file -> file.displacedMillis() < bootMillis;
+    Predicate<RetainedFile> predatesBoot = this::predatesBoot;
     List<String> probedPaths =
         listPrivatePaths(files.stream().filter(predatesBoot.negate()).toList());
     if (probedPaths.isEmpty()) {

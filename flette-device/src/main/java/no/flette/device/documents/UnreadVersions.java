@@ -112,7 +112,8 @@ public final class UnreadVersions {
       boolean isLinked =
           isRecovery
               ? context.getFileSystem().statPath(version.linkPath()) != null
-                  && !predatesBoot(next.snapshot().stat())
+                  && (!predatesBoot(next.snapshot().stat())
+                      || isOverwrittenBeforeBoot(intent.diskPath(), List.of(previous, next)))
               : (pin != null || needsLock || context.getFileSystem().showsRead(intent.diskPath()))
                   && links.tryCreateLink(intent);
       return isLinked ? Optional.of(version) : Optional.empty();
@@ -174,7 +175,8 @@ public final class UnreadVersions {
   private void resumeVersions() {
     Set<String> unusedPaths = new LinkedHashSet<>(links.listLinks());
     for (UnreadVersion version : rows.listVersions(null, Integer.MAX_VALUE)) {
-      if (version.installMillis() < context.index().getMetadata().getBootMillis()) {
+      if (version.installMillis() < context.index().getMetadata().getBootMillis()
+          && !isOverwrittenBeforeBoot(version.path())) {
         rows.removeVersion(version);
       } else {
         unusedPaths.remove(version.linkPath());
@@ -186,6 +188,24 @@ public final class UnreadVersions {
     }
     if (!unusedPaths.isEmpty()) {
       deleteLinks(List.copyOf(unusedPaths));
+    }
+  }
+
+  /** A reboot ends every editor, but an uncaptured save from before it may be stale. Blocking. */
+  boolean isOverwrittenBeforeBoot(String path) {
+    LocalFile row = context.index().getEntry(path).getMain();
+    return row != null && isOverwrittenBeforeBoot(context.index().getDiskPath(path), List.of(row));
+  }
+
+  private boolean isOverwrittenBeforeBoot(String diskPath, List<LocalFile> knownFiles) {
+    try {
+      FileStat stat = context.getFileSystem().statPath(diskPath);
+      return stat != null
+          && knownFiles.stream().noneMatch(file -> file.snapshot().hasSizeAndTimeOf(stat))
+          && TimeUnit.NANOSECONDS.toMillis(stat.getLastChangeNanos())
+              <= context.lockNames().getBootMillis();
+    } catch (IOException _) {
+      return true; // A conflict keeps both versions.
     }
   }
 

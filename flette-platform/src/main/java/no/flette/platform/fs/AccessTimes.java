@@ -10,6 +10,8 @@ import java.nio.file.attribute.BasicFileAttributeView;
 import java.nio.file.attribute.BasicFileAttributes;
 import java.nio.file.attribute.FileTime;
 import java.time.Duration;
+import java.util.concurrent.locks.ReadWriteLock;
+import java.util.concurrent.locks.ReentrantReadWriteLock;
 import org.jspecify.annotations.Nullable;
 
 /** Interprets the access times of one volume. Thread-safe. See journal/stale-saves.md. */
@@ -20,6 +22,9 @@ final class AccessTimes {
    */
   private static final Duration UNREAD_OFFSET = Duration.ofHours(2);
 
+  /** {@link OwnReads} holds the write lock while an access time may show this process's read. */
+  static final ReadWriteLock LOCK = new ReentrantReadWriteLock();
+
   private @Nullable Boolean recordsReads;
 
   static void setUnreadTimes(Path file, FileTime modifiedTime) throws IOException {
@@ -28,7 +33,12 @@ final class AccessTimes {
   }
 
   static BasicFileAttributes readAttributes(Path file) throws IOException {
-    return Files.readAttributes(file, BasicFileAttributes.class);
+    LOCK.readLock().lock();
+    try {
+      return Files.readAttributes(file, BasicFileAttributes.class);
+    } finally {
+      LOCK.readLock().unlock();
+    }
   }
 
   /** A creation gives the access time the birth time, and {@code touch} the modification time. */

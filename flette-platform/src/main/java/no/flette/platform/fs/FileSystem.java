@@ -155,6 +155,17 @@ public interface FileSystem {
     return true;
   }
 
+  /**
+   * Returns whether a regular file has another name or, on macOS and NFS, a handle of any process
+   * of this machine. Finds no handle on a volume without hard links. Sets the change time.
+   *
+   * @param linkPath a private path, which is the file's only name for a moment, and can stay so
+   *     after a failure or a crash
+   */
+  default boolean isInUse(String path, String linkPath) throws IOException {
+    return UnlinkProbe.isInUse(this, path, linkPath);
+  }
+
   /** Deletes an empty directory, or throws {@link DirectoryNotEmptyException}. */
   void deleteDirectory(String path) throws IOException;
 
@@ -219,7 +230,7 @@ public interface FileSystem {
 
   /**
    * Returns whether access times show the first read after {@link FileHandle#setAttributes}. Only
-   * then are {@link #createHardLink} and {@link #showsReadOfVersion} implemented.
+   * then is {@link #showsReadOfVersion} implemented.
    *
    * @param scratchPath a vacant private path
    */
@@ -228,9 +239,7 @@ public interface FileSystem {
   }
 
   /** Gives the regular file at {@code path} the additional name {@code linkPath}. */
-  default void createHardLink(String path, String linkPath) throws IOException {
-    throw new UnsupportedOperationException();
-  }
+  void createHardLink(String path, String linkPath) throws IOException;
 
   /**
    * Returns whether the access time proves that another process has read a file before any write in

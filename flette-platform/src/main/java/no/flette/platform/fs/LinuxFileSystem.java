@@ -196,6 +196,22 @@ final class LinuxFileSystem implements FileSystem {
   }
 
   @Override
+  public void createHardLink(String path, String linkPath) throws IOException {
+    try (Descriptor parent = root.openParent(path);
+        Descriptor linkParent = root.openParent(linkPath)) {
+      NativeBuffers buffers = NativeBuffers.getForThread();
+      Errno.checkResult(
+          Syscall.LINKAT.invoke(
+              parent.number(),
+              buffers.firstPath.putString(PathKeys.getName(path)),
+              linkParent.number(),
+              buffers.secondPath.putString(PathKeys.getName(linkPath)),
+              0),
+          linkParent.getChildPath(PathKeys.getName(linkPath)));
+    }
+  }
+
+  @Override
   public void deleteDirectory(String path) throws IOException {
     changeEntry(path, (directory, name) -> Syscall.UNLINKAT.invoke(directory, name, AT_REMOVEDIR));
   }

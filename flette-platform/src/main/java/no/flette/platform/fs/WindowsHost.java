@@ -2,6 +2,7 @@ package no.flette.platform.fs;
 
 import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
 
+import java.io.File;
 import java.io.IOException;
 import java.nio.file.AccessDeniedException;
 import java.nio.file.Files;
@@ -39,6 +40,8 @@ final class WindowsHost implements NioHost {
   /** The files that were flushed as they were made read-only, oldest first. */
   private final LinkedHashSet<FileState> flushedFiles = new LinkedHashSet<>();
 
+  private final OwnReads ownReads = new OwnReads();
+
   @Override
   public FileStat readStat(Path root, Path path) throws IOException {
     return WindowsStat.readPath(path);
@@ -46,12 +49,12 @@ final class WindowsHost implements NioHost {
 
   @Override
   public FileHandle openYielding(Path root, Path file) throws IOException {
-    return new YieldingFileHandle(file, /* keepsAccessTime= */ false);
+    return new YieldingFileHandle(file, /* ownReads= */ null);
   }
 
   @Override
   public FileHandle openKeepingAccessTime(Path root, Path file) throws IOException {
-    return new YieldingFileHandle(file, /* keepsAccessTime= */ true);
+    return new YieldingFileHandle(file, ownReads);
   }
 
   @Override
@@ -185,7 +188,15 @@ final class WindowsHost implements NioHost {
 
   @Override
   public TreeWatch watchTree(Path root, Consumer<List<Watcher.Event>> listener) throws IOException {
-    return WindowsTreeWatch.startWatch(root, listener);
+    return WindowsTreeWatch.startWatch(
+        root,
+        events ->
+            listener.accept(
+                events.stream()
+                    .filter(event ->
+                        event.kind() != Watcher.Kind.CHANGED
+                            || !ownReads.isEcho(new File(root.toFile(), event.path())))
+                    .toList()));
   }
 
   private synchronized void recordFlush(FileStat stat) {

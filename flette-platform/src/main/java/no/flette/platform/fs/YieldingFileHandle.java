@@ -13,6 +13,7 @@ import java.nio.file.Path;
 import java.util.Objects;
 import no.flette.core.Permissions;
 import no.flette.platform.os.NativeLibrary.Result;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Implements {@link FileSystem#openYielding} on Windows, where any open handle makes an exclusive
@@ -29,13 +30,16 @@ final class YieldingFileHandle implements FileHandle {
   private static final int[] OPLOCK_REQUEST = {1 | (12 << 16), 0x3, 0x1};
 
   private final Path path;
-  private final boolean keepsAccessTime;
+
+  /** Set if the reads must keep the access time. */
+  private final @Nullable OwnReads ownReads;
+
   private volatile FileStat lastStat;
   private volatile boolean isClosed;
 
-  YieldingFileHandle(Path path, boolean keepsAccessTime) throws IOException {
+  YieldingFileHandle(Path path, @Nullable OwnReads ownReads) throws IOException {
     this.path = path;
-    this.keepsAccessTime = keepsAccessTime;
+    this.ownReads = ownReads;
     lastStat = WindowsStat.readPath(path);
   }
 
@@ -102,14 +106,17 @@ final class YieldingFileHandle implements FileHandle {
       MemorySegment data = arena.allocate(length);
       boolean hasOplock = false;
       try (WindowsHandle file =
-          keepsAccessTime
-              ? WindowsHandle.openKeepingAccessTime(path)
+          ownReads != null
+              ? ownReads.openFile(path, lastStat)
               : WindowsHandle.openOverlapped(path)) {
         hasOplock = requestOplock(arena, file, oplock);
-        Result result =
-            read.awaitResult(
-                file,
-                Win32.callFunction("ReadFile", file.value(), data, length, 0, read.structure()));
+        OwnReads.Read call =
+            () ->
+                read.awaitResult(
+                    file,
+                    Win32.callFunction(
+                        "ReadFile", file.value(), data, length, 0, read.structure()));
+        Result result = ownReads == null ? call.run() : ownReads.runRead(file, call);
         recordStat(WindowsStat.readHandle(file));
         if (Win32.hasError(result, ERROR_HANDLE_EOF)) {
           return 0;

@@ -20,7 +20,6 @@ import no.flette.platform.EventLoop;
 import no.flette.platform.Scheduler;
 import no.flette.platform.fs.FileSystem.OpenMode;
 import org.junit.jupiter.api.AfterEach;
-import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.DisabledOnOs;
 import org.junit.jupiter.api.condition.OS;
@@ -66,7 +65,7 @@ abstract class HostFileSystemContract extends FileSystemContract {
   }
 
   @ParameterizedTest
-  @CsvSource({"none, false", "read, true", "map, true"})
+  @CsvSource({"none, false", "own, false", "own-then-read, true", "read, true", "map, true"})
   void hardLinkShowsAForeignReadAfterTheFileIsReplaced(String access, boolean isRead)
       throws IOException {
     assumeTrue(
@@ -83,6 +82,10 @@ abstract class HostFileSystemContract extends FileSystemContract {
         Arena arena = Arena.ofConfined()) {
       switch (access) {
         case "own" -> ownFile.readBytes(0, new byte[1], 0, 1);
+        case "own-then-read" -> {
+          ownFile.readBytes(0, new byte[1], 0, 1);
+          channel.read(ByteBuffer.allocate(1));
+        }
         case "read" -> channel.read(ByteBuffer.allocate(1));
         case "map" -> channel.map(FileChannel.MapMode.READ_ONLY, 0, 1, arena).load();
         default -> {}
@@ -94,13 +97,6 @@ abstract class HostFileSystemContract extends FileSystemContract {
     assertThat(fileSystem.showsReadOfVersion("link", modifiedNanos, modifiedNanos))
         .isEqualTo(isRead);
     assertThat(fileSystem.listNames("")).containsExactlyInAnyOrder("link", "plan");
-  }
-
-  /** Under Wine, a read changes the access time although SetFileTime has suspended that. */
-  @Test
-  @Tag(NOT_ON_WINE)
-  void ownReadKeepsTheAccessTime() throws IOException {
-    hardLinkShowsAForeignReadAfterTheFileIsReplaced("own", /* isRead= */ false);
   }
 
   @Test

@@ -140,6 +140,8 @@ class MacFileSystemOnLinuxTest extends HostFileSystemContract {
     writeFile("mapped", "text");
     writeFile("closed", "text");
 
+    assertThat(fileSystem.isInUse("mapped", "link")).isTrue();
+    assertThat(fileSystem.isInUse("closed", "link")).isFalse();
     assertThat(fileSystem.deleteUnlessBusy("mapped")).isFalse();
     assertThat(fileSystem.deleteUnlessBusy("closed")).isTrue();
 

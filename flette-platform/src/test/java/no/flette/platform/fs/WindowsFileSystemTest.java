@@ -13,6 +13,8 @@ import no.flette.platform.fs.FileSystem.OpenMode;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledOnOs;
 import org.junit.jupiter.api.condition.OS;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 @EnabledOnOs(OS.WINDOWS)
 class WindowsFileSystemTest extends HostFileSystemContract {
@@ -58,6 +60,24 @@ class WindowsFileSystemTest extends HostFileSystemContract {
     assertThat(fileSystem.statPath("old").permissions()).isEqualTo(READ_ONLY);
     assertThat(fileSystem.isRenameBlocked("old")).isFalse();
     assertThat(fileSystem.listNames("")).containsExactly("old");
+  }
+
+  /** Each event causes a read, so an event per read would never end. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void ownReadOfAnUnreadFileCausesNoEvent(boolean isReadOnly) throws IOException {
+    writeFile("plan", "text");
+    try (FileHandle file = fileSystem.openFile("plan", OpenMode.READ_WRITE)) {
+      file.setAttributes(
+          file.getStat().modifiedNanos(), isReadOnly ? READ_ONLY : Permissions.DEFAULT);
+    }
+    try (var _ = startWatcher("")) {
+      assertThat(readFile("plan")).isEqualTo("text");
+      writeFile("cookie", "");
+      waitForEvent(Watcher.Kind.CHANGED, "cookie");
+    }
+    assertThat(events).noneMatch(event -> event.path().equals("plan"));
+    assertThat(fileSystem.showsRead("plan")).isFalse();
   }
 
   @Test

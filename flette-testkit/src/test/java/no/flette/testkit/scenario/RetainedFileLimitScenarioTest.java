@@ -6,15 +6,21 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import no.flette.platform.fs.FileHandle;
 import no.flette.platform.fs.FileSystem;
 import no.flette.simulation.FileSystemProfile;
+import no.flette.simulation.OperationHook;
+import no.flette.simulation.OperationHook.Operation;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A save through a handle that the operating system does not reveal, after many installs. */
 class RetainedFileLimitScenarioTest extends BaseScenarioTest {
@@ -154,6 +160,44 @@ class RetainedFileLimitScenarioTest extends BaseScenarioTest {
     assertThat(beta.getDisk().listRecursively().entrySet())
         .noneMatch(
             entry -> entry.getKey().startsWith(".flette") && entry.getValue().size() == 500_000);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void macKeepsASaveThatIsClosedJustBeforeADelete(boolean crashesInProbe) throws IOException {
+    startCluster(1, SERVER_COUNT, FileSystemProfile.MACOS);
+    writeAndSync(alpha, "plan", "x".repeat(500_000));
+    runFor(5);
+    beta.getDisk().setWritersUnlisted(true);
+    Deque<FileHandle> handles =
+        new ArrayDeque<>(List.of(beta.getDisk().openFile("plan", FileSystem.OpenMode.READ_WRITE)));
+    writeAndSync(alpha, "plan", "second");
+    beta.getDisk().setUsableBytes(3_000_000);
+
+    beta.getNode()
+        .setOperationHook((operation, _, _) -> {
+          if (operation == Operation.DELETE && !handles.isEmpty()) {
+            try (FileHandle file = handles.remove()) {
+              writeLateSave(file);
+            }
+          } else if (crashesInProbe && operation == Operation.RENAME && hasProbeLink()) {
+            beta.getNode().crashNode();
+          }
+        });
+    runFor(60);
+    assertThat(beta.isRunning()).isEqualTo(!crashesInProbe);
+    beta.getNode().setOperationHook(OperationHook.NONE);
+    beta.restartProcess();
+    runFor(60);
+
+    assertThat(alpha.readAllTexts().values())
+        .contains("second")
+        .anyMatch(text -> text.startsWith("from beta"));
+  }
+
+  private boolean hasProbeLink() {
+    return beta.getDisk().listRecursively().keySet().stream()
+        .anyMatch(path -> path.endsWith(".link"));
   }
 
   /**

@@ -102,6 +102,47 @@ class StaleSaveScenarioTest extends BaseScenarioTest {
     }
   }
 
+  @ParameterizedTest
+  @CsvSource({
+    "a.psd, read install stop replace reboot, true",
+    "a.psd, read install stop save reboot, true",
+    "a.psd, read wait wait install stop power-cycle save start, false",
+    "a.dwg, lock read install unlock stop lock replace unlock reboot, true"
+  })
+  void staleSaveOutlastsARebootBeforeItsCapture(String path, String script, boolean isConflict)
+      throws IOException {
+    for (FileSystemProfile profile : FileSystemProfile.values()) {
+      assertOutcome(profile, path, script, isConflict);
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "replace, true",
+    "save, true",
+    "replace read, true",
+    "read replace, false",
+    "read save, false"
+  })
+  void staleSaveConflictsWhileItsRenameSettles(String script, boolean isConflict)
+      throws IOException {
+    for (FileSystemProfile profile : FileSystemProfile.values()) {
+      runScript(profile, "a.psd", "read install");
+      renameDocument(beta.getDisk(), "b.psd");
+      cluster.getWorld().runFor(Duration.ofMillis(500));
+      for (String action : script.split(" ", -1)) {
+        runAction(action, "b.psd");
+      }
+      runFor(60);
+
+      if (isConflict) {
+        assertConflictEverywhere("b.psd", installedText, "from beta");
+      } else {
+        assertEverywhere(Map.of("b.psd", "from beta"));
+      }
+    }
+  }
+
   @Test
   void eachOfManyUnreadVersionsIsProtectedUntilItIsRead() throws IOException {
     startCluster(1, SERVER_COUNT, FileSystemProfile.MACOS);
@@ -217,9 +258,13 @@ class StaleSaveScenarioTest extends BaseScenarioTest {
       case "delete" -> beta.getDisk().deleteFile(path);
       case "stop" -> beta.getNode().crashNode();
       case "start" -> beta.startProcess();
-      case "reboot" -> {
+      case "power-cycle" -> {
         runFor(60);
+        beta.getDisk().syncAll();
         beta.getNode().losePower();
+      }
+      case "reboot" -> {
+        runAction("power-cycle", path);
         beta.startProcess();
       }
       case "nolinks" -> beta.getDisk().disableHardLinks();

@@ -182,6 +182,64 @@ class UndecidableCaseScenarioTest extends BaseHistoryScenarioTest {
         new UserHistory(() -> saveBesideFile("b.dwl"), "a.dwg=third"));
   }
 
+  /**
+   * The other history previews the drawing, edits another one, and later exports over the first.
+   */
+  @ParameterizedTest
+  @CsvSource({"LINUX", "MACOS"})
+  void firstLockFileDuringAStopEqualsThatOfAnotherDocument(FileSystemProfile system)
+      throws IOException {
+    profile = system;
+    compareHistories(
+        () -> {
+          writeAndSync(alpha, "a.dwg", "first");
+          beta.getNode().crashNode();
+        },
+        new UserHistory(() -> saveAfterUnobservedLock("b.dwl"), "a.dwg=third"),
+        new UserHistory(() -> saveAfterUnobservedLock("a.dwl"), "a.dwg=second", "a.dwg=third"));
+  }
+
+  private void saveAfterUnobservedLock(String lockPath) throws IOException {
+    beta.writeText(lockPath, "lock");
+    readFile("a.dwg");
+    beta.getDisk().deleteFile(lockPath);
+    beta.startProcess();
+    writeAndSync(alpha, "a.dwg", "second");
+    writeAndSync(beta, "a.dwl", "lock");
+    saveBuffer("a.dwg");
+    beta.getDisk().deleteFile("a.dwl");
+  }
+
+  @Test
+  void renameAndStaleSaveDuringAStopEqualADeleteAndANewFile() throws IOException {
+    profile = FileSystemProfile.MACOS;
+    compareHistories(
+        () -> {
+          installAfterRead("a.psd");
+          runFor(5);
+          beta.getNode().crashNode();
+        },
+        new UserHistory(
+            () -> {
+              beta.getDisk().deleteFile("a.psd");
+              saveByRenameAndStart("b.psd");
+            },
+            "b.psd=third"),
+        new UserHistory(
+            () -> {
+              beta.getDisk().renamePath("a.psd", "b.psd");
+              saveByRenameAndStart("b.psd");
+            },
+            "b.psd=second",
+            "b.psd=third"));
+  }
+
+  private void saveByRenameAndStart(String path) throws IOException {
+    saveBuffer("new.tmp");
+    beta.getDisk().renameReplacing("new.tmp", path);
+    beta.startProcess();
+  }
+
   private void saveBesideFile(String temporaryPath) throws IOException {
     beta.writeText(temporaryPath, "lock");
     saveBuffer("a.dwg");
