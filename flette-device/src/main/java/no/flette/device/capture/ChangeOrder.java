@@ -38,6 +38,12 @@ public record ChangeOrder(
             && row != null
             && row.isUnpublished()
             && !row.view().listFiles().isEmpty();
+    // Only a scan of the returned parent shows whether it is another directory.
+    LocalFile parent =
+        row != null && row.isRemoved() && !row.isDirectory()
+            ? context.index().getEntry(PathKeys.getParent(task.path)).local()
+            : null;
+    boolean hasRemovedParent = parent != null && parent.isRemoved();
     RenameSource renamedFrom = task.getChange().renamedFrom;
     String ownerPath = renamedFrom == null ? null : renamedFrom.findOwnerPathBeside(task.path);
     return new ChangeFacts.Origin(
@@ -65,7 +71,8 @@ public record ChangeOrder(
                         task, source -> PathKeys.isWithin(PathKeys.getParent(task.path), source))
                     .findAny()
                     .isPresent(),
-        (deletesFile || isReplacedFile || ownerPath != null) && !hasPassedBarrier,
+        (deletesFile || isReplacedFile || hasRemovedParent || ownerPath != null)
+            && !hasPassedBarrier,
         renamedFrom == null || ownerPath == null
             ? null
             : findMovingOwner(task, renamedFrom, ownerPath));

@@ -139,6 +139,8 @@ public record FactReader(
         new ChangeFacts.Recovery(
             localRows.getRebuildPhase(task, entry),
             CaptureSteps.postdatesRebuild(context, stat),
+            entry.local() != null
+                && CaptureSteps.postdatesRebuild(context, entry.local().snapshot().stat()),
             restores.getDelay(task, catchUp),
             isUnchanged ? null : restores.findRestoredFile(task, entry, present)));
   }

@@ -285,6 +285,7 @@ class ReconcilerTest {
           new ChangeFacts.Recovery(
               selectConstant(RebuildPhase.DONE, ""),
               false,
+              false,
               createDelay(),
               selectIf("restored", FILE)));
     }

@@ -45,7 +45,10 @@ final class OwnReads {
     return WindowsHandle.openKeepingAccessTime(path);
   }
 
-  /** Returns whether {@code path} has just been read, and has kept its metadata. A Path would reject some names. */
+  /**
+   * Returns whether {@code path} has just been read, and has kept its metadata. A Path would reject
+   * some names.
+   */
   boolean isEcho(File path) {
     Echo echo;
     synchronized (echoesByPath) {

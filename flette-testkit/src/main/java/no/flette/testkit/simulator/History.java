@@ -116,6 +116,8 @@ final class History {
     for (VersionKey seenKey : seen) {
       addPossibleParents(write, seenKey);
       List<Write> candidates = findVersions(seenKey);
+      write.replacesDuplicates |=
+          candidates.stream().map(version -> version.machine).distinct().count() > 1;
       if (candidates.size() == 1) {
         write.certainParents.add(candidates.getFirst());
       }

@@ -99,7 +99,7 @@ record PublicationOracle(
         listWrites(write ->
             paths.contains(write.path)
                 && isQueued(write)
-                && (write.isDelete() || write.isPublished() || isOverwrittenResolution(write)));
+                && (write.isDelete() || write.isPublished() || isOverwrittenMerge(write)));
     if (causes.isEmpty()) {
       throw createViolation("a delete", path);
     }
@@ -127,9 +127,11 @@ record PublicationOracle(
     }
   }
 
-  /** The kept bytes may exist nowhere any more, but the other versions stay rejected. */
-  private boolean isOverwrittenResolution(Write write) {
-    return write.isResolution
+  /**
+   * The bytes of a write over several versions may be gone, but the other versions stay deleted.
+   */
+  private boolean isOverwrittenMerge(Write write) {
+    return (write.isResolution || write.replacesDuplicates)
         && write.possibleChildren.stream()
             .anyMatch(child -> !child.isDelete() && child.machine.equals(machine));
   }

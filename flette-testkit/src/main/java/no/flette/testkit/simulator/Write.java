@@ -94,6 +94,9 @@ final class Write {
   /** Whether its user saw a file at its path. */
   boolean replacesFile;
 
+  /** Whether that file may have shown several versions with equal content. */
+  boolean replacesDuplicates;
+
   /** Whether it removed a conflict copy, as opposed to a main file. */
   boolean isCopyDelete;
 

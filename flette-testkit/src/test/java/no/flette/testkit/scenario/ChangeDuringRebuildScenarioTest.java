@@ -9,7 +9,9 @@ import java.util.Map;
 import java.util.stream.Stream;
 import no.flette.core.Permissions;
 import no.flette.device.journal.RecoveryJournal;
+import no.flette.platform.fs.FileHandle;
 import no.flette.platform.fs.FileStat;
+import no.flette.platform.fs.FileSystem.OpenMode;
 import no.flette.simulation.DelayRange;
 import no.flette.simulation.FileSystemProfile;
 import no.flette.simulation.SimulatedDisk;
@@ -39,6 +41,25 @@ class ChangeDuringRebuildScenarioTest extends BaseSpoolScenarioTest {
     reconnectGamma();
     assertEverywhere(Map.of("plan", SAVES.getLast()));
     assertThat(readHistoryTexts("plan")).containsSubsequence(SAVES);
+  }
+
+  @Test
+  void touchOfAnUnmatchedFileIsNoSave() throws IOException {
+    writeAndSync(alpha, "plan", "shared");
+    gamma.wipeIndexAndJournal();
+    runFor(SETTLE_SECONDS);
+    gamma.setIsolated(true);
+    gamma.startProcess();
+    runFor(5);
+
+    try (FileHandle file = gamma.getDisk().openFile("plan", OpenMode.READ_WRITE)) {
+      file.setAttributes(file.getStat().modifiedNanos() + Duration.ofDays(1).toNanos(), false);
+    }
+    runFor(5);
+    gamma.writeText("plan", "edited");
+
+    reconnectGamma();
+    assertThat(readHistoryTexts("plan")).containsExactlyInAnyOrder("shared", "edited");
   }
 
   @Test

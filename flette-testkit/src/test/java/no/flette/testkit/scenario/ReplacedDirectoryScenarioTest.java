@@ -9,9 +9,12 @@ import java.util.Map;
 import java.util.TreeMap;
 import no.flette.core.PathKeys;
 import no.flette.device.scan.Scanner;
+import no.flette.platform.fs.FileHandle;
 import no.flette.platform.fs.FileStat;
+import no.flette.platform.fs.FileSystem.OpenMode;
 import no.flette.simulation.FileSystemProfile;
 import no.flette.simulation.OperationHook;
+import no.flette.simulation.SimulatedDisk;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -60,6 +63,40 @@ class ReplacedDirectoryScenarioTest extends BaseHistoryScenarioTest {
         .isFalse();
     syncAfterDelay();
     assertThat(gamma.readAllTexts()).containsValue("new file").doesNotContainValue("deleted file");
+  }
+
+  /**
+   * The new {@code d} gets the inode number of {@code d/e}, so it looks like a renamed directory.
+   */
+  @Test
+  void directoryThatReturnsAsItsDeleteSettlesIsNotCapturedWithALaterTouch() throws IOException {
+    startCluster(1, SERVER_COUNT, FileSystemProfile.MACOS);
+    SimulatedDisk disk = beta.getDisk();
+    disk.enableInodeReuse();
+    writeAndSync(alpha, "d/e/c.txt", "first");
+    runFor(40);
+    long formerInode = disk.statPath("d/e").inode();
+    disk.runDurably(() -> disk.deleteRecursively("d"));
+    cluster.getWorld().runFor(Duration.ofMillis(900));
+    beta.getNode()
+        .setOperationHook((_, _, path) -> {
+          if (path.equals("d/e/c.txt") && disk.statPath("d") == null) {
+            beta.writeText(path, "second");
+          }
+        });
+    runFor(5);
+    assertThat(disk.statPath("d").inode()).isEqualTo(formerInode);
+
+    setPaused(alpha, true);
+    alpha.writeText("d/e/c.txt", "third");
+    try (FileHandle file = disk.openFile("d/e/c.txt", OpenMode.READ_WRITE)) {
+      file.setAttributes(file.getStat().modifiedNanos() + Duration.ofDays(1).toNanos(), false);
+    }
+    runFor(10);
+    setPaused(alpha, false);
+    syncAfterDelay();
+
+    assertEverywhere(Map.of("d/e/c.txt", "third"));
   }
 
   @Test

@@ -283,6 +283,23 @@ class PublicationOracleTest {
   }
 
   @Test
+  void overwrittenSaveExplainsADeleteOnlyIfItReplacedDuplicates() {
+    VersionKey shared = new VersionKey("b.dwg", 7);
+    VersionKey saved = new VersionKey("b.dwg", 8);
+    VersionKey savedElsewhere = new VersionKey("b.dwg", 9);
+    history.addWrite("v", shared, List.of());
+    history.addWrite("x", saved, List.of(shared));
+    history.addWrite("x", new VersionKey("b.dwg", 10), List.of(saved));
+    assertUnexplained(() -> createOracle("x").checkDelete("b.dwg", false));
+
+    history.addWrite("u", shared, List.of());
+    history.addWrite("y", savedElsewhere, List.of(shared));
+    assertUnexplained(() -> createOracle("y").checkDelete("b.dwg", false));
+    history.addWrite("y", new VersionKey("b.dwg", 11), List.of(savedElsewhere));
+    createOracle("y").checkDelete("b.dwg", false);
+  }
+
+  @Test
   void resolutionExcusesNoDeleteBeforeTheNewNameOfItsFile() {
     history.addWrite("y", KEY, List.of()).isResolution = true;
     renameFile();
