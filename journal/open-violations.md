@@ -82,7 +82,7 @@ confirmed cause. Scripts are in `regressions/`.
 | C11 | Loss | Copying a home to a new disk after an absence beyond the retention withholds its offline saves. No conflict is flagged, and both waits exit with 0. | `CollectedQueueScenarioTest#copied*` | Fixed: [evidence instead of times](bugs/saves-withheld-without-evidence.md) |
 | C12 | Lead | A conflict copy was edited and deleted, and the index was lost before the acknowledgement. The file returned. | `LostResolutionScenarioTest#indexLoss*` | Fixed: [one journal](recovery-journal.md) |
 | C13 | Wrong | Index and journal are lost under an unpublished directory rename. A conflict copy in that directory does not get the new name. | `LostJournalRenameScenarioTest#conflictExists*`; the oracle's exemption is deleted | Fixed: [the copy is published with its owner](bugs/rebuild-without-journal-splits-rename.md) |
-| E1 | Loss | A save through a hidden handle to a replaced file is lost once such files exceed a tenth of the free space, or 250,000. | `RetainedFileLimitScenarioTest#*LowDiskSpace`, `#rebootFrees*`, `#macKeepsAFile*`, `#handleOfAnotherMachine*`; `LinuxDescriptorsTest`; never run on macOS or a network drive | Fixed: [kept until it is known to be closed](bugs/hidden-handle-after-many-installs.md). On a network drive, a handle of another machine or of a system account is [undecidable](undecidable-cases.md#replaced-files), awaiting refutation. |
+| E1 | Loss | A save through a hidden handle to a replaced file is lost once such files exceed a tenth of the free space, or 250,000. | `RetainedFileLimitScenarioTest#*LowDiskSpace`, `#rebootFrees*`, `#macKeepsAFile*`, `#handleOfAnotherMachine*`; `LinuxDescriptorsTest`; never run on macOS or a network drive | Fixed: [kept until it is known to be closed](bugs/hidden-handle-after-many-installs.md). On a network drive, a handle of another machine is [undecidable](undecidable-cases.md#replaced-files). U21 has that of a system account. |
 | E2 | Loss | An application that shows no sign of an open document saves over a colleague's version with no conflict. | `StaleSaveScenarioTest`; `UndecidableCaseScenarioTest#staleSave*`, `#preview*`; never run on macOS or Windows | [Fixed](stale-saves.md) for the `lockless_types` on macOS and Windows. [Undecidable](stale-saves.md#what-stays-undecidable) for other types, after a preview, and without access times, [upheld](undecidable-cases.md#second-review). Also [fixed](bugs/unread-version-forgotten.md) across stops and renames, and for any number of files. |
 | E3 | Loss | So does one whose save leaves the name vacant for over 30 s. | `UndecidableCaseScenarioTest#longVacancy*` | [Undecidable](undecidable-cases.md#documents), [upheld](undecidable-cases.md#review) |
 | E4 | Loss | So does, except on Linux, one whose save drops its lock file for over 2 s. | `StaleSaveScenarioTest`; `UndecidableCaseScenarioTest#longGap*`; never run on macOS or Windows | [Fixed](stale-saves.md). [Undecidable](stale-saves.md#what-stays-undecidable) without access times, [upheld](undecidable-cases.md#second-review). Also [fixed](bugs/unread-version-forgotten.md) if the daemon restarts within the gap. |

@@ -4,14 +4,15 @@
 
 **Cause.** `SetFileTime` can suspend a handle's updates of the access time. Wine accepts that request and ignores it.
 
-**Fix.** `OwnReads` compares the access time before and after a read, and restores it. A lock hides the interval from this process's other threads. The first read that leaves the time
-alone ends all that, so real Windows should do it once per folder. That was not run.
+**Fix.** `OwnReads` compares the access time before and after a read. If it has changed, the evidence is gone, and the file gets a fixed future access time that counts as unread.
+The next save is then a conflict, also after a real reload. A lock hides the interval from this process's other threads. The first read that leaves the time alone ends the comparison,
+so real Windows should make it once per folder. That was not run.
 
-| Wrong guess | What Wine did |
+| Attempt | What Wine did |
 |---|---|
-| `SetFileTime` restores the time. | It also cleared the read-only attribute, so the call now passes the attributes. |
-| An access time causes no event. | Each such call is a change event, and each event causes a read. For 1 s, the events of a file that was read and has kept its metadata are dropped. |
+| Restore the time with `SetFileTime`. | It cleared the read-only attribute, so the call now passes the attributes. |
+| Restore it after every read. | Each call sets the change time and causes an event, which would cause the next read. |
 
-Under Wine, a reload within the daemon's own read gives a needless conflict. A kill of the daemon inside that read still leaves the time changed: Wine has no call that reads without an update.
+Under Wine, a kill of the daemon inside that one read still leaves the time changed, and so does any later read on a `strictatime` mount.
 
 **Tests.** `HostFileSystemContract#hardLinkShows*` and `WindowsFileSystemTest#ownRead*`, in `bin/test-windows`.

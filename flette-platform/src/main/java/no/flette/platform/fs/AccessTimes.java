@@ -10,6 +10,7 @@ import java.nio.file.attribute.BasicFileAttributeView;
 import java.nio.file.attribute.BasicFileAttributes;
 import java.nio.file.attribute.FileTime;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.concurrent.locks.ReadWriteLock;
 import java.util.concurrent.locks.ReentrantReadWriteLock;
 import org.jspecify.annotations.Nullable;
@@ -21,6 +22,12 @@ final class AccessTimes {
    * time that is the older of the two, and NTFS one that is over an hour old.
    */
   private static final Duration UNREAD_OFFSET = Duration.ofHours(2);
+
+  /**
+   * Marks a file whose evidence this process's read has destroyed. It counts as unread, so a save
+   * keeps both versions. Linux under Wine leaves a future access time alone.
+   */
+  static final FileTime UNKNOWN_TIME = FileTime.from(Instant.parse("2099-01-01T00:00:00Z"));
 
   /** {@link OwnReads} holds the write lock while an access time may show this process's read. */
   static final ReadWriteLock LOCK = new ReentrantReadWriteLock();
@@ -54,6 +61,7 @@ final class AccessTimes {
   static boolean showsReadOfVersion(
       BasicFileAttributes file, long assignedNanos, long versionNanos) {
     return !file.lastAccessTime().equals(getUnreadTime(FileTime.from(assignedNanos, NANOSECONDS)))
+        && !file.lastAccessTime().equals(UNKNOWN_TIME)
         && (file.lastModifiedTime().to(NANOSECONDS) == versionNanos || predatesWrite(file));
   }
 

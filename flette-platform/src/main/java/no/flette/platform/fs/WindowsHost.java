@@ -2,7 +2,6 @@ package no.flette.platform.fs;
 
 import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
 
-import java.io.File;
 import java.io.IOException;
 import java.nio.file.AccessDeniedException;
 import java.nio.file.Files;
@@ -188,15 +187,7 @@ final class WindowsHost implements NioHost {
 
   @Override
   public TreeWatch watchTree(Path root, Consumer<List<Watcher.Event>> listener) throws IOException {
-    return WindowsTreeWatch.startWatch(
-        root,
-        events ->
-            listener.accept(
-                events.stream()
-                    .filter(event ->
-                        event.kind() != Watcher.Kind.CHANGED
-                            || !ownReads.isEcho(new File(root.toFile(), event.path())))
-                    .toList()));
+    return WindowsTreeWatch.startWatch(root, listener);
   }
 
   private synchronized void recordFlush(FileStat stat) {

@@ -7,7 +7,9 @@ import java.io.IOException;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
 import java.util.Set;
+import java.util.concurrent.TimeUnit;
 import no.flette.core.Permissions;
 
 /** Reads metadata through a handle, because NIO exposes neither the change time nor the file ID. */
@@ -31,6 +33,10 @@ final class WindowsStat {
   private static final long MAX_TICKS = Long.MAX_VALUE / NANOS_PER_TICK;
 
   private WindowsStat() {}
+
+  static long toTicks(FileTime time) {
+    return UNIX_EPOCH_TICKS + time.to(TimeUnit.NANOSECONDS) / NANOS_PER_TICK;
+  }
 
   static FileStat readPath(Path path) throws IOException {
     try (WindowsHandle handle = WindowsHandle.openEntry(path, WindowsHandle.FILE_READ_ATTRIBUTES)) {

@@ -107,7 +107,7 @@ final class YieldingFileHandle implements FileHandle {
       boolean hasOplock = false;
       try (WindowsHandle file =
           ownReads != null
-              ? ownReads.openFile(path, lastStat)
+              ? WindowsHandle.openKeepingAccessTime(path)
               : WindowsHandle.openOverlapped(path)) {
         hasOplock = requestOplock(arena, file, oplock);
         OwnReads.Read call =

@@ -65,7 +65,7 @@ abstract class HostFileSystemContract extends FileSystemContract {
   }
 
   @ParameterizedTest
-  @CsvSource({"none, false", "own, false", "own-then-read, true", "read, true", "map, true"})
+  @CsvSource({"none, false", "own, false", "read, true", "map, true"})
   void hardLinkShowsAForeignReadAfterTheFileIsReplaced(String access, boolean isRead)
       throws IOException {
     assumeTrue(
@@ -82,10 +82,6 @@ abstract class HostFileSystemContract extends FileSystemContract {
         Arena arena = Arena.ofConfined()) {
       switch (access) {
         case "own" -> ownFile.readBytes(0, new byte[1], 0, 1);
-        case "own-then-read" -> {
-          ownFile.readBytes(0, new byte[1], 0, 1);
-          channel.read(ByteBuffer.allocate(1));
-        }
         case "read" -> channel.read(ByteBuffer.allocate(1));
         case "map" -> channel.map(FileChannel.MapMode.READ_ONLY, 0, 1, arena).load();
         default -> {}

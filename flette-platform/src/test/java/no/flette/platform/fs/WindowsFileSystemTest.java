@@ -62,22 +62,24 @@ class WindowsFileSystemTest extends HostFileSystemContract {
     assertThat(fileSystem.listNames("")).containsExactly("old");
   }
 
-  /** Each event causes a read, so an event per read would never end. */
+  /** A new change time causes a read, so one per read would never end. */
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void ownReadOfAnUnreadFileCausesNoEvent(boolean isReadOnly) throws IOException {
+  void ownReadsNeitherShowAReadNorKeepChangingTheFile(boolean isReadOnly) throws IOException {
     writeFile("plan", "text");
+    Permissions permissions = isReadOnly ? READ_ONLY : Permissions.DEFAULT;
     try (FileHandle file = fileSystem.openFile("plan", OpenMode.READ_WRITE)) {
-      file.setAttributes(
-          file.getStat().modifiedNanos(), isReadOnly ? READ_ONLY : Permissions.DEFAULT);
+      file.setAttributes(file.getStat().modifiedNanos(), permissions);
     }
-    try (var _ = startWatcher("")) {
-      assertThat(readFile("plan")).isEqualTo("text");
-      writeFile("cookie", "");
-      waitForEvent(Watcher.Kind.CHANGED, "cookie");
-    }
-    assertThat(events).noneMatch(event -> event.path().equals("plan"));
-    assertThat(fileSystem.showsRead("plan")).isFalse();
+    readFile("plan");
+    FileStat stat = fileSystem.statPath("plan");
+
+    assertThat(readFile("plan")).isEqualTo("text");
+
+    assertThat(fileSystem.statPath("plan")).isEqualTo(stat);
+    assertThat(stat.permissions()).isEqualTo(permissions);
+    assertThat(fileSystem.showsReadOfVersion("plan", stat.modifiedNanos(), stat.modifiedNanos()))
+        .isFalse();
   }
 
   @Test
