@@ -960,7 +960,10 @@ test("with too few servers, Servers and a restore say that changes are local", a
   for (const name of [FOLDER, "Skole", "Romprogram.xlsx"]) {
     await clickLink(name);
   }
-  await page.getByRole("row", { name: "14 bytes" }).getByRole("button").click();
+  await page
+    .getByRole("row", { name: "14 bytes" })
+    .getByRole("button", { name: "Restore" })
+    .click();
   await page.getByText("The change is only on this computer").waitFor();
   await page.getByText("The newest change is only on this computer").waitFor();
   assert.equal(await page.getByText("Current", { exact: true }).count(), 0);
