@@ -176,7 +176,7 @@ confirmed cause. Scripts are in `regressions/`.
 | U17 | Lead | Seed 46185 on 8dc5638d: a clone renames a file that its twin deletes. A checkpoint shows the twin's records, so `ForgottenOperations` withdraws the KEEP as collected, and the file is lost. | `CollectedRenameScenarioTest` | Fixed: [the file is withheld](bugs/withdrawn-rename-loses-last-copy.md) |
 | U18 | Wrong | Seeds 4841, 7253, 56544, 59055, 64399 and 64629 of U16: a delete precedes its new name, or a leftover directory is published. | `DeleteOrderScenarioTest` | Fixed: [the order of an action](bugs/overwritten-version-goes-before-its-successor.md), [an unscanned directory](bugs/unscanned-successor-hides-new-name.md), [a restart](bugs/restart-forgets-queued-new-name.md), [the leftover](bugs/action-publishes-leftover-directory.md) |
 | U19 | Wrong | Seeds 5176 and 7109 on 676cb364: a colleague's new file does not follow a directory's rename, or follows the wrong one. | `ReplacedDirectoryScenarioTest#*WithoutARecordedInode`, `#birthTimePairs*` | [Fixed](bugs/directory-without-recorded-inode.md) |
-| U20 | Wrong | Seed 2664 on 676cb364: a device that has merged a KEEP of version 12 and the SAVE of its predecessor 10, but not 12's own SAVE, shows 10 as a conflict copy. The KEEP was sealed without the segment's context, so it does not replace 10. | `TreeModelTest#keptVersionHasNoConflict*`; the expected failure `#keptVersionStillConflicts*` | [Fixed](bugs/kept-version-conflicts-with-predecessor.md) for a file at the KEEP's path. Open if a second rename or a second file is involved. |
+| U20 | Wrong | Seed 2664 on 676cb364: a device that has merged a KEEP of version 12 and the SAVE of its predecessor 10, but not 12's own SAVE, shows 10 as a conflict copy. The KEEP was sealed without the segment's context, so it does not replace 10. | `TreeModelTest#versionHasNoConflict*`; the expected failure `#keptVersionStillConflicts*` | [Fixed](bugs/kept-version-conflicts-with-predecessor.md) for a file at the KEEP's path. Open if a second rename or a second file is involved. |
 | U21 | Loss | A privileged save to a replaced file is lost: on macOS between the last `stat` and the `delete`, and on NFS after the delete. | `RetainedFileLimitScenarioTest#macKeepsASave*`; `UnlinkProbeTest`; never run on macOS or NFS | Fixed: [a hard link keeps the file during the probe](bugs/hidden-handle-after-many-installs.md). Without hard links it is [undecidable](undecidable-cases.md#replaced-files), awaiting refutation. |
 | U22 | Loss | Beside E2 and E4: a document's first lock file comes and goes while the daemon is stopped; a save by replacement follows a rename before that is captured; a reboot precedes the capture. | `StaleSaveScenarioTest#staleSave*`; `UndecidableCaseScenarioTest#*DuringAStop*` | [Fixed](bugs/stale-save-before-capture.md) for the reboot, and for a rename that the daemon has seen. Otherwise [undecidable](stale-saves.md#what-stays-undecidable), awaiting refutation. |
 | U23 | Wrong | Seeds 243, 1508, 4409, 5206, 6141 and 6877 on 1802e179: a replaced version is shown, or flagged against its successor (P2). | `UnobservedSavesTest`; `UndecidableCaseScenarioTest#saveUnderALockFile*` | Fixed: [the oracle lacked an undecidable case](bugs/oracle-rejects-conflict-after-a-stop.md) |

@@ -21,4 +21,4 @@ The departed dots last until the missing SAVE arrives, and a record's `colocated
 In those that remain, the KEEP's writer lacked the same SAVE, another rename has given the file another path, or the path has a second file. Every version is shown, and the conflict ends with the gap.
 The last two need each KEEP's own context in the index and in checkpoints, shared between the KEEPs of a segment. That was not built.
 
-**Test.** `TreeModelTest#keptVersionHasNoConflictWithItsPredecessorInAnyGap`, for every subset of the segments. `TreeOracle` rejects a live version that departed dots hide.
+**Test.** `TreeModelTest#versionHasNoConflictWithItsPredecessorInAnyGap`, for every subset of the segments. `TreeOracle` rejects a live version that departed dots hide.

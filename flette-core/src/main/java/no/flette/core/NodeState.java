@@ -87,7 +87,19 @@ public record NodeState(
    * @param departed the {@linkplain SegmentMerge#getDepartedDots departed dots} of that path
    */
   public boolean hasDeparted(DotSet departed) {
-    return !departed.isEmpty() && !isDirectory() && departed.containsAll(getDots());
+    return !departed.isEmpty()
+        && !isDirectory()
+        && !hasMatch(
+            records, record -> !departed.containsDot(record.dot()) && !followsMissingMove(record));
+  }
+
+  /** Returns whether {@code record} has a newer link than those that give the node its path. */
+  private boolean followsMissingMove(LiveRecord record) {
+    return !hasMatch(
+        records,
+        other ->
+            (isEnabled(other) || other.change() instanceof Change.Location)
+                && Link.MOVE_ORDER.compare(other.chain().link(), record.chain().link()) >= 0);
   }
 
   /** Returns the {@linkplain Link#sources sources} whose restriction this node still inherits. */

@@ -110,7 +110,7 @@ final class TreeHistory {
     checkEmptyFinalState(devices.getLast());
   }
 
-  private void runPhases(String script) {
+  void runPhases(String script) {
     addDevices(3);
     for (String phase : script.split(">", -1)) {
       phaseStartIndex = log.size();

@@ -46,9 +46,10 @@ class TreeModelTest {
         "save D/a x a0 > save D/a y x | mv D/a c",
         "save D/a x a0 > mv D/a c | rm D/a",
         "save D/a x a0 > mv D/ F/ | rm D/",
-        "mv D/a c | save D/a x a0; mv D/a e"
+        "mv D/a c | save D/a x a0; mv D/a e",
+        "mv D/a D/c; save D/a x; chmod D/c"
       })
-  void keptVersionHasNoConflictWithItsPredecessorInAnyGap(String script) {
+  void versionHasNoConflictWithItsPredecessorInAnyGap(String script) {
     for (int seed = 0; seed < 8; seed++) {
       TreeHistory history = new TreeHistory(seed);
       history.runScript(script);
@@ -64,11 +65,22 @@ class TreeModelTest {
     }
   }
 
+  @Test
+  void departedFileStaysHiddenAfterItsDirectoryIsRenamed() {
+    TreeHistory history = new TreeHistory(0);
+    history.runPhases("mv D/a D/c; save D/a x; mv D/ F/");
+    ModelFolder reader = new ModelFolder();
+    history.listSegments().stream()
+        .filter(committed -> !committed.segment().records().getFirst().getWrittenPath().equals("D/c"))
+        .forEach(reader::mergeSegment);
+    assertThat(reader.getShownTree().formatEntries()).isEqualTo("F/ F/a=x F/b=b0");
+  }
+
   /** An expected failure: the KEEP's departed dots are at the name that has lost. */
   @Test
   void keptVersionStillConflictsWithItsPredecessorAfterRacingRenames() {
     assertThatThrownBy(() ->
-            keptVersionHasNoConflictWithItsPredecessorInAnyGap(
+            versionHasNoConflictWithItsPredecessorInAnyGap(
                 "save D/a x a0 > mv D/ F/ | mv D/ G/ | rm D/"))
         .hasMessageContaining("/a=a0,x");
   }
