@@ -1,6 +1,7 @@
 package no.flette.device.install;
 
 import java.io.IOException;
+import java.nio.file.AccessDeniedException;
 import java.nio.file.FileAlreadyExistsException;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
@@ -80,8 +81,11 @@ public final class MoveExecutor {
         || openDocuments.findCreationHold(request.targetDiskPath()).isPresent();
   }
 
-  /** An unreadable path is no evidence of a move. A later scan recognizes it as a rename. */
-  private Optional<Snapshot> recoverMove(Request request) {
+  /**
+   * A path without read access is no evidence of a move, and a later scan recognizes it as a
+   * rename. After any other error the source decides, or else the caller retries.
+   */
+  private Optional<Snapshot> recoverMove(Request request) throws IOException {
     try {
       String intermediatePath = request.sourceDiskPath() + FileSystem.RESPELLING_SUFFIX;
       if (fileSystem.statPath(request.targetDiskPath()) == null
@@ -92,8 +96,12 @@ public final class MoveExecutor {
       return target != null && isMovedFile(request, target)
           ? Optional.of(request.snapshot().markRacy())
           : Optional.empty();
-    } catch (IOException _) {
+    } catch (AccessDeniedException _) {
       return Optional.empty();
+    } catch (IOException _) {
+      return fileSystem.statPath(request.sourceDiskPath()) == null
+          ? Optional.of(request.snapshot().markRacy())
+          : Optional.empty();
     }
   }
 
