@@ -41,7 +41,7 @@ record PublicationOracle(
     saves.forEach(write -> markPublished(write, path));
     if (markDuplicates(versions, path)
         || markDuplicates(versions, WorkingCopyReader.removeCopyMarkers(path))
-        || versions.stream().anyMatch(write -> write.isRepeatable)) {
+        || versions.stream().anyMatch(write -> write.isRepeatable || isDelayedTouch(write, path))) {
       return;
     }
     Write save = assignWrite(saves, path, new HashSet<>());
@@ -255,6 +255,13 @@ record PublicationOracle(
         || (write.machine.equals(machine)
             && write.sequence < sequence
             && (write.isRepeatable || write.acknowledgedSequence > sequence));
+  }
+
+  /** Without an index, a touch is a save. Its delayed copy is published if it is overwritten. */
+  private boolean isDelayedTouch(Write version, String path) {
+    return queuedActions.hasAction(EntryActions.Kind.TOUCH_FILE, path::equals)
+        && version.possibleChildren.stream()
+            .anyMatch(child -> child.isRepeatable && child.path.equals(path) && isQueued(child));
   }
 
   /** Returns whether one of {@code versions} may be published again at {@code path}. */

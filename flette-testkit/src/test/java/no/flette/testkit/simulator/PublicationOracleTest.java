@@ -79,6 +79,17 @@ class PublicationOracleTest {
   }
 
   @Test
+  void touchedVersionIsRepublishedOnlyIfItIsOverwrittenWithoutAnIndex() {
+    history.addWrite("x", KEY, List.of());
+    Write edit = history.addWrite("y", new VersionKey("a.dwg", 2), List.of(KEY));
+    actions.addAction(EntryActions.Kind.TOUCH_FILE, "a.dwg", history.advanceSequence());
+    assertUnexplained(() -> createOracle("y").checkEdit("a.dwg", List.of(1)));
+    history.forgetBase(edit);
+    createOracle("y").checkEdit("a.dwg", List.of(1));
+    assertUnexplained(() -> createOracle("z").checkEdit("a.dwg", List.of(1)));
+  }
+
+  @Test
   void saveExplainsOneRecord() {
     history.addWrite("x", KEY, List.of());
     createOracle("x").checkEdit("a.dwg", List.of(1));
