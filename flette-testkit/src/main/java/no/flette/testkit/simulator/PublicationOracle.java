@@ -72,7 +72,7 @@ record PublicationOracle(
                 && (history.renames.canAppearAt(write, path)
                     || history.renames.canAppearAt(
                         write, WorkingCopyReader.removeCopyMarkers(path))));
-    boolean needsNoWrite = isWithinRenamedDirectory(path) && (isGuarded || mayBeAbsent(path));
+    boolean needsNoWrite = isWithinRenamedDirectory(path) && (isGuarded || mayBeAbsent(path) || reusesDirectoryName(path));
     if ((isRepeated || !needsNoWrite)
         && WorkingCopyReader.isRecorded(path)
         && targets.stream()
@@ -191,6 +191,17 @@ record PublicationOracle(
     Set<String> paths = listConnectedPaths(path);
     return mayBeUnselected.test(path)
         || hasQueuedWrite(write -> write.isDelete() && paths.contains(write.path));
+  }
+
+  /** A rename that is found late moves the files that its old name has got since back to there. */
+  private boolean reusesDirectoryName(String path) {
+    return removedDirectories.contains(PathKeys.getParent(path))
+        && history.getWrites(path).stream()
+            .anyMatch(write ->
+                write.machine.equals(machine)
+                    && !write.isDelete()
+                    && isQueued(write)
+                    && write.renameTargets.isEmpty());
   }
 
   private boolean isWithinRenamedDirectory(String path) {

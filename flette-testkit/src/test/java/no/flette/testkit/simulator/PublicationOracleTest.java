@@ -90,6 +90,20 @@ class PublicationOracleTest {
   }
 
   @Test
+  void onlyANewFileMovesBackToARenamedDirectorysName() {
+    VersionKey old = new VersionKey("removed/a.dwg", 1);
+    history.addWrite("y", old, List.of());
+    Write delete = history.addWrite("y", new VersionKey(old.path(), 0), List.of(old));
+    Write target = history.addWrite("y", new VersionKey("e/a.dwg", 1), List.of());
+    history.pairWrites(history.renames.addRename("removed", "e", true), delete, target);
+    actions.addAction(EntryActions.Kind.RENAME_DIRECTORY, "e", history.advanceSequence());
+    assertUnexplained(() -> createOracle("y").checkMove("removed/b.dwg", false, 0));
+    history.addWrite("y", new VersionKey("removed/b.dwg", 2), List.of());
+    createOracle("y").checkMove("removed/b.dwg", false, 0);
+    assertUnexplained(() -> createOracle("x").checkMove("removed/b.dwg", false, 0));
+  }
+
+  @Test
   void saveExplainsOneRecord() {
     history.addWrite("x", KEY, List.of());
     createOracle("x").checkEdit("a.dwg", List.of(1));
