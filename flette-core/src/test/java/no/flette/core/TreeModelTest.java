@@ -71,7 +71,8 @@ class TreeModelTest {
     history.runPhases("mv D/a D/c; save D/a x; mv D/ F/");
     ModelFolder reader = new ModelFolder();
     history.listSegments().stream()
-        .filter(committed -> !committed.segment().records().getFirst().getWrittenPath().equals("D/c"))
+        .filter(
+            committed -> !committed.segment().records().getFirst().getWrittenPath().equals("D/c"))
         .forEach(reader::mergeSegment);
     assertThat(reader.getShownTree().formatEntries()).isEqualTo("F/ F/a=x F/b=b0");
   }
