@@ -4,6 +4,6 @@
 
 **Cause.** An unmatched file whose modification time postdates the rebuild gets a delayed copy, which is captured if the file is overwritten. That rule ignored that the rebuild had already hashed the same bytes with an older time.
 
-**Fix.** Such a file keeps its row until the match.
+**Fix.** A file that has the content of its earlier row gets no copy. The first attempt kept the old row instead, so the probe of the match rejected it.
 
 **Test.** `ChangeDuringRebuildScenarioTest#touchOf*`.

@@ -172,6 +172,7 @@ public record CaptureSteps(
                 : file.isUnpublished());
     if (needsRead) {
       table.requireChange(task, generation);
+      task.getChange().hasCreatedRow = previous == null;
     }
     table.wakeTask(task);
   }

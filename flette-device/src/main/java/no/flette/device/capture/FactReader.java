@@ -125,6 +125,10 @@ public record FactReader(
       // The read relied on a former name that the change no longer has.
       return new ChangeFacts.Unread(false);
     }
+    boolean isTouched =
+        entry.local() != null
+            && !change.hasCreatedRow
+            && entry.local().snapshot().hash().equals(present.hash());
     return new ChangeFacts.Present(
         present,
         change.diskName,
@@ -138,9 +142,7 @@ public record FactReader(
         changeOrder.readOrigin(task, entry, present, hasPassedBarrier(change)),
         new ChangeFacts.Recovery(
             localRows.getRebuildPhase(task, entry),
-            CaptureSteps.postdatesRebuild(context, stat),
-            entry.local() != null
-                && CaptureSteps.postdatesRebuild(context, entry.local().snapshot().stat()),
+            CaptureSteps.postdatesRebuild(context, stat) && !isTouched,
             restores.getDelay(task, catchUp),
             isUnchanged ? null : restores.findRestoredFile(task, entry, present)));
   }

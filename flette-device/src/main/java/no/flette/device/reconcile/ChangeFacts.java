@@ -116,14 +116,12 @@ public sealed interface ChangeFacts {
   /**
    * What a rebuild of the index or the restore of a backup implies for a present entry.
    *
-   * @param postdatesRebuild whether the file was written after the rebuild began
-   * @param rowPostdatesRebuild the same for the file that its row records
+   * @param postdatesRebuild whether the file got its content after the rebuild began
    * @param restoredFile its row, if it is a replaced version that a restore has written
    */
   record Recovery(
       RebuildPhase phase,
       boolean postdatesRebuild,
-      boolean rowPostdatesRebuild,
       HeuristicDelay restoreDelay,
       @Nullable LocalFile restoredFile) {}
 

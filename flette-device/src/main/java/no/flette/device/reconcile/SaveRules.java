@@ -57,10 +57,7 @@ final class SaveRules {
     LocalFile file = facts.localState().file();
     DiskState.Present content = present.content();
     boolean isUnmatched = facts.localState() instanceof LocalState.Unmatched;
-    if (file != null && isUnmatched && isTouched(file, present)) {
-      // A row with the new time would look like a save, and get a delayed copy.
-      return new Step.Wait(WaitCondition.HISTORY_SEARCH);
-    } else if (isUnmatched && present.recovery().postdatesRebuild() && present.needsCopy()) {
+    if (isUnmatched && present.recovery().postdatesRebuild() && present.needsCopy()) {
       return new Step.CopyDelayedSave(content);
     } else if (file != null && isUnmatched && addsPermissionBits(file, content)) {
       // The old row lets the capture find this chmod after the match.
@@ -77,12 +74,6 @@ final class SaveRules {
       return indexDirectory(file, present);
     }
     return null;
-  }
-
-  private static boolean isTouched(LocalFile file, ChangeFacts.Present present) {
-    return present.recovery().postdatesRebuild()
-        && !present.recovery().rowPostdatesRebuild()
-        && file.snapshot().hash().equals(present.content().hash());
   }
 
   private static boolean replacesFile(LocalFile file, DiskState.Present content) {

@@ -60,6 +60,9 @@ public final class LocalChange {
   /** Whether the indexed file was deleted with a directory whose successor is captured. */
   public boolean hasRecreatedAncestor;
 
+  /** Whether the row was created for this change, and so does not predate it. */
+  public boolean hasCreatedRow;
+
   /** The other half of a rename. */
   public @Nullable PathTask partner;
 

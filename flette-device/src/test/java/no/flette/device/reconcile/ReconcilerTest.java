@@ -285,7 +285,6 @@ class ReconcilerTest {
           new ChangeFacts.Recovery(
               selectConstant(RebuildPhase.DONE, ""),
               false,
-              false,
               createDelay(),
               selectIf("restored", FILE)));
     }

@@ -43,8 +43,9 @@ class ChangeDuringRebuildScenarioTest extends BaseSpoolScenarioTest {
     assertThat(readHistoryTexts("plan")).containsSubsequence(SAVES);
   }
 
-  @Test
-  void touchOfAnUnmatchedFileIsNoSave() throws IOException {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void touchOfAnUnmatchedFileIsNoSave(boolean isOverwritten) throws IOException {
     writeAndSync(alpha, "plan", "shared");
     gamma.wipeIndexAndJournal();
     runFor(SETTLE_SECONDS);
@@ -56,10 +57,14 @@ class ChangeDuringRebuildScenarioTest extends BaseSpoolScenarioTest {
       file.setAttributes(file.getStat().modifiedNanos() + Duration.ofDays(1).toNanos(), false);
     }
     runFor(5);
-    gamma.writeText("plan", "edited");
+    if (isOverwritten) {
+      gamma.writeText("plan", "edited");
+    }
 
     reconnectGamma();
-    assertThat(readHistoryTexts("plan")).containsExactlyInAnyOrder("shared", "edited");
+    assertThat(readHistoryTexts("plan"))
+        .containsExactlyInAnyOrderElementsOf(
+            isOverwritten ? List.of("shared", "edited") : List.of("shared"));
   }
 
   @Test
