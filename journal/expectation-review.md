@@ -169,3 +169,16 @@ From 659e5de to 1393e27, `queued_chmod_stays_local.py` takes a listed outcome, a
 
 **One exemption is not accepted.** After a loss of index and journal, `DeviceFaults.recordIndexLoss` makes the unpublished directory rename of a conflict copy optional. No rule gives that outcome,
 so it is C13. And the rename's delete accounts for the old name, so the oracle no longer notices if that version vanishes altogether. It should require the version under one of the two names. Its author has since made it do so (`mayKeepOldName`), which nobody has reviewed.
+
+## From 7a8d8b82 to ed2d2aac
+
+A model that wrote none of the code read every hunk that removes a line from a test, an oracle or a regression script. Nothing was run.
+
+| Change | Verdict |
+|---|---|
+| `ExchangedDirectoryScenarioTest`, `ChangeDuringRebuildScenarioTest`, `StaleSaveScenarioTest`, `OffsiteBackupScenarioTest`, `rename_against_delete_before_upgrade.py` | Stricter: each former case remains, with the same or a more exact assertion. |
+| The oracle's `mayKeepOldName` and `renameThatIsLostWithTheJournalPublishesNoConflictCopy` are deleted | Stricter. The test asserted C13; `LostJournalRenameScenarioTest` requires both versions. |
+| `HostFileSystemContract` | As strict, for a hard link instead of a descriptor. The one case that Wine skips is new, and fails there because of U24. |
+| `ReconcilerTest`, `CheckerTest`, the promise checker's options | New fields. Without the new options, a seed draws the same workload and faults. |
+| `ScaleWorkloadTest` | As strict. The check of P5 has moved to `requireValid`, which both commands call. |
+| A withheld file that the simulated user releases may be published again | Looser, for a user's action, and only if its version may be collected. But the excuse is the version's, so it also covers other devices, for the rest of the run. |

@@ -152,3 +152,19 @@ Another model that wrote none of the code tried to refute the later arguments, b
 
 **`LegacyKeeps` is acceptable as a step of the migration.** It breaks the rule that a merge causes no publication, but only once, for renames that a user made, and from a table that
 only the migration fills. Its KEEPs have an empty base, so they replace nothing, and repeating one is harmless. Without it a renamed file is lost. Its cost is that every device that had the renamed version may publish a KEEP, not only the renamer. One of those can undo a concurrent delete of the revived file.
+
+## Third review
+
+A third model that wrote none of the code read the remaining arguments and their tests. Nothing was run on a network drive, macOS or Windows.
+
+| Refuted | Why | Fix |
+|---|---|---|
+| E1, for a system account of this machine on NFS | The argument says that the client's rename to `.nfsXXXX` comes too late. It applies to a name, not to the inode, so a second hard link keeps the file. This follows from the NFS client's design, and was not run. | Link the file, and unlink the name that was opened. While a `.nfsXXXX` entry has its inode, the file is open. |
+
+| Upheld | Attempt, and why it fails |
+|---|---|
+| E1, for another machine | An SMB oplock or an NFSv4 delegation proves that no other client has the file open. But a server may refuse both for any reason, and NFSv3 has neither, so they only narrow the case. The test overfills the disk, whereas the product deletes at a tenth of the free space; a larger limit moves the boundary, and takes the space from other programs' saves. |
+| A23 | The earlier release has covered the location's dot in both histories, so neither the checkpoint nor the renamer's index differs. Publishing the file again would undo an ordinary delete after any long absence. The bytes stay in `.flette/discarded`. The test builds both checkpoints with today's model, not with that release. |
+| F14 | The daemon has listed the file, so this is not literally F9's pair. But `tar` unlinks a file before it writes it, and an interruption there makes the same calls as a delete. The file is kept. No test has that second pair. |
+| F5, with a reused path | A rename sets the directory's change time, but so does restoring its modification time, and both precede the birth of `D`. Every version is kept, with a conflict. |
+| E2 and E4, the three pairs that end in a conflict | The parent's modification time shows that a lock file came and went, but so does an export through a temporary file. A poll before the save would decide the other two, and no poll can precede every save. Both versions are kept. The cases of U22 and U24 are not covered by any argument. |
