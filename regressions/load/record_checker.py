@@ -9,6 +9,7 @@ import bisect, collections, json, math, os, re, sys
 VISIBILITY_SECONDS, TOLERATED_SERVER_COUNT = 60, 7
 COPY_SUFFIX = re.compile(r"\.conflict-[^.]*")
 get_document = lambda version: version.partition(":")[0]
+get_name = lambda path: os.path.basename(COPY_SUFFIX.sub("", path))
 get_name_id = lambda path: re.match(r"[^-.]*", os.path.basename(path))[0]
 
 
@@ -20,7 +21,7 @@ class Checker:
             self.by_kind[event["kind"]].append(event)
         self.saves = {save["version"]: save for save in self.by_kind["save"]}
         self.replacers, self.keepers, self.resolutions = (collections.defaultdict(list) for _ in range(3))
-        for action in (event for event in events if event["kind"] in ("save", "delete", "rename", "restrict")):
+        for action in (event for event in events if event["kind"] in ("save", "delete", "rename", "restrict", "claim")):
             action["acknowledged"] = self.find_acknowledgement(action)
             for version in action.get("replaced", []):
                 self.replacers[version].append(action)
@@ -128,8 +129,35 @@ class Checker:
                     self.add_report("names", name, event, f"has {count} paths")
         names = {name for path in paths for name in path.split("/")}
         for rename in self.by_kind["rename"]:
-            if rename["acknowledged"] < event["start"] and os.path.basename(rename["path"]) in names:
+            if rename["acknowledged"] < event["start"] and os.path.basename(rename["path"]) in names and not self.is_rename_deleted(rename):
                 self.add_report("names", rename["path"], event, "keeps its former name")
+
+    def is_rename_deleted(self, rename):
+        """A delete under a new name removes the rename too, so a concurrent edit survives at the former name."""
+        return any(get_name_id(delete["path"]) == get_name_id(rename["path"]) and delete["start"] > rename["start"]
+                   and get_name(delete["path"]) != get_name(rename["path"]) for delete in self.by_kind["delete"])
+
+    def check_claims(self, event, files_by_device):
+        """All devices list the acknowledged claims. Exactly the files that only others claim are read-only, unless a user ran chmod."""
+        list_claims = lambda state: {(get_name_id(claim["path"]), claim["device"]) for claim in state["status"].get("claims", [])}
+        claims, actions = list_claims(event["devices"]["d000"]), [action for action in self.by_kind["claim"] if action["start"] < event["end"]]
+        self.counts["claims at quiescence"] += len(claims)
+        for key in claims | {(get_name_id(action["path"]), action["device"]) for action in actions}:
+            creations = [action for action in actions if action["route"] == "create" and (get_name_id(action["path"]), action["device"]) == key]
+            releases = [action for action in actions if action["route"] == "release" and get_name_id(action["path"]) == key[0]]
+            if key in claims and all(any(release["acknowledged"] < math.inf and self.has_seen(release, creation) for release in releases) for creation in creations):
+                self.add_report("claim", key, event, "outlasts its release")
+            if key not in claims and any(creation["acknowledged"] < math.inf and all(release["end"] < creation["start"] for release in releases) for creation in creations):
+                self.add_report("claim", key, event, "is not listed")
+        changed = {get_name_id(action["path"]) for action in self.by_kind["restrict"]}
+        for device, state in event["devices"].items():
+            if list_claims(state) != claims:
+                self.add_report("claim", device, event, f"differs at {list_claims(state) ^ claims}")
+            for path in files_by_device[device]:
+                document = get_name_id(path)
+                is_protected = document in dict(claims) and (document, device) not in claims
+                if (path in state["read_only_paths"]) != is_protected and not (is_protected and (document in changed or ".conflict-" in path)):
+                    self.add_report("protection", (document, device), event, f"is {'writable' if is_protected else 'read-only'} at {path}")
 
     def check_history(self, event):
         """Each version that was acknowledged before its author replaced it must be in the history."""
@@ -160,6 +188,7 @@ class Checker:
                 self.check_view(view, view["files"], view["start"])
             elif event["kind"] == "quiescence":
                 self.check_quiescence(event, files_by_device)
+                self.check_claims(event, files_by_device)
             elif event["kind"] == "history":
                 self.check_history(event)
             elif event["kind"] == "comparison" and event["actual"] != event["expected"]:

@@ -4,7 +4,7 @@ Needs root, and a private mount namespace (`unshare --mount`) for the servers' d
 healed. d000 has no faults of its own, so P5 applies to it throughout. d004 has files on demand.
 """
 import collections, glob, json, os, random, shutil, signal, subprocess, sys, threading, time, traceback
-from harness import Cluster, exit_with_result, get_time, list_files, log_message, run_command, start_nodes, wait_until
+from harness import COPY_SUFFIX, Cluster, exit_with_result, get_time, list_files, log_message, run_command, start_nodes, wait_until
 from record_checker import Checker, list_missed_mutants, read_events
 from recorded_user import ID_COUNTER, Record, User, get_document, identify_file, read_tree
 
@@ -19,6 +19,7 @@ class Run:
         self.users = [User(device, record, seed, device.index == 4) for device in cluster.devices]
         self.stop_event, self.milestones, self.quiescent_trees = threading.Event(), [], []
         self.backup_directory = f"{cluster.directory}/backup"
+        self.start_millis = int(time.time() * 1000)
 
     def compare_values(self, subject, actual, expected):
         self.record.add_event("comparison", subject=subject, actual=actual, expected=expected)
@@ -134,6 +135,7 @@ class Run:
                 "conflicts": [conflict["path"] for conflict in device.call_api("conflicts").get("conflicts", [])],
                 "pins": device.call_api("files/pins", folder="a").get("paths", []) if user.is_on_demand else None,
                 "readable_paths": [path for path in user.files if path.startswith("work/") and os.stat(f"{device.root}/{path}").st_mode & 0o077],
+                "read_only_paths": [path for path in user.files if not os.stat(f"{device.root}/{path}").st_mode & 0o200],
                 "status": device.get_status()}
         self.record.add_event("quiescence", start=start, devices=states)
         self.quiescent_trees.append((int(time.time() * 1000), self.list_public_versions(self.users[0].files)))
@@ -176,6 +178,21 @@ class Run:
             for command in (["restore", "a"], ["backup", "restore", self.backup_directory, "a"]):
                 files = self.read_output(*command, "--home", device.home, "--at", time_millis)
                 self.compare_values(f"{command[0]} --at", sorted(self.list_public_versions(files) ^ expected), [])
+
+    def check_changes(self):
+        """Each file was created in the period, so it has one row, under its present path."""
+        rows, query = [], {"since_millis": self.start_millis, "expand": "true"}
+        while query:
+            page = self.cluster.devices[4].call_api("changes", timeout=120, folder="a", limit=500, **query)
+            rows, query = rows + page["changes"], page.get("next_cursor") and {"after": page["next_cursor"]}
+        listed = {row["path"] for row in rows if row["action"] != "deleted" and row["path"].endswith(".dat")}
+        shown = {COPY_SUFFIX.sub("", path) for path in self.users[0].files if path.endswith(".dat")}
+        self.compare_values("paths of changes that are not shown, and the reverse", [sorted(listed - shown), sorted(shown - listed)], [[], []])
+
+    def release_claims(self):
+        for path in {claim["path"] for claim in self.cluster.devices[0].get_status().get("claims", [])}:
+            self.users[0].change_claim(path, "release")
+        self.record_quiescence()
 
     def check_reads_from_three_holders(self):
         """A wiped device, and every milestone, must be whole with 7 servers killed."""
@@ -251,6 +268,8 @@ def record_run(cluster, record, seed, epoch_count, epoch_seconds, has_history):
         run.compare_values(f"exit code of backup {command}", result.returncode and (result.stdout + result.stderr)[-500:], 0)
     if has_history:
         run.check_history()
+        run.check_changes()
+    run.release_claims()
     run.check_reads_from_three_holders()
     if has_history:
         run.check_undo()

@@ -176,6 +176,12 @@ class User:
         os.chmod(f"{self.device.root}/{path}", 0o600)
         self.add_event("restrict", start, path=path)
 
+    def change_claim(self, path, route):
+        start = get_time()
+        options = {"duration_millis": 86_400_000, "note": ""} if route == "create" else {"force": "true"}
+        response = self.device.call_api(f"claims/{route}", "POST", folder="a", path=path, **options)
+        self.add_event("claim", start, path=path, route=route, error=response.get("error"), is_uncertain="error" in response)
+
     def perform_action(self):
         """Without a daemon, a rename and a save of one file cannot be paired, so one waits for the other's acknowledgement."""
         paths = sorted(f"work/{path}" for path in list_files(f"{self.device.root}/work") if path.endswith(".dat") and ".incoming-" not in path)
@@ -203,6 +209,8 @@ class User:
             self.restrict_file(path)
         elif draw < 0.40 and document.startswith("m") and is_acknowledged:
             self.rename_entry(path, self.random.choice(directories))
+        elif draw > 0.93:
+            return self.change_claim(path, "create" if draw > 0.955 else "release")
         else:
             self.save_file(path)
         self.change_times[document] = get_time()
