@@ -55,7 +55,7 @@ confirmed cause. Scripts are in `regressions/`.
 | A20 | Lead | A backup file stayed readable after a concurrent `chmod 600`. | `CompoundRenameScenarioTest#concurrentRestrictionOfEitherName*` | Fixed: [a save names its source](bugs/backup-over-backup-misses-restriction.md) |
 | A21 | Stall | After a resolved conflict, each directory rename delays an edit by another 30 s. | `RejectedVersionScenarioTest#renamesOfAResolved*` | Fixed: [capture](capture.md) |
 | A22 | Wrong | A rename that release 0.1.0 had queued is published as a new file and a delete, so the history has one save under both names. `ccf68664` published a move. | `upgrade_publishes_queued_saves_twice.py` | Fixed: [the migration pairs both names](bugs/old-queued-rename-is-a-new-file.md) |
-| A23 | Loss | An earlier release published both a rename and a concurrent delete, and the renaming device merges the delete only after its upgrade. The file is then only in the history. | `rename_against_delete_before_upgrade.py`, also with `late` and `retention` | Fixed: [the migration stores the KEEPs](bugs/old-rename-has-no-keep.md). Undecidable if the earlier release has itself collected the rename (`LegacyRecordsTest#collectedLocation*`). |
+| A23 | Loss | An earlier release published both a rename and a concurrent delete, and the renaming device merges the delete only after its upgrade. The file is then only in the history. | `rename_against_delete_before_upgrade.py`, also with `late` and `retention` | Fixed: [the migration stores the KEEPs](bugs/old-rename-has-no-keep.md). Undecidable if the earlier release has itself collected the rename (`LegacyRecordsTest#collectedLocation*`), [upheld](undecidable-cases.md#third-review). |
 | A24 | Access | After `chmod 600` and a new extension, a concurrent edit or another new extension is readable. | `MissedRestrictionScenarioTest#restrictionBeforeANewExtension*` | Fixed: [a delete keeps the restriction](bugs/delete-removes-restriction.md) |
 | A25 | Access | A `chmod 600` misses a file with a new extension that is installed before the `chmod` is captured. | `MissedRestrictionScenarioTest#restrictionOnAPausedDevice*` | Fixed: [change times](bugs/delayed-chmod-detaches-new-file.md) |
 | A26 | Access | After a `chmod 600` of a conflict copy, a main file with queued changes stays readable on its author. | `MissedRestrictionScenarioTest#restrictionOfACopyIsInstalled*` | Fixed: [the row keeps its mode](bugs/row-records-uninstalled-restriction.md) |
@@ -82,7 +82,7 @@ confirmed cause. Scripts are in `regressions/`.
 | C11 | Loss | Copying a home to a new disk after an absence beyond the retention withholds its offline saves. No conflict is flagged, and both waits exit with 0. | `CollectedQueueScenarioTest#copied*` | Fixed: [evidence instead of times](bugs/saves-withheld-without-evidence.md) |
 | C12 | Lead | A conflict copy was edited and deleted, and the index was lost before the acknowledgement. The file returned. | `LostResolutionScenarioTest#indexLoss*` | Fixed: [one journal](recovery-journal.md) |
 | C13 | Wrong | Index and journal are lost under an unpublished directory rename. A conflict copy in that directory does not get the new name. | `LostJournalRenameScenarioTest#conflictExists*`; the oracle's exemption is deleted | Fixed: [the copy is published with its owner](bugs/rebuild-without-journal-splits-rename.md) |
-| E1 | Loss | A save through a hidden handle to a replaced file is lost once such files exceed a tenth of the free space, or 250,000. | `RetainedFileLimitScenarioTest#*LowDiskSpace`, `#rebootFrees*`, `#macKeepsAFile*`, `#handleOfAnotherMachine*`; `LinuxDescriptorsTest`; never run on macOS or a network drive | Fixed: [kept until it is known to be closed](bugs/hidden-handle-after-many-installs.md). On a network drive, a handle of another machine is [undecidable](undecidable-cases.md#replaced-files). U21 has that of a system account. |
+| E1 | Loss | A save through a hidden handle to a replaced file is lost once such files exceed a tenth of the free space, or 250,000. | `RetainedFileLimitScenarioTest#*LowDiskSpace`, `#rebootFrees*`, `#macKeepsAFile*`, `#handleOfAnotherMachine*`; `LinuxDescriptorsTest`; never run on macOS or a network drive | Fixed: [kept until it is known to be closed](bugs/hidden-handle-after-many-installs.md). On a network drive, a handle of another machine is [undecidable](undecidable-cases.md#replaced-files), [upheld](undecidable-cases.md#third-review). U21 has that of a system account. |
 | E2 | Loss | An application that shows no sign of an open document saves over a colleague's version with no conflict. | `StaleSaveScenarioTest`; `UndecidableCaseScenarioTest#staleSave*`, `#preview*`; never run on macOS or Windows | [Fixed](stale-saves.md) for the `lockless_types` on macOS and Windows. [Undecidable](stale-saves.md#what-stays-undecidable) for other types, after a preview, and without access times, [upheld](undecidable-cases.md#second-review). Also [fixed](bugs/unread-version-forgotten.md) across stops and renames, and for any number of files. |
 | E3 | Loss | So does one whose save leaves the name vacant for over 30 s. | `UndecidableCaseScenarioTest#longVacancy*` | [Undecidable](undecidable-cases.md#documents), [upheld](undecidable-cases.md#review) |
 | E4 | Loss | So does, except on Linux, one whose save drops its lock file for over 2 s. | `StaleSaveScenarioTest`; `UndecidableCaseScenarioTest#longGap*`; never run on macOS or Windows | [Fixed](stale-saves.md). [Undecidable](stale-saves.md#what-stays-undecidable) without access times, [upheld](undecidable-cases.md#second-review). Also [fixed](bugs/unread-version-forgotten.md) if the daemon restarts within the gap. |
@@ -105,7 +105,7 @@ confirmed cause. Scripts are in `regressions/`.
 | F2 | Loss | A restore with `--delete-before` publishes its deletes. | `UndecidableCaseScenarioTest#restoreThatDeletes*` | [Undecidable](undecidable-cases.md#restores), [upheld](undecidable-cases.md#review) |
 | F3 | Loss | A slow restore into a running folder publishes its files, possibly half-written. | `UndecidableCaseScenarioTest#stalledRestore*` | [Undecidable](undecidable-cases.md#restores), [upheld](undecidable-cases.md#review) |
 | F4 | Loss | Removing the root at up to 100 files in 30 s deletes those files elsewhere. | `UndecidableCaseScenarioTest#slowRemoval*` | [Undecidable](undecidable-cases.md#restores), [upheld](undecidable-cases.md#review) |
-| F5 | Wrong | A directory that is renamed between a restore and the daemon's start can keep both names. | `UnrecordedRenameScenarioTest#oldName*`, `#newDirectory*`, `#queuedChanges*`, `#powerLoss*`; `UndecidableCaseScenarioTest#renameAndRewrite*` | [Fixed](bugs/rebuild-forgets-directories.md) with queued changes, a restart, or a new directory at the old name. [Undecidable](undecidable-cases.md#restores) if most files changed, [upheld](undecidable-cases.md#second-review). Fixed if the new directory reuses a subdirectory's name. [Undecidable](undecidable-cases.md#restores) if it reuses a file's path (`#renameAndReuse*`), upheld by a model that did not write the argument. |
+| F5 | Wrong | A directory that is renamed between a restore and the daemon's start can keep both names. | `UnrecordedRenameScenarioTest#oldName*`, `#newDirectory*`, `#queuedChanges*`, `#powerLoss*`; `UndecidableCaseScenarioTest#renameAndRewrite*` | [Fixed](bugs/rebuild-forgets-directories.md) with queued changes, a restart, or a new directory at the old name. [Undecidable](undecidable-cases.md#restores) if most files changed, [upheld](undecidable-cases.md#second-review). Fixed if the new directory reuses a subdirectory's name. [Undecidable](undecidable-cases.md#restores) if it reuses a file's path (`#renameAndReuse*`), [upheld](undecidable-cases.md#third-review). |
 | F6 | Wrong | A backup that is older than the retention publishes its queued saves again if it is restored without modification times, and otherwise withholds saves that were never published. | `CollectedQueueScenarioTest#oldBackup*` | Fixed: [evidence instead of times](bugs/saves-withheld-without-evidence.md) |
 | F7 | Loss | After the restore of an old backup, a new file with an old modification time is withheld, and a wait exits with 0. | `CollectedQueueScenarioTest#oldBackup*` | Fixed: [evidence instead of times](bugs/saves-withheld-without-evidence.md) |
 | F8 | Wrong | A restore that keeps birth times, as Robocopy's does, is not recognized. Read from the code. | Two in `RootEvidenceTest`; never run on Windows | Fixed: [cause](bugs/copy-kept-birth-time.md) |
@@ -114,7 +114,7 @@ confirmed cause. Scripts are in `regressions/`.
 | F11 | Wrong | A file that is deleted during such a rebuild returns, and a renamed one gets both names. | `ChangeDuringRebuildScenarioTest#offlineDelete*`, `#offlineRename*`; `LostQueueScenarioTest#changeAfter*` | Fixed: [the change waits for its base](bugs/change-before-the-match.md) |
 | F12 | Wrong | A restored home that merges a checkpoint publishes its queued changes again. Old saves conflict with their successors, and a deleted file returns. The script passes on ccf6866. | `restored_home_repeats_queue.py`, which passes with `control` | Fixed: [compared with checkpoints too](recovery-journal.md#wrong-guesses) |
 | F13 | Access | A chmod during the offline rebuild of a copied home is never published. | `ChangeDuringRebuildScenarioTest#offlineRestriction*` | [Fixed](bugs/chmod-before-the-match.md) for a restriction that follows the first scan. Not repeated on real processes. |
-| F14 | Wrong | On real processes, 4 s after a copied home starts with its servers stopped: `rm -r A` is undone, `mv A Z` and `mv f.txt f.bak` keep both names, and `mv j f` conflicts. | `ChangeDuringRebuildScenarioTest#offlineChangeVacates*`, `#changes*` | Fixed: [the first listing is stored](bugs/change-before-the-first-scan.md). A delete that precedes it, or races with a restore in place, is F9. |
+| F14 | Wrong | On real processes, 4 s after a copied home starts with its servers stopped: `rm -r A` is undone, `mv A Z` and `mv f.txt f.bak` keep both names, and `mv j f` conflicts. | `ChangeDuringRebuildScenarioTest#offlineChangeVacates*`, `#changes*` | Fixed: [the first listing is stored](bugs/change-before-the-first-scan.md). A delete that precedes it, or races with a restore in place, is F9, [upheld](undecidable-cases.md#third-review). |
 | G1 | Leak | Ignore rules with an absolute path, an invisible character or another tool's prefix match nothing, and their files are published. | `PathFilterTest` | Fixed: [pasted text](bugs/pasted-rules-and-paths.md) |
 | G2 | Leak | A colleague restores or deletes `.fletteignore`, and then edits it. A device that is absent beyond the retention publishes a file that the earlier rules ignored. | `UncoveredFileScenarioTest#editAfterARestoreReleasesNothingAfterTheRetention` | Fixed: [a collected history proves no edit](bugs/restore-hidden-by-merge-order.md) |
 | G3 | Wrong | Outside the selection, a save conflicts with its predecessor if the file was closed between them. | `UndecidableCaseScenarioTest#secondSave*` | [Undecidable](undecidable-cases.md#documents), [upheld](undecidable-cases.md#review) |
@@ -177,8 +177,8 @@ confirmed cause. Scripts are in `regressions/`.
 | U18 | Wrong | Seeds 4841, 7253, 56544, 59055, 64399 and 64629 of U16: a delete precedes its new name, or a leftover directory is published. | `DeleteOrderScenarioTest` | Fixed: [the order of an action](bugs/overwritten-version-goes-before-its-successor.md), [an unscanned directory](bugs/unscanned-successor-hides-new-name.md), [a restart](bugs/restart-forgets-queued-new-name.md), [the leftover](bugs/action-publishes-leftover-directory.md) |
 | U19 | Wrong | Seeds 5176 and 7109 on 676cb364: a colleague's new file does not follow a directory's rename, or follows the wrong one. | `ReplacedDirectoryScenarioTest#*WithoutARecordedInode`, `#birthTimePairs*` | [Fixed](bugs/directory-without-recorded-inode.md) |
 | U20 | Wrong | Seed 2664 on 676cb364: a device that has merged a KEEP of version 12 and the SAVE of its predecessor 10, but not 12's own SAVE, shows 10 as a conflict copy. The KEEP was sealed without the segment's context, so it does not replace 10. | `TreeModelTest#versionHasNoConflict*`; the expected failure `#keptVersionStillConflicts*` | [Fixed](bugs/kept-version-conflicts-with-predecessor.md) for a file at the KEEP's path. Open if a second rename or a second file is involved. |
-| U21 | Loss | A privileged save to a replaced file is lost: on macOS between the last `stat` and the `delete`, and on NFS after the delete. | `RetainedFileLimitScenarioTest#macKeepsASave*`; `UnlinkProbeTest`; never run on macOS or NFS | Fixed: [a hard link keeps the file during the probe](bugs/hidden-handle-after-many-installs.md). Without hard links it is [undecidable](undecidable-cases.md#replaced-files), awaiting refutation. |
-| U22 | Loss | Beside E2 and E4: a document's first lock file comes and goes while the daemon is stopped; a save by replacement follows a rename before that is captured; a reboot precedes the capture. | `StaleSaveScenarioTest#staleSave*`; `UndecidableCaseScenarioTest#*DuringAStop*` | [Fixed](bugs/stale-save-before-capture.md) for the reboot, and for a rename that the daemon has seen. Otherwise [undecidable](stale-saves.md#what-stays-undecidable), awaiting refutation. |
+| U21 | Loss | A privileged save to a replaced file is lost: on macOS between the last `stat` and the `delete`, and on NFS after the delete. | `RetainedFileLimitScenarioTest#macKeepsASave*`; `UnlinkProbeTest`; never run on macOS or NFS | Fixed: [a hard link keeps the file during the probe](bugs/hidden-handle-after-many-installs.md). Open without hard links: that argument is [refuted](undecidable-cases.md#third-review). |
+| U22 | Loss | Beside E2 and E4: a document's first lock file comes and goes while the daemon is stopped; a save by replacement follows a rename before that is captured; a reboot precedes the capture. | `StaleSaveScenarioTest#staleSave*`; `UndecidableCaseScenarioTest#*DuringAStop*` | [Fixed](bugs/stale-save-before-capture.md) for the reboot, and for a rename that the daemon has seen. During a stop it is [undecidable](stale-saves.md#what-stays-undecidable), [upheld](undecidable-cases.md#third-review). Open if a running daemon handles the rename only after the save. |
 | U23 | Wrong | Seeds 243, 1508, 4409, 5206, 6141 and 6877 on 1802e179: a replaced version is shown, or flagged against its successor (P2). | `UnobservedSavesTest`; `UndecidableCaseScenarioTest#saveUnderALockFile*` | Fixed: [the oracle lacked an undecidable case](bugs/oracle-rejects-conflict-after-a-stop.md) |
 | U24 | Loss | Under Wine the daemon's own read changes a document's access time, and so passes for the editor's reload. Real Windows was not run. | `HostFileSystemContract#hardLinkShows*` and `WindowsFileSystemTest#ownRead*`, under Wine | [Fixed](bugs/own-read-under-wine.md) |
 | U25 | Stall | In the long plan on f2541bbd, with real power loss, 11 of 20 devices crashed with a `StackOverflowError`, 2 ran out of heap and 5 filled their disks. Deliveries were up to 20 minutes late, and no device finished. | `FolderIndexTest#arrivalOfAMissingDot*` | Fixed: the recursion, and [the pending sets](bugs/pending-sets-rewritten-per-gap.md). [promise-checker.md](promise-checker.md#the-long-plan-with-real-power-loss) traces the other reports. |

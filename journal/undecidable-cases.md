@@ -159,7 +159,10 @@ A third model that wrote none of the code read the remaining arguments and their
 
 | Refuted | Why | Fix |
 |---|---|---|
-| E1, for a system account of this machine on NFS | The argument says that the client's rename to `.nfsXXXX` comes too late. It applies to a name, not to the inode, so a second hard link keeps the file. This follows from the NFS client's design, and was not run. | Link the file, and unlink the name that was opened. While a `.nfsXXXX` entry has its inode, the file is open. |
+| E1, for a system account of this machine on NFS | The argument says that the client's rename to `.nfsXXXX` comes too late. It applies to a name, not to the inode, so a second hard link keeps the file. This follows from the NFS client's design, and was not run. | Link the file, and unlink the name that was opened. While a `.nfsXXXX` entry has its inode, the file is open. [Built since](bugs/hidden-handle-after-many-installs.md). |
+| U22, a rename and a stale save while the daemon runs | The test stops the daemon. A running one gets the rename's events, even if it handles them after the save, so the histories differ. | Move the unread version's row with the event. |
+| U21, on a Mac's volume without hard links | No test has this pair. A descriptor with `O_EVTONLY` does not count as a use of the file, so it should let the daemon examine the file after its `delete`. That was not run. | Keep such a descriptor across the `delete`. |
+| U24, a kill inside the daemon's own read under Wine | A durable intent before the read would decide it. Wine is only a test environment, so this matters only if real Windows also ignores `SetFileTime`. | Run the contract on Windows. |
 
 | Upheld | Attempt, and why it fails |
 |---|---|
@@ -167,4 +170,6 @@ A third model that wrote none of the code read the remaining arguments and their
 | A23 | The earlier release has covered the location's dot in both histories, so neither the checkpoint nor the renamer's index differs. Publishing the file again would undo an ordinary delete after any long absence. The bytes stay in `.flette/discarded`. The test builds both checkpoints with today's model, not with that release. |
 | F14 | The daemon has listed the file, so this is not literally F9's pair. But `tar` unlinks a file before it writes it, and an interruption there makes the same calls as a delete. The file is kept. No test has that second pair. |
 | F5, with a reused path | A rename sets the directory's change time, but so does restoring its modification time, and both precede the birth of `D`. Every version is kept, with a conflict. |
-| E2 and E4, the three pairs that end in a conflict | The parent's modification time shows that a lock file came and went, but so does an export through a temporary file. A poll before the save would decide the other two, and no poll can precede every save. Both versions are kept. The cases of U22 and U24 are not covered by any argument. |
+| E2 and E4, the three pairs that end in a conflict | The parent's modification time shows that a lock file came and went, but so does an export through a temporary file. A poll before the save would decide the other two, and no poll can precede every save. Both versions are kept. |
+| U22, a first lock file during a stop | The directory's time does not name the lock file. A conflict would break P2 for "Save As" over a file that nobody has opened since the start. It is the weakest of these: that cost is small, and the product accepts it for a document whose lock file it has seen. |
+| U22, a rename and a stale save during a stop | Both histories unlink the installed inode once, and create another. Nothing links the two names, so a conflict would have to undo every delete of an unread file. |

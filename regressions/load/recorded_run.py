@@ -142,7 +142,7 @@ class Run:
         self.compare_values("exited nodes", self.cluster.list_exited_nodes(), [])
         is_repaired = wait_until(lambda: self.cluster.verify_grid()[0], WAIT_SECONDS, 5) is not None
         self.compare_values("grid verify", is_repaired or self.cluster.verify_grid(), True)
-        log_message("quiescent", self.cluster.devices[0].call_api("grid").get("rebalancing"), states["d000"]["status"])
+        log_message("quiescent", self.cluster.devices[0].call_api("grid").get("rebalancing"), states["d000"]["status"].get("file_count"))
 
     def list_public_versions(self, files):
         return {(os.path.dirname(path), os.path.basename(path).split(".")[0], version) for path, version in files.items() if not version.startswith("private")}
