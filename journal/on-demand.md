@@ -35,7 +35,10 @@ None lost a version, and four were wrong. Each cause was a rule that read only t
 | A restore or an undo skipped absent paths as "being installed" | It downloads a path that must change, and repeats its checks. The download's change time must not count as an edit after the request. |
 | An exchange of two directories moved only the fetched files | A rename over a directory is captured entry by entry. `AbsentChildren` moves the other children, which it selects by their parent node. |
 | A new directory with all *fetched* names passed for the save of a bundle | A directory with an absent child cannot have been saved whole. |
-| A pin did not follow a colleague's exchange | It follows the new directory's first source. |
+| A pin did not follow a colleague's exchange | It follows the new directory's first source, and does not bind to a directory that came from elsewhere. |
+| Second run: the fetch of a deleted directory with absent survivors never ended | Such a directory was installed only for a waiting child, and now also for a user. The first guess, that it was removed after each install, was the second cause. |
+| Second run: 11 of 60 renames of a directory just after its fetch left its files behind | The fetch ends only after a scan has recorded the inode. |
+| Second run: a move to the trash through the mount deleted only the fetched files | The mount downloads the tree first. |
 
 `OnDemandFaultScenarioTest` runs random opens, pins, evictions, saves and renames, each followed by a crash, a lost index, a partition or a server's restart. Seeds 0 to 149 pass.
 Its actions do not race with each other, and the main simulator's oracles know no such device.

@@ -100,6 +100,10 @@ final class AbsentTree {
     }
   }
 
+  boolean isSynced(String directory) throws IOException {
+    return lookUpPath(directory).isSynced();
+  }
+
   void clearCache() {
     cache = new EntryCache();
   }

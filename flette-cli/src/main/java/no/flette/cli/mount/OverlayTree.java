@@ -11,6 +11,7 @@ import java.time.Duration;
 import java.util.Objects;
 import java.util.SortedSet;
 import java.util.TreeSet;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import no.flette.cli.api.Deadline;
@@ -39,7 +40,7 @@ final class OverlayTree {
   private static final Duration CLOSE_TIMEOUT = Duration.ofSeconds(1);
 
   /** libfuse renames an open file to such a name instead of deleting it. */
-  private static final String HIDDEN_PREFIX = ".fuse_hidden";
+  private static final Pattern HIDDEN_NAME = Pattern.compile("\\.fuse_hidden[0-9a-f]{16}");
 
   private final Path root;
   private final FileStatus rootStatus;
@@ -156,6 +157,10 @@ final class OverlayTree {
     boolean isDirectory = getStatus(source).isDirectory();
     if (isDirectory) {
       requireNoUnlistedEntry(target);
+      if (!absent.isSynced(target)) {
+        // A move to the trash is a delete, and absent files cannot follow it.
+        fetchTree(source);
+      }
     }
     callLibc("renameat2", AT_FDCWD, fetchPath(source), AT_FDCWD, fetchParent(target), flags);
     openFiles.followRename(source, target);
@@ -165,6 +170,14 @@ final class OverlayTree {
       }
     } finally {
       absent.clearCache();
+    }
+  }
+
+  private void fetchTree(String path) throws IOException {
+    if (Files.isDirectory(fetchPath(path), LinkOption.NOFOLLOW_LINKS)) {
+      for (String name : listNames(path)) {
+        fetchTree(PathKeys.joinPath(path, name));
+      }
     }
   }
 
@@ -211,6 +224,6 @@ final class OverlayTree {
   }
 
   private static boolean isHidden(String path) {
-    return PathKeys.getName(path).startsWith(HIDDEN_PREFIX);
+    return HIDDEN_NAME.matcher(PathKeys.getName(path)).matches();
   }
 }

@@ -142,6 +142,11 @@ public final class PathFilter {
             && selection.allowsEviction(entry.path(), areIncludesMatched));
   }
 
+  /** Returns whether a user waits for the download of {@code path}. */
+  public boolean isRequested(String path) {
+    return residentPaths != null && residentPaths.isRequested(path);
+  }
+
   private boolean isEvicted(String path) {
     return residentPaths != null && residentPaths.isEvicted(path);
   }

@@ -8,6 +8,7 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 import no.flette.core.FileId;
 import no.flette.core.NodeView;
 import no.flette.core.PathKeys;
@@ -68,30 +69,35 @@ public final class PinnedPaths {
   public void refreshPin(String path) {
     // A rebuild merges nodes in any order.
     Pin pin = pinsByPath.isEmpty() || index.getMetadata().isAwaitingLog() ? null : findPin(path);
-    if (pin != null && !pin.equals(new Pin(path, listNodes(path)))) {
+    if (pin != null && !pin.equals(new Pin(path, listNodes(path))) && !hasOtherOrigin(path, pin)) {
       addPin(path);
     }
   }
 
   private @Nullable Pin findPin(String path) {
-    for (FileId node : listNodes(path)) {
+    for (FileId node : Stream.concat(listNodes(path).stream(), streamOrigins(path)).toList()) {
       Pin pin = pinsByNode.get(node);
-      if (pin != null) {
-        return pin;
-      }
-    }
-    for (NodeView node :
-        path.isEmpty() ? List.<NodeView>of() : index.getEntry(path).view().listDirectories()) {
-      // A directory that was renamed over another is a new node, with the renamed one as its first
-      // source.
-      Pin pin =
-          node.link().sources().isEmpty() ? null : pinsByNode.get(node.link().sources().getFirst());
       if (pin != null) {
         return pin;
       }
     }
     Pin pin = pinsByPath.get(path);
     return pin != null && findShownPath(pin) == null ? pin : null;
+  }
+
+  /** The other half of an exchange may not be merged yet, and the pin must follow that. */
+  private boolean hasOtherOrigin(String path, Pin pin) {
+    return streamOrigins(path).anyMatch(origin -> !pin.nodes().contains(origin))
+        && streamOrigins(path).noneMatch(pin.nodes()::contains)
+        && !pin.nodes().containsAll(listNodes(path));
+  }
+
+  /** A directory that was renamed over another is a new node, whose first source it is. */
+  private Stream<FileId> streamOrigins(String path) {
+    return path.isEmpty()
+        ? Stream.empty()
+        : index.getEntry(path).view().listDirectories().stream()
+            .flatMap(node -> node.link().sources().stream().limit(1));
   }
 
   private @Nullable String findShownPath(Pin pin) {

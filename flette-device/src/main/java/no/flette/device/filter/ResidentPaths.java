@@ -38,6 +38,10 @@ public final class ResidentPaths {
     var _ = isEvicted ? evictedPaths.add(path) : evictedPaths.remove(path);
   }
 
+  boolean isRequested(String path) {
+    return requestedPaths.contains(path);
+  }
+
   boolean isEvicted(String path) {
     return evictedPaths.contains(path);
   }
@@ -46,7 +50,7 @@ public final class ResidentPaths {
   boolean includesAbsentEntry(Entry entry) {
     return !entry.copyPaths().isEmpty()
         || entry.path().equals(PathFilter.IGNORE_FILE_PATH)
-        || requestedPaths.contains(entry.path())
+        || isRequested(entry.path())
         || hasMatch(entry.view().nodes(), node -> hasLocalPredecessor(entry, node))
         || pins.findPinnedPath(entry.path()) != null;
   }

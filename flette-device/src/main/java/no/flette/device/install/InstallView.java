@@ -154,6 +154,7 @@ public final class InstallView {
     return table.hasDependents(task.path)
         || task.install.hasSkippedChildren
         || isCopyOperation()
+        || context.filter().isRequested(task.path)
         || (entry.local() == null && index.getDirectoryDigest(task.path) != 0);
   }
 

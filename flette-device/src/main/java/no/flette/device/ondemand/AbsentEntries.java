@@ -34,8 +34,9 @@ public final class AbsentEntries {
    * The state of one path.
    *
    * @param hasRow whether the device has yet to capture a removal of the path from the disk
+   * @param isSynced whether a directory at the path is selected and not ignored
    */
-  public record Lookup(@Nullable AbsentEntry entry, boolean hasRow) {}
+  public record Lookup(@Nullable AbsentEntry entry, boolean hasRow, boolean isSynced) {}
 
   /** Some children of a directory. {@code nextCursor} is null on the last page. */
   public record Listing(List<AbsentEntry> entries, @Nullable String nextCursor) {}
@@ -52,7 +53,10 @@ public final class AbsentEntries {
     return awaitProjection(path)
         .thenApply(_ -> {
           Entry entry = context.index().getEntry(path);
-          return new Lookup(isAbsent(entry) ? describeEntry(entry) : null, hasRow(entry));
+          return new Lookup(
+              isAbsent(entry) ? describeEntry(entry) : null,
+              hasRow(entry),
+              context.filter().classifyPath(path, true) == PathFilter.Verdict.SYNCED);
         });
   }
 

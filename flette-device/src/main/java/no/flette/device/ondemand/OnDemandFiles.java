@@ -22,7 +22,9 @@ import no.flette.device.filter.PinnedPaths;
 import no.flette.device.filter.ResidentPaths;
 import no.flette.device.index.FolderIndex;
 import no.flette.device.index.rows.Entry;
+import no.flette.device.transfer.DiskReserve;
 import no.flette.device.work.FolderContext;
+import no.flette.device.work.Generations;
 import no.flette.device.work.ScanQueue;
 import no.flette.platform.Futures;
 import no.flette.platform.Lane;
@@ -45,6 +47,7 @@ public final class OnDemandFiles {
   private final FolderContext context;
   private final FolderIndex index;
   private final FolderEngine engine;
+  private final ScanQueue scans;
   private final PinnedPaths pins;
   private final Subtrees subtrees;
   private final Fetches fetches;
@@ -63,6 +66,7 @@ public final class OnDemandFiles {
     this.context = context;
     this.index = context.index();
     this.engine = engine;
+    this.scans = scans;
     this.pins = residentPaths.getPins();
     this.subtrees = new Subtrees(context.getScheduler(), index);
     this.fetches = new Fetches(context, engine, residentPaths, canDownload);
@@ -91,7 +95,18 @@ public final class OnDemandFiles {
       evictions.endEviction(ancestor);
     }
     cache.recordUse(path);
-    return path.isEmpty() ? CompletableFuture.completedFuture(null) : fetches.fetchPath(path);
+    return path.isEmpty()
+        ? CompletableFuture.completedFuture(null)
+        : Futures.composeCancellable(fetches.fetchPath(path), _ -> awaitDirectoryScan(path));
+  }
+
+  /** Only its recorded inode identifies an empty directory after a rename. */
+  private CompletableFuture<Void> awaitDirectoryScan(String path) {
+    if (!index.isLocalDirectory(path)) {
+      return CompletableFuture.completedFuture(null);
+    }
+    scans.scanPath(path, Lane.INTERACTIVE, context.getGeneration());
+    return context.generations().awaitWork(Generations.Kind.LISTING);
   }
 
   /** Durably pins {@code path} and starts its downloads. Fails if they do not fit on the disk. */
@@ -105,11 +120,15 @@ public final class OnDemandFiles {
         .thenCompose(usableBytes ->
             computeUsage(path)
                 .thenCompose(usage ->
-                    usage.missingBytes() > usableBytes
+                    usage.missingBytes() > Math.max(0, usableBytes - DiskReserve.RESERVE_BYTES)
                         ? CompletableFuture.<Usage>failedFuture(
                             new IOException(
-                                "pinning '%s' downloads %d bytes, but the disk has %d free"
-                                    .formatted(path, usage.missingBytes(), usableBytes)))
+                                "pinning '%s' downloads %d MiB, but the disk has %d MiB free, of which %d MiB stay unused"
+                                    .formatted(
+                                        path.isEmpty() ? context.folderName() : path,
+                                        Math.ceilDiv(usage.missingBytes(), 1 << 20),
+                                        usableBytes >> 20,
+                                        DiskReserve.RESERVE_BYTES >> 20)))
                         : startPin(path).thenApply(_ -> usage)));
   }
 

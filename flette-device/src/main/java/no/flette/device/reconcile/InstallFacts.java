@@ -11,8 +11,8 @@ import org.jspecify.annotations.Nullable;
  * @param age the time since the path was first requested
  * @param plan the plan for the path's own versions
  * @param operation from a command, {@code plan}, or the plan of the path's owner
- * @param isRequired whether other paths wait for this one, or have rows below it. Set only for an
- *     unmatched file, an unscanned name that is taken, and an implied directory.
+ * @param isRequired whether a user or other paths wait for this one, or it has rows below it. Set
+ *     only for an unmatched file, an unscanned name that is taken, and an implied directory.
  * @param isProjecting whether the index is still moving the descendants of a directory to or from
  *     the path
  * @param hasDepartedFile whether the local file was renamed or deleted in a segment that is missing

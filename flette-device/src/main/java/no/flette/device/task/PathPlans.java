@@ -177,7 +177,9 @@ public final class PathPlans {
   private boolean hasSyncedDescendant(String directory) {
     return index.listChildren(directory).stream()
         .filter(child ->
-            child.isLive() && context.filter().classifyEntry(child) == PathFilter.Verdict.SYNCED)
+            child.isLive()
+                && (context.filter().classifyEntry(child) == PathFilter.Verdict.SYNCED
+                    || context.filter().isOnlyOnGrid(child)))
         .anyMatch(child -> !child.getLive().isEmpty() || hasSyncedDescendant(child.path()));
   }
 

@@ -10,8 +10,8 @@ import no.flette.platform.fs.NoSpaceException;
  * Keeps one folder's downloads from filling its disk, which would also stop the index and the
  * user's saves. Blocking and thread-safe.
  */
-final class DiskReserve {
-  static final long RESERVE_BYTES = 64 << 20;
+public final class DiskReserve {
+  public static final long RESERVE_BYTES = 64 << 20;
 
   /** Space that is promised to one download and not yet written. */
   final class Claim implements Closeable {

@@ -374,6 +374,27 @@ class OnDemandScenarioTest extends BaseHistoryScenarioTest {
     assertThat(beta.listEntries()).doesNotContainKey("top.txt");
   }
 
+  @Test
+  void restoreFollowsTheOwnDeleteOfAPartlyFetchedDirectory() throws IOException {
+    HistoryApi.Source version = toSource(listVersions(alpha, "d/a.dwg").getFirst());
+    fetchPath("d/a.dwg");
+    beta.getDisk().deleteRecursively("d");
+    syncAfterDelay();
+
+    assertThat(restorePath(beta, "d/a.dwg", version).restoredCount()).isOne();
+    syncAfterDelay();
+    assertThat(alpha.readAllTexts()).isEqualTo(FILES);
+  }
+
+  @Test
+  void directoryThatIsRenamedJustAfterItsFetchTakesItsFiles() throws IOException {
+    fetchPath("d/e");
+    beta.getDisk().renamePath("d/e", "d/r");
+    syncAfterDelay();
+
+    assertThat(alpha.readAllTexts()).containsOnlyKeys("top.txt", "d/a.dwg", "d/b.dwg", "d/r/c.dwg");
+  }
+
   private static void exchangeDirectories(SimulatedDevice device) throws IOException {
     device.getDisk().renamePath("d", "t");
     device.getDisk().renamePath("x", "d");
