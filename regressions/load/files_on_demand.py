@@ -272,7 +272,10 @@ def check_pin_follows_exchange(case):
     case.run_shell(case.desktop, "mv D T; mv E D; mv T E")
     case.wait_until_synced()
     case.run_shell(case.desktop, "echo n > D/n")
-    case.check_trees("E/a=a E/b=b E/S/c=c D/a=ea D/e=e D/n=n", "D/a=ea D/e=e D/n=n")
+    case.check_trees("E/a=a E/b=b E/S/c=c D/a=ea D/e=e D/n=n")
+    case.check_condition(case.run_flette("pin", "", "--list").split() == [f"a/{case.name}/D"], "only D is pinned")
+    # The files of E may be cached, since they can arrive before the pin moves.
+    case.check_condition({"D/a=ea", "D/e=e", "D/n=n"} <= set(case.read_tree(case.laptop)), "the laptop has all of D")
 
 
 def check_pin_survives_save_with_backup(case):
