@@ -182,3 +182,18 @@ A model that wrote none of the code read every hunk that removes a line from a t
 | `ReconcilerTest`, `CheckerTest`, the promise checker's options | New fields. Without the new options, a seed draws the same workload and faults. |
 | `ScaleWorkloadTest` | As strict. The check of P5 has moved to `requireValid`, which both commands call. |
 | A withheld file that the simulated user releases may be published again | Looser, for a user's action, and only if its version may be collected. But the excuse is the version's, so it also covers other devices, for the rest of the run. |
+
+## After ed2d2aac
+
+The same reviewer read the later hunks that remove a line, and all changes of the simulator's oracles and the promise checker. Nothing was run for this.
+
+| Change | Verdict |
+|---|---|
+| `races_at_upgrade.py`, the own read under Wine | Stricter: 18 exact trees instead of 2 expected failures, and no exclusion. |
+| The page's tests, `DeviceUndoScenarioTest`, `SearchScenarioTest`, `RootEvidenceTest`, `MonitorTest`, `FolderAlertsTest`, `IncrementalProjectionTest` | The same assertions, with new parameters or moved helpers. |
+| `StaleSaveScenarioTest` syncs the disk before a reboot | The one earlier row with a reboot expects no conflict, so it cannot pass because of that. No row loses unsynced evidence. |
+| `UnobservedSaves`: an overwrite may conflict if a stop hid it | **Looser, as the promise now is.** It closes U23 by accepting a needless conflict, which keeps both versions. It needs an earlier load under a lock file, and a stop. |
+| A forgotten rename's duplicates, a delayed touch, an overwritten merge, a rejection on full servers, a late rename's successor, a released save | Looser for one history each. None excuses a missing version: they allow a record, or a tree with both texts. |
+| `PublicationMonitor` accepts any claim | The random users make none, so a claim without a user's action would pass. |
+| The promise checker accepts a directory's earlier name | The outcomes are right. But it also accepted an overwritten version at that name while an offline device's rename was unacknowledged. |
+| `files_on_demand.py pin_follows_exchange` allows cached files of the other directory | The pin and its files are exact. The reviewer made this change, so it is not independently reviewed. |
