@@ -18,6 +18,7 @@ import { previewDeviceUndo } from "./undo.js";
  * @property {string} path
  * @property {string} [former_path]
  * @property {boolean} is_directory
+ * @property {boolean} is_present
  * @property {string} device
  * @property {number} time_millis
  * @property {number} first_time_millis
@@ -190,7 +191,7 @@ function createChangeCells(filter, row) {
   /** @param {string} text @param {Partial<Filter>} changes */
   const createFilterLink = (text, changes) =>
     createElement("a", { href: formatUrl("activity", { ...filter, after: "", ...changes }) }, text);
-  const hasListing = row.is_directory && !action.endsWith("deleted");
+  const hasListing = row.is_directory && row.is_present;
   return [
     createElement(
       "div",
@@ -206,6 +207,8 @@ function createChangeCells(filter, row) {
         action.endsWith("deleted") ? "warning" : "neutral",
         ACTION_LABELS[action] + (isBurst ? ` ${formatCount(row.file_count, "file")}` : ""),
       ),
+      action === "deleted" && row.is_present && createHint("Exists now"),
+      !action.endsWith("deleted") && !row.is_present && createHint("Deleted since"),
       (action === "imported" || version !== undefined) && createHint(formatBytes(row.size)),
     ),
     createFilterLink(device, { device }),

@@ -5,6 +5,7 @@ import { createBadge, createButton, createElement, createFileLink, createHint } 
 import { createNotice, createPageLinks, renderChanges, setChildren } from "./dom.js";
 import { createDownloadButton, createPreview } from "./download.js";
 import { formatBytes, formatError, formatPath, formatTime, formatUrl, getName } from "./format.js";
+import { readPins } from "./on-demand.js";
 
 /** @import { Page, View } from "./api.js" */
 
@@ -22,6 +23,7 @@ export function createConflictsView(selectedFolder, after, deviceName) {
   const refreshNotice = createElement("div", { className: "overlay" });
   const list = createElement("div");
   let folder = selectedFolder;
+  let isOnDemand = false;
 
   /** @type {Conflict[]} */
   let unresolved = [];
@@ -36,7 +38,7 @@ export function createConflictsView(selectedFolder, after, deviceName) {
   /** @param {Conflict} conflict @returns {HTMLElement} */
   function createCard(conflict) {
     const { folder: name, path, versions } = conflict;
-    const card = createConflictCard(conflict, deviceName, async (version) => {
+    const card = createConflictCard(conflict, deviceName, isOnDemand, async (version) => {
       try {
         await sendRequest("POST", "folder/keep", {
           folder: name,
@@ -124,6 +126,7 @@ export function createConflictsView(selectedFolder, after, deviceName) {
           ),
         ),
       );
+      isOnDemand = folder !== "" && (await readPins(folder)) !== null;
       const page = await readPage();
       const current = page.items.filter(isUnresolved);
       const isStale = JSON.stringify(current) !== JSON.stringify(unresolved);
@@ -172,9 +175,10 @@ async function findRenamedConflict({ folder, versions }) {
 /**
  * @param {Conflict} conflict
  * @param {string} deviceName
+ * @param {boolean} isOnDemand whether the files of the versions may be absent from the disk
  * @param {(version: string) => Promise<boolean>} tryKeepVersion
  */
-function createConflictCard({ folder, path, versions }, deviceName, tryKeepVersion) {
+function createConflictCard({ folder, path, versions }, deviceName, isOnDemand, tryKeepVersion) {
   const title = createElement("h2", {}, createFileLink(folder, path, formatPath(folder, path)));
   const choices = createElement("div", { className: "versions" });
   /** @type {[Version, HTMLElement][]} */
@@ -199,7 +203,8 @@ function createConflictCard({ folder, path, versions }, deviceName, tryKeepVersi
           version.device === deviceName && createBadge("neutral", "This computer"),
         ),
         createElement("p", {}, `${formatTime(version.time_millis)} · ${formatBytes(version.size)}`),
-        createHint("File: ", createElement("span", { className: "name" }, getName(version.file))),
+        !isOnDemand &&
+          createHint("File: ", createElement("span", { className: "name" }, getName(version.file))),
         preview,
         createDownloadButton(folder, path, version.version, version.size),
         button,

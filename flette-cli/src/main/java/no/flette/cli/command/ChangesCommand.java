@@ -99,16 +99,16 @@ final class ChangesCommand extends HomeCommand {
     if (page.changes().isEmpty()) {
       printLine("no matching changes in " + target);
     }
-    page.changes().forEach(row -> printLine(formatRow(row)));
+    page.changes().forEach(row -> printLine(formatRow(page.folder(), row)));
     if (page.nextCursor() != null) {
       printLine("for older changes, add --after " + page.nextCursor());
     }
     page.problems().forEach(problem -> printLine("partial view: " + problem));
   }
 
-  private static String formatRow(ChangePage.Row row) {
+  private static String formatRow(String folder, ChangePage.Row row) {
     String suffix = row.isDirectory() ? "/" : "";
-    String path = (row.path().isEmpty() ? "." : row.path()) + suffix;
+    String path = row.path().isEmpty() ? "in " + folder : row.path() + suffix;
     String subject =
         switch (row.action()) {
           case IMPORTED ->
@@ -119,11 +119,18 @@ final class ChangesCommand extends HomeCommand {
                   ? path
                   : "%s  (was %s%s)".formatted(path, row.formerPath(), suffix);
         };
-    return "%s  %-12s  %-12s  %s"
+    String state =
+        switch (row.action()) {
+          case MASS_DELETED -> "";
+          case DELETED -> row.isPresent() ? "  (exists now)" : "";
+          default -> row.isPresent() ? "" : "  (deleted since)";
+        };
+    return "%s  %-12s  %-12s  %s%s"
         .formatted(
             Times.formatTime(row.timeMillis(), ZoneId.systemDefault()),
             row.device(),
             row.action().toString().replace('_', ' '),
-            subject);
+            subject,
+            state);
   }
 }

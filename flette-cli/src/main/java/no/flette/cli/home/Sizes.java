@@ -26,6 +26,11 @@ public final class Sizes {
   }
 
   public static String formatBytes(long bytes) {
+    if (bytes < 1L << 20) {
+      return bytes < 1L << 10
+          ? bytes + " B"
+          : String.format(Locale.ROOT, "%.1f KiB", bytes / (double) (1 << 10));
+    }
     return bytes < 1L << 30
         ? String.format(Locale.ROOT, "%.1f MiB", bytes / (double) (1 << 20))
         : String.format(Locale.ROOT, "%.1f GiB", bytes / (double) (1 << 30));

@@ -45,7 +45,7 @@ final class ChangeListing {
     this.nameQuery = NameQuery.parseQuery(query.searchText());
     this.reader = reader;
     this.initialProblems = initialProblems;
-    this.rows = new ChangeRows(tree::resolveChain, query.isExpanded());
+    this.rows = new ChangeRows(tree, query);
   }
 
   /**

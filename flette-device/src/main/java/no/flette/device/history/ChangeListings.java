@@ -20,7 +20,7 @@ import no.flette.platform.Scheduler;
 
 /** Keeps the recent listings of one folder, so that later changes do not shift their pages. */
 final class ChangeListings {
-  private static final int MAX_LISTING_COUNT = 8;
+  private static final int MAX_LISTING_COUNT = 4;
   private static final Duration IDLE_TIMEOUT = Duration.ofMinutes(15);
 
   /** A device's clock is corrected only if it is more than 5 s off the servers' time. */

@@ -38,6 +38,7 @@ public record ChangePage(
    * @param path the present path, or where the entry would be if it were not deleted. For an import
    *     or mass delete, the deepest directory that contains all its files.
    * @param formerPath the source of a rename; otherwise the path at the time, if it differs
+   * @param isPresent whether the folder has an entry at {@code path} now
    * @param firstTimeMillis differs from {@code timeMillis} only in an import or mass delete
    * @param size the saved bytes
    * @param version the ID of a saved file version, as in {@link HistoryApi.HistoryEntry#version}
@@ -47,6 +48,7 @@ public record ChangePage(
       String path,
       @Nullable String formerPath,
       boolean isDirectory,
+      boolean isPresent,
       String device,
       long timeMillis,
       long firstTimeMillis,

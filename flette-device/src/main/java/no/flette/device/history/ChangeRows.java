@@ -9,9 +9,8 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Queue;
 import java.util.Set;
-import java.util.function.Function;
 import no.flette.core.Chain;
-import no.flette.core.PathKeys;
+import no.flette.core.FileId;
 import no.flette.device.history.ChangePage.Action;
 import no.flette.device.history.ChangePage.Row;
 import org.jspecify.annotations.Nullable;
@@ -29,6 +28,7 @@ final class ChangeRows {
   private static final class Burst {
     final ChangeEvent newest;
     long firstMillis;
+    long lastMillis;
     long fileCount;
     long size;
 
@@ -40,6 +40,7 @@ final class ChangeRows {
     Burst(ChangeEvent newest) {
       this.newest = newest;
       this.firstMillis = newest.timeMillis();
+      this.lastMillis = newest.timeMillis();
     }
 
     boolean isLarge() {
@@ -54,17 +55,17 @@ final class ChangeRows {
 
   private record Slot(ChangeEvent event, @Nullable Burst burst) {}
 
-  private final Function<Chain, String> resolveChain;
-  private final boolean isExpanded;
+  private final IndexTree tree;
+  private final ChangeQuery query;
   private final Map<BurstKey, Burst> openBursts = new HashMap<>();
   private final Queue<Slot> slots = new ArrayDeque<>();
+  private final Set<FileId> listedNodes = new HashSet<>();
   private final Set<String> listedPaths = new HashSet<>();
   private final List<Row> rows = new ArrayList<>();
 
-  /** {@code resolveChain} returns the present path of a chain's node. */
-  ChangeRows(Function<Chain, String> resolveChain, boolean isExpanded) {
-    this.resolveChain = resolveChain;
-    this.isExpanded = isExpanded;
+  ChangeRows(IndexTree tree, ChangeQuery query) {
+    this.tree = tree;
+    this.query = query;
   }
 
   /** Returns the finished rows. Later calls only append to them. */
@@ -73,7 +74,8 @@ final class ChangeRows {
   }
 
   void addEvent(ChangeEvent event) {
-    if (isExpanded || (event.action() != Action.CREATED && event.action() != Action.DELETED)) {
+    if (query.isExpanded()
+        || (event.action() != Action.CREATED && event.action() != Action.DELETED)) {
       slots.add(new Slot(event, null));
       return;
     }
@@ -81,7 +83,7 @@ final class ChangeRows {
     Burst burst = openBursts.get(key);
     if (burst == null
         || !burst.acceptsTime(event.timeMillis())
-        || event.timeMillis() > burst.newest.timeMillis()) {
+        || event.timeMillis() > burst.lastMillis + DeleteGroup.MAX_GAP_MILLIS) {
       burst = new Burst(event);
       openBursts.put(key, burst);
     }
@@ -89,6 +91,7 @@ final class ChangeRows {
       slots.add(new Slot(event, burst));
     }
     burst.firstMillis = Math.min(burst.firstMillis, event.timeMillis());
+    burst.lastMillis = Math.max(burst.lastMillis, event.timeMillis());
     if (!event.isDirectory()) {
       addFile(burst, event);
     }
@@ -125,7 +128,7 @@ final class ChangeRows {
     Chain parent = event.chain().parent();
     String directory = burst.directory;
     if (directory == null || !(directory.isEmpty() || Objects.equals(parent, burst.lastParent))) {
-      String path = parent == null ? "" : resolveChain.apply(parent);
+      String path = parent == null ? "" : tree.resolveChain(parent);
       burst.directory = directory == null ? path : DeleteGroup.findCommonPath(directory, path);
     }
     burst.lastParent = parent;
@@ -134,14 +137,16 @@ final class ChangeRows {
   }
 
   private void addBurstRow(Burst burst) {
+    String directory = Objects.requireNonNull(burst.directory);
     rows.add(
         new Row(
             burst.newest.action() == Action.CREATED ? Action.IMPORTED : Action.MASS_DELETED,
-            Objects.requireNonNull(burst.directory),
+            directory,
             null,
             true,
+            directory.isEmpty() || tree.index().getEntry(directory).isLive(),
             burst.newest.device(),
-            burst.newest.timeMillis(),
+            burst.lastMillis,
             burst.firstMillis,
             burst.fileCount,
             burst.size,
@@ -149,8 +154,21 @@ final class ChangeRows {
   }
 
   private void addPathRow(ChangeEvent event) {
-    String path = resolveChain.apply(event.chain());
-    if (!listedPaths.add(event.isDirectory() ? PathKeys.joinPath(path, "") : path)) {
+    FileId node = event.chain().getNode();
+    if (listedNodes.contains(node)) {
+      return;
+    }
+    String path = tree.resolveChain(event.chain());
+    boolean isPresent = tree.index().getEntry(path).isLive();
+    // The change that has kept or replaced the entry gets the row, unless a filter may hide it.
+    if (event.action() == Action.DELETED
+        && isPresent
+        && query.device().isEmpty()
+        && query.untilMillis() == Long.MAX_VALUE) {
+      return;
+    }
+    listedNodes.add(node);
+    if (!listedPaths.add(path)) {
       return;
     }
     String formerPath = Objects.requireNonNullElseGet(event.sourcePath(), event.chain()::getPath);
@@ -161,6 +179,7 @@ final class ChangeRows {
             path,
             formerPath.equals(path) ? null : formerPath,
             event.isDirectory(),
+            isPresent,
             event.device(),
             event.timeMillis(),
             event.timeMillis(),

@@ -46,6 +46,13 @@ class ChangeListingScenarioTest extends BaseHistoryScenarioTest {
           write A/a.dwg x; write A/S/s.dwg y        |         |       | s/*.dwg | edited A/S/s.dwg
           write A/a.dwg x; write B/Blå.dwg y        |         |       | BLÅ     | edited B/Blå.dwg
           mv A/b.pdf B/z.pdf; write B/z.pdf x       |         |       | b.pdf   | edited B/z.pdf
+          write a x; mv a b; write b y; mv b c; rm c |        |       |         | deleted c
+          write A/a.dwg x; beta rm A/a.dwg          |         | d002  |         | edited A/a.dwg (absent)
+          rm A/a.dwg; beta write A/a.dwg x          |         | d002  |         | deleted A/a.dwg (present)
+          replace A/a.dwg B/Blå.dwg                 | B       |       |         | created B/Blå.dwg
+          write A/t.dwg x && replace A/t.dwg A/a.dwg |        |       |         | edited A/a.dwg
+          beta pause; beta write A/a.dwg x; rm A/a.dwg; beta resume   | | |     | edited A/a.dwg
+          beta pause; beta mv A/a.dwg z.dwg; rm A/a.dwg; beta resume  | | |     | renamed z.dwg from A/a.dwg
           """)
   void listsTheNewestSelectedChangeOfEachFile(
       String commands,
@@ -153,11 +160,14 @@ class ChangeListingScenarioTest extends BaseHistoryScenarioTest {
   }
 
   private static String formatRow(Row row) {
-    return "%s %s%s%s"
+    return "%s %s%s%s%s"
         .formatted(
             row.action().toString(),
             row.path(),
             row.isDirectory() ? "/" : "",
-            row.formerPath() == null ? "" : " from " + row.formerPath());
+            row.formerPath() == null ? "" : " from " + row.formerPath(),
+            row.isPresent() == (row.action() != Action.DELETED)
+                ? ""
+                : row.isPresent() ? " (present)" : " (absent)");
   }
 }
