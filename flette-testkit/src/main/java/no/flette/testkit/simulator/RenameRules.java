@@ -1,7 +1,10 @@
 package no.flette.testkit.simulator;
 
 import java.time.Duration;
+import java.util.Set;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
+import no.flette.core.PathKeys;
 
 /** Decides, from a {@link History} alone, what a device must publish for a rename. */
 final class RenameRules {
@@ -74,6 +77,32 @@ final class RenameRules {
     return version.possibleChildren.stream().anyMatch(child -> child.isTreeDelete)
         && version.unselectedTargets.stream()
             .anyMatch(target -> history.renames.listNewPaths(target, "").contains(path));
+  }
+
+  /**
+   * Returns whether {@code version} may be back at its own path. Another user has renamed its file
+   * without it, and a delete has removed that rename. Since then it has only moved with directories.
+   */
+  static boolean losesRenameToDelete(Write version) {
+    Set<Write> aliases = RenameGraph.computeClosure(version, name -> name.renameTargets.stream());
+    return aliases.stream()
+            .flatMap(alias -> alias.possibleChildren.stream())
+            .map(change -> change.pairedWrite == null ? null : change.pairedWrite.rename)
+            .allMatch(rename ->
+                rename != null
+                    && rename.isDirectory
+                    && !PathKeys.isWithin(version.path, rename.source))
+        && version.certainParents.stream()
+            .flatMap(parent -> parent.renameTargets.stream())
+            .filter(target -> target.rename != null && !target.rename.isDirectory)
+            .flatMap(target ->
+                RenameGraph.computeClosure(
+                    target,
+                    write ->
+                        Stream.concat(
+                            write.possibleChildren.stream(), write.renameTargets.stream()))
+                    .stream())
+            .anyMatch(change -> change.isDelete() && change.pairedWrite == null);
   }
 
   /** A duplicate of {@code version} is a new file, which follows only the renames of its path. */

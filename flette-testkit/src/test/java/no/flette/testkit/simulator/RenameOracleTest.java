@@ -274,6 +274,22 @@ class RenameOracleTest {
     assertRejected(Invariant.P2_REPLACED, edit.getKey(), successor);
   }
 
+  @Test
+  void editReturnsToItsPathOnlyIfADeleteHasRemovedItsFilesRename() {
+    Write edit = changeOriginal("y", 2);
+    Write moved = renameFile("x", ORIGINAL, "e/b.dwg");
+    Write delete =
+        history.addWrite(
+            "y", new VersionKey("e/b.dwg", Write.NO_CONTENT), List.of(new VersionKey("e/b.dwg", 2)));
+    Write target = history.addWrite("y", new VersionKey("f/b.dwg", 2), List.of());
+    history.pairWrites(history.renames.addRename("e", "f", true), delete, target);
+    assertRejected(Invariant.P2_REPLACED, edit.getKey());
+
+    history.addWrite("x", new VersionKey("e/b.dwg", Write.NO_CONTENT), List.of(moved.getKey()));
+
+    assertAccepted(edit.getKey());
+  }
+
   private void addChoice(Write version) {
     version.choices.add(
         history.addWrite("y", new VersionKey(version.path, Write.NO_CONTENT), List.of()));
