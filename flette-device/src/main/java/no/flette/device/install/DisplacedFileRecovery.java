@@ -122,13 +122,18 @@ public final class DisplacedFileRecovery {
   }
 
   /**
-   * Adds the paths of saves that only the history has, because they were deleted or renamed since.
+   * Finds the saves that only the history has, because they were replaced, deleted or renamed since,
+   * and adds their paths.
    */
   private CompletableFuture<Void> findFormerPaths(
       List<Orphans.DisplacedFile> files, Map<Long, @Nullable String> pathsByDigest) {
     List<Orphans.DisplacedFile> saves =
         files.stream()
-            .filter(file -> file.isSave() && pathsByDigest.get(file.name().pathDigest()) == null)
+            .filter(Orphans.DisplacedFile::isSave)
+            .filter(file -> {
+              String path = pathsByDigest.get(file.name().pathDigest());
+              return path == null || !isLive(path, file.snapshot());
+            })
             .toList();
     if (saves.isEmpty()) {
       return CompletableFuture.completedFuture(null);

@@ -85,6 +85,23 @@ class RedundantVersionScenarioTest extends BaseHistoryScenarioTest {
   }
 
   @Test
+  void replacedDisplacedSaveIsNotPublishedAgainAfterALostIndexAndJournal() throws IOException {
+    writeAndSync(alpha, PATH, "first");
+    runFor(5);
+    beta.getDisk().setWritersUnknown(true);
+    runBefore(beta, Operation.REPLACE, PATH, () -> beta.writeText(PATH, "racing save"));
+    alpha.writeText(PATH, "second");
+    syncAfterDelay();
+    writeAndSync(beta, PATH, "its successor");
+
+    beta.wipeIndexAndJournal();
+    beta.startProcess();
+    syncAfterDelay();
+
+    assertThat(alpha.readAllTexts().values()).containsExactlyInAnyOrder("second", "its successor");
+  }
+
+  @Test
   void renamedMainFileSurvivesTheDeleteOfItsWholeConflict() throws IOException {
     setPaused(beta, true);
     beta.writeText(PATH, "from beta");
