@@ -260,7 +260,16 @@ final class UnitScheduler implements SegmentLane.Listener, Outbox.Listener {
         getListener().onSaveCollected(path);
       }
     }
+    // A wait must not complete while a power loss could bring the entries back.
+    Generations generations = context.generations();
+    long generation =
+        entries.stream()
+            .mapToLong(entry -> entry.unit.generation)
+            .reduce(generations.getCurrent(), Math::min);
+    generations.addWork(Generations.Kind.PUBLICATION, generation);
     withdrawEntries(entries.stream().filter(QueueEntry::isUnsealed).toList());
+    context.syncIndex(
+        Lane.BULK, () -> generations.removeWork(Generations.Kind.PUBLICATION, generation));
     return CompletableFuture.completedFuture(null);
   }
 

@@ -9,6 +9,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
+import java.util.concurrent.atomic.AtomicBoolean;
 import no.flette.server.config.ServerConfig;
 import no.flette.simulation.SimulatedDisk;
 import no.flette.testkit.simulator.SimulatedCluster;
@@ -93,6 +94,27 @@ class FullGridScenarioTest {
 
     assertThat(bulkWriter.listEntries()).containsOnlyKeys("plan.dwg");
     assertThat(trySave(bulkWriter, "large.bin", 4_000_000)).isTrue();
+  }
+
+  @Test
+  void withdrawnSaveStaysWithdrawnAfterAWaitAndAPowerLoss() throws IOException {
+    cluster.getServers().forEach(server -> server.getDisk().setUsableBytes(RESERVED_BYTES * 3 / 4));
+    otherWriter.getDisk().createSymlink("link", "target");
+    cluster.getWorld().runFor(Duration.ofSeconds(15));
+    otherWriter.getDisk().deleteFile("link");
+    otherWriter.getDisk().syncAll();
+    otherWriter.awaitAcknowledged();
+    otherWriter.getNode().losePower();
+    cluster.getServers().forEach(server -> server.getDisk().setUsableBytes(FREE_BYTES * 100L));
+    AtomicBoolean isPublished = new AtomicBoolean();
+    bulkWriter
+        .getNode()
+        .setOperationHook((_, _, path) -> isPublished.compareAndSet(false, path.equals("link")));
+
+    cluster.startAll();
+    cluster.getWorld().runFor(Duration.ofSeconds(30));
+
+    assertThat(isPublished).isFalse();
   }
 
   @ParameterizedTest
