@@ -237,6 +237,9 @@ the fix and passed; the others were classified from their traces. The other chec
 | 55678 | [A lapse of write access withdraws half of a rename](bugs/lapse-withdraws-overwritten-target.md) | Fixed |
 | 45710 | A clone restarts with the queued rename of an implied directory, and merges a checkpoint with its original's dots. It takes the rename for a collected one, so the files return to the old name. `CollectedRenameScenarioTest#renameOfAnImplied*` is that history. | [Fixed](bugs/withdrawn-rename-loses-last-copy.md) (U17) |
 | 47051 | `mv d r; mv r/e s`, and a new `d/e/c` within 1 s, are captured file by file, so conflict copies become ordinary files. | [Fixed](bugs/moved-copy-left-its-conflict.md) |
+| 91708 on bd514d7e | [An I/O error turns an installed move into a rename](bugs/io-error-turns-installed-move-into-rename.md) | Fixed |
+| 27961 on 2d053e98 | [A replaced displaced save returns](bugs/replaced-displaced-save-returns.md) | Fixed |
+| 37613 on 2d053e98 | [A wait precedes a durable withdrawal](bugs/wait-precedes-durable-withdrawal.md) | Fixed |
 
 ### Errors of the oracle
 
@@ -256,6 +259,11 @@ Each correction accepts one history that [the rules](tree-model.md) decide. `Ren
 | 13255 on ed2d2aac | A wait that names a blocked new name has not acknowledged the delete of the old name. |
 | 12953, 17561 on ed2d2aac | After a loss of index and journal under an unpublished rename, an empty directory or a conflict copy at its target is published again too. |
 | 11627, 17465, 22463 on ed2d2aac | [A save that a stop hides conflicts](bugs/oracle-rejects-conflict-after-a-stop.md) with the version that it overwrote (U23). |
+| 91855 on bd514d7e | Without an index, a `touch` is a save. Its delayed copy is published if the file is then overwritten. |
+| 92628 on bd514d7e; 25054, 31662 on 2d053e98 | A directory's rename that is found late moves the old name's new files into its successor. |
+| 31271 on 2d053e98 | After a delete has removed a rename, a concurrent edit is under the name at which it was saved. |
+| 32716 on 2d053e98 | A choice keeps its user's next save if the device sees that first. |
+| 33553 on 2d053e98 | A wait that names a rename's blocked old directory has not acknowledged the new name. |
 
 Seed 58060 is probably like 46515, but its device excluded the file between the rename and its capture. The oracle still rejects that.
 

@@ -234,6 +234,7 @@ final class RecordedEditor {
             seen != null && replacesSeen ? List.of(seen.key()) : List.of());
     if (seen != null && replacesSeen) {
       save.sparedVersions.addAll(listSiblings(seen));
+      save.inheritQueuedChoices();
     }
     return save;
   }

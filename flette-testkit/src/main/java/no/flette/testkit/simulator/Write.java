@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import no.flette.device.reconcile.DeleteRules;
 import org.jspecify.annotations.Nullable;
 
 /** One save or delete of one path by a simulated user, and its edges in the ancestry graph. */
@@ -147,11 +148,21 @@ final class Write {
 
   /**
    * Returns whether a wait that names {@code blockedPath} may leave this write unacknowledged. The
-   * delete of an old name waits for the new name.
+   * two halves of a rename are blocked together.
    */
   boolean mayBeQueuedAt(String blockedPath) {
     return queuedPaths.stream().anyMatch(queued -> Oracle.areRelated(queued, blockedPath))
-        || (pairedWrite != null && pairedWrite.mayBeQueuedAt(blockedPath));
+        || (pairedWrite != null && pairedWrite.mayBeQueuedAt(blockedPath))
+        || (rename != null && Oracle.areRelated(rename.source, blockedPath));
+  }
+
+  /** A device may see this save before its user's earlier choice, which then keeps this version. */
+  void inheritQueuedChoices() {
+    certainParents.stream()
+        .flatMap(parent -> parent.choices.stream())
+        .filter(choice -> choice.machine.equals(machine) && !choice.isAcknowledged())
+        .filter(choice -> timeNanos - choice.timeNanos < DeleteRules.SETTLE_DELAY.toNanos())
+        .forEach(choices::add);
   }
 
   VersionKey getKey() {

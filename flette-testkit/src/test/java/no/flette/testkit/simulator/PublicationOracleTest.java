@@ -76,6 +76,8 @@ class PublicationOracleTest {
     assertThat(save.possibleChildren.getFirst().mayBeQueuedAt("b.dwg")).isTrue();
     assertThat(save.possibleChildren.getFirst().mayBeQueuedAt("c.dwg")).isFalse();
     assertThat(save.mayBeQueuedAt("b.dwg")).isFalse();
+    assertThat(save.renameTargets.getFirst().mayBeQueuedAt("a.dwg")).isTrue();
+    assertThat(save.renameTargets.getFirst().mayBeQueuedAt("c.dwg")).isFalse();
   }
 
   @Test

@@ -290,6 +290,19 @@ class RenameOracleTest {
     assertAccepted(edit.getKey());
   }
 
+  @Test
+  void saveInheritsOnlyItsOwnUsersQueuedChoice() {
+    addChoice(history.getWrites().getFirst());
+    List<Write> saves = List.of(changeOriginal("y", 2), changeOriginal("z", 3));
+    saves.forEach(Write::inheritQueuedChoices);
+    history.acknowledgeOperations("y", _ -> true);
+    Write later = changeOriginal("y", 4);
+    later.inheritQueuedChoices();
+    assertThat(saves.getFirst().choices).hasSize(1);
+    assertThat(saves.getLast().choices).isEmpty();
+    assertThat(later.choices).isEmpty();
+  }
+
   private void addChoice(Write version) {
     version.choices.add(
         history.addWrite("y", new VersionKey(version.path, Write.NO_CONTENT), List.of()));
