@@ -240,6 +240,7 @@ the fix and passed; the others were classified from their traces. The other chec
 | 91708 on bd514d7e | [An I/O error turns an installed move into a rename](bugs/io-error-turns-installed-move-into-rename.md) | Fixed |
 | 27961 on 2d053e98 | [A replaced displaced save returns](bugs/replaced-displaced-save-returns.md) | Fixed |
 | 37613 on 2d053e98 | [A wait precedes a durable withdrawal](bugs/wait-precedes-durable-withdrawal.md) | Fixed |
+| 41427 on 3abef747 | [An unscanned directory matches an empty sibling](bugs/unscanned-directory-matches-empty-sibling.md) | Fixed |
 
 ### Errors of the oracle
 

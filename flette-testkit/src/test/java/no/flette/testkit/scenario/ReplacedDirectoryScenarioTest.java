@@ -15,6 +15,7 @@ import no.flette.platform.fs.FileSystem.OpenMode;
 import no.flette.simulation.FileSystemProfile;
 import no.flette.simulation.OperationHook;
 import no.flette.simulation.SimulatedDisk;
+import no.flette.testkit.simulator.FileBackup;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -130,6 +131,28 @@ class ReplacedDirectoryScenarioTest extends BaseHistoryScenarioTest {
 
     resumeDevices();
     assertEverywhere(Map.of("E/a", "third"));
+  }
+
+  @Test
+  void unscannedDirectoryIsNotRenamedToAnEmptySiblingWithoutInodes() throws IOException {
+    startCluster(1, SERVER_COUNT, FileSystemProfile.WINDOWS);
+    beta.getDisk().setTimestampTick(Duration.ofSeconds(1));
+    alpha.getDisk().createDirectory("A");
+    writeAndSync(alpha, "D/a", "first");
+    runFor(5);
+    FileBackup backup = new FileBackup(beta.getDisk());
+    beta.getNode().crashNode();
+    for (String name : beta.getDisk().listNames("")) {
+      beta.getDisk().deleteRecursively(name);
+    }
+    backup.restoreFiles(/* keepsTimestamps= */ false);
+    beta.startProcess();
+    cluster.getWorld().runFor(Duration.ofMillis(2980));
+
+    beta.getDisk().renamePath("D", "F");
+    runFor(30);
+
+    assertThat(alpha.readAllTexts()).containsEntry("F/a", "first").doesNotContainKey("A/a");
   }
 
   @Test
