@@ -238,7 +238,7 @@ the fix and passed; the others were classified from their traces. The other chec
 | 45710 | A clone restarts with the queued rename of an implied directory, and merges a checkpoint with its original's dots. It takes the rename for a collected one, so the files return to the old name. `CollectedRenameScenarioTest#renameOfAnImplied*` is that history. | [Fixed](bugs/withdrawn-rename-loses-last-copy.md) (U17) |
 | 47051 | `mv d r; mv r/e s`, and a new `d/e/c` within 1 s, are captured file by file, so conflict copies become ordinary files. | [Fixed](bugs/moved-copy-left-its-conflict.md) |
 | 91708 on bd514d7e | [An I/O error turns an installed move into a rename](bugs/io-error-turns-installed-move-into-rename.md) | Fixed |
-| 27961 on 2d053e98 | [A replaced displaced save returns](bugs/replaced-displaced-save-returns.md) | Fixed |
+| 27961 on 2d053e98; 44643 on 3abef747 | [A replaced displaced save returns](bugs/replaced-displaced-save-returns.md) | Fixed |
 | 37613 on 2d053e98 | [A wait precedes a durable withdrawal](bugs/wait-precedes-durable-withdrawal.md) | Fixed |
 | 41427 on 3abef747 | [An unscanned directory matches an empty sibling](bugs/unscanned-directory-matches-empty-sibling.md) | Fixed |
 
@@ -265,6 +265,7 @@ Each correction accepts one history that [the rules](tree-model.md) decide. `Ren
 | 31271 on 2d053e98 | After a delete has removed a rename, a concurrent edit is under the name at which it was saved. |
 | 32716 on 2d053e98 | A choice keeps its user's next save if the device sees that first. |
 | 33553 on 2d053e98 | A wait that names a rename's blocked old directory has not acknowledged the new name. |
+| 43326 on 3abef747 | A file stays at its path if a user renames its directory and saves there at once. A colleague's rename of that directory does not take it. |
 
 Seed 58060 is probably like 46515, but its device excluded the file between the rename and its capture. The oracle still rejects that.
 

@@ -118,7 +118,7 @@ final class Oracle {
         if (isShownAs(write, key)
             && !RenameRules.survivesAsCopy(history, write, key.path())
             && !survivesByChoice(write)
-            && !(key.equals(write.getKey()) && RenameRules.losesRenameToDelete(write))
+            && !(key.equals(write.getKey()) && RenameRules.mayKeepItsPath(history, write))
             && !RenameRules.survivesUnselected(history, write, key.path())
             && !RenameRules.survivesAsDuplicate(history, write, key.path())
             && history.findVersions(key).stream()
@@ -184,7 +184,7 @@ final class Oracle {
     Set<Write> oldNames = RenameGraph.listOldNames(write);
     for (Write alias : RenameGraph.listAliases(write)) {
       if (oldNames.contains(alias)
-          ? shown.contains(alias.getKey()) && RenameRules.losesRenameToDelete(alias)
+          ? shown.contains(alias.getKey()) && RenameRules.mayKeepItsPath(history, alias)
           : shown.stream().anyMatch(key -> isShownAs(alias, key))) {
         return true;
       }

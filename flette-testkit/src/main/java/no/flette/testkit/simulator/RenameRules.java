@@ -1,10 +1,12 @@
 package no.flette.testkit.simulator;
 
 import java.time.Duration;
-import java.util.Set;
+import java.util.List;
+import java.util.Objects;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import no.flette.core.PathKeys;
+import org.jspecify.annotations.Nullable;
 
 /** Decides, from a {@link History} alone, what a device must publish for a rename. */
 final class RenameRules {
@@ -80,29 +82,50 @@ final class RenameRules {
   }
 
   /**
-   * Returns whether {@code version} may be back at its own path. Another user has renamed its file
-   * without it, and a delete has removed that rename. Since then it has only moved with directories.
+   * Returns whether {@code version} may be at its own path, although it has moved with directories.
    */
-  static boolean losesRenameToDelete(Write version) {
-    Set<Write> aliases = RenameGraph.computeClosure(version, name -> name.renameTargets.stream());
-    return aliases.stream()
+  static boolean mayKeepItsPath(History history, Write version) {
+    List<RenameGraph.@Nullable Rename> renames =
+        RenameGraph.computeClosure(version, name -> name.renameTargets.stream()).stream()
             .flatMap(alias -> alias.possibleChildren.stream())
-            .map(change -> change.pairedWrite == null ? null : change.pairedWrite.rename)
-            .allMatch(rename ->
-                rename != null
-                    && rename.isDirectory
-                    && !PathKeys.isWithin(version.path, rename.source))
-        && version.certainParents.stream()
-            .flatMap(parent -> parent.renameTargets.stream())
-            .filter(target -> target.rename != null && !target.rename.isDirectory)
-            .flatMap(target ->
-                RenameGraph.computeClosure(
-                    target,
-                    write ->
-                        Stream.concat(
-                            write.possibleChildren.stream(), write.renameTargets.stream()))
-                    .stream())
-            .anyMatch(change -> change.isDelete() && change.pairedWrite == null);
+            .map(RenameRules::findDirectoryRename)
+            .toList();
+    return !renames.contains(null)
+        && (isReusedByAnotherRenamer(history, version)
+            || (losesRenameToDelete(version)
+                && renames.stream()
+                    .filter(Objects::nonNull)
+                    .noneMatch(rename -> PathKeys.isWithin(version.path, rename.source))));
+  }
+
+  /** A file stays if a user renames its directory without that version, and saves at its old path. */
+  private static boolean isReusedByAnotherRenamer(History history, Write version) {
+    return history.getWrites(version.path).stream()
+        .anyMatch(delete ->
+            findDirectoryRename(delete) != null
+                && !version.possibleChildren.contains(delete)
+                && delete.certainParents.stream().anyMatch(version::hasCertainAncestor)
+                && history.mayBecomeEdit(delete));
+  }
+
+  /** Another user has renamed the file without {@code version}, and a delete has undone that. */
+  private static boolean losesRenameToDelete(Write version) {
+    return version.certainParents.stream()
+        .flatMap(parent -> parent.renameTargets.stream())
+        .filter(target -> target.rename != null && !target.rename.isDirectory)
+        .flatMap(target ->
+            RenameGraph.computeClosure(
+                target,
+                write ->
+                    Stream.concat(write.possibleChildren.stream(), write.renameTargets.stream()))
+                .stream())
+        .anyMatch(change -> change.isDelete() && change.pairedWrite == null);
+  }
+
+  /** Returns null unless {@code write} is an old path in the rename of a directory. */
+  private static RenameGraph.@Nullable Rename findDirectoryRename(Write write) {
+    RenameGraph.Rename rename = write.pairedWrite == null ? null : write.pairedWrite.rename;
+    return rename != null && rename.isDirectory ? rename : null;
   }
 
   /** A duplicate of {@code version} is a new file, which follows only the renames of its path. */

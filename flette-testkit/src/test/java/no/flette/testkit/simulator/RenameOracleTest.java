@@ -303,6 +303,27 @@ class RenameOracleTest {
     assertThat(later.choices).isEmpty();
   }
 
+  @Test
+  void editStaysInTheOldDirectoryOnlyIfAnotherRenamerHasReusedItsPath() {
+    Write edit = changeOriginal("y", 2);
+    for (Write version : List.of(history.getWrites().getFirst(), edit)) {
+      String machine = version.equals(edit) ? "z" : "x";
+      Write delete =
+          history.addWrite(
+              machine, new VersionKey(PATH, Write.NO_CONTENT), List.of(version.getKey()));
+      Write target =
+          history.addWrite(machine, new VersionKey(machine + "/a.dwg", version.contentId), List.of());
+      history.pairWrites(history.renames.addRename("draft", machine, true), delete, target);
+    }
+    assertThat(RenameRules.mayKeepItsPath(history, edit)).isFalse();
+    history.addWrite("z", new VersionKey(PATH, 3), List.of());
+    assertThat(RenameRules.mayKeepItsPath(history, edit)).isFalse();
+
+    history.addWrite("x", new VersionKey(PATH, 4), List.of());
+
+    assertThat(RenameRules.mayKeepItsPath(history, edit)).isTrue();
+  }
+
   private void addChoice(Write version) {
     version.choices.add(
         history.addWrite("y", new VersionKey(version.path, Write.NO_CONTENT), List.of()));
