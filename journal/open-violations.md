@@ -177,8 +177,8 @@ confirmed cause. Scripts are in `regressions/`.
 | U18 | Wrong | Seeds 4841, 7253, 56544, 59055, 64399 and 64629 of U16: a delete precedes its new name, or a leftover directory is published. | `DeleteOrderScenarioTest` | Fixed: [the order of an action](bugs/overwritten-version-goes-before-its-successor.md), [an unscanned directory](bugs/unscanned-successor-hides-new-name.md), [a restart](bugs/restart-forgets-queued-new-name.md), [the leftover](bugs/action-publishes-leftover-directory.md) |
 | U19 | Wrong | Seeds 5176 and 7109 on 676cb364: a colleague's new file does not follow a directory's rename, or follows the wrong one. | `ReplacedDirectoryScenarioTest#*WithoutARecordedInode`, `#birthTimePairs*` | [Fixed](bugs/directory-without-recorded-inode.md) |
 | U20 | Wrong | Seed 2664 on 676cb364: a device that has merged a KEEP of version 12 and the SAVE of its predecessor 10, but not 12's own SAVE, shows 10 as a conflict copy. The KEEP was sealed without the segment's context, so it does not replace 10. | `TreeModelTest#versionHasNoConflict*`; the expected failure `#keptVersionStillConflicts*` | [Fixed](bugs/kept-version-conflicts-with-predecessor.md) for a file at the KEEP's path. Open if a second rename or a second file is involved. |
-| U21 | Loss | A privileged save to a replaced file is lost: on macOS between the last `stat` and the `delete`, and on NFS after the delete. | `RetainedFileLimitScenarioTest#macKeepsASave*`; `UnlinkProbeTest`; never run on macOS or NFS | Fixed: [a hard link keeps the file during the probe](bugs/hidden-handle-after-many-installs.md). Open without hard links: that argument is [refuted](undecidable-cases.md#third-review). |
-| U22 | Loss | Beside E2 and E4: a document's first lock file comes and goes while the daemon is stopped; a save by replacement follows a rename before that is captured; a reboot precedes the capture. | `StaleSaveScenarioTest#staleSave*`; `UndecidableCaseScenarioTest#*DuringAStop*` | [Fixed](bugs/stale-save-before-capture.md) for the reboot, and for a rename that the daemon has seen. During a stop it is [undecidable](stale-saves.md#what-stays-undecidable), [upheld](undecidable-cases.md#third-review). Open if a running daemon handles the rename only after the save. |
+| U21 | Loss | A privileged save to a replaced file is lost: on macOS between the last `stat` and the `delete`, and on NFS after the delete. | `RetainedFileLimitScenarioTest#macKeepsASave*`; `UnlinkProbeTest`; `MacFileSystemOnLinuxTest#*IsPutBack`; never run on macOS or NFS | Fixed: [a hard link or a descriptor keeps the file](bugs/hidden-handle-after-many-installs.md) |
+| U22 | Loss | Beside E2 and E4: a document's first lock file comes and goes while the daemon is stopped; a save by replacement follows a rename before that is captured; a reboot precedes the capture. | `StaleSaveScenarioTest#staleSave*`; `UndecidableCaseScenarioTest#*DuringAStop*` | [Fixed](bugs/stale-save-before-capture.md) for the reboot, and for a rename while the daemon runs. During a stop it is [undecidable](stale-saves.md#what-stays-undecidable), [upheld](undecidable-cases.md#third-review). |
 | U23 | Wrong | Seeds 243, 1508, 4409, 5206, 6141 and 6877 on 1802e179: a replaced version is shown, or flagged against its successor (P2). | `UnobservedSavesTest`; `UndecidableCaseScenarioTest#saveUnderALockFile*` | Fixed: [the oracle lacked an undecidable case](bugs/oracle-rejects-conflict-after-a-stop.md) |
 | U24 | Loss | Under Wine the daemon's own read changes a document's access time, and so passes for the editor's reload. Real Windows was not run. | `HostFileSystemContract#hardLinkShows*` and `WindowsFileSystemTest#ownRead*`, under Wine | [Fixed](bugs/own-read-under-wine.md) |
 | U25 | Stall | In the long plan on f2541bbd, with real power loss, 11 of 20 devices crashed with a `StackOverflowError`, 2 ran out of heap and 5 filled their disks. Deliveries were up to 20 minutes late, and no device finished. | `FolderIndexTest#arrivalOfAMissingDot*` | Fixed: the recursion, and [the pending sets](bugs/pending-sets-rewritten-per-gap.md). [promise-checker.md](promise-checker.md#the-long-plan-with-real-power-loss) traces the other reports. |

@@ -67,9 +67,6 @@ last save never arrives (P5), and other programs' saves fail on the full disk (E
 Every version that exists at the delete is kept; only a later write through that handle is not. NFS fails it with `ESTALE`. Larger limits only move the boundary.
 The same holds for a system account's handle on this machine, except on macOS and NFS, where [an unlink shows it](bugs/hidden-handle-after-many-installs.md).
 
-**Where to attack.** That probe needs a hard link. On a Mac's exFAT or SMB volume the only call that shows root's handle is the `delete` itself, so a save that closes just before it is missed.
-Waiting for a reboot there is E17.
-
 ## Servers
 
 I2. A device reaches 3 of 12 servers. In one history the other 9 accept no save, so the device is in sync. In the other, an administrator has forced a tenth server into them.
@@ -160,8 +157,8 @@ A third model that wrote none of the code read the remaining arguments and their
 | Refuted | Why | Fix |
 |---|---|---|
 | E1, for a system account of this machine on NFS | The argument says that the client's rename to `.nfsXXXX` comes too late. It applies to a name, not to the inode, so a second hard link keeps the file. This follows from the NFS client's design, and was not run. | Link the file, and unlink the name that was opened. While a `.nfsXXXX` entry has its inode, the file is open. [Built since](bugs/hidden-handle-after-many-installs.md). |
-| U22, a rename and a stale save while the daemon runs | The test stops the daemon. A running one gets the rename's events, even if it handles them after the save, so the histories differ. | Move the unread version's row with the event. |
-| U21, on a Mac's volume without hard links | No test has this pair. A descriptor with `O_EVTONLY` does not count as a use of the file, so it should let the daemon examine the file after its `delete`. That was not run. | Keep such a descriptor across the `delete`. |
+| U22, a rename and a stale save while the daemon runs | The test stops the daemon. A running one gets the rename's events, even if it handles them after the save, so the histories differ. | Move the unread version's row with the event. [Built since](bugs/stale-save-before-capture.md). |
+| U21, on a Mac's volume without hard links | No test has this pair. A descriptor with `O_EVTONLY` does not count as a use of the file, so it should let the daemon examine the file after its `delete`. That was not run. | Keep such a descriptor across the `delete`. [Built since](bugs/hidden-handle-after-many-installs.md). |
 | U24, a kill inside the daemon's own read under Wine | A durable intent before the read would decide it. Wine is only a test environment, so this matters only if real Windows also ignores `SetFileTime`. | Run the contract on Windows. |
 
 | Upheld | Attempt, and why it fails |

@@ -41,6 +41,7 @@ change time, so each probe would cost a hash, and SMB and exFAT have no hard lin
 **Fifth fix.** That rejection left two gaps: on macOS a privileged save that closed between the last `stat` and the `delete`, and on NFS any handle of a system account.
 `UnlinkProbe` now deletes the file's name while a hard link keeps it. macOS refuses that for an open file, and NFS leaves a `.nfsXXXX` name, which the link count shows. The file is hashed
 after that proof, and only then deleted. A file that stays in use is not hashed again. The NFS client's behaviour is a substitute in `UnlinkProbeTest`.
+For a Mac's volumes without hard links, a descriptor with `O_EVTONLY` outlives the `delete`, and a file that has changed is copied back from it. That ran only on Linux.
 
 **Cost.** On macOS and network drives the retained files use their space budget more often. A start and a wait examine each of them, and a lost index hashes them.
 Without a wait, a save to one of 250,000 files can take 41 minutes to be found. If the file was renamed meanwhile, the save can appear at the old name.

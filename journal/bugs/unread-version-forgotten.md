@@ -9,4 +9,6 @@ reads also set the access time.
 **Fix.** The index stores the unread versions and the documents that have had a lock file. A lasting hard link keeps each inode, and the daemon's reads
 keep the access time. [stale-saves.md](../stale-saves.md) has the design.
 
+A backward step of the wall clock made later saves seem to precede the start, and so conflict (seed 300885 of 89b9b3d7). The start's time now follows such a step.
+
 **Tests.** `StaleSaveScenarioTest`, `HostFileSystemContract#hardLinkShows*`.

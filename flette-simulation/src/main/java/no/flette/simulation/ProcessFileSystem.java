@@ -116,9 +116,9 @@ final class ProcessFileSystem implements FileSystem {
   }
 
   @Override
-  public boolean deleteUnlessBusy(String path) throws IOException {
+  public boolean deleteUnlessBusy(String path, FileStat expected) throws IOException {
     runHook(Operation.DELETE, path);
-    return disk.deleteUnlessBusy(path);
+    return disk.deleteUnlessBusy(path, expected);
   }
 
   @Override

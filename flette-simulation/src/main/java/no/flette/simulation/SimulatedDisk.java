@@ -186,8 +186,13 @@ public final class SimulatedDisk implements FileSystem {
   }
 
   @Override
-  public boolean deleteUnlessBusy(String path) throws IOException {
-    return !isBusy(path) && FileSystem.super.deleteUnlessBusy(path);
+  public boolean deleteUnlessBusy(String path, FileStat expected) throws IOException {
+    FileStat stat = tree.getStat(tree.requireInode(path));
+    boolean isWritten =
+        stat.size() != expected.size() || stat.modifiedNanos() != expected.modifiedNanos();
+    return !isBusy(path)
+        && !(isWritten && tree.profile == FileSystemProfile.MACOS)
+        && FileSystem.super.deleteUnlessBusy(path, expected);
   }
 
   @Override

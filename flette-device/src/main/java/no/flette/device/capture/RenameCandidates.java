@@ -347,7 +347,7 @@ public final class RenameCandidates {
             || targetPath.equals(PathFilter.IGNORE_FILE_PATH));
   }
 
-  private static boolean keepsIdentity(String sourcePath, String targetPath) {
+  static boolean keepsIdentity(String sourcePath, String targetPath) {
     return !sourcePath.equals(PathFilter.IGNORE_FILE_PATH)
         && !targetPath.equals(PathFilter.IGNORE_FILE_PATH)
         && !BackupNames.isBackupName(sourcePath, targetPath);

@@ -19,6 +19,7 @@ import no.flette.core.DotSet;
 import no.flette.core.Item;
 import no.flette.core.PathKeys;
 import no.flette.core.Permissions;
+import no.flette.device.documents.LoadedDocuments;
 import no.flette.device.documents.OpenDocuments;
 import no.flette.device.filter.PathFilter;
 import no.flette.device.index.FolderIndex;
@@ -48,6 +49,7 @@ import no.flette.platform.Lane;
 import no.flette.platform.Permits;
 import no.flette.platform.Scheduler;
 import no.flette.platform.fs.FileStat;
+import no.flette.platform.fs.Watcher;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -268,6 +270,31 @@ public final class RenameDetector {
     proposeFileRenames(task, entry, task.getChange().generation);
   }
 
+  /** Examines the renames of unread versions among {@code events}. */
+  public void observeEvents(List<Watcher.Event> events) {
+    LoadedDocuments documents = rowMover.getLoadedDocuments();
+    new UnreadRenames(index, documents)
+        .findTargets(events)
+        .forEach((sourcePath, diskPath) -> {
+          String path = PathKeys.normalizePath(diskPath);
+          String diskName = PathKeys.getName(diskPath);
+          if (!table.isSwapping(sourcePath)
+              && !table.isSwapping(path)
+              && !suspensions.containsPath(sourcePath)) {
+            Rename rename =
+                createRename(
+                    path,
+                    diskName.equals(PathKeys.getName(path)) ? null : diskName,
+                    renameCandidates.describeSources(List.of(sourcePath)),
+                    context.getGeneration());
+            if (rename != null) {
+              rename.survivesSave = true;
+              probes.addValue(rename);
+            }
+          }
+        });
+  }
+
   /** Reports that {@code entry} is probably absent, without starting a change. */
   public void observeAbsence(Entry entry, long generation) {
     PathTask task = table.findTask(entry.path());
@@ -394,9 +421,12 @@ public final class RenameDetector {
         || startRename(path, stat, diskName, sources, generation);
   }
 
-  private boolean startRename(
+  /**
+   * Suspends the paths of a rename, or returns null if none of {@code candidates} can be its
+   * source.
+   */
+  private @Nullable Rename createRename(
       String targetPath,
-      @Nullable FileStat targetStat,
       @Nullable String diskName,
       List<RenameProbe.Source> candidates,
       long generation) {
@@ -412,10 +442,22 @@ public final class RenameDetector {
                 .classifyPath(targetPath, index.isLocalDirectory(sources.getFirst().path()))
             == PathFilter.Verdict.IGNORED
         || !context.writeAccess().isContinuousSince(generation)) {
+      return null;
+    }
+    return new Rename(targetPath, diskName, sources, generation);
+  }
+
+  private boolean startRename(
+      String targetPath,
+      @Nullable FileStat targetStat,
+      @Nullable String diskName,
+      List<RenameProbe.Source> candidates,
+      long generation) {
+    Rename rename = createRename(targetPath, diskName, candidates, generation);
+    if (rename == null) {
       return false;
     }
-    Rename rename = new Rename(targetPath, diskName, sources, generation);
-
+    List<RenameProbe.Source> sources = rename.sources;
     RenameProbe.Source first = sources.getFirst();
     if (rename.isDirectory
         && (first.stat().inode() == 0

@@ -171,8 +171,8 @@ public final class SharedFileSystem implements FileSystem {
   }
 
   @Override
-  public boolean deleteUnlessBusy(String path) throws IOException {
-    return delegate.deleteUnlessBusy(path);
+  public boolean deleteUnlessBusy(String path, FileStat expected) throws IOException {
+    return delegate.deleteUnlessBusy(path, expected);
   }
 
   @Override

@@ -302,7 +302,7 @@ public final class LoadedDocuments implements Closeable {
   }
 
   /** Returns whether an application may still have a predecessor of the file at {@code path}. */
-  private boolean hasUnreadVersion(String path) {
+  public boolean hasUnreadVersion(String path) {
     return (mayBeOpen(path) && hasOutdatedPin(path))
         || (types.matchesPath(path) && unreadVersions.findPin(path).isPresent());
   }

@@ -51,7 +51,7 @@ final class RetainedFileAccess {
       Snapshot current = readSnapshot(file);
       return current != null
           && current.hasContentOf(file.snapshot())
-          && context.getFileSystem().deleteUnlessBusy(file.privatePath());
+          && context.getFileSystem().deleteUnlessBusy(file.privatePath(), current.stat());
     } catch (IOException e) {
       LoggerFactory.getLogger(RetainedFiles.class).warn("cannot delete {}", file.privatePath(), e);
       return false;

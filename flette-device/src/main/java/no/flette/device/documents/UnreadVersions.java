@@ -45,6 +45,7 @@ public final class UnreadVersions {
   private final PathTable table;
   private final boolean hasReadEvents;
   private final long startMillis;
+  private final long startUptimeMillis;
 
   /** True whenever the table has a row. */
   private boolean isPolling;
@@ -56,6 +57,7 @@ public final class UnreadVersions {
     this.table = table;
     this.hasReadEvents = hasReadEvents;
     this.startMillis = context.environment().clock().getWallMillis();
+    this.startUptimeMillis = context.environment().clock().getUptimeMillis();
     if (!hasReadEvents) {
       context.index().addLocalObserver(this::observeRow);
       resumeVersions();
@@ -220,8 +222,12 @@ public final class UnreadVersions {
     if (!pin.version().needsLock()) {
       return context.locklessTypes().matchesPath(pin.version().path());
     }
-    return (pin.version().installMillis() < startMillis
-            && TimeUnit.NANOSECONDS.toMillis(saved.getLastChangeNanos()) <= startMillis)
+    // After a backward step of the wall clock, later saves would seem to precede the start.
+    long stopEndMillis =
+        Math.min(
+            startMillis, context.environment().clock().getBootWallMillis() + startUptimeMillis);
+    return (pin.version().installMillis() < stopEndMillis
+            && TimeUnit.NANOSECONDS.toMillis(saved.getLastChangeNanos()) <= stopEndMillis)
         || new OpenDocuments(context.getFileSystem(), filter, context.lockNames())
             .findLockName(pin.diskPath())
             .isPresent()

@@ -49,6 +49,7 @@ import no.flette.device.work.ScanQueue;
 import no.flette.grid.history.LogSearch;
 import no.flette.platform.Lane;
 import no.flette.platform.fs.FileStat;
+import no.flette.platform.fs.Watcher;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -410,6 +411,11 @@ public final class FolderEngine {
   public void reportActivity(String directory) {
     table.listHeldTasks(directory).forEach(table::retryTask);
     components.blockedTargets.reportActivity(directory);
+  }
+
+  /** Reports a batch of watch events before any of their scans. */
+  public void reportEvents(List<Watcher.Event> events) {
+    renames.observeEvents(events);
   }
 
   /** Reports the watch event of a removal, whose scan a full queue may defer. */

@@ -68,7 +68,12 @@ public final class ChangeMonitor implements Closeable {
     this.watcher =
         context
             .getFileSystem()
-            .createWatcher(context.getScheduler(), events -> events.forEach(this::handleEvent));
+            .createWatcher(
+                context.getScheduler(),
+                events -> {
+                  engine.reportEvents(events);
+                  events.forEach(this::handleEvent);
+                });
     this.hardLinks = new HardLinkPoller(context, scans);
     this.mappings = new MappingPoller(context, scans);
     this.scanner = new Scanner(context, engine, scans, watcher, hardLinks);

@@ -148,9 +148,10 @@ public interface FileSystem {
 
   /**
    * Deletes a file, or returns false if the system refuses because any process has it open or
-   * mapped. Only macOS can refuse.
+   * mapped. Only macOS can refuse. It also puts back a file that was written since it had the size
+   * and modification time of {@code expected}.
    */
-  default boolean deleteUnlessBusy(String path) throws IOException {
+  default boolean deleteUnlessBusy(String path, FileStat expected) throws IOException {
     deleteFile(path);
     return true;
   }

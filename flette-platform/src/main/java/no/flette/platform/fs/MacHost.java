@@ -6,6 +6,7 @@ import static no.flette.platform.fs.TemporaryWriteAccess.OWNER_WRITE;
 
 import java.io.Closeable;
 import java.io.IOException;
+import java.io.InputStream;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 import java.nio.channels.FileChannel;
@@ -15,6 +16,7 @@ import java.nio.file.FileSystemException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.nio.file.attribute.BasicFileAttributes;
 import java.nio.file.attribute.FileTime;
 import java.util.HashSet;
 import java.util.List;
@@ -41,6 +43,7 @@ class MacHost implements NioHost {
   /** O_RDONLY, O_NONBLOCK and O_NOFOLLOW. */
   private static final int SYNC_OPEN_FLAGS = 0x4 | 0x100;
 
+  private static final int O_EVTONLY = 0x8000;
   private static final int IOPOL_TYPE_VFS_ATIME_UPDATES = 2;
   private static final int IOPOL_SCOPE_THREAD = 1;
   private static final int IOPOL_ATIME_UPDATES_DEFAULT = 0;
@@ -134,8 +137,32 @@ class MacHost implements NioHost {
     runChange(List.of(entry), () -> NioHost.super.deleteEntry(entry));
   }
 
+  /** A descriptor with O_EVTONLY is no use of the file, and keeps it readable after the delete. */
   @Override
-  public boolean deleteUnlessBusy(Path file) throws IOException {
+  public boolean deleteUnlessBusy(Path file, FileStat expected) throws IOException {
+    Result opened = LIBC.callFunction("open", file, O_EVTONLY);
+    checkResult(opened, file, null);
+    try {
+      if (tryDelete(file)) {
+        Path deleted = Path.of("/dev/fd/" + opened.getIntValue());
+        BasicFileAttributes attributes = Files.readAttributes(deleted, BasicFileAttributes.class);
+        if (attributes.size() == expected.size()
+            && attributes.lastModifiedTime().to(TimeUnit.NANOSECONDS) == expected.modifiedNanos()) {
+          return true;
+        }
+        try (InputStream content = Files.newInputStream(deleted)) {
+          Files.copy(content, file);
+        }
+        return false;
+      }
+    } finally {
+      LIBC.callFunction("close", opened.getIntValue());
+    }
+    // If a volume counted that descriptor, its files would otherwise never be deleted.
+    return tryDelete(file);
+  }
+
+  private boolean tryDelete(Path file) throws IOException {
     Result result = callDelete(file);
     if (result.getIntValue() < 0 && result.errorCode() == EBUSY) {
       return false;

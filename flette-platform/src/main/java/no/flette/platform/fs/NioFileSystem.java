@@ -177,8 +177,8 @@ final class NioFileSystem implements FileSystem {
   }
 
   @Override
-  public boolean deleteUnlessBusy(String path) throws IOException {
-    return host.deleteUnlessBusy(resolveFile(path));
+  public boolean deleteUnlessBusy(String path, FileStat expected) throws IOException {
+    return host.deleteUnlessBusy(resolveFile(path), expected);
   }
 
   @Override

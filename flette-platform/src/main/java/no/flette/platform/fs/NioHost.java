@@ -55,7 +55,7 @@ interface NioHost {
   }
 
   /** Implements {@link FileSystem#deleteUnlessBusy}. */
-  default boolean deleteUnlessBusy(Path file) throws IOException {
+  default boolean deleteUnlessBusy(Path file, FileStat expected) throws IOException {
     deleteEntry(file);
     return true;
   }

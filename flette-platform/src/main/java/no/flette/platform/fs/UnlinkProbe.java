@@ -15,7 +15,8 @@ final class UnlinkProbe {
     if (fileSystem.statPath(linkPath) != null && fileSystem.statPath(path) != null) {
       fileSystem.deleteFile(linkPath);
     }
-    if (hasOtherName(fileSystem, path)) {
+    FileStat stat = requireStat(fileSystem, path);
+    if (stat.linkCount() > 1) {
       return true;
     }
     try {
@@ -23,19 +24,19 @@ final class UnlinkProbe {
     } catch (IOException _) {
       return false; // The volume has no hard links, or no space for one.
     }
-    if (!fileSystem.deleteUnlessBusy(path)) {
+    if (!fileSystem.deleteUnlessBusy(path, stat)) {
       fileSystem.deleteFile(linkPath);
       return true;
     }
     fileSystem.renamePath(linkPath, path);
-    return hasOtherName(fileSystem, path);
+    return requireStat(fileSystem, path).linkCount() > 1;
   }
 
-  private static boolean hasOtherName(FileSystem fileSystem, String path) throws IOException {
+  private static FileStat requireStat(FileSystem fileSystem, String path) throws IOException {
     FileStat stat = fileSystem.statPath(path);
     if (stat == null) {
       throw new NoSuchFileException(path);
     }
-    return stat.linkCount() > 1;
+    return stat;
   }
 }

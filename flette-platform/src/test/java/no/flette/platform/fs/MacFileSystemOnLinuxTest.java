@@ -142,10 +142,21 @@ class MacFileSystemOnLinuxTest extends HostFileSystemContract {
 
     assertThat(fileSystem.isInUse("mapped", "link")).isTrue();
     assertThat(fileSystem.isInUse("closed", "link")).isFalse();
-    assertThat(fileSystem.deleteUnlessBusy("mapped")).isFalse();
-    assertThat(fileSystem.deleteUnlessBusy("closed")).isTrue();
+    assertThat(fileSystem.deleteUnlessBusy("mapped", fileSystem.statPath("mapped"))).isFalse();
+    assertThat(fileSystem.deleteUnlessBusy("closed", fileSystem.statPath("closed"))).isTrue();
 
     assertThat(fileSystem.listNames("")).containsExactly("mapped");
+  }
+
+  @Test
+  void fileThatIsWrittenJustBeforeItsDeleteIsPutBack() throws IOException {
+    writeFile("plan", "text");
+    FileStat examined = fileSystem.statPath("plan");
+    Files.writeString(Path.of(fileSystem.getRootPath(), "plan"), "late save");
+
+    assertThat(fileSystem.deleteUnlessBusy("plan", examined)).isFalse();
+
+    assertThat(readFile("plan")).isEqualTo("late save");
   }
 
   @Test

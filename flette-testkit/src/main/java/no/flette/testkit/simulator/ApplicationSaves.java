@@ -24,6 +24,8 @@ final class ApplicationSaves {
     RENAMED_TO_BACKUP
   }
 
+  private static final Duration READ_EVENT_DELAY = Duration.ofSeconds(1);
+
   private final RunContext context;
   private final Workstation workstation;
 
@@ -118,7 +120,9 @@ final class ApplicationSaves {
     try (FileHandle file = workstation.disk.openFile(path, OpenMode.READ)) {
       file.readBytes(0, new byte[1], 0, 1);
     }
-    workstation.unobservedSaves.recordLoad(document.key(), workstation.device.isRunning());
+    Runnable deliverLoad =
+        workstation.unobservedSaves.recordLoad(document.key(), workstation.isObserving());
+    context.scheduleAction(READ_EVENT_DELAY, deliverLoad::run);
     workstation.continueLater(10, () -> saveOrClose(document, lock));
   }
 

@@ -325,7 +325,7 @@ final class RecordedEditor {
   Write recordWrite(VersionKey key, List<VersionKey> seen) {
     Write write = context.history.addWrite(workstation.name, key, seen);
     write.precedesIndex = !workstation.hasEstablishedIndex && !workstation.device.isRunning();
-    workstation.unobservedSaves.recordWrite(write, workstation.device.isRunning());
+    workstation.unobservedSaves.recordWrite(write, workstation.isObserving());
     if (workstation.isIndexLost) {
       context.history.forgetBase(write);
     }

@@ -8,26 +8,25 @@ import java.util.Set;
 
 /**
  * Finds one machine's saves that its daemon cannot tell from a stale save in the gap of a lock
- * file, because it was stopped before their capture. Such a save may conflict with the version that
- * it overwrote. See journal/stale-saves.md.
+ * file, because it was stopped, or a lock file appeared, before their capture. Such a save may
+ * conflict with the version that it overwrote. See journal/stale-saves.md.
  */
 final class UnobservedSaves {
   /** An application has read {@code key} under a lock file. */
   private static final class Load {
     final VersionKey key;
-    final long sequence;
+    long deliveredSequence = Long.MAX_VALUE;
     boolean isLost;
 
-    Load(VersionKey key, long sequence) {
+    Load(VersionKey key) {
       this.key = key;
-      this.sequence = sequence;
     }
   }
 
   /** The writes at the path of another machine's version, from its removal until their capture. */
   private static final class Replacement {
     final List<Write> writes = new ArrayList<>();
-    boolean overlapsStop;
+    boolean mayHaveLock;
 
     boolean isCaptured() {
       return writes.stream().anyMatch(write -> write.isPublished() || write.isAcknowledged());
@@ -52,10 +51,18 @@ final class UnobservedSaves {
     original.loads.forEach(load -> recordLoad(load.key, /* isRunning= */ false));
   }
 
-  void recordLoad(VersionKey key, boolean isRunning) {
-    Load load = new Load(key, history.advanceSequence());
+  /** Returns the task to run once a running daemon must have got the event of this read. */
+  Runnable recordLoad(VersionKey key, boolean isRunning) {
+    Load load = new Load(key);
     load.isLost = !isRunning && !hasAccessTimes;
     loads.add(load);
+    // Without events, a lock file that precedes the capture may have preceded the save too.
+    replacementsByVersion.values().removeIf(Replacement::isCaptured);
+    replacementsByVersion.values().stream()
+        .filter(replacement -> replacement.writes.getFirst().path.equals(key.path()))
+        .forEach(replacement -> replacement.mayHaveLock |= hasAccessTimes);
+    removeUncertainEdges(isRunning);
+    return () -> load.deliveredSequence = history.advanceSequence();
   }
 
   void recordWrite(Write write, boolean isRunning) {
@@ -73,9 +80,13 @@ final class UnobservedSaves {
     removeUncertainEdges(isRunning);
   }
 
-  /** Call when the daemon exits. It has stored the reads before {@code acknowledgedSequence}. */
+  /**
+   * Call when the daemon exits. It has stored the reads that were delivered before {@code
+   * acknowledgedSequence}.
+   */
   void recordExit(long acknowledgedSequence) {
-    loads.forEach(load -> load.isLost |= !hasAccessTimes && load.sequence > acknowledgedSequence);
+    loads.forEach(
+        load -> load.isLost |= !hasAccessTimes && load.deliveredSequence > acknowledgedSequence);
     replacementsByVersion.values().removeIf(Replacement::isCaptured);
     removeUncertainEdges(/* isRunning= */ false);
   }
@@ -89,12 +100,12 @@ final class UnobservedSaves {
 
   private void removeUncertainEdges(boolean isRunning) {
     replacementsByVersion.forEach((version, replacement) -> {
-      replacement.overlapsStop |= !isRunning;
+      replacement.mayHaveLock |= !isRunning;
       List<Load> reloads =
           loads.stream().filter(load -> load.key.contentId() == version.contentId).toList();
       boolean isUnobserved =
           reloads.isEmpty()
-              ? replacement.overlapsStop
+              ? replacement.mayHaveLock
               : reloads.stream().allMatch(load -> load.isLost);
       if (isUnobserved && !replacement.writes.stream().allMatch(Write::isDelete)) {
         replacement.writes.forEach(write -> write.certainParents.remove(version));

@@ -82,6 +82,7 @@ final class Workstation {
   /** Whether the running process has scanned under the present selection, and read every change. */
   private boolean hasScanned;
 
+  private boolean isObserving;
   private SelectedPaths selection = SelectedPaths.ALL;
   private long lastUnsyncedSequence;
 
@@ -116,11 +117,19 @@ final class Workstation {
     device.getNode().addExitListener(() -> isResolving = false);
     device.getNode().addExitListener(this::recordLostEvents);
     device.getNode().addExitListener(this::forgetScan);
+    device.getNode().addExitListener(() -> isObserving = false);
     unobservedSaves =
         new UnobservedSaves(
             context.history, device.getNode().getFileSystemProfile() != FileSystemProfile.LINUX);
     device.getNode().addExitListener(() -> unobservedSaves.recordExit(acknowledgedSequence));
     context.workstations.add(this);
+  }
+
+  /** Returns whether the daemon runs, and has no stop left to catch up with. */
+  boolean isObserving() {
+    isObserving |=
+        !editor.isRacing() && device.isRunning() && device.getProgram().awaitFirstScans().isDone();
+    return isObserving;
   }
 
   boolean isAccessible() {

@@ -66,6 +66,7 @@ class StaleSaveScenarioTest extends BaseScenarioTest {
     "a.psd, read noatime install read save, false",
     "a.dwg, lock read install unlock lock replace unlock, true",
     "a.dwg, lock read install unlock lock read replace unlock, false",
+    "a.dwg, lock read unlock wait wait wait wait restart clock-back install save, false",
     "a.dwg, lock read install unlock save, false"
   })
   void saveConflictsOnlyWithAnUnreadSuccessorOfALoadedVersion(
@@ -141,6 +142,28 @@ class StaleSaveScenarioTest extends BaseScenarioTest {
         assertEverywhere(Map.of("b.psd", "from beta"));
       }
     }
+  }
+
+  @Test
+  void staleSaveConflictsIfItPrecedesTheScanOfItsRename() throws IOException {
+    for (FileSystemProfile profile : FileSystemProfile.values()) {
+      runScript(profile, "a.psd", "read install");
+      renameDocument(beta.getDisk(), "b.psd");
+      runAction("replace", "b.psd");
+      runFor(60);
+
+      assertConflictEverywhere("b.psd", installedText, "from beta");
+    }
+  }
+
+  @Test
+  void newFileAfterTheDeleteOfAnUnreadVersionIsNoRename() throws IOException {
+    runScript(FileSystemProfile.LINUX, "a.psd", "read install");
+    runAction("delete", "a.psd");
+    runAction("save", "b.psd");
+    runFor(60);
+
+    assertEverywhere(Map.of("b.psd", "from beta"));
   }
 
   @Test
@@ -267,6 +290,7 @@ class StaleSaveScenarioTest extends BaseScenarioTest {
         runAction("power-cycle", path);
         beta.startProcess();
       }
+      case "clock-back" -> beta.getNode().shiftWallClock(Duration.ofSeconds(-50));
       case "nolinks" -> beta.getDisk().disableHardLinks();
       case "wait" -> runFor(1);
       case "append" -> {

@@ -18,6 +18,7 @@ class UnobservedSavesTest {
 
   private final History history = new History(() -> 0);
   private List<VersionKey> shown = List.of(ORIGINAL);
+  private Runnable deliverLoad = () -> {};
   private boolean isRunning = true;
   private long acknowledgedSequence;
 
@@ -37,7 +38,11 @@ class UnobservedSavesTest {
     "load install stop load save, false, true",
     "load install stop load save, true, false",
     "load install load stop start save, false, true",
-    "load install load wait stop save, false, false",
+    "load install load wait stop save, false, true",
+    "load install load deliver wait stop save, false, false",
+    "load install save load, true, true",
+    "load install save load, false, false",
+    "load install save publish load, true, false",
     "load install load save, false, false"
   })
   void overwrittenVersionMayRemainOnlyIfAStaleSaveHasTheSameEvidence(
@@ -60,7 +65,8 @@ class UnobservedSavesTest {
 
   private void runStep(UnobservedSaves saves, String step) {
     switch (step) {
-      case "load" -> saves.recordLoad(shown.getFirst(), isRunning);
+      case "load" -> deliverLoad = saves.recordLoad(shown.getFirst(), isRunning);
+      case "deliver" -> deliverLoad.run();
       case "install" -> addWrite("b", INSTALLED);
       case "save" -> saves.recordWrite(addWrite("a", SAVED), isRunning);
       case "delete" -> saves.recordWrite(addWrite("a", DELETED), isRunning);
