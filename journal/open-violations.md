@@ -182,7 +182,7 @@ confirmed cause. Scripts are in `regressions/`.
 | U23 | Wrong | Seeds 243, 1508, 4409, 5206, 6141 and 6877 on 1802e179: a replaced version is shown, or flagged against its successor (P2). | `UnobservedSavesTest`; `UndecidableCaseScenarioTest#saveUnderALockFile*` | Fixed: [the oracle lacked an undecidable case](bugs/oracle-rejects-conflict-after-a-stop.md) |
 | U24 | Loss | Under Wine the daemon's own read changes a document's access time, and so passes for the editor's reload. Real Windows was not run. | `HostFileSystemContract#hardLinkShows*` and `WindowsFileSystemTest#ownRead*`, under Wine | [Fixed](bugs/own-read-under-wine.md) |
 | U25 | Stall | In the long plan on f2541bbd, with real power loss, 11 of 20 devices crashed with a `StackOverflowError`, 2 ran out of heap and 5 filled their disks. Deliveries were up to 20 minutes late, and no device finished. | `FolderIndexTest#arrivalOfAMissingDot*` | Fixed: the recursion, and [the pending sets](bugs/pending-sets-rewritten-per-gap.md). [promise-checker.md](promise-checker.md#the-long-plan-with-real-power-loss) traces the other reports. |
-| U26 | Wrong | In the same run, a renamed file was briefly at neither name, on devices that were catching up. A new file had taken its old name. | None | Open |
+| U26 | Wrong | In the same run, a renamed file was briefly at neither name, on devices that were catching up. A new file had taken its old name. | `InstallOrderScenarioTest#renamedVersionsOutlast*` | Fixed: [copies and moved nodes wait too](bugs/departed-file-removed-with-its-directory.md) |
 | O1 | Wrong | With files on demand, a restore or an undo skipped every absent path. An exchange of two directories, or a new directory with the fetched names, left absent files behind. A pin did not follow an exchange. | `OnDemandScenarioTest` | [Fixed](on-demand.md#what-a-tester-found) |
 | O2 | Wrong | After an exchange of two partly fetched directories, two absent files with one name are a conflict until both moves are merged: 10 to 20 ms in the simulator. If neither directory has a fetched file, the exchange is not published. | `OnDemandScenarioTest#exchangeOfAbsentFiles*`, an expected failure | Open. The moves can be in different segments. |
 

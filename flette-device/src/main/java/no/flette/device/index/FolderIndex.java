@@ -364,6 +364,19 @@ public final class FolderIndex implements FolderState, Closeable {
     return localNodes.findTarget(path);
   }
 
+  /**
+   * Returns whether the move or delete of {@code file} is in a segment that has not arrived. Its
+   * node may have followed a renamed directory since.
+   */
+  public boolean hasDeparted(@Nullable LocalFile file) {
+    return file != null
+        && getCount(Counter.PENDING) > 0
+        && file.view().nodes().stream()
+            .flatMap(view -> Stream.ofNullable(findNode(view.getId())))
+            .anyMatch(node ->
+                !node.isHidden() && node.state().hasDeparted(getEntry(node.path()).departed()));
+  }
+
   /** Returns the versions that the main file and the copies of {@code path} show. */
   public DotSet getShownDots(String path) {
     return localNodes.getShownDots(path);

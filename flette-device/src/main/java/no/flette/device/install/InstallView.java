@@ -109,7 +109,7 @@ public final class InstallView {
                 progress.failure, progress.failureCount, progress.isFailureFresh),
         isOptional(localState) && isRequired(),
         index.isProjecting(task.path),
-        entry.hasDepartedFile(),
+        index.hasDeparted(entry.local()),
         readDirectoryMove());
   }
 
@@ -242,7 +242,8 @@ public final class InstallView {
 
   private Optional<String> findChangingOwner() {
     return Optional.of(owner.path())
-        .filter(_ -> isCopyOperation() && (plans.isChanging(owner) || owner.hasDepartedFile()));
+        .filter(_ ->
+            isCopyOperation() && (plans.isChanging(owner) || index.hasDeparted(owner.getMain())));
   }
 
   private boolean isAwaitingIgnoreRules() {

@@ -74,7 +74,8 @@ public final class InstallRules {
       return new Step.Wait(WaitCondition.USER_DECISION)
           .withBlockage(facts.path(), BlockedPath.WITHHELD_REASON, BlockedPath.Kind.WITHHELD);
     }
-    if (operation == null && facts.hasDepartedFile() && !facts.plan().isComplete()) {
+    if (facts.hasDepartedFile()
+        && (operation == null ? !facts.plan().isComplete() : operation.target() == null)) {
       Duration timeout = OWNER_CHANGE_TIMEOUT.minus(facts.age());
       return timeout.isPositive()
           ? new Step.Wait(WaitCondition.NEW_NAME, timeout)

@@ -201,7 +201,7 @@ public final class PathPlans {
       return Planner.HoldReason.MODIFIED;
     }
     return isChanging(entry)
-            || entry.hasDepartedFile()
+            || index.hasDeparted(main)
             || (main != null && main.isWithheld())
             || (task != null && task.install.hasFailed(Outcome.Kind.OPEN))
         ? Planner.HoldReason.IN_USE

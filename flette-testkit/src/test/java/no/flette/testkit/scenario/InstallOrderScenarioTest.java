@@ -5,12 +5,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.HexFormat;
+import java.util.List;
 import java.util.Map;
+import java.util.function.BooleanSupplier;
 import no.flette.platform.fs.FileStat;
 import no.flette.simulation.FileSystemProfile;
 import no.flette.testkit.simulator.SimulatedDevice;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** The states of a working copy between the installs of one remote change. */
@@ -115,6 +118,53 @@ class InstallOrderScenarioTest extends BaseHistoryScenarioTest {
     assertThat(gamma.listConflicts()).isEmpty();
     cluster.startServers();
     assertEverywhere(Map.of(PATH, "new file", "final.dwg", "original"));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"false, true", "true, false", "true, true"})
+  void renamedVersionsOutlastALaterChangeWhileTheRenameIsUnreadable(
+      boolean isConflict, boolean isDirectoryRenamed) throws IOException {
+    startCluster(1, 40, FileSystemProfile.LINUX);
+    String path = "draft/" + PATH;
+    writeAndSync(alpha, path, "original");
+    if (isConflict) {
+      gamma.setIsolated(true);
+      gamma.writeText(path, "rival");
+      alpha.writeText(path, "edit");
+      alpha.awaitAcknowledged();
+      gamma.setIsolated(false);
+    }
+    runFor(20);
+    List<String> texts = isConflict ? List.of("edit", "rival") : List.of("original");
+    gamma.getNode().crashNode();
+    alpha.getDisk().renamePath(path, "draft/final.dwg");
+    alpha.awaitAcknowledged();
+    List<Integer> holders =
+        listVersions(alpha, "draft/final.dwg").stream()
+            .flatMap(version -> version.servers().stream())
+            .distinct()
+            .toList();
+    runFor(5);
+    beta.writeText(path, "new file");
+    beta.awaitAcknowledged();
+    if (isDirectoryRenamed) {
+      beta.getDisk().renamePath("draft", "issued");
+      runFor(20);
+    }
+    holders.forEach(number -> cluster.getServer(number).getNode().crashNode());
+
+    gamma.startProcess();
+
+    BooleanSupplier isMissing = () -> !texts.stream().allMatch(text -> containsText(gamma, text));
+    assertThat(cluster.getWorld().runUntil(isMissing, Duration.ofSeconds(60))).isFalse();
+    assertThat(containsText(gamma, "new file")).isTrue();
+    cluster.startServers();
+    assertThat(cluster.getWorld().runUntil(isMissing, Duration.ofSeconds(60))).isFalse();
+    assertThat(gamma.listEntries().keySet()).hasSameSizeAs(alpha.listEntries().keySet());
+    assertThat(findPath(gamma, "new file")).isEqualTo(findPath(alpha, "new file"));
+    for (String text : texts) {
+      assertThat(findPath(gamma, text)).contains("/final.");
+    }
   }
 
   private void assertDeletedVersionAvoidsOldName() throws IOException {

@@ -83,17 +83,6 @@ public record Entry(
     return !home.pending().isEmpty() || !departed.isEmpty();
   }
 
-  /** Returns whether the move or delete of the main file is in a segment that has not arrived. */
-  public boolean hasDepartedFile() {
-    LocalFile main = getMain();
-    return main != null
-        && !departed.isEmpty()
-        && hasNode(node ->
-            !node.isHidden()
-                && main.view().findNode(node.id()) != null
-                && node.state().hasDeparted(departed));
-  }
-
   /** Returns whether the path shows a version or has a descendant that does. */
   public boolean isLive() {
     return childCount > 0 || !getLive().isEmpty();
