@@ -109,8 +109,12 @@ public final class ContentLinks {
     }
 
     PathTask owner = table.findTask(ownerPath);
-    return owner == null
-            || removeArrivedDots(owner.install.missingDots).computeDifference(overdueDots).isEmpty()
+    if (owner == null) {
+      return new InstallFacts.Move.None();
+    }
+    owner.install.missingDots =
+        removeArrivedDots(owner.install.missingDots).computeDifference(overdueDots);
+    return owner.install.missingDots.isEmpty()
         ? new InstallFacts.Move.None()
         : new InstallFacts.Move.AwaitingNewName(List.of());
   }

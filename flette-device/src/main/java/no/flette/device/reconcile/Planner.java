@@ -56,6 +56,9 @@ public final class Planner {
       @Nullable Hash heldHash,
       Predicate<String> isTaken) {}
 
+  /** The files that {@code input} calls for. Each operation of a large conflict depends on all. */
+  private record Layout(Input input, Projection projection, Map<String, Target> desiredCopies) {}
+
   private Planner() {}
 
   public static Plan planPath(Input input) {
@@ -128,9 +131,10 @@ public final class Planner {
     Projection projection =
         Projection.projectVersions(entry.getLive(), input.deviceName(), entry.childCount() > 0);
     Map<String, Target> desiredCopies = listDesiredCopies(input, projection);
+    Layout layout = new Layout(input, projection, desiredCopies);
     List<Operation> operations = new ArrayList<>(1);
     desiredCopies.forEach(
-        (path, target) -> addOperation(operations, input, path, input.copies().get(path), target));
+        (path, target) -> addOperation(operations, layout, path, input.copies().get(path), target));
     // A path that is occupied by another path's copy waits until that copy has moved.
     LocalFile main = entry.getMain();
     Target mainTarget = getMainTarget(entry.view(), projection);
@@ -144,13 +148,13 @@ public final class Planner {
             && mainTarget.isShownBy(main);
     if (isHeldRebase
         || (input.hold() == HoldReason.NONE && (entry.local() == null || main != null))) {
-      addOperation(operations, input, entry.path(), main, mainTarget);
+      addOperation(operations, layout, entry.path(), main, mainTarget);
     }
     input
         .copies()
         .forEach((path, copy) -> {
           if (!desiredCopies.containsKey(path)) {
-            addOperation(operations, input, path, copy, null);
+            addOperation(operations, layout, path, copy, null);
           }
         });
     return operations;
@@ -206,7 +210,7 @@ public final class Planner {
 
   private static void addOperation(
       List<Operation> operations,
-      Input input,
+      Layout layout,
       String path,
       @Nullable LocalFile current,
       @Nullable Target target) {
@@ -218,7 +222,7 @@ public final class Planner {
       if (!current.view().equals(target.view())) {
         operations.add(new Operation(path, current, target));
       }
-    } else if (current.isDirectory() || isExpendable(input, path, current, target)) {
+    } else if (current.isDirectory() || isExpendable(layout, path, current, target)) {
       // No swap turns a file into a directory or back, so that takes a removal first.
       boolean changesKind = target != null && target.isDirectory() != current.isDirectory();
       operations.add(new Operation(path, current, changesKind ? null : target));
@@ -230,44 +234,39 @@ public final class Planner {
    * includes one that has its content under another dot.
    */
   private static boolean isExpendable(
-      Input input, String path, LocalFile file, @Nullable Target replacement) {
-    for (Version version : input.entry().getLive()) {
+      Layout layout, String path, LocalFile file, @Nullable Target replacement) {
+    for (Version version : layout.input().entry().getLive()) {
       Dot dot = version.dot();
       if ((file.base().containsDot(dot) || file.snapshot().hasContentOf(version.item()))
           && (replacement == null || !replacement.getVersionDots().containsDot(dot))
-          && !isShownElsewhere(input, path, version)) {
+          && !isShownElsewhere(layout, path, version)) {
         return false;
       }
     }
     return true;
   }
 
-  private static boolean isShownElsewhere(Input input, String path, Version version) {
+  private static boolean isShownElsewhere(Layout layout, String path, Version version) {
+    Input input = layout.input();
     LocalFile main = input.entry().getMain();
     if (!path.equals(input.entry().path())) {
       // A copy yields to the main file only if that is going to keep the version.
       boolean isInMain =
           main != null
               && main.base().containsDot(version.dot())
-              && (input.hold() != HoldReason.NONE || isMainVersion(input, version));
+              && (input.hold() != HoldReason.NONE || isMainVersion(layout, version));
       if (isInMain || Snapshot.getHash(version.item()).equals(input.heldHash())) {
         return true;
       }
     }
-    Projection projection =
-        Projection.projectVersions(
-            input.entry().getLive(), input.deviceName(), input.entry().childCount() > 0);
-    return listDesiredCopies(input, projection).keySet().stream()
+    return layout.desiredCopies().keySet().stream()
         .filter(copyPath -> !copyPath.equals(path))
         .map(input.copies()::get)
         .anyMatch(copy -> copy != null && copy.base().containsDot(version.dot()));
   }
 
-  private static boolean isMainVersion(Input input, Version version) {
-    Sibling main =
-        Projection.projectVersions(
-                input.entry().getLive(), input.deviceName(), input.entry().childCount() > 0)
-            .main();
+  private static boolean isMainVersion(Layout layout, Version version) {
+    Sibling main = layout.projection().main();
     return main != null && main.dots().containsDot(version.dot());
   }
 }
