@@ -162,9 +162,14 @@ final class Ancestry {
   List<Operation> listChoicesAgainstDelete(Version version) {
     List<Operation> choices =
         listAliases(version).stream().flatMap(alias -> alias.choices.stream()).toList();
-    return choices.isEmpty() || isDeletedLater(version.key.contentId(), new HashSet<>())
+    return choices.isEmpty() || isDeletedLater(version.key.contentId())
         ? choices
         : List.of();
+  }
+
+  /** Returns whether the content, or an edit that descends from it, was deleted. */
+  boolean isDeletedLater(String contentId) {
+    return isDeletedLater(contentId, new HashSet<>());
   }
 
   private boolean isDeletedLater(String contentId, Set<String> visitedIds) {

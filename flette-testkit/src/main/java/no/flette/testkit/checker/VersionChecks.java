@@ -197,9 +197,10 @@ final class VersionChecks {
                 findFinalDisplacer(alias).map(Operation::acknowledgedMillis).orElse(Long.MAX_VALUE))
             .max()
             .orElse(Long.MIN_VALUE);
+    boolean isDeleted = !displacer.isEdit() || ancestry.isDeletedLater(displacer.start().id());
     String path = version.key.file();
     for (Operation rename : renames) {
-      if (!rename.equals(displacer)) {
+      if (isDeleted && !rename.equals(displacer)) {
         scans.or(view.findScans(path, rename.getStartMillis(), rename.acknowledgedMillis()));
       }
       scans.or(view.findScans(path, ancestry.paths.findUndoMillis(rename), deadMillis));

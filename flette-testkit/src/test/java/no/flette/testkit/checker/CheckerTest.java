@@ -573,6 +573,16 @@ class CheckerTest {
   }
 
   @Test
+  void rejectsAnOverwrittenVersionBeforeAConcurrentRenameOfItsDirectory() {
+    saveFile(SECOND, "v2", "v1");
+    syncDevices(Map.of(PATH, "v2"), SECOND);
+    renamePath(FIRST, OperationKind.RENAME_DIRECTORY, "shared", "moved");
+    scanFiles(SECOND, Map.of(PATH, "v1"));
+
+    assertThat(finishWith(Map.of(MOVED_PATH, "v2"))).containsExactly(Promise.P2);
+  }
+
+  @Test
   void rejectsAnIgnoredFileOnAnotherDevice() {
     scanFiles(FIRST, Map.of(PATH, "v1", "secret-d000-0", ""));
     assertThat(finishWith(Map.of(PATH, "v1"))).isEmpty();
