@@ -8,6 +8,7 @@ import static no.flette.core.SmallLists.mapList;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
@@ -89,15 +90,21 @@ public record PathView(List<NodeView> nodes) {
     if (!hasMatch(listVersions(), shown -> !versionDots.containsDot(shown.dot()))) {
       return new PathView(listFiles());
     }
-    DotSet otherDots = getVersionDots().computeDifference(versionDots);
+    return selectVersions(versionDots, getVersionDots());
+  }
+
+  /** The same for a caller that has {@code shownDots} from {@link #getVersionDots}. */
+  public PathView selectVersions(DotSet versionDots, DotSet shownDots) {
+    DotSet otherDots = shownDots.computeDifference(versionDots);
+    Predicate<Version> isSelected = shown -> versionDots.containsDot(shown.dot());
     List<NodeView> selected = new ArrayList<>(1);
-    for (NodeView node : listFiles()) {
-      List<Version> versions =
-          filterList(node.versions(), shown -> versionDots.containsDot(shown.dot()));
-      if (!versions.isEmpty() || node.versions().isEmpty()) {
+    for (NodeView node : nodes) {
+      if (!node.isDirectory()
+          && (node.versions().isEmpty() || hasMatch(node.versions(), isSelected))) {
         selected.add(
             node.withContents(
-                versions, filterList(node.records(), record -> !record.belongsTo(otherDots))));
+                filterList(node.versions(), isSelected),
+                filterList(node.records(), record -> !record.belongsTo(otherDots))));
       }
     }
     return new PathView(selected);

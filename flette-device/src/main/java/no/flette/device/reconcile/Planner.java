@@ -166,12 +166,9 @@ public final class Planner {
       return new Target(
           null, view.selectDirectories(), main == null ? null : main.version(), false);
     }
-    return main == null ? null : createFileTarget(null, view, main);
-  }
-
-  private static Target createFileTarget(
-      LocalFile.@Nullable Copy copy, PathView view, Sibling sibling) {
-    return new Target(copy, view.selectVersions(sibling.dots()), sibling.version(), false);
+    return main == null
+        ? null
+        : new Target(null, view.selectVersions(main.dots()), main.version(), false);
   }
 
   private static Map<String, Target> listDesiredCopies(Input input, Projection projection) {
@@ -189,10 +186,12 @@ public final class Planner {
         new LocalFile.Copy(
             input.entry().path(), input.hold() == HoldReason.IN_USE && !projection.isConflict());
     Map<String, Target> targets = new LinkedHashMap<>();
+    PathView view = input.entry().view();
+    DotSet shownDots = siblings.isEmpty() ? DotSet.EMPTY : view.getVersionDots();
     for (Sibling sibling : siblings) {
       targets.put(
           chooseCopyPath(copy, sibling.version(), input.isTaken().or(targets::containsKey)),
-          createFileTarget(copy, input.entry().view(), sibling));
+          new Target(copy, view.selectVersions(sibling.dots(), shownDots), sibling.version(), false));
     }
     return targets;
   }

@@ -65,6 +65,9 @@ final class CausalDelivery {
     private DotSet missingDots;
     private long startNanos;
 
+    /** Whether a stall check has skipped each of {@link #missingDots} that no backlog item has. */
+    private boolean awaitsOnlyBacklog;
+
     Item(DotSet dots, DotSet context, Priority priority, Runnable merge) {
       this.dots = dots;
       this.priority = priority;
@@ -103,6 +106,7 @@ final class CausalDelivery {
   void setAwaitingCheckpoint(boolean isAwaiting) {
     if (isAwaiting) {
       skippedDots.keySet().retainAll(Set.of(Priority.SAVE));
+      waitingBacklog.forEach(item -> item.awaitsOnlyBacklog = false);
     }
     contextDeadlineNanos =
         environment.clock().getMonotonicNanos()
@@ -227,23 +231,31 @@ final class CausalDelivery {
     isStallCheckScheduled = false;
     boolean isStalled = !hasBacklogProgress && readyBacklog.isEmpty();
     long nowNanos = environment.clock().getMonotonicNanos();
-    DotSet overdue = DotSet.EMPTY;
-    for (Item item : waitingBacklog) {
-      if (!awaitsCheckpoint(item)
-          && (isStalled || nowNanos - item.startNanos >= Priority.BACKLOG.timeout.toNanos())) {
-        overdue = overdue.computeUnion(item.missingDots);
-      }
-    }
+    List<Item> overdue =
+        waitingBacklog.stream()
+            .filter(item ->
+                !awaitsCheckpoint(item)
+                    && (isStalled
+                        || nowNanos - item.startNanos >= Priority.BACKLOG.timeout.toNanos()))
+            .toList();
+    List<Item> unexamined = overdue.stream().filter(item -> !item.awaitsOnlyBacklog).toList();
+    unexamined.forEach(item -> item.awaitsOnlyBacklog = true);
     // The queued items keep their order, because their dots are still awaited.
     DotSet absent =
-        removeResolvedDots(overdue.computeDifference(collectBacklogDots()), Priority.BACKLOG);
+        removeResolvedDots(
+            collectMissingDots(unexamined).computeDifference(collectBacklogDots()),
+            Priority.BACKLOG);
     // If nothing is absent or ready, the awaited dots were merged elsewhere or form a cycle.
-    DotSet gap = absent.isEmpty() && readyBacklog.isEmpty() ? overdue : absent;
+    DotSet gap = absent.isEmpty() && readyBacklog.isEmpty() ? collectMissingDots(overdue) : absent;
     if (!gap.isEmpty()) {
       skipDots(gap, Priority.BACKLOG);
       onGap.accept(gap);
     }
     scheduleStallCheck();
+  }
+
+  private static DotSet collectMissingDots(List<Item> items) {
+    return items.stream().map(item -> item.missingDots).reduce(DotSet.EMPTY, DotSet::computeUnion);
   }
 
   private DotSet collectBacklogDots() {

@@ -5,10 +5,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.LongStream;
+import no.flette.core.Dot;
 import no.flette.core.DotSet;
+import no.flette.platform.Environment;
 import no.flette.grid.reader.CausalDelivery.Priority;
 import no.flette.simulation.SimulatedWorld;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 
 class CausalDeliveryTest {
   private static final long REPLICA_ID = 1;
@@ -19,8 +23,8 @@ class CausalDeliveryTest {
   private final List<DotSet> gaps = new ArrayList<>();
   private DotSet knowledge = DotSet.EMPTY;
   private long otherCounter;
-  private final CausalDelivery delivery =
-      new CausalDelivery(world.addNode("device").getEnvironment(), () -> knowledge, gaps::add);
+  private final Environment environment = world.addNode("device").getEnvironment();
+  private final CausalDelivery delivery = new CausalDelivery(environment, () -> knowledge, gaps::add);
 
   @Test
   void timeoutOfSaveDoesNotReleaseLowerPriorities() {
@@ -70,6 +74,24 @@ class CausalDeliveryTest {
     addSegment(3, Priority.BACKLOG);
     deliverOtherSegments(1);
     assertThat(mergedCounters).containsExactly(2L, 3L, 4L);
+  }
+
+  @Test
+  @Timeout(20)
+  void stallChecksReadEachLargeContextOnce() {
+    List<Dot> gap = LongStream.range(0, 4000).mapToObj(id -> new Dot(id + 10, 1)).toList();
+    environment.scheduler().pauseDeferredTasks(Duration.ofMinutes(30));
+    addSegment(1, Priority.BACKLOG);
+    for (long counter = 2; counter <= 300; counter++) {
+      DotSet dots = DotSet.ofRange(REPLICA_ID, counter, counter);
+      DotSet context = DotSet.ofDots(gap).computeUnion(DotSet.ofRange(REPLICA_ID, 1, 1));
+      delivery.addItem(new CausalDelivery.Item(dots, context, Priority.BACKLOG, () -> {}));
+    }
+
+    world.runFor(Duration.ofMinutes(29));
+
+    assertThat(gaps).hasSize(1);
+    assertThat(mergedCounters).isEmpty();
   }
 
   /** Adds a segment of one record, whose context is all earlier records of its replica. */
