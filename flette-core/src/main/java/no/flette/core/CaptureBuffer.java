@@ -6,7 +6,6 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
-import java.util.HexFormat;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -110,14 +109,11 @@ final class CaptureBuffer {
    */
   Chain createNodeChain(String path, Permissions permissions) {
     long nonce = random.getAsLong();
-    String homePath = path;
-    if (tree.isHomeOfAbsentNode(path)
-        || operations.stream().anyMatch(operation -> path.equals(operation.sourcePath()))) {
-      String name = HexFormat.of().toHexDigits(nonce);
-      String sibling = PathKeys.joinPath(PathKeys.getParent(path), name);
-      homePath = PathKeys.findProblem(sibling).isEmpty() ? sibling : name;
-    }
-    Link link = Link.ofNewNode(FileId.ofRandom(homePath, nonce), PathKeys.getName(path));
+    boolean isHomeTaken =
+        tree.isHomeOfAbsentNode(path)
+            || operations.stream().anyMatch(operation -> path.equals(operation.sourcePath()));
+    FileId id = isHomeTaken ? FileId.ofGeneratedHome(path, nonce) : FileId.ofRandom(path, nonce);
+    Link link = Link.ofNewNode(id, PathKeys.getName(path));
     return new Chain(
         getDirectoryChain(PathKeys.getParent(path)), link.applyPermissions(permissions));
   }

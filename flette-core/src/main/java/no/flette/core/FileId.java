@@ -1,5 +1,6 @@
 package no.flette.core;
 
+import java.util.HexFormat;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -16,6 +17,14 @@ public record FileId(String homePath, Dot nonce) implements Comparable<FileId> {
     return new FileId(homePath, new Dot(randomValue == 0 ? 1 : randomValue, 0));
   }
 
+  /** Returns an ID whose home is a new name beside {@code path}, which no user ever sees. */
+  public static FileId ofGeneratedHome(String path, long randomValue) {
+    Dot nonce = ofRandom(path, randomValue).nonce;
+    String name = generateName(nonce);
+    String sibling = PathKeys.joinPath(PathKeys.getParent(path), name);
+    return new FileId(PathKeys.findProblem(sibling).isEmpty() ? sibling : name, nonce);
+  }
+
   /** Returns the directory that a record of log format 1 or 2 names by {@code path} alone. */
   public static FileId ofLegacyDirectory(String path) {
     return new FileId(path, NO_NONCE);
@@ -24,6 +33,10 @@ public record FileId(String homePath, Dot nonce) implements Comparable<FileId> {
   /** Returns whether a record of log format 1 or 2 created the node under this ID. */
   public boolean hasCreationDot() {
     return nonce.counter() != 0;
+  }
+
+  public boolean hasGeneratedHome() {
+    return PathKeys.getName(homePath).equals(generateName(nonce));
   }
 
   public boolean isLegacyDirectory() {
@@ -50,5 +63,9 @@ public record FileId(String homePath, Dot nonce) implements Comparable<FileId> {
   @Override
   public int hashCode() {
     return 31 * homePath.hashCode() + nonce.hashCode();
+  }
+
+  private static String generateName(Dot nonce) {
+    return HexFormat.of().toHexDigits(nonce.replicaId());
   }
 }

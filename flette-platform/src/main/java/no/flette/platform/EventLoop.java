@@ -38,6 +38,12 @@ public final class EventLoop implements Scheduler, Closeable {
   /** Other tasks can delay a deferred one by this much, so that bulk work never starves. */
   private static final long MAX_DEFERRAL_NANOS = Duration.ofMillis(5).toNanos();
 
+  /**
+   * If long tasks exceed that delay, deferred ones run for half of the excess, up to this limit.
+   * With one turn per long task, a device that is busy with installs never merges its backlog.
+   */
+  private static final long MAX_COMPENSATION_NANOS = Duration.ofMillis(100).toNanos();
+
   private final Consumer<Throwable> onDefect;
   private final Thread thread;
   private final WorkerPool interactivePool;
@@ -51,6 +57,7 @@ public final class EventLoop implements Scheduler, Closeable {
           Comparator.<ScheduledTask>comparingLong(timer -> timer.deadlineNanos)
               .thenComparingLong(timer -> timer.sequenceNumber));
   private long deferralStartNanos;
+  private long compensationEndNanos;
   private int pauseCount;
   private volatile boolean isParking;
   private volatile boolean isClosed;
@@ -177,9 +184,15 @@ public final class EventLoop implements Scheduler, Closeable {
   /** Returns false if no task was queued. */
   private boolean runNextTask() {
     boolean hasDeferredTask = hasRunnableDeferredTask();
+    long overdueNanos = getElapsedNanos() - deferralStartNanos - MAX_DEFERRAL_NANOS;
+    if (!hasDeferredTask) {
+      compensationEndNanos = 0;
+    } else if (overdueNanos > 0) {
+      compensationEndNanos = getElapsedNanos() + Math.min(overdueNanos / 2, MAX_COMPENSATION_NANOS);
+    }
     boolean isDeferralOver =
         hasDeferredTask
-            && (tasks.isEmpty() || getElapsedNanos() - deferralStartNanos >= MAX_DEFERRAL_NANOS);
+            && (tasks.isEmpty() || overdueNanos >= 0 || getElapsedNanos() < compensationEndNanos);
     Runnable task = (isDeferralOver ? deferredTasks : tasks).poll();
     if (task != null) {
       task.run();

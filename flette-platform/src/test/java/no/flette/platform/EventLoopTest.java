@@ -55,6 +55,21 @@ class EventLoopTest {
   }
 
   @Test
+  void deferredBacklogEndsDespiteAChainOfLongTasks() throws Exception {
+    int backlogCount = 1000;
+    var remaining = new CountDownLatch(backlogCount);
+    var longTaskCount = new AtomicInteger();
+    loop.execute(() -> {
+      for (int index = 0; index < backlogCount; index++) {
+        loop.executeDeferred(remaining::countDown);
+      }
+      runLongTasks(longTaskCount);
+    });
+    remaining.await();
+    assertThat(longTaskCount.get()).isLessThan(backlogCount / 10);
+  }
+
+  @Test
   void pauseDelaysOnlyDeferredTasks() throws Exception {
     var hasRun = new AtomicBoolean();
     loop.execute(() -> {
@@ -146,6 +161,15 @@ class EventLoopTest {
     assertThat(defect.get()).isSameAs(expected);
     loop.close();
     assertThat(hasRun).isFalse();
+  }
+
+  private void runLongTasks(AtomicInteger taskCount) {
+    taskCount.incrementAndGet();
+    long startNanos = System.nanoTime();
+    while (System.nanoTime() - startNanos < Duration.ofMillis(10).toNanos()) {
+      Thread.onSpinWait();
+    }
+    loop.execute(() -> runLongTasks(taskCount));
   }
 
   private void runEndlessTasks() {

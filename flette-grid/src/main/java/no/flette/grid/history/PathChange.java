@@ -112,7 +112,7 @@ public record PathChange(LiveRecord record, @Nullable String sourcePath) {
             .filter(save -> save.dot().equals(keep.version().dot()))
             .map(save -> save.chain().getPath())
             .findAny()
-            .orElse(entry.path());
+            .orElse(record.getNode().hasGeneratedHome() ? record.chain().getPath() : entry.path());
     return savedPath.equals(record.chain().getPath()) ? null : savedPath;
   }
 }
