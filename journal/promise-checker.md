@@ -184,3 +184,9 @@ cores of their own. The simulator charges no time for computation, and one machi
 
 Question for the plans with power loss, lost indexes, and full disks with clock jumps: do they still pass since the tree model, when a machine's cache, disk and
 clock really are its own? One machine cannot make file times jump with the clock, and has no 2 idle cores per device. Each gets the machines that its row lists.
+
+### Second run
+
+On `bb88bd2b` no daemon crashed, and all devices kept up until all 20 lost power at 1,015 s. Six then stayed 5 to 15 minutes behind, and the run was ended at 1,950 s.
+Their machines had lost 4 to 32% of their CPU time to other tenants. Profiles of five event loops showed [three causes](bugs/busy-device-never-catches-up.md).
+Question for the third run: do they catch up without those?

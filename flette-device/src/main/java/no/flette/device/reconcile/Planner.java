@@ -191,7 +191,8 @@ public final class Planner {
     for (Sibling sibling : siblings) {
       targets.put(
           chooseCopyPath(copy, sibling.version(), input.isTaken().or(targets::containsKey)),
-          new Target(copy, view.selectVersions(sibling.dots(), shownDots), sibling.version(), false));
+          new Target(
+              copy, view.selectVersions(sibling.dots(), shownDots), sibling.version(), false));
     }
     return targets;
   }

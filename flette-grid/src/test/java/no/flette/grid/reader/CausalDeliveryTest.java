@@ -8,8 +8,8 @@ import java.util.List;
 import java.util.stream.LongStream;
 import no.flette.core.Dot;
 import no.flette.core.DotSet;
-import no.flette.platform.Environment;
 import no.flette.grid.reader.CausalDelivery.Priority;
+import no.flette.platform.Environment;
 import no.flette.simulation.SimulatedWorld;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -24,7 +24,8 @@ class CausalDeliveryTest {
   private DotSet knowledge = DotSet.EMPTY;
   private long otherCounter;
   private final Environment environment = world.addNode("device").getEnvironment();
-  private final CausalDelivery delivery = new CausalDelivery(environment, () -> knowledge, gaps::add);
+  private final CausalDelivery delivery =
+      new CausalDelivery(environment, () -> knowledge, gaps::add);
 
   @Test
   void timeoutOfSaveDoesNotReleaseLowerPriorities() {

@@ -162,9 +162,7 @@ final class Ancestry {
   List<Operation> listChoicesAgainstDelete(Version version) {
     List<Operation> choices =
         listAliases(version).stream().flatMap(alias -> alias.choices.stream()).toList();
-    return choices.isEmpty() || isDeletedLater(version.key.contentId())
-        ? choices
-        : List.of();
+    return choices.isEmpty() || isDeletedLater(version.key.contentId()) ? choices : List.of();
   }
 
   /** Returns whether the content, or an edit that descends from it, was deleted. */
