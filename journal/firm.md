@@ -43,14 +43,9 @@ The p99 was 2,876 ms before the faults and 1,301 ms during them, so **both targe
 
 The loss of 7 servers left no mark in the latencies. The first sync took 288 s, and 439 s on the device with all folders.
 
-## First run
-
-625e26bd, one run on 57 virtual machines with 2 million files, links of 894 Mbit/s and 2 to 23% steal time. Bytes and flags were right.
-The p99 was 2.9 s before the faults and 1.3 s during them, against targets of 0.3 and 1 s. The median and p99 were 146 and 684 ms in the steady phase, and 524 and 3,849 ms in the import.
-Twenty returning laptops needed 41 s. A second attempt gave no figures, because bind mounts broke the harness's rename.
-
-- One file that was saved 4.7 times a second caused 68 of the worst 83 samples, on a reader that was busy with the import. The cause is unproven.
-- 26 readers saturate the holders' uplinks. The p90 of other devices' Prepare rose from 53 to 311 ms.
-- 200 MB reached 26 readers in 9.7 s, and in 20 s during the import. A server's RSS rose from 200 to 830 MiB.
-
 In one office run with a quarter import, the reader's download was the longest stage of 8 of the 10 slowest saves. Its p99 was 131 ms, and that of Prepare 108 ms.
+
+## A failed second series
+
+Three rounds on `24f9166a` gave no figures. To fit the disks, some folders were mounted from a second file system, and `start` could not rename
+its staged files into them. That layout had not been tried, and the rounds were queued without a check of `start`'s result.

@@ -183,6 +183,9 @@ confirmed cause. Scripts are in `regressions/`.
 | U24 | Loss | Under Wine the daemon's own read changes a document's access time, and so passes for the editor's reload. Real Windows was not run. | `HostFileSystemContract#hardLinkShows*` and `WindowsFileSystemTest#ownRead*`, under Wine | [Fixed](bugs/own-read-under-wine.md) |
 | U25 | Stall | In the long plan on f2541bbd, with real power loss, 11 of 20 devices crashed with a `StackOverflowError`, 2 ran out of heap and 5 filled their disks. Deliveries were up to 20 minutes late, and no device finished. | `FolderIndexTest#arrivalOfAMissingDot*` | Fixed: the recursion, and [the pending sets](bugs/pending-sets-rewritten-per-gap.md). [promise-checker.md](promise-checker.md#the-long-plan-with-real-power-loss) traces the other reports. |
 | U26 | Wrong | In the same run, a renamed file was briefly at neither name, on devices that were catching up. A new file had taken its old name. | `InstallOrderScenarioTest#renamedVersionsOutlast*` | Fixed: [copies and moved nodes wait too](bugs/departed-file-removed-with-its-directory.md) |
+| K1 | Stall | In the long plan on bb88bd2b, six devices stayed up to 15 minutes behind after a power loss of all 20. | `CausalDeliveryTest#stallChecks*`, `EventLoopTest#deferredBacklogEnds*` | [Three causes](bugs/busy-device-never-catches-up.md) are fixed. |
+| K2 | Wrong | The history listed a kept version of a checkpoint under a generated name. | `PathChangeTest` | Fixed: [the KEEP's path](bugs/history-shows-generated-home-path.md) |
+| K3 | Wrong | A device renames a file or its directory while its last save cannot be captured, as on a full disk. A colleague has deleted the version before that save. The rename keeps that version, which is shown until the save follows: 0.4 s in both reports. | None; the plans with full disks and lost indexes on bb88bd2b | Open |
 | O1 | Wrong | With files on demand, a restore or an undo skipped every absent path. An exchange of two directories, or a new directory with the fetched names, left absent files behind. A pin did not follow an exchange. | `OnDemandScenarioTest` | [Fixed](on-demand.md#what-a-tester-found) |
 | O2 | Wrong | After an exchange of two partly fetched directories, two absent files with one name are a conflict until both moves are merged: 10 to 20 ms in the simulator. If neither directory has a fetched file, the exchange is not published. | `OnDemandScenarioTest#exchangeOfAbsentFiles*`, an expected failure | Open. The moves can be in different segments. |
 

@@ -2,14 +2,16 @@ package no.flette.grid.reader;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.lang.reflect.InvocationHandler;
+import java.lang.reflect.Proxy;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.LongStream;
-import no.flette.core.Dot;
 import no.flette.core.DotSet;
 import no.flette.grid.reader.CausalDelivery.Priority;
 import no.flette.platform.Environment;
+import no.flette.platform.Scheduler;
 import no.flette.simulation.SimulatedWorld;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -80,19 +82,38 @@ class CausalDeliveryTest {
   @Test
   @Timeout(20)
   void stallChecksReadEachLargeContextOnce() {
-    List<Dot> gap = LongStream.range(0, 4000).mapToObj(id -> new Dot(id + 10, 1)).toList();
-    environment.scheduler().pauseDeferredTasks(Duration.ofMinutes(30));
-    addSegment(1, Priority.BACKLOG);
+    CausalDelivery starved =
+        new CausalDelivery(createEnvironmentWithoutDeferredTasks(), () -> knowledge, gaps::add);
+    DotSet first = DotSet.ofRange(REPLICA_ID, 1, 1);
+    starved.addItem(new CausalDelivery.Item(first, DotSet.EMPTY, Priority.BACKLOG, () -> {}));
     for (long counter = 2; counter <= 300; counter++) {
       DotSet dots = DotSet.ofRange(REPLICA_ID, counter, counter);
-      DotSet context = DotSet.ofDots(gap).computeUnion(DotSet.ofRange(REPLICA_ID, 1, 1));
-      delivery.addItem(new CausalDelivery.Item(dots, context, Priority.BACKLOG, () -> {}));
+      DotSet context = createGap(counter).computeUnion(first);
+      starved.addItem(new CausalDelivery.Item(dots, context, Priority.BACKLOG, () -> {}));
     }
 
-    world.runFor(Duration.ofMinutes(29));
+    world.runFor(Duration.ofHours(2));
 
-    assertThat(gaps).hasSize(1);
-    assertThat(mergedCounters).isEmpty();
+    assertThat(gaps).containsExactly(createGap(300));
+  }
+
+  private static DotSet createGap(long lastCounter) {
+    return DotSet.ofIntervals(
+        LongStream.range(10, 4010)
+            .mapToObj(replica -> new DotSet.Interval(replica, 1, lastCounter))
+            .toList());
+  }
+
+  private Environment createEnvironmentWithoutDeferredTasks() {
+    InvocationHandler handler =
+        (_, method, arguments) ->
+            method.getName().equals("executeDeferred")
+                ? null
+                : method.invoke(environment.scheduler(), arguments);
+    Object scheduler =
+        Proxy.newProxyInstance(
+            getClass().getClassLoader(), new Class<?>[] {Scheduler.class}, handler);
+    return new Environment((Scheduler) scheduler, environment.clock(), environment.random());
   }
 
   /** Adds a segment of one record, whose context is all earlier records of its replica. */
