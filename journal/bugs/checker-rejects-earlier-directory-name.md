@@ -15,3 +15,13 @@ A user's edit or delete under such a name was not attributed to the version, whi
 **Fix.** The checker accepts the earlier name until the device's sync after the rename. After a delete under a new name, it accepts it while the content is live under any name.
 
 **Tests.** `CheckerTest#accepts*EarlierName*` and `#acceptsAKeptFileAtTheOldName*` pair each history with one that is still rejected.
+
+## Three more documented outcomes
+
+The next run of that plan, on `bb88bd2b`, reported these. Each now has a pair of histories in `CheckerTest`.
+
+| Outcome | What the checker lacked |
+|---|---|
+| A rename keeps a conflict copy that a colleague has deleted. | A rename records only its main file. The scan before it now supplies the copies. |
+| A deleted version that only a rename keeps yields to a concurrent edit. | It looked for that edit only under the same directory name. |
+| The removal of one version keeps an overwritten copy against a delete, and later edits conflict with it. | Its bounds exempt those flags, but the code did so only for a main file. |

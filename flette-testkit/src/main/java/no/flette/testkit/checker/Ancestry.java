@@ -12,6 +12,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Stream;
+import no.flette.core.PathKeys;
 
 /**
  * Every version of a run with the operations that displaced it. It uses no vector and prunes
@@ -43,6 +44,9 @@ final class Ancestry {
 
     /** The removals of other versions that may have kept this one as a conflict copy. */
     final Set<Operation> choices = new HashSet<>();
+
+    /** The renames of a main file that may have moved this version as one of its copies. */
+    final Set<Operation> ownerRenames = new HashSet<>();
 
     final List<Operation> displacers = new ArrayList<>();
 
@@ -163,6 +167,16 @@ final class Ancestry {
     List<Operation> choices =
         listAliases(version).stream().flatMap(alias -> alias.choices.stream()).toList();
     return choices.isEmpty() || isDeletedLater(version.key.contentId()) ? choices : List.of();
+  }
+
+  /** Returns the renames that can keep {@code version} at its path against a delete. */
+  List<Operation> listOwnerRenamesAgainstDelete(Version version) {
+    String name = PathKeys.getName(version.key.file());
+    return listAliases(version).stream()
+        .flatMap(alias -> alias.ownerRenames.stream())
+        .filter(rename -> PathKeys.getName(rename.start().target()).equals(name))
+        .filter(_ -> isDeletedLater(version.key.contentId()))
+        .toList();
   }
 
   /** Returns whether the content, or an edit that descends from it, was deleted. */
@@ -319,9 +333,11 @@ final class Ancestry {
   private boolean hasFollowingEdit(Version renamed, Version oldName, Operation delete) {
     return listVersions(renamed.key.file()).stream()
         .filter(other -> other.hasFollowedRename)
-        .map(other -> versions.get(new FileContent(oldName.key.file(), other.key.contentId())))
-        .anyMatch(edit ->
-            edit != null && !edit.displacers.contains(delete) && !isAncestor(edit, oldName));
+        .map(other ->
+            versions.getOrDefault(
+                new FileContent(oldName.key.file(), other.key.contentId()),
+                listAliases(other).getFirst()))
+        .anyMatch(edit -> !edit.displacers.contains(delete) && !isAncestor(edit, oldName));
   }
 
   private Version addVersion(FileContent key, Operation writer) {

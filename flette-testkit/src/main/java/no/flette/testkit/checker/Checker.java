@@ -208,7 +208,9 @@ final class Checker {
                   version.writers.stream()
                       .anyMatch(writer -> writer.device().equals(listed.device())))
               .toList();
-      if (matches.size() == 1 && ancestry.listRepeatedWriters(matches.getFirst()).isEmpty()) {
+      if (matches.size() == 1
+          && ancestry.listRepeatedWriters(matches.getFirst()).isEmpty()
+          && ancestry.listChoicesAgainstDelete(matches.getFirst()).isEmpty()) {
         identified.add(matches.getFirst());
       }
     }

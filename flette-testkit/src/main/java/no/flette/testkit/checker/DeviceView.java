@@ -144,6 +144,11 @@ final class DeviceView {
         NodeHistory.findFirst(scans, scan -> scan.startMillis() >= operation.acknowledgedMillis());
     for (FileContent displaced : operation.displaced()) {
       boolean isCopy = FileNames.isCopy(displaced.file());
+      if (operation.getKind() == OperationKind.RENAME && !isCopy) {
+        ancestry.listVersions(displaced.file()).stream()
+            .filter(version -> isShownAsCopy(version, firstIndex - 1, firstIndex))
+            .forEach(version -> version.ownerRenames.add(operation));
+      }
       if (!(isCopy || operation.getKind() == OperationKind.DELETE)
           || operation.getKind() == OperationKind.RENAME_DIRECTORY
           || operation.getKind() == OperationKind.RESOLVE) {

@@ -236,6 +236,7 @@ final class VersionChecks {
     Set<Operation> writers = new HashSet<>(version.writers);
     writers.addAll(ancestry.listRepeatedWriters(version));
     writers.addAll(ancestry.listChoicesAgainstDelete(version));
+    writers.addAll(ancestry.listOwnerRenamesAgainstDelete(version));
     for (Operation writer : writers) {
       Optional<Operation> first =
           ancestry.listCertainDisplacers(version).stream()

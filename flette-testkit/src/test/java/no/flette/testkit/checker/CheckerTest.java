@@ -582,6 +582,55 @@ class CheckerTest {
     assertThat(finishWith(Map.of(MOVED_PATH, "v2"))).containsExactly(Promise.P2);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void acceptsADeletedCopyAtTheNewNameOnlyIfItsRenamerShowedIt(boolean isShown) {
+    saveFile(SECOND, "v2");
+    scanFiles(FIRST, isShown ? Map.of(PATH, "v1", COPY, "v2") : Map.of(PATH, "v1"));
+    runOperation(SECOND, OperationKind.DELETE, "delete", "v2");
+    renamePath(FIRST, OperationKind.RENAME, PATH, RENAMED_PATH);
+    syncDevices(Map.of(RENAMED_PATH, "v1", COPY.replace("plan", "final"), "v2"), FIRST);
+    operationPath = RENAMED_PATH;
+    runOperation(FIRST, OperationKind.DELETE, "delete again", "v2");
+
+    assertThat(finishWith(Map.of(RENAMED_PATH, "v1")))
+        .isEqualTo(isShown ? List.of() : List.of(Promise.P4));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void acceptsAnUnseenEditFromAnotherDirectoryNameOnlyInPlaceOfADeletedVersion(boolean isDeleted) {
+    operationPath = MOVED_PATH;
+    runOperation(SECOND, OperationKind.CREATE, "v2");
+    operationPath = PATH;
+    if (isDeleted) {
+      runOperation(SECOND, OperationKind.DELETE, "delete", "v1");
+    }
+    renamePath(FIRST, OperationKind.RENAME, PATH, RENAMED_PATH);
+    addEvent(
+        SECOND,
+        new Event.OperationStarted(
+            advanceTime(), "move", OperationKind.RENAME_DIRECTORY, "shared", "moved", 0));
+    addEvent(SECOND, new Event.OperationEnded(advanceTime(), "move", List.of(), List.of()));
+
+    assertThat(finishWith(Map.of(RENAMED_PATH, "v2")).isEmpty()).isEqualTo(isDeleted);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void acceptsAFlagOnAChosenAncestorOnlyAfterADelete(boolean isDeleted) {
+    saveFile(SECOND, "v2", "v1");
+    saveFile(FIRST, "rival");
+    scanFiles(FIRST, Map.of(PATH, "rival", COPY, "v1"));
+    runOperation(FIRST, OperationKind.DELETE, "choice", "rival");
+    if (isDeleted) {
+      runOperation(SECOND, OperationKind.DELETE, "delete", "v2");
+    }
+    addEvent(FIRST, new Event.ConflictsListed(advanceTime(), List.of(createConflict("v1", "v2"))));
+
+    assertThat(listViolations().contains(Promise.P2)).isEqualTo(!isDeleted);
+  }
+
   @Test
   void rejectsAnIgnoredFileOnAnotherDevice() {
     scanFiles(FIRST, Map.of(PATH, "v1", "secret-d000-0", ""));
