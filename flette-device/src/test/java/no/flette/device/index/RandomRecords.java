@@ -98,8 +98,8 @@ final class RandomRecords {
   private Link drawLink(FileId node) {
     ModeCounts modes = new ModeCounts(0, random.nextInt(3), 0);
     Link link = new Link(node, drawElement(NAMES), random.nextInt(3), random.nextInt(2), modes);
-    return files.contains(node) && modes.ownerOnlyCount() == 0
-        ? link.withSources(List.of(drawElement(files)))
+    return modes.ownerOnlyCount() == 0
+        ? link.withSources(List.of(drawElement(files.contains(node) ? files : directories)))
         : link;
   }
 

@@ -161,7 +161,8 @@ public record EntryRows(PendingSets pendingSets, DirectoryTable directories) {
     }
     NodePosition position = node.position();
     if (position != null && position.isImplied()) {
-      writeChainNumber(row, position.chain());
+      // Its link has the node's own sources, so no vote may hold a number for the whole chain.
+      writeChain(row, position.chain());
       RecordRows.writeModes(row, position.modes());
       row.writeNumber(position.distance());
       row.writeList(position.parentChains(), this::writeChainNumber);
@@ -192,7 +193,7 @@ public record EntryRows(PendingSets pendingSets, DirectoryTable directories) {
     NodePosition position =
         (flags & IS_IMPLIED) != 0
             ? new NodePosition(
-                chains.getChain(row.readNumber()),
+                readChain(row, chains),
                 RecordRows.readModes(row),
                 row.readInt(),
                 row.readList(_ -> chains.getChain(row.readNumber())))
@@ -217,8 +218,7 @@ public record EntryRows(PendingSets pendingSets, DirectoryTable directories) {
     row.writeText(record.author());
     row.writeNumber(record.timeMillis());
     VersionRows.writeHolders(row, record.holders());
-    writeChainNumber(row, record.chain().parent());
-    RecordRows.writeLink(row, record.chain().link(), row.getRowPath());
+    writeChain(row, record.chain());
     RecordRows.writeChange(row, record.change(), record.timeMillis());
   }
 
@@ -233,6 +233,11 @@ public record EntryRows(PendingSets pendingSets, DirectoryTable directories) {
         VersionRows.readHolders(row),
         readChain(row, chains),
         RecordRows.readChange(row, timeMillis));
+  }
+
+  private void writeChain(RowWriter row, Chain chain) {
+    writeChainNumber(row, chain.parent());
+    RecordRows.writeLink(row, chain.link(), row.getRowPath());
   }
 
   private void writeChainNumber(RowWriter row, @Nullable Chain chain) {
