@@ -350,7 +350,7 @@ public final class LoadedDocuments implements Closeable {
     boolean isOverwritten = phasesByPath.get(task.path) == Phase.OVERWRITTEN;
     if (pinned != null && installed != null) {
       if (isOverwritten && hasUnreadVersion(task.path)) {
-        table.setRow(task, createConcurrentRow(pinned, installed));
+        table.setRow(task, createConcurrentRow(task.path, pinned, installed));
       } else if (!isOverwritten
           && capture.hash() == null
           && capture.stat().size() == installed.snapshot().stat().size()) {
@@ -368,7 +368,7 @@ public final class LoadedDocuments implements Closeable {
     if (installed != null && !keepsContent(installed, capture)) {
       unreadVersions.removeVersion(unread);
       if (task.getChange().renamedFrom == null && isOutdated(unread.loaded(), installed)) {
-        table.setRow(task, createConcurrentRow(unread.loaded(), installed));
+        table.setRow(task, createConcurrentRow(task.path, unread.loaded(), installed));
       }
     }
   }
@@ -379,11 +379,18 @@ public final class LoadedDocuments implements Closeable {
         : installed.snapshot().hash().equals(capture.hash());
   }
 
-  /** Another file may have taken the path. The save then stays there, and replaces nothing. */
-  private static LocalFile createConcurrentRow(LocalFile pinned, LocalFile installed) {
+  /**
+   * The save stays at {@code path} and replaces nothing if another file has taken that. So it does
+   * if the loaded version is now a conflict copy, which an export over the main file must not
+   * replace.
+   */
+  private LocalFile createConcurrentRow(String path, LocalFile pinned, LocalFile installed) {
     Version loaded = pinned.version();
     Version unread = installed.version();
-    return loaded != null && unread != null && loaded.node().equals(unread.node())
+    return loaded != null
+            && unread != null
+            && loaded.node().equals(unread.node())
+            && !context.index().getEntry(path).view().getVersionDots().containsDot(loaded.dot())
         ? pinned
             .markUnpublished(pinned.view().followMove(installed.view()))
             .withDiskName(installed.diskName())

@@ -156,6 +156,28 @@ class StaleSaveScenarioTest extends BaseScenarioTest {
     }
   }
 
+  /** The save may as well be an export over the main file, which leaves the copy alone. */
+  @ParameterizedTest
+  @CsvSource({"LINUX", "MACOS", "WINDOWS"})
+  void staleSaveKeepsALoadedVersionThatIsInAConflict(FileSystemProfile profile) throws IOException {
+    startCluster(1, SERVER_COUNT, profile);
+    writeAndSync(alpha, "a.psd", "original");
+    setPaused(gamma, true);
+    alpha.writeText("a.psd", "first");
+    runFor(5);
+    gamma.writeText("a.psd", "second");
+    runFor(5);
+    readFile("a.psd");
+    setPaused(gamma, false);
+    runFor(10);
+    assertThat(beta.readText("a.psd")).isEqualTo("second");
+
+    beta.writeText("a.psd", "from beta");
+    runFor(60);
+
+    assertConflictEverywhere("a.psd", "first", "second", "from beta");
+  }
+
   @Test
   void newFileAfterTheDeleteOfAnUnreadVersionIsNoRename() throws IOException {
     runScript(FileSystemProfile.LINUX, "a.psd", "read install");
