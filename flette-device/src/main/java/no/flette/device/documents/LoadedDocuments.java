@@ -210,9 +210,20 @@ public final class LoadedDocuments implements Closeable {
     if (isUnlocked || isMonitored(path)) {
       monitor.deliverEvents();
     }
+    forgetEndedLock(path);
     if (isUnlocked && !unlocked.containsPath(path)) {
       unlocked.addPath(path);
       putDocument(path, previous);
+    }
+  }
+
+  /** A lock file that has returned and vanished without a save says nothing about later saves. */
+  private void forgetEndedLock(String path) {
+    if (unlocked.isRelocked(path)
+        && phasesByPath.get(path) != Phase.OVERWRITTEN
+        && !mayHaveLockFile(path)
+        && !context.lockNames().getReleases().containsDocument(path)) {
+      unlocked.clearRelocked(path);
     }
   }
 
@@ -343,6 +354,7 @@ public final class LoadedDocuments implements Closeable {
       if (phasesByPath.get(task.path) == Phase.OVERWRITTEN && isOnDisk(task.path, capture.stat())) {
         // The write has kept the content, so a later read is still one of the installed version.
         phasesByPath.put(task.path, Phase.INSTALLED);
+        forgetEndedLock(task.path);
       }
       return;
     }

@@ -50,6 +50,10 @@ final class UnlockedDocuments {
     relockedPaths.add(path);
   }
 
+  void clearRelocked(String path) {
+    relockedPaths.remove(path);
+  }
+
   boolean isRelocked(String path) {
     return relockedPaths.contains(path);
   }

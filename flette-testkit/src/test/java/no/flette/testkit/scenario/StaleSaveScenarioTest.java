@@ -84,6 +84,9 @@ class StaleSaveScenarioTest extends BaseScenarioTest {
     "lock read install unlock stop lock start replace unlock, true",
     "lock read install unlock stop lock replace unlock start, true",
     "lock read install unlock restart lock read replace unlock, false",
+    "lock read install unlock stop touch start save, false",
+    "lock read install unlock stop touch lock start save unlock, true",
+    "lock read install unlock lock unlock install save, false",
     "lock read install unlock restart save, false"
   })
   void gapOfALockFileOutlastsARestart(String script, boolean isConflict) throws IOException {
@@ -313,6 +316,11 @@ class StaleSaveScenarioTest extends BaseScenarioTest {
         beta.startProcess();
       }
       case "clock-back" -> beta.getNode().shiftWallClock(Duration.ofSeconds(-50));
+      case "touch" -> {
+        try (FileHandle file = beta.getDisk().openFile(path, OpenMode.READ_WRITE)) {
+          file.setAttributes(file.getStat().modifiedNanos() + Duration.ofDays(1).toNanos(), false);
+        }
+      }
       case "nolinks" -> beta.getDisk().disableHardLinks();
       case "wait" -> runFor(1);
       case "append" -> {
