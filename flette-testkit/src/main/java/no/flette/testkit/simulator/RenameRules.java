@@ -2,7 +2,7 @@ package no.flette.testkit.simulator;
 
 import java.time.Duration;
 import java.util.List;
-import java.util.Objects;
+import java.util.Optional;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import no.flette.core.PathKeys;
@@ -85,20 +85,22 @@ final class RenameRules {
    * Returns whether {@code version} may be at its own path, although it has moved with directories.
    */
   static boolean mayKeepItsPath(History history, Write version) {
-    List<RenameGraph.@Nullable Rename> renames =
+    List<Optional<RenameGraph.Rename>> renames =
         RenameGraph.computeClosure(version, name -> name.renameTargets.stream()).stream()
             .flatMap(alias -> alias.possibleChildren.stream())
-            .map(RenameRules::findDirectoryRename)
+            .map(child -> Optional.ofNullable(findDirectoryRename(child)))
             .toList();
-    return !renames.contains(null)
+    return renames.stream().allMatch(Optional::isPresent)
         && (isReusedByAnotherRenamer(history, version)
             || (losesRenameToDelete(version)
                 && renames.stream()
-                    .filter(Objects::nonNull)
+                    .flatMap(Optional::stream)
                     .noneMatch(rename -> PathKeys.isWithin(version.path, rename.source))));
   }
 
-  /** A file stays if a user renames its directory without that version, and saves at its old path. */
+  /**
+   * A file stays if a user renames its directory without that version, and saves at its old path.
+   */
   private static boolean isReusedByAnotherRenamer(History history, Write version) {
     return history.getWrites(version.path).stream()
         .anyMatch(delete ->
