@@ -9,6 +9,7 @@ import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.Deque;
 import java.util.EnumMap;
 import java.util.LinkedHashMap;
@@ -19,6 +20,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import no.flette.core.Change;
 import no.flette.core.Dot;
 import no.flette.core.DotSet;
@@ -459,10 +461,33 @@ final class UnitScheduler implements SegmentLane.Listener, Outbox.Listener {
                 updateIndex(
                     unit.lane,
                     onChange -> lost.removeIf(entry -> store.tryKeepSuccessor(entry, onChange)));
-                withdrawEntries(lost);
+                withdrawEntries(hasMatch(lost, this::isDestroyedSave) ? listActionEntries(unit) : lost);
                 startUnit(unit);
               }
             });
+  }
+
+  /**
+   * Returns whether neither a later operation nor a local file succeeds the save {@code lost}, as
+   * after a restore. The rest of its action would only delete the files that it was made from.
+   */
+  private boolean isDestroyedSave(QueueEntry lost) {
+    return Operations.isFileSave(lost.getOperation())
+        && store.listEntries(lost.getNode()).getLast().equals(lost)
+        && context.index().listLocalPaths(lost.getNode()).isEmpty();
+  }
+
+  /** Returns the entries of {@code unit}, and the deletes of the old names that wait for it. */
+  private static List<QueueEntry> listActionEntries(Unit unit) {
+    List<Long> sequences = mapList(unit.entries, QueueEntry::getSequence);
+    Stream<QueueEntry> deletes =
+        unit.dependents.stream()
+            .filter(dependent -> dependent.isIdle() && dependent.entries.size() == 1)
+            .map(dependent -> dependent.entries.getFirst())
+            .filter(entry ->
+                entry.getOperation().change() instanceof Change.Remove
+                    && !Collections.disjoint(entry.row.dependencies(), sequences));
+    return Stream.concat(unit.entries.stream(), deletes).toList();
   }
 
   private void addToLane(Unit unit) {
