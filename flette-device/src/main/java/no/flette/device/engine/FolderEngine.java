@@ -257,6 +257,11 @@ public final class FolderEngine {
     table.retryTask(task);
   }
 
+  /** Gives the queued operations of {@code file} the priority of a save. */
+  public void promoteQueuedSave(LocalFile file) {
+    components.queue.promoteFile(file);
+  }
+
   /** Reports a directory that the index lacks. */
   public void addDirectory(
       String path, FileStat stat, @Nullable String diskName, Lane lane, long generation) {

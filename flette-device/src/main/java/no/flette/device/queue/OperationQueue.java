@@ -218,6 +218,11 @@ public final class OperationQueue {
     return legacyKeeps;
   }
 
+  /** Gives the queued operations of {@code file} the priority of a save. */
+  public void promoteFile(LocalFile file) {
+    file.listNodes().forEach(scheduler::promoteNode);
+  }
+
   public Withdrawals getWithdrawals() {
     return withdrawals;
   }

@@ -461,7 +461,8 @@ final class UnitScheduler implements SegmentLane.Listener, Outbox.Listener {
                 updateIndex(
                     unit.lane,
                     onChange -> lost.removeIf(entry -> store.tryKeepSuccessor(entry, onChange)));
-                withdrawEntries(hasMatch(lost, this::isDestroyedSave) ? listActionEntries(unit) : lost);
+                withdrawEntries(
+                    hasMatch(lost, this::isDestroyedSave) ? listActionEntries(unit) : lost);
                 startUnit(unit);
               }
             });
@@ -509,16 +510,31 @@ final class UnitScheduler implements SegmentLane.Listener, Outbox.Listener {
     for (int unitIndex = 0; unitIndex < promoted.size(); unitIndex++) {
       for (Unit other : promoted.get(unitIndex).prerequisites) {
         if (other.lane == Lane.BULK && promoted.size() <= MAX_PROMOTED_UNIT_COUNT) {
-          other.lane = Lane.INTERACTIVE;
           promoted.add(other);
-          if (other.state == Unit.State.READY) {
-            getSegmentLane(Lane.BULK).removeUnit(other);
-            addToLane(other);
-          } else {
-            other.entries.forEach(uploader::updatePriority);
-          }
+          promoteUnit(other);
         }
       }
+    }
+  }
+
+  /** Moves the last unsealed operation of {@code node} to the interactive lane. */
+  void promoteNode(FileId node) {
+    List<QueueEntry> entries = store.listEntries(node);
+    if (!entries.isEmpty()
+        && entries.getLast().isUnsealed()
+        && entries.getLast().unit.lane == Lane.BULK) {
+      promoteUnit(entries.getLast().unit);
+      promotePrerequisites(entries.getLast().unit);
+    }
+  }
+
+  private void promoteUnit(Unit unit) {
+    unit.lane = Lane.INTERACTIVE;
+    if (unit.state == Unit.State.READY) {
+      getSegmentLane(Lane.BULK).removeUnit(unit);
+      addToLane(unit);
+    } else {
+      unit.entries.forEach(uploader::updatePriority);
     }
   }
 

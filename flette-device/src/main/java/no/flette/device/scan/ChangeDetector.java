@@ -34,6 +34,7 @@ public final class ChangeDetector {
   private final FolderEngine engine;
   private final ScanQueue scans;
   private final LaneClassifier classifier;
+  private final DemotedSaves demotedSaves;
   private final SideFileState sideFileState;
   private final DirectoryPoller poller;
   private final ScanProblems problems;
@@ -44,6 +45,7 @@ public final class ChangeDetector {
     this.engine = engine;
     this.scans = scans;
     this.classifier = scans.getClassifier();
+    this.demotedSaves = new DemotedSaves(context, scans);
     this.sideFileState =
         new SideFileState(
             context.lockNames(),
@@ -167,6 +169,7 @@ public final class ChangeDetector {
   }
 
   void compareAbsent(Entry indexed, Lane lane, Request request) {
+    demotedSaves.takePromotion(indexed.path());
     Entry entry = engine.addVanishedRow(indexed, null);
     long generation = request.generation();
     if (entry.local() != null && scans.predatesInstall(request, entry.path())) {
@@ -201,6 +204,7 @@ public final class ChangeDetector {
     long generation = request.generation();
     String path = entry.path();
     Supplier<Lane> getLane = () -> eventLane == null ? scans.classifyPath(path) : eventLane;
+    boolean isPromoted = demotedSaves.takePromotion(path) && tryPromote(entry, child.stat());
     LocalFile local = entry.local();
     boolean isDirectory = child.stat().type() == FileStat.Type.DIRECTORY;
     if (engine.deferScanDuringSwap(path, generation)) {
@@ -273,21 +277,50 @@ public final class ChangeDetector {
       if (local == null || !local.snapshot().matchesStat(child.stat())) {
         poller.observeChange(path);
       }
-      Lane lane = getLane.get();
-      if (local == null && !engine.hasChange(path)) {
-        lane =
-            classifier.classifyNewFile(
-                path, child.stat().size(), lane, context.getMonotonicNanos());
-      }
-      if (lane == Lane.INTERACTIVE) {
-        // One save has several events.
-        long size = eventLane != null && engine.hasChange(path) ? 0 : child.stat().size();
-        lane = classifier.limitSaves(size, eventLane == null, context.getMonotonicNanos());
-      }
+      Lane lane =
+          isPromoted
+              ? Lane.INTERACTIVE
+              : classifyChange(entry, child.stat(), getLane.get(), eventLane != null);
       if (lane == Lane.INTERACTIVE || isDirectory || !tryDefer(entry, child.stat(), request)) {
         engine.markChanged(entry, child.stat(), child.diskName(), lane, generation);
       }
     }
+  }
+
+  /**
+   * Returns whether a file of {@link DemotedSaves} is unpublished, and within the folder's limit.
+   */
+  private boolean tryPromote(Entry entry, FileStat stat) {
+    LocalFile row = entry.local();
+    boolean isPublished =
+        row != null
+            && engine.getLocalState(entry) instanceof LocalState.Clean
+            && row.snapshot().matchesStat(stat);
+    if (isPublished
+        || classifier.limitPromotions(stat.size(), context.getMonotonicNanos()) == Lane.BULK) {
+      return false;
+    }
+    if (row != null) {
+      engine.promoteQueuedSave(row);
+    }
+    return true;
+  }
+
+  /** Returns the final lane of a change whose directory has put it in {@code lane}. */
+  private Lane classifyChange(Entry entry, FileStat stat, Lane lane, boolean isReported) {
+    long nowNanos = context.getMonotonicNanos();
+    boolean isKnown = engine.hasChange(entry.path());
+    if (entry.local() == null && !isKnown) {
+      lane = classifier.classifyNewFile(entry.path(), stat.size(), lane, nowNanos);
+    }
+    if (lane == Lane.INTERACTIVE) {
+      // One save has several events.
+      lane = classifier.limitSaves(isReported && isKnown ? 0 : stat.size(), !isReported, nowNanos);
+    }
+    if (lane == Lane.BULK && isReported && !isKnown && stat.type() == FileStat.Type.FILE) {
+      demotedSaves.addFile(entry.path(), stat.size());
+    }
+    return lane;
   }
 
   /** Returns whether a full queue leaves the change of a file to a later scan of its directory. */

@@ -22,7 +22,7 @@ public final class LaneClassifier {
   private static final long NEW_TREE_NANOS = TimeUnit.SECONDS.toNanos(10);
   private static final int MAX_DIRECTORY_COUNT = 16_384;
 
-  private static final double FOLDER_BURST_BYTES = 8 << 20;
+  public static final double FOLDER_BURST_BYTES = 8 << 20;
   private static final int MIN_SAVE_BYTES = 8 << 10;
 
   /** A leaky bucket. It also counts what it rejects, so a long import gets no steady share. */
@@ -43,13 +43,14 @@ public final class LaneClassifier {
       boolean isAdmitted = levelBytes < FOLDER_BURST_BYTES;
       levelBytes =
           Math.min(
-              levelBytes + Math.clamp(size, MIN_SAVE_BYTES, Content.MAX_CHUNK_BYTES),
+              levelBytes + getCostBytes(size),
               FOLDER_BURST_BYTES + Math.max(bytesPerSecond, Content.MAX_CHUNK_BYTES));
       return isAdmitted;
     }
   }
 
-  private static final class Bucket {
+  /** The state of one directory, or of a new tree. */
+  public static final class Bucket {
     double tokens = BURST_TOKENS;
     long refillNanos;
     long newTreeEndNanos;
@@ -71,6 +72,23 @@ public final class LaneClassifier {
    * Listings find a backlog only as fast as it is uploaded, so this is below a slow link's rate.
    */
   private final FolderLimit listedSaves = new FolderLimit(128 << 10);
+
+  /** Denies a steady share to an import that consists of many small bursts. */
+  private final FolderLimit promotedSaves = new FolderLimit(128 << 10);
+
+  /** Returns what a file of {@code size} bytes adds to the limits of the folder. */
+  public static long getCostBytes(long size) {
+    return Math.clamp(size, MIN_SAVE_BYTES, Content.MAX_CHUNK_BYTES);
+  }
+
+  public Bucket getParentBucket(String path, long nowNanos) {
+    return getBucket(PathKeys.getParent(path), nowNanos);
+  }
+
+  /** Counts an unpublished file of a burst that has ended small, and returns its lane. */
+  public Lane limitPromotions(long size, long nowNanos) {
+    return promotedSaves.admitSave(size, nowNanos) ? Lane.INTERACTIVE : Lane.BULK;
+  }
 
   /** Counts one change at {@code path} and returns its lane. */
   Lane classifyPath(String path, long nowNanos) {

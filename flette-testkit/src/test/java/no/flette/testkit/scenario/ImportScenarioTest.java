@@ -13,6 +13,7 @@ import no.flette.simulation.OperationHook.Operation;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Many changes that each look like a save to their directory, on an uplink that cannot keep up. */
@@ -78,6 +79,26 @@ class ImportScenarioTest extends BaseScenarioTest {
     runFor(2);
 
     assertThat(beta.listEntries()).containsKey("save.dwg").hasSizeLessThan(2 * DIRECTORY_COUNT);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"4, 1000000", "100, 1000"})
+  void smallBurstDoesNotWaitForAnEarlierImport(int fileCount, int fileBytes) throws IOException {
+    alpha.getDisk().createDirectory("drawings");
+    runFor(15);
+    for (int index = 0; index < 2000; index++) {
+      alpha.getDisk().writeFile("import/f" + index, createRandomBytes(40_000, index));
+    }
+    runFor(5);
+
+    for (int index = 0; index < fileCount; index++) {
+      alpha.getDisk().writeFile("drawings/" + index, createRandomBytes(fileBytes, -1 - index));
+    }
+    runFor(20);
+
+    Set<String> paths = beta.listEntries().keySet();
+    assertThat(paths).filteredOn(path -> path.startsWith("drawings/")).hasSize(fileCount);
+    assertThat(paths).filteredOn(path -> path.startsWith("import/")).hasSizeLessThan(1000);
   }
 
   @Test
