@@ -451,6 +451,11 @@ public final class SimulatedDisk implements FileSystem {
     tree.requireInode(path).isMountPoint = isMountPoint;
   }
 
+  /** Returns the time that an entry would get now. */
+  public long getTimestampNanos() {
+    return tree.getTimestampNanos();
+  }
+
   /** Sets the granularity of timestamps. The default is 4 ms. */
   public void setTimestampTick(Duration tick) {
     tree.timestampTickNanos = tick.toNanos();

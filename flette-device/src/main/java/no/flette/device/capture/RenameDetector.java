@@ -415,6 +415,16 @@ public final class RenameDetector {
         || rejectedDirectories.remove(path)) {
       return false;
     }
+    DirectoryInodes.Directory known = index.getMoves().inodes().findDirectory(stat.inode());
+    if (known != null
+        && table.isSwapping(known.path())
+        && !index.isLocalDirectory(known.path())
+        && !suspensions.containsPath(path)) {
+      // The source gets its row when its install has been recorded.
+      Suspensions.Suspension suspension = suspensions.suspendRoots(List.of(path), true, generation);
+      context.getScheduler().scheduleTask(BUSY_POLL_INTERVAL, () -> resumeSuspension(suspension));
+      return true;
+    }
     List<RenameProbe.Source> sources =
         renameCandidates.listDirectorySources(path, stat, context.getMonotonicNanos());
     return sources.stream().anyMatch(source -> proposeParentRename(source.path(), path, generation))

@@ -131,17 +131,23 @@ public final class RenameProbe {
               || after.size() > Content.MAX_CHUNK_BYTES
               || (after.inode() != 0
                   && predatesObservation(fileSystem.readBirthNanos(targetDiskPath), before, after))
-              || (workingCopy.takeSnapshot(targetDiskPath) instanceof Snapshot(_, Hash hash, _)
-                  && hash.equals(source.hash())));
+              || hasSameContent(source, targetDiskPath));
     }
     boolean hasSameNumber = after.inode() == before.inode();
     long birthNanos =
         hasSameNumber && after.inode() != 0 ? fileSystem.readBirthNanos(targetDiskPath) : 0;
     if (birthNanos != 0 && predatesObservation(birthNanos, before, after)) {
       return true;
-    } else if (source.children().isEmpty()) {
-      return isDirectory
+    } else if (!isDirectory) {
+      // Without a generation, only its content identifies a touched file.
+      return after.inode() != 0
           && hasSameInode(before, after)
+          && after.size() == before.size()
+          && after.size() > 0
+          && after.size() <= Content.MAX_CHUNK_BYTES
+          && hasSameContent(source, targetDiskPath);
+    } else if (source.children().isEmpty()) {
+      return hasSameInode(before, after)
           && birthNanos == 0
           && isOldEmptySibling(source, targetDiskPath);
     }
@@ -152,6 +158,11 @@ public final class RenameProbe {
       children.values().removeIf(Snapshot::isDirectory);
     }
     return !children.isEmpty() && hasSameChildren(children, targetDiskPath);
+  }
+
+  private boolean hasSameContent(Source source, String targetDiskPath) throws IOException {
+    return workingCopy.takeSnapshot(targetDiskPath) instanceof Snapshot(_, Hash hash, _)
+        && hash.equals(source.hash());
   }
 
   /** File systems give the number of a deleted inode to the next new one. */

@@ -133,6 +133,9 @@ public final class SwapRecorder {
   private void updateIndex(PathTask task, Intent intent, SwapExecutor.Result result) {
     LocalFile next = intent.next();
     index.getJournal().removeIntent(intent);
+    if (result.outcome().kind() != Outcome.Kind.APPLIED && next != null && next.isDirectory() && !index.isLocalDirectory(task.path)) {
+      index.getMoves().inodes().removePath(task.path);
+    }
     if (result.outcome().kind() == Outcome.Kind.APPLIED) {
       rebuild.hashing().countInstall();
       scans.reportInstall(task.path);
@@ -231,6 +234,9 @@ public final class SwapRecorder {
       scans.scanPath(task.path, task.lane, context.getGeneration());
     } else if (kind == Outcome.Kind.CHANGED) {
       scans.scanPath(task.path, Lane.INTERACTIVE, context.getGeneration());
+    } else if (kind == Outcome.Kind.NOT_EMPTY && !task.install.hasFailed(kind)) {
+      // Its new entries must be found before a successor takes over the directory.
+      scans.scanDirectory(task.path, Lane.INTERACTIVE, context.getGeneration());
     } else if (result.installed() != null && result.installed().isRacy()) {
       scans.scanAfterTick(task.path, task.lane, result.installed());
     }

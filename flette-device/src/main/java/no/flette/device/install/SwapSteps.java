@@ -102,6 +102,10 @@ public final class SwapSteps {
     if (!intent.isRebase()) {
       index.getJournal().putIntent(intent);
     }
+    if (previous == null && staged != null && staged.directoryStat() != null) {
+      // A user can rename the directory before its first scan, or before the next start.
+      index.getMoves().inodes().putStagedDirectory(task.path, staged.directoryStat());
+    }
     documents.beginSwap(intent);
     table.startStep(task, PathTask.Status.SWAPPING);
     batches.addValue(task.lane, new Swap(task, intent));

@@ -73,7 +73,11 @@ public final class FileStager {
   public sealed interface Result {}
 
   /** A complete entry, which the caller now owns and must sync before it installs it. */
-  public record Staged(String privatePath, Snapshot snapshot) implements Result {}
+  public record Staged(String privatePath, Snapshot snapshot, @Nullable FileStat directoryStat) implements Result {
+    public Staged(String privatePath, Snapshot snapshot) {
+      this(privatePath, snapshot, null);
+    }
+  }
 
   /** A request that left nothing for the caller to delete. */
   public record Failed(Cause cause, IOException error) implements Result {
@@ -254,7 +258,8 @@ public final class FileStager {
       slot.setStaged(stat);
     } else if (slot.getItem() instanceof Item.Directory) {
       fileSystem.createDirectory(slot.path);
-      slot.setStaged(Snapshot.ofDirectory(slot.getItem().permissions()).stat());
+      // The snapshot of a directory has no inode number.
+      slot.result = new Staged(slot.path, Snapshot.ofDirectory(slot.getItem().permissions()), fileSystem.statPath(slot.path));
     } else if (slot.request.getSize() == 0) {
       writeFile(slot, new byte[0]);
     } else if (copySource(slot)) {

@@ -114,6 +114,11 @@ final class RecordedEditor {
       context.world.traceMessage(workstation.name + " deletes " + path);
       workstation.removedDirectories.addAll(listDirectories(path));
       listDirectories(path).forEach(entry -> recordAction(EntryActions.Kind.USE_DIRECTORY, entry));
+      for (String directory : listDirectories(path)) {
+        if (workstation.disk.readBirthNanos(directory) == workstation.disk.getTimestampNanos()) {
+          workstation.ambiguousDirectories.add(directory);
+        }
+      }
       workstation.disk.deleteRecursively(path);
       recordAction(EntryActions.Kind.USE_DIRECTORY, PathKeys.getParent(path));
       for (ShownVersion version : deleted) {

@@ -49,6 +49,9 @@ final class Workstation {
   /** The withheld files that the user has released. */
   final Set<String> releasedPaths = new HashSet<>();
 
+  /** The deleted directories whose inode and birth time a new one can have. */
+  final Set<String> ambiguousDirectories = new HashSet<>();
+
   final EntryActions entryActions = new EntryActions();
 
   /** When the device lost write access; 0 once it has synced after learning of the next grant. */

@@ -9,7 +9,9 @@ import java.util.Objects;
 import no.flette.platform.fs.FileHandle;
 import no.flette.platform.fs.FileStat;
 import no.flette.platform.fs.FileSystem.OpenMode;
+import no.flette.simulation.DelayRange;
 import no.flette.simulation.FileSystemProfile;
+import no.flette.simulation.WatcherFaults;
 import no.flette.simulation.OperationHook;
 import no.flette.simulation.OperationHook.Operation;
 import org.junit.jupiter.api.Test;
@@ -86,6 +88,59 @@ class RenameIdentityScenarioTest extends BaseScenarioTest {
     setPaused(beta, false);
 
     assertEverywhere(Map.of("b.dwg", "edited"));
+  }
+
+  @Test
+  void renameOfATouchedFileWithCoarseTimestampsIsAMove() throws IOException {
+    alpha.getDisk().setTimestampTick(Duration.ofSeconds(1));
+    writeAndSync(beta, "a.dwg", "original");
+    runFor(5);
+    alpha.getNode().crashNode();
+    alpha.getDisk().renamePath("a.dwg", "b.dwg");
+    try (FileHandle file = alpha.getDisk().openFile("b.dwg", OpenMode.READ_WRITE)) {
+      file.setAttributes(
+          file.getStat().modifiedNanos() + Duration.ofSeconds(5).toNanos(),
+          file.getStat().permissions());
+    }
+    beta.writeText("a.dwg", "edited");
+    runFor(5);
+    alpha.startProcess();
+    syncAfterDelay();
+
+    assertEverywhere(Map.of("b.dwg", "edited"));
+  }
+
+  @Test
+  void emptyDirectoryThatIsRenamedAfterACrashInItsInstallIsAMove() throws IOException {
+    runFor(5);
+    beta.getDisk().createDirectory("D");
+    waitUntil(() -> alpha.listEntries().containsKey("D"));
+    alpha.getNode().crashNode();
+    runFor(5);
+    alpha.getDisk().renamePath("D", "E");
+    beta.writeText("D/n", "concurrent");
+    runFor(5);
+    alpha.startProcess();
+    syncAfterDelay();
+
+    assertEverywhere(Map.of("E/n", "concurrent"));
+  }
+
+  @Test
+  void fileWithALateEventFollowsTheRenameOfAReusedName() throws IOException {
+    writeAndSync(alpha, "D/a", "first");
+    runFor(5);
+    beta.getDisk()
+        .setWatcherFaults(
+            new WatcherFaults(
+                DelayRange.of(Duration.ofSeconds(3), Duration.ofSeconds(4)), 0, 0, Integer.MAX_VALUE));
+    alpha.getDisk().renamePath("D", "F");
+    alpha.writeText("D/m", "reuse");
+    cluster.getWorld().runFor(Duration.ofMillis(990));
+    beta.writeText("D/n", "concurrent");
+    runFor(10);
+
+    assertEverywhere(Map.of("D/m", "reuse", "F/a", "first", "F/n", "concurrent"));
   }
 
   @Test

@@ -314,9 +314,17 @@ class ReplacedDirectoryScenarioTest extends BaseHistoryScenarioTest {
   }
 
   /**
-   * Only a scan records the inode of an installed directory, so every scan fails until the crash.
+   * Only a scan records the inode of an implied directory, so every scan fails until the crash.
    */
   private void stopDeviceBeforeItRecordsInodes(String path) throws IOException {
+    setPaused(beta, true);
+    alpha.getDisk().createDirectory("D");
+    runFor(5);
+    setPaused(alpha, true);
+    alpha.writeText(path, "first");
+    gamma.getDisk().deleteRecursively("D");
+    runFor(5);
+    setPaused(alpha, false);
     runFor(5);
     beta.getNode()
         .setOperationHook((operation, _, _) -> {
@@ -325,7 +333,7 @@ class ReplacedDirectoryScenarioTest extends BaseHistoryScenarioTest {
             failIfCalledByScanner();
           }
         });
-    alpha.writeText(path, "first");
+    setPaused(beta, false);
     waitUntil(() -> containsText(beta, "first"));
     runFor(1);
     beta.getNode().crashNode();

@@ -310,6 +310,35 @@ class UndecidableCaseScenarioTest extends BaseHistoryScenarioTest {
   }
 
   @Test
+  void newDirectoryWithTheInodeAndBirthTimeOfADeletedOneEqualsItsRename() throws IOException {
+    compareHistories(
+        () -> {
+          // One tick of the clock covers the setup and both histories.
+          beta.getDisk().setTimestampTick(Duration.ofHours(1).plusNanos(1));
+          beta.getDisk().enableInodeReuse();
+          alpha.getDisk().createDirectory("D");
+          syncAfterDelay();
+          setPaused(beta, true);
+          alpha.writeText("D/n", "concurrent");
+          runFor(5);
+        },
+        new UserHistory(() -> replaceDirectory(true), "E/n=concurrent"),
+        new UserHistory(() -> replaceDirectory(false), "D/n=concurrent"));
+  }
+
+  private void replaceDirectory(boolean isRename) throws IOException {
+    beta.getNode().crashNode();
+    if (isRename) {
+      beta.getDisk().renamePath("D", "E");
+    } else {
+      beta.getDisk().runDurably(() -> beta.getDisk().deleteRecursively("D"));
+      beta.getDisk().createDirectory("E");
+    }
+    beta.startProcess();
+    setPaused(beta, false);
+  }
+
+  @Test
   void secondSaveOutsideTheSelectionEqualsAnotherScanWithTheFreeName() throws IOException {
     compareHistories(
         () -> {

@@ -120,6 +120,27 @@ class UndoneDeleteScenarioTest extends BaseScenarioTest {
   }
 
   @Test
+  @ExpectedFailure(messagePart = "D/new/file")
+  void editBelowAnEarlierSubdirectorySurvivesADeleteUnderTheNewName() throws IOException {
+    writeAndSync(alpha, "D/old", "old");
+    runFor(3);
+    setPaused(beta, true);
+    beta.writeText("D/new/file", "first");
+    alpha.getDisk().renamePath("D", "F");
+    runFor(6);
+    setPaused(gamma, true);
+    gamma.getDisk().deleteRecursively("F");
+    setPaused(beta, false);
+    runFor(6);
+    beta.writeText("F/new/file", "second");
+    runFor(6);
+    setPaused(gamma, false);
+    syncAfterDelay();
+
+    assertEverywhere(Map.of("F/new/file", "second"));
+  }
+
+  @Test
   void renameThatExceedsThePathDepthBlocksNoOtherChange() throws IOException {
     String levels = "d/".repeat(130);
     alpha.writeText("A/" + levels + "deep", "deep");

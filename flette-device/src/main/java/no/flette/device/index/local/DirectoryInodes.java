@@ -84,6 +84,13 @@ public final class DirectoryInodes {
     return !isKnown && !previous.isEmpty();
   }
 
+  /** Records the directory with {@code stat} that is about to be installed at {@code path}. */
+  public void putStagedDirectory(String path, FileStat stat) {
+    if (stat.inode() != 0) {
+      putDirectory(stat.inode(), new Directory(path, stat.changeNanos(), stat.generation()));
+    }
+  }
+
   /** Records the {@code generation} of a directory that has no inode number. */
   public void putGeneration(String path, int generation) {
     PathRow row = getRow(path);
