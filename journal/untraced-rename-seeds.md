@@ -26,3 +26,14 @@ passes. Those lines were not run on the old commits, so one may miss its seed's 
 | A file is moved to the same path twice, around a colleague's rename of that directory. | **65056** | Both moves are the user's. |
 | A save stays under a directory's first name after three renames. | **31539** | |
 | An early offline save, or its directory, is published without a queued action. | **37613**, 44944 | In 44944 the user had created the directory for an unfinished file. |
+
+## The reductions missed four seeds
+
+A sweep of 2d053e98 then showed that four of these seeds still had their histories, and failed, although their reductions pass. So a passing reduction is weak evidence.
+
+| Seed | Cause | Result |
+|---|---|---|
+| 31539 | A crash follows the install of a directory, and its user renames it before the next start. | [Fixed](bugs/directory-without-recorded-inode.md) |
+| 32115 | A new directory has the inode and the birth time of a deleted one. | [Undecidable](undecidable-cases.md#renames) |
+| 34808 | With timestamps of 1 s there is no generation. A file is renamed and touched while the daemon is stopped. | Fixed up to 1 MiB: the same inode number, size and hash identify it. `RenameIdentityScenarioTest#renameOfATouchedFile*` |
+| 37613 | A power loss undoes the withdrawal of a save that full servers have refused. | Belongs to the queue, and not to renames |

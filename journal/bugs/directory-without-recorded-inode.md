@@ -12,3 +12,6 @@ A crash just after an install lost the inode in only 2 of 36 timings, so the fir
 
 **What failed.** 2dbef088 compared the generation of every source directory. If its name is used again, the recorded generation is already the successor's,
 so a directory that had only subdirectories was not recognized. Limiting the first fix to the first scan failed too: the new name is listed after it.
+
+**Seed 31539 on 2d053e98** had an empty directory, which no moved entry reveals. The inode of a staged directory is now recorded with the intent of its install, at the cost of one `stat`,
+and its new name waits until that install is recorded. `RenameIdentityScenarioTest#emptyDirectoryThatIsRenamed*` fails without both. An implied directory is not staged, and still relies on its entries.

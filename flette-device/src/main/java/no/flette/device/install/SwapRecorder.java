@@ -133,7 +133,10 @@ public final class SwapRecorder {
   private void updateIndex(PathTask task, Intent intent, SwapExecutor.Result result) {
     LocalFile next = intent.next();
     index.getJournal().removeIntent(intent);
-    if (result.outcome().kind() != Outcome.Kind.APPLIED && next != null && next.isDirectory() && !index.isLocalDirectory(task.path)) {
+    if (result.outcome().kind() != Outcome.Kind.APPLIED
+        && next != null
+        && next.isDirectory()
+        && !index.isLocalDirectory(task.path)) {
       index.getMoves().inodes().removePath(task.path);
     }
     if (result.outcome().kind() == Outcome.Kind.APPLIED) {

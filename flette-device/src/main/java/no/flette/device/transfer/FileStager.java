@@ -73,7 +73,8 @@ public final class FileStager {
   public sealed interface Result {}
 
   /** A complete entry, which the caller now owns and must sync before it installs it. */
-  public record Staged(String privatePath, Snapshot snapshot, @Nullable FileStat directoryStat) implements Result {
+  public record Staged(String privatePath, Snapshot snapshot, @Nullable FileStat directoryStat)
+      implements Result {
     public Staged(String privatePath, Snapshot snapshot) {
       this(privatePath, snapshot, null);
     }
@@ -259,7 +260,11 @@ public final class FileStager {
     } else if (slot.getItem() instanceof Item.Directory) {
       fileSystem.createDirectory(slot.path);
       // The snapshot of a directory has no inode number.
-      slot.result = new Staged(slot.path, Snapshot.ofDirectory(slot.getItem().permissions()), fileSystem.statPath(slot.path));
+      slot.result =
+          new Staged(
+              slot.path,
+              Snapshot.ofDirectory(slot.getItem().permissions()),
+              fileSystem.statPath(slot.path));
     } else if (slot.request.getSize() == 0) {
       writeFile(slot, new byte[0]);
     } else if (copySource(slot)) {

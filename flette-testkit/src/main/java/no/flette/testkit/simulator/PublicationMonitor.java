@@ -155,7 +155,8 @@ final class PublicationMonitor implements SimulatedNetwork.FrameObserver {
       case Change.Keep _ when item instanceof Item.Directory ->
           oracle.checkDirectory(
               path,
-              !(author.hasInodeNumbers() ? author.ambiguousDirectories : author.removedDirectories).contains(record.sourcePath()));
+              !(author.hasInodeNumbers() ? author.ambiguousDirectories : author.removedDirectories)
+                  .contains(record.sourcePath()));
       case Change.Save save -> {
         publishedBytesByPath.merge(path, save.item().getFileSize(), Long::sum);
         oracle.checkEdit(path, contentIds);

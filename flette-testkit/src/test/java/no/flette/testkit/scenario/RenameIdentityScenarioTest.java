@@ -11,9 +11,9 @@ import no.flette.platform.fs.FileStat;
 import no.flette.platform.fs.FileSystem.OpenMode;
 import no.flette.simulation.DelayRange;
 import no.flette.simulation.FileSystemProfile;
-import no.flette.simulation.WatcherFaults;
 import no.flette.simulation.OperationHook;
 import no.flette.simulation.OperationHook.Operation;
+import no.flette.simulation.WatcherFaults;
 import org.junit.jupiter.api.Test;
 
 /** Which entries are one file under two names, and which only resemble each other. */
@@ -133,7 +133,10 @@ class RenameIdentityScenarioTest extends BaseScenarioTest {
     beta.getDisk()
         .setWatcherFaults(
             new WatcherFaults(
-                DelayRange.of(Duration.ofSeconds(3), Duration.ofSeconds(4)), 0, 0, Integer.MAX_VALUE));
+                DelayRange.of(Duration.ofSeconds(3), Duration.ofSeconds(4)),
+                0,
+                0,
+                Integer.MAX_VALUE));
     alpha.getDisk().renamePath("D", "F");
     alpha.writeText("D/m", "reuse");
     cluster.getWorld().runFor(Duration.ofMillis(990));

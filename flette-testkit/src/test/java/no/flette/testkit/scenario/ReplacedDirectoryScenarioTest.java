@@ -313,9 +313,7 @@ class ReplacedDirectoryScenarioTest extends BaseHistoryScenarioTest {
         .anyMatch(stat -> stat.type() == FileStat.Type.SYMLINK);
   }
 
-  /**
-   * Only a scan records the inode of an implied directory, so every scan fails until the crash.
-   */
+  /** Only a scan records the inode of an implied directory, so every scan fails until the crash. */
   private void stopDeviceBeforeItRecordsInodes(String path) throws IOException {
     setPaused(beta, true);
     alpha.getDisk().createDirectory("D");
