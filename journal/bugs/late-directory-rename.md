@@ -23,3 +23,6 @@ rename of a directory. The simulator's races found it.
 **Cost.** After a start, changes in a replaced directory wait for the end of the first scan.
 
 **Test.** `LateDirectoryRenameScenarioTest`, `stopped_archive_deletes_copies.py` and `stopped_archive_takes_moved_file.py`.
+
+**Seed 46037 on 3abef747.** A colleague's new file was installed in the new directory before the rename was found, and was then published as moved there. A file of another author that was
+born after that directory, and never moved, now follows the rename: `RenameIdentityScenarioTest#fileThatIsInstalledInTheSuccessor*`.

@@ -385,7 +385,11 @@ public final class RestoreDetector {
       // The row of a renamed file is racy, and only its change time differs.
       boolean isRenamed =
           known.isRacy() && known.stat().inode() == stat.inode() && known.hasSizeAndTimeOf(stat);
-      return known.isFile() && !isRenamed ? Sign.REWRITTEN : null;
+      boolean isChmod =
+          known.stat().inode() == stat.inode()
+              && known.hasSizeAndTimeOf(stat)
+              && !known.stat().permissions().matchesRecorded(stat.permissions());
+      return known.isFile() && !isRenamed && !isChmod ? Sign.REWRITTEN : null;
     } else if (known != null
         && stat.modifiedNanos() < known.stat().modifiedNanos()
         && hasOldTimestamp(stat)) {

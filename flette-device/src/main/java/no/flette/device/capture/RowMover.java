@@ -3,6 +3,7 @@ package no.flette.device.capture;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import java.util.Objects;
 import java.util.function.Predicate;
 import no.flette.core.DirectoryMove;
@@ -256,7 +257,8 @@ public final class RowMover {
       // They were captured before the rename was found, so they name the renamed directory.
       request
           .successor()
-          .listRootPaths()
+          .listRootPaths().stream()
+          .filter(path -> !isInstalledInSuccessor(path, request.successor()))
           .forEach(path -> captureOwnMove(request.getTargetPath(path), path, request));
     }
     for (String path : foreignPaths) {
@@ -282,6 +284,27 @@ public final class RowMover {
     try {
       return fileSystem.statPath(index.getDiskPath(path)) == null
           && fileSystem.statPath(index.getDiskPath(root)) != null;
+    } catch (IOException _) {
+      return false; // The task of the path reports the error.
+    }
+  }
+
+  /**
+   * Blocking. Returns whether a colleague has created the file at {@code path} in the renamed
+   * directory, and only its install has put it in the {@code successor}.
+   */
+  private boolean isInstalledInSuccessor(String path, SuccessorRows successor) {
+    LocalFile row = index.getEntry(path).getMain();
+    if (row == null
+        || row.isDirectory()
+        || row.version() == null
+        || row.version().author().equals(context.deviceName())
+        || row.view().nodes().stream().anyMatch(node -> node.link().moveCount() > 0)) {
+      return false;
+    }
+    try {
+      long birthNanos = context.getFileSystem().readBirthNanos(index.getDiskPath(path));
+      return TimeUnit.NANOSECONDS.toMillis(birthNanos) >= successor.getBirthMillis();
     } catch (IOException _) {
       return false; // The task of the path reports the error.
     }

@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.Map;
 import java.util.Objects;
+import no.flette.core.Permissions;
 import no.flette.platform.fs.FileHandle;
 import no.flette.platform.fs.FileStat;
 import no.flette.platform.fs.FileSystem.OpenMode;
@@ -144,6 +145,34 @@ class RenameIdentityScenarioTest extends BaseScenarioTest {
     runFor(10);
 
     assertEverywhere(Map.of("D/m", "reuse", "F/a", "first", "F/n", "concurrent"));
+  }
+
+  @Test
+  void fileThatIsInstalledInTheSuccessorFollowsTheRename() throws IOException {
+    writeAndSync(alpha, "D/a", "first");
+    runFor(15);
+    beta.getDisk()
+        .setWatcherFaults(
+            new WatcherFaults(
+                DelayRange.of(Duration.ofSeconds(3), Duration.ofSeconds(4)), 0, 0, Integer.MAX_VALUE));
+    beta.getDisk().renamePath("D", "F");
+    beta.writeText("D/m", "reuse");
+    alpha.writeText("D/n", "concurrent");
+    waitUntil(() -> beta.listEntries().containsKey("D/n"));
+    runFor(10);
+
+    assertEverywhere(Map.of("D/m", "reuse", "F/a", "first", "F/n", "concurrent"));
+  }
+
+  @Test
+  void chmodBesideARenameIsNotTakenForARestore() throws IOException {
+    writeFiles(alpha, Map.of("Draft/a", "first", "Draft/b", "second", "secret", "third"));
+    runFor(10);
+    beta.getDisk().renamePath("Draft", "Tender");
+    beta.getDisk().setPermissions("secret", Permissions.of(false, true, false));
+    runFor(5);
+
+    assertThat(Objects.requireNonNull(gamma.getDisk().statPath("secret")).permissions().isOwnerOnly()).isTrue();
   }
 
   @Test
