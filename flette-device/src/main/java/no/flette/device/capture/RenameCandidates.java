@@ -405,7 +405,7 @@ public final class RenameCandidates {
           && !RowCapture.isDuplicate(index, child.path(), file)) {
         children.put(
             Objects.requireNonNullElse(file.diskName(), PathKeys.getName(child.path())),
-            file.snapshot());
+            describeChild(child.path(), file.snapshot()));
       }
     }
     FileStat before =
@@ -425,6 +425,16 @@ public final class RenameCandidates {
                 main.snapshot().hash(),
                 children,
                 hasAbsentChild));
+  }
+
+  /** Adds the recorded generation of a vanished directory, which no successor has overwritten. */
+  private Snapshot describeChild(String path, Snapshot snapshot) {
+    PathTask task = table.findTask(path);
+    if (!snapshot.isDirectory() || task == null || task.vanishedStat == null) {
+      return snapshot;
+    }
+    int generation = index.getMoves().inodes().getGeneration(path);
+    return new Snapshot(snapshot.stat().withGeneration(generation), snapshot.hash(), false);
   }
 
   private @Nullable FileStat findFormerStat(Entry entry) {

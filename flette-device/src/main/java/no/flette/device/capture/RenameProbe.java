@@ -16,6 +16,7 @@ import no.flette.device.disk.WorkingCopy;
 import no.flette.device.documents.OpenDocuments;
 import no.flette.device.index.rows.Snapshot;
 import no.flette.device.reconcile.DeleteRules;
+import no.flette.device.task.RenameSource;
 import no.flette.platform.fs.FileStat;
 import no.flette.platform.fs.FileSystem;
 import org.jspecify.annotations.Nullable;
@@ -229,7 +230,8 @@ public final class RenameProbe {
       if (stat != null
           && stat.type() == expected.stat().type()
           && (expected.isDirectory()
-              || (hasSameInode(expected.stat(), stat) && stat.size() == expected.stat().size()))) {
+              ? !RenameSource.isReusedInode(expected.stat(), stat)
+              : (hasSameInode(expected.stat(), stat) && stat.size() == expected.stat().size()))) {
         matchCount++;
         hasSameFile |= !expected.isDirectory();
       }

@@ -63,7 +63,7 @@ record PublicationOracle(
    * @param previousSequence when this machine last sealed a move of that version to {@code path},
    *     or 0
    */
-  void checkMove(String path, boolean isGuarded, long previousSequence) {
+  void checkMove(String path, List<Integer> contentIds, boolean isGuarded, long previousSequence) {
     boolean isRepeated = previousSequence > 0;
     List<Write> targets =
         listWrites(write ->
@@ -80,8 +80,11 @@ record PublicationOracle(
                 write.sequence > previousSequence || write.isRepeatable || !write.isPublished())) {
       throw createViolation(isRepeated ? "another move" : "a move", path);
     }
+    // A later rename over the moved file is not published by its KEEP.
+    boolean hasMatch = targets.stream().anyMatch(write -> write.path.equals(path) && contentIds.contains(write.contentId));
     targets.stream()
         .filter(write -> write.path.equals(path))
+        .filter(write -> !hasMatch || contentIds.contains(write.contentId) || !write.isOverwritingRename())
         .forEach(write -> markPublished(write, path));
   }
 

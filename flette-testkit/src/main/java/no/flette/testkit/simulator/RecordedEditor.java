@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -20,6 +21,9 @@ import org.jspecify.annotations.Nullable;
 final class RecordedEditor {
   private final RunContext context;
   private final Workstation workstation;
+
+  /** When this user last saved or touched each file. */
+  private final Map<String, Long> changeNanosByPath = new HashMap<>();
   private boolean isRacing;
 
   RecordedEditor(RunContext context, Workstation workstation) {
@@ -83,6 +87,7 @@ final class RecordedEditor {
     context.world.traceMessage(workstation.name + " touches " + path);
     workstation.recordLostEvents();
     recordAction(EntryActions.Kind.TOUCH_FILE, path);
+    changeNanosByPath.put(path, context.world.getNanos());
     try (FileHandle handle = workstation.disk.openFile(path, OpenMode.READ_WRITE)) {
       FileStat stat = handle.getStat();
       handle.setAttributes(
@@ -181,6 +186,11 @@ final class RecordedEditor {
   private RenameGraph.Rename addRename(String source, String target, boolean isDirectory) {
     RenameGraph.Rename rename = context.history.renames.addRename(source, target, isDirectory);
     rename.machine = workstation.name;
+    Long changeNanos = changeNanosByPath.get(source);
+    rename.isUntraceable =
+        !isDirectory
+            && changeNanos != null
+            && RenameRules.isUntraceable(workstation.hasInodeNumbers(), context.world.getNanos() - changeNanos);
     rename.isAmbiguous =
         listQueuedInheritedWrites().stream()
             .anyMatch(write ->
@@ -229,6 +239,7 @@ final class RecordedEditor {
 
   /** Saving over a conflict copy deletes that sibling and creates an ordinary file. */
   Write recordSave(String diskPath, int contentId, @Nullable ShownVersion seen) throws IOException {
+    changeNanosByPath.put(diskPath, context.world.getNanos());
     boolean replacesSeen = seen != null && seen.key().path().equals(diskPath);
     if (seen != null && !replacesSeen) {
       recordDelete(seen);

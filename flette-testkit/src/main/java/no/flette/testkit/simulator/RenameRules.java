@@ -15,6 +15,11 @@ final class RenameRules {
 
   private RenameRules() {}
 
+  /** Without inode numbers, only a scanned size and time relate the two names of a file. */
+  static boolean isUntraceable(boolean hasInodeNumbers, long nanosSinceChange) {
+    return !hasInodeNumbers && nanosSinceChange < MIN_SOURCE_AGE.toNanos();
+  }
+
   /** Returns whether publishing {@code write} now would leave a renamed file under neither name. */
   static boolean awaitsNewName(Write write, Predicate<String> mayBeIgnored) {
     Write target = write.pairedWrite;

@@ -228,6 +228,23 @@ class ReplacedDirectoryScenarioTest extends BaseHistoryScenarioTest {
   }
 
   @Test
+  void olderDirectoryWithTheNameOfADeletedSubdirectoryIsNoRename() throws IOException {
+    startCluster(1, SERVER_COUNT, FileSystemProfile.WINDOWS);
+    beta.getDisk().createDirectories(".Trash-1000/d/e");
+    runFor(5);
+    alpha.getDisk().createDirectories("r/e");
+    runFor(15);
+    setPaused(alpha, true);
+    beta.getDisk().deleteRecursively("r/e");
+    cluster.getWorld().runFor(Duration.ofMillis(100));
+    beta.getDisk().renamePath(".Trash-1000/d", "d");
+    alpha.writeText("r/n", "concurrent");
+    resumeDevices();
+
+    assertEverywhere(Map.of("r/n", "concurrent"));
+  }
+
+  @Test
   void moveOfAllFilesIsNoRenameWithoutInodesAndEvents() throws IOException {
     stopWindowsDeviceAfterWriting("D/a");
     beta.getDisk().createDirectory("F");

@@ -99,10 +99,10 @@ class PublicationOracleTest {
     Write target = history.addWrite("y", new VersionKey("e/a.dwg", 1), List.of());
     history.pairWrites(history.renames.addRename("removed", "e", true), delete, target);
     actions.addAction(EntryActions.Kind.RENAME_DIRECTORY, "e", history.advanceSequence());
-    assertUnexplained(() -> createOracle("y").checkMove("removed/b.dwg", false, 0));
+    assertUnexplained(() -> createOracle("y").checkMove("removed/b.dwg", List.of(1), false, 0));
     history.addWrite("y", new VersionKey("removed/b.dwg", 2), List.of());
-    createOracle("y").checkMove("removed/b.dwg", false, 0);
-    assertUnexplained(() -> createOracle("x").checkMove("removed/b.dwg", false, 0));
+    createOracle("y").checkMove("removed/b.dwg", List.of(1), false, 0);
+    assertUnexplained(() -> createOracle("x").checkMove("removed/b.dwg", List.of(1), false, 0));
   }
 
   @Test
@@ -159,6 +159,28 @@ class PublicationOracleTest {
   }
 
   @Test
+  void moveDoesNotPublishALaterRenameOverItsTarget() {
+    history.addWrite("x", KEY, List.of());
+    Write moved = renameFile();
+    Write delete = history.addWrite("y", new VersionKey("c.dwg", Write.NO_CONTENT), List.of());
+    Write later = history.addWrite("y", new VersionKey("b.dwg", 2), List.of(moved.getKey()));
+    history.pairWrites(history.renames.addRename("c.dwg", "b.dwg", false), delete, later);
+    later.replacesFile = true;
+
+    createOracle("y").checkMove("b.dwg", List.of(1), false, 0);
+
+    assertThat(moved.isPublished()).isTrue();
+    assertThat(later.isPublished()).isFalse();
+  }
+
+  @Test
+  void onlyARecentChangeWithoutInodeNumbersHidesARename() {
+    assertThat(RenameRules.isUntraceable(false, 1_000_000)).isTrue();
+    assertThat(RenameRules.isUntraceable(true, 1_000_000)).isFalse();
+    assertThat(RenameRules.isUntraceable(false, 1_000_000_000)).isFalse();
+  }
+
+  @Test
   void twoSavesExplainTwoRecordsInAnyOrder() {
     history.addWrite("x", KEY, List.of());
     PublicationOracle earlierSegment = createOracle("x");
@@ -188,11 +210,11 @@ class PublicationOracleTest {
   @Test
   void renameExplainsOneMove() {
     history.addWrite("x", KEY, List.of());
-    assertUnexplained(() -> createOracle("y").checkMove("b.dwg", false, 0));
+    assertUnexplained(() -> createOracle("y").checkMove("b.dwg", List.of(1), false, 0));
     renameFile();
     long sequence = history.advanceSequence();
-    createOracle("y").checkMove("b.dwg", false, 0);
-    assertUnexplained(() -> createOracle("y").checkMove("b.dwg", false, sequence));
+    createOracle("y").checkMove("b.dwg", List.of(1), false, 0);
+    assertUnexplained(() -> createOracle("y").checkMove("b.dwg", List.of(1), false, sequence));
   }
 
   @Test
@@ -201,9 +223,9 @@ class PublicationOracleTest {
     long earlierMoveSequence = history.advanceSequence();
     renameFile();
     long sequence = history.advanceSequence();
-    createOracle("y").checkMove("b.dwg", false, 0);
-    createOracle("y").checkMove("b.dwg", false, earlierMoveSequence);
-    assertUnexplained(() -> createOracle("y").checkMove("b.dwg", false, sequence));
+    createOracle("y").checkMove("b.dwg", List.of(1), false, 0);
+    createOracle("y").checkMove("b.dwg", List.of(1), false, earlierMoveSequence);
+    assertUnexplained(() -> createOracle("y").checkMove("b.dwg", List.of(1), false, sequence));
   }
 
   @Test
@@ -212,12 +234,12 @@ class PublicationOracleTest {
     history.renames.addRename("draft", "final", true).machine = "y";
     actions.addAction(EntryActions.Kind.RENAME_DIRECTORY, "final", 1);
     createOracle("y").checkDirectory("final", true);
-    createOracle("y").checkMove("final/unselected.dwg", false, 0);
-    createOracle("y").checkMove("final/a.dwg", true, 0);
-    assertUnexplained(() -> createOracle("y").checkMove("final/a.dwg", false, 0));
+    createOracle("y").checkMove("final/unselected.dwg", List.of(1), false, 0);
+    createOracle("y").checkMove("final/a.dwg", List.of(1), true, 0);
+    assertUnexplained(() -> createOracle("y").checkMove("final/a.dwg", List.of(1), false, 0));
     for (boolean isGuarded : List.of(false, true)) {
-      assertUnexplained(() -> createOracle("y").checkMove("other/unselected.dwg", isGuarded, 0));
-      assertUnexplained(() -> createOracle("z").checkMove("final/unselected.dwg", isGuarded, 0));
+      assertUnexplained(() -> createOracle("y").checkMove("other/unselected.dwg", List.of(1), isGuarded, 0));
+      assertUnexplained(() -> createOracle("z").checkMove("final/unselected.dwg", List.of(1), isGuarded, 0));
     }
     assertUnexplained(() -> createOracle("z").checkDirectory("final", true));
   }
@@ -297,7 +319,7 @@ class PublicationOracleTest {
     assertThat(RenameRules.requiresMove(history, target)).isTrue();
     history.addWrite("y", new VersionKey("a.dwg", 2), List.of());
     assertThat(RenameRules.requiresMove(history, target)).isFalse();
-    createOracle("y").checkMove("b.dwg", false, 0);
+    createOracle("y").checkMove("b.dwg", List.of(1), false, 0);
     assertThat(RenameRules.requiresMove(history, target)).isTrue();
   }
 
