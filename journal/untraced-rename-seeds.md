@@ -37,3 +37,5 @@ A sweep of 2d053e98 then showed that four of these seeds still had their histori
 | 32115 | A new directory has the inode and the birth time of a deleted one. | [Undecidable](undecidable-cases.md#renames) |
 | 34808 | With timestamps of 1 s there is no generation. A file is renamed and touched while the daemon is stopped. | Fixed up to 1 MiB: the same inode number, size and hash identify it. `RenameIdentityScenarioTest#renameOfATouchedFile*` |
 | 37613 | A power loss undoes the withdrawal of a save that full servers have refused. | Belongs to the queue, and not to renames |
+
+A sweep of d4de4b3c added 56548, 58996 and 59670. The last two are [errors of the oracle](bugs/publication-oracle-missed-actions.md#seeds-of-d4de4b3c).

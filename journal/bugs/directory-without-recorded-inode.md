@@ -15,3 +15,6 @@ so a directory that had only subdirectories was not recognized. Limiting the fir
 
 **Seed 31539 on 2d053e98** had an empty directory, which no moved entry reveals. The inode of a staged directory is now recorded with the intent of its install, at the cost of one `stat`,
 and its new name waits until that install is recorded. `RenameIdentityScenarioTest#emptyDirectoryThatIsRenamed*` fails without both. An implied directory is not staged, and still relies on its entries.
+
+**Seed 51753 on d4de4b3c**, without inodes: a deleted `r/e` and an older, unrelated `d/e` made `d` the rename of `r`. A vanished subdirectory must now have its recorded
+generation: `ReplacedDirectoryScenarioTest#olderDirectoryWithTheName*`.

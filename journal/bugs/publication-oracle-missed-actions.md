@@ -21,3 +21,10 @@
 | 16720, 19331 | A restarted clone withholds a save whose base a colleague has replaced, under a retention of 4 s. Its user releases it after the directory's rename. | Only that save may be a new file at the old name. |
 
 `PublicationOracleTest` and `RaceTest` pair each with a history that is still rejected.
+
+## Seeds of d4de4b3c
+
+| Seeds | History | Change of the oracle |
+|---|---|---|
+| 55738 | A file is renamed, and another is renamed over it. The KEEP of the first counted as the publication of both. | A KEEP publishes a rename over a file only if it has that content. |
+| 58996, 59670 | Without inode numbers, a file is saved or touched, and renamed within 5 ms. | Within 250 ms of such a change, nothing has to relate the names. |

@@ -378,7 +378,9 @@ public final class RenameCandidates {
         .toList();
   }
 
-  /** A directory with only unpublished or unscanned children must not match an unrelated empty one. */
+  /**
+   * A directory with only unpublished or unscanned children must not match an unrelated empty one.
+   */
   private boolean hasLocalChildren(String path) {
     return index.getDirectoryDigest(path) != 0
         || table.getRowChanges().hasTasks(path)

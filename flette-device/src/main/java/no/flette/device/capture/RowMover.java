@@ -3,8 +3,8 @@ package no.flette.device.capture;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.TimeUnit;
 import java.util.Objects;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
 import no.flette.core.DirectoryMove;
 import no.flette.core.DotSet;
@@ -255,10 +255,9 @@ public final class RowMover {
     commitAction(action, Lane.INTERACTIVE, request);
     if (request.successor() != null) {
       // They were captured before the rename was found, so they name the renamed directory.
-      request
-          .successor()
-          .listRootPaths().stream()
-          .filter(path -> !isInstalledInSuccessor(path, request.successor()))
+      request.successor().listRootPaths().stream()
+          .filter(path ->
+              !isInstalledInSuccessor(path, request.getTargetPath(path), request.successor()))
           .forEach(path -> captureOwnMove(request.getTargetPath(path), path, request));
     }
     for (String path : foreignPaths) {
@@ -293,7 +292,7 @@ public final class RowMover {
    * Blocking. Returns whether a colleague has created the file at {@code path} in the renamed
    * directory, and only its install has put it in the {@code successor}.
    */
-  private boolean isInstalledInSuccessor(String path, SuccessorRows successor) {
+  private boolean isInstalledInSuccessor(String path, String targetPath, SuccessorRows successor) {
     LocalFile row = index.getEntry(path).getMain();
     if (row == null
         || row.isDirectory()
@@ -304,7 +303,9 @@ public final class RowMover {
     }
     try {
       long birthNanos = context.getFileSystem().readBirthNanos(index.getDiskPath(path));
-      return TimeUnit.NANOSECONDS.toMillis(birthNanos) >= successor.getBirthMillis();
+      // A user's copy of the file at targetPath is as young as an installed file.
+      return TimeUnit.NANOSECONDS.toMillis(birthNanos) >= successor.getBirthMillis()
+          && context.getFileSystem().statPath(index.getDiskPath(targetPath)) == null;
     } catch (IOException _) {
       return false; // The task of the path reports the error.
     }

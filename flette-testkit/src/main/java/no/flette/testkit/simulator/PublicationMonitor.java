@@ -166,7 +166,10 @@ final class PublicationMonitor implements SimulatedNetwork.FrameObserver {
         PublishedMove move = new PublishedMove(author, keep.version().dot(), path);
         Long previousSequence = sealSequencesByMove.put(move, segment.sequence());
         oracle.checkMove(
-            path, contentIds, !keep.guard().isEmpty(), Objects.requireNonNullElse(previousSequence, 0L));
+            path,
+            contentIds,
+            !keep.guard().isEmpty(),
+            Objects.requireNonNullElse(previousSequence, 0L));
       }
       case Change.Attribute _ -> oracle.checkAttribute(path);
       case Change.Remove remove

@@ -72,7 +72,9 @@ record PublicationOracle(
                 && (history.renames.canAppearAt(write, path)
                     || history.renames.canAppearAt(
                         write, WorkingCopyReader.removeCopyMarkers(path))));
-    boolean needsNoWrite = isWithinRenamedDirectory(path) && (isGuarded || mayBeAbsent(path) || reusesDirectoryName(path));
+    boolean needsNoWrite =
+        isWithinRenamedDirectory(path)
+            && (isGuarded || mayBeAbsent(path) || reusesDirectoryName(path));
     if ((isRepeated || !needsNoWrite)
         && WorkingCopyReader.isRecorded(path)
         && targets.stream()
@@ -81,10 +83,13 @@ record PublicationOracle(
       throw createViolation(isRepeated ? "another move" : "a move", path);
     }
     // A later rename over the moved file is not published by its KEEP.
-    boolean hasMatch = targets.stream().anyMatch(write -> write.path.equals(path) && contentIds.contains(write.contentId));
+    boolean hasMatch =
+        targets.stream()
+            .anyMatch(write -> write.path.equals(path) && contentIds.contains(write.contentId));
     targets.stream()
         .filter(write -> write.path.equals(path))
-        .filter(write -> !hasMatch || contentIds.contains(write.contentId) || !write.isOverwritingRename())
+        .filter(write ->
+            !hasMatch || contentIds.contains(write.contentId) || !write.isOverwritingRename())
         .forEach(write -> markPublished(write, path));
   }
 

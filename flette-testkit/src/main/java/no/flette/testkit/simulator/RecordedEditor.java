@@ -3,8 +3,8 @@ package no.flette.testkit.simulator;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
-import java.util.LinkedHashMap;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -24,6 +24,7 @@ final class RecordedEditor {
 
   /** When this user last saved or touched each file. */
   private final Map<String, Long> changeNanosByPath = new HashMap<>();
+
   private boolean isRacing;
 
   RecordedEditor(RunContext context, Workstation workstation) {
@@ -190,7 +191,8 @@ final class RecordedEditor {
     rename.isUntraceable =
         !isDirectory
             && changeNanos != null
-            && RenameRules.isUntraceable(workstation.hasInodeNumbers(), context.world.getNanos() - changeNanos);
+            && RenameRules.isUntraceable(
+                workstation.hasInodeNumbers(), context.world.getNanos() - changeNanos);
     rename.isAmbiguous =
         listQueuedInheritedWrites().stream()
             .anyMatch(write ->

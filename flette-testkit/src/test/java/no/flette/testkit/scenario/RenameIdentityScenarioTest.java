@@ -154,7 +154,10 @@ class RenameIdentityScenarioTest extends BaseScenarioTest {
     beta.getDisk()
         .setWatcherFaults(
             new WatcherFaults(
-                DelayRange.of(Duration.ofSeconds(3), Duration.ofSeconds(4)), 0, 0, Integer.MAX_VALUE));
+                DelayRange.of(Duration.ofSeconds(3), Duration.ofSeconds(4)),
+                0,
+                0,
+                Integer.MAX_VALUE));
     beta.getDisk().renamePath("D", "F");
     beta.writeText("D/m", "reuse");
     alpha.writeText("D/n", "concurrent");
@@ -172,7 +175,9 @@ class RenameIdentityScenarioTest extends BaseScenarioTest {
     beta.getDisk().setPermissions("secret", Permissions.of(false, true, false));
     runFor(5);
 
-    assertThat(Objects.requireNonNull(gamma.getDisk().statPath("secret")).permissions().isOwnerOnly()).isTrue();
+    assertThat(
+            Objects.requireNonNull(gamma.getDisk().statPath("secret")).permissions().isOwnerOnly())
+        .isTrue();
   }
 
   @Test

@@ -238,8 +238,10 @@ class PublicationOracleTest {
     createOracle("y").checkMove("final/a.dwg", List.of(1), true, 0);
     assertUnexplained(() -> createOracle("y").checkMove("final/a.dwg", List.of(1), false, 0));
     for (boolean isGuarded : List.of(false, true)) {
-      assertUnexplained(() -> createOracle("y").checkMove("other/unselected.dwg", List.of(1), isGuarded, 0));
-      assertUnexplained(() -> createOracle("z").checkMove("final/unselected.dwg", List.of(1), isGuarded, 0));
+      assertUnexplained(
+          () -> createOracle("y").checkMove("other/unselected.dwg", List.of(1), isGuarded, 0));
+      assertUnexplained(
+          () -> createOracle("z").checkMove("final/unselected.dwg", List.of(1), isGuarded, 0));
     }
     assertUnexplained(() -> createOracle("z").checkDirectory("final", true));
   }
