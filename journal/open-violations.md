@@ -141,7 +141,7 @@ confirmed cause. Scripts are in `regressions/`.
 | I1 | Wrong | `wait --until synced` omits, with a warning, the saves that only written-off servers hold. | `RemovedServerScenarioTest#syncWaitIncludes*` | Fixed: [the wait fails](bugs/sync-wait-omits-written-off-servers.md) |
 | I2 | Wrong | It misses the newest saves in a cut-off site if a server was added elsewhere with `--force`, `--offline` or `--replace`. | `CutOffServersScenarioTest` | [Undecidable](undecidable-cases.md#servers), [upheld](undecidable-cases.md#review) |
 | I3 | Wrong | With only 3 servers reachable, a file has its old name if it was renamed while they were down. | `ThreeServersScenarioTest#holdersOfTheContent*` | [Undecidable](undecidable-cases.md#servers), [upheld](undecidable-cases.md#review) |
-| I4 | Stall | A new, far-behind or rebuilding device, or one whose disk an import saturates, takes over 60 s to show an older import or to remove deleted files. | `BacklogDeadlineScenarioTest` | [Fixed for deletes behind an import](bugs/backlog-misses-deadline.md). Names that exceed the link are [undecidable, upheld](undecidable-cases.md#second-review). Open for a rebuild, and at 4 KiB/s. No test has a saturated disk. |
+| I4 | Stall | A new, far-behind or rebuilding device, or one whose disk an import saturates, takes over 60 s to show an older import or to remove deleted files. | `BacklogDeadlineScenarioTest` | [Fixed for deletes behind an import](bugs/backlog-misses-deadline.md). Names that exceed the link are [undecidable, upheld](undecidable-cases.md#second-review). Fixed at 4 KiB/s (`import_on_slow_downlink.py`). Open for a rebuild. No test has a saturated disk. |
 | I5 | Stall | A new file at a renamed file's old name waits for such a backlog. The renamed file is missing if its rename stays unreadable for 30 s. | `InstallOrderScenarioTest#renamedFileAndItsSuccessor*` | Fixed: [an incoming copy](bugs/renamed-file-missing-behind-backlog.md) |
 | I6 | Stall | When 30,000 unreadable files become readable, an unrelated save is missing after 200 s. | `RetryCostScenarioTest#filesThatHaveFailed*` | Fixed: [cause](bugs/failed-files-uploaded-alone.md) |
 | I7 | Stall | A version that cannot be installed is downloaded again every 15 s. | `RetryCostScenarioTest#versionThatCannotBeInstalled*` | Fixed: [cause](bugs/failed-install-repeats-download.md) |

@@ -9,5 +9,5 @@ checkpoint had 125,000 entries. [Recent saves](saves-before-a-start.md) now prec
 |---|---|---|---|
 | Deleted files stay during an import | Bulk removals shared one queue and budget with the downloads, although they need no link. | Fixed: they have their own queue. `RemovalSweep` finds them beyond the budget of 120,000 tasks, which no test reaches. | `deletesDoNotWait*`, which failed before |
 | An import's names need over 60 s on the link | 9,000 random names are 66 s at 16 KiB/s. | No order can help, as a [review](../undecidable-cases.md#second-review) confirmed. All arrive after 160 s, with the link busy throughout, for 2.5 times the names' bytes. | `importWhoseNames*` |
-| A shared downlink of 4 KiB/s | Not traced. A new device received 1.6 MB in 390 s, and showed none of 3,000 such files. Its reads probably time out and are repeated. | Open | None |
+| A shared downlink of 4 KiB/s | The stall timeout counted only decrypted bytes. A TLS record of 16 KiB took over 10 s beside the other connections, so each read was cancelled and repeated. | Fixed: it counts the bytes of the socket. Of 3,000 such files a new device had 7 after 360 s, and now all after 292 s (one run each). That is still 3.3 times the names' bytes. | `regressions/load/import_on_slow_downlink.py`. The simulator delivers 32 KiB at a time, so it still stalls at this rate. |
 | A join or a restored backup keeps deleted files | The history is searched only after all files are hashed. | Open; not reproduced again | None |

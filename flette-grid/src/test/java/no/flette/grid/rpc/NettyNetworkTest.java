@@ -123,7 +123,9 @@ class NettyNetworkTest {
       assertThat(Arrays.mismatch(recorder.frames.take(), message.toByteArray())).isEqualTo(-1);
       expectedBytes += Integer.BYTES + message.getSerializedSize();
     }
-    assertThat(callOnLoop(incoming::getReceivedBytes)).isEqualTo(expectedBytes);
+    // The count includes the overhead of TLS.
+    assertThat(callOnLoop(incoming::getReceivedBytes))
+        .isBetween(expectedBytes, expectedBytes * 101 / 100);
     while (callOnLoop(outgoing::getUnsentBytes) != 0) {
       Thread.sleep(1);
     }

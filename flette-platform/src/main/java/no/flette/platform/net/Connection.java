@@ -36,7 +36,7 @@ public interface Connection {
    */
   long getUnsentBytes();
 
-  /** Returns the bytes received so far, including those of an incomplete frame. */
+  /** Returns the bytes received so far, including those of an incomplete frame or TLS record. */
   long getReceivedBytes();
 
   void close();

@@ -54,7 +54,7 @@ final class NettyConnection implements Connection {
     this.peer = peer;
     this.writer = new FrameWriter(channel);
     channel.config().setAutoRead(false);
-    channel.pipeline().addLast(ioHandler);
+    channel.pipeline().addFirst(new ByteCounter()).addLast(ioHandler);
   }
 
   static void executeOnIoThread(Channel channel, Runnable task) {
@@ -174,6 +174,15 @@ final class NettyConnection implements Connection {
     }
   }
 
+  /** Precedes TLS, because on a slow link one record can take longer than a stall's timeout. */
+  private final class ByteCounter extends ChannelInboundHandlerAdapter {
+    @Override
+    public void channelRead(ChannelHandlerContext context, Object message) {
+      receivedBytes.addAndGet(((ByteBuf) message).readableBytes());
+      context.fireChannelRead(message);
+    }
+  }
+
   /** Confined to the I/O thread. */
   private final class IoHandler extends ChannelInboundHandlerAdapter {
     private final FrameReader reader = new FrameReader(this::queueFrame);
@@ -197,7 +206,6 @@ final class NettyConnection implements Connection {
     @Override
     public void channelRead(ChannelHandlerContext context, Object message) {
       ByteBuf buffer = (ByteBuf) message;
-      receivedBytes.addAndGet(buffer.readableBytes());
       long pauseNanos = downloadLimit.consumeBytes(buffer.readableBytes());
       if (pauseNanos > 0) {
         changePauseCount(1);
