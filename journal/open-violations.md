@@ -251,6 +251,7 @@ the fix and passed; the others were classified from their traces. The other chec
 | 37613 on 2d053e98 | [A wait precedes a durable withdrawal](bugs/wait-precedes-durable-withdrawal.md) | Fixed |
 | 41427 on 3abef747 | [An unscanned directory matches an empty sibling](bugs/unscanned-directory-matches-empty-sibling.md) | Fixed |
 | 50914 on d4de4b3c | [An implied directory loses its chain](bugs/implied-directory-loses-its-chain.md), which damages the index | Fixed |
+| 45710 on 3abef747 | [A withdrawn SAVE takes its rename along](bugs/collected-save-takes-its-rename.md) | Fixed |
 
 ### Errors of the oracle
 

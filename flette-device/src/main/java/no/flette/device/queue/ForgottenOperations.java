@@ -258,7 +258,8 @@ public final class ForgottenOperations {
         scheduler.removePublished(entry, published.get().dot(), published.get());
       } else if (unpublishedNodes.contains(entry.getNode())
           || operation.timeMillis() >= latest.checkpointMillis()
-          || lacksEffect(operation, live)) {
+          || lacksEffect(operation, live)
+          || precedesUnpublishedMove(entry, live)) {
         unpublishedNodes.add(entry.getNode());
       } else if (item != null) {
         collected.add(entry);
@@ -320,6 +321,14 @@ public final class ForgottenOperations {
             && live.stream()
                 .allMatch(record ->
                     record.chain().link().moveCount() < operation.chain().link().moveCount()));
+  }
+
+  /** The rename of a directory keeps the version of its queued SAVE, and would go with that. */
+  private boolean precedesUnpublishedMove(QueueEntry entry, List<LiveRecord> live) {
+    return store.listEntries(entry.getNode()).stream()
+        .filter(later -> later.getSequence() > entry.getSequence())
+        .map(QueueEntry::getOperation)
+        .anyMatch(later -> Operations.isDirectoryMove(later) && lacksEffect(later, live));
   }
 
   /** The guarded KEEP that precedes the rename of a directory does not rename it. */

@@ -103,6 +103,27 @@ class CollectedRenameScenarioTest extends BaseScenarioTest {
   }
 
   @Test
+  void renameOfAQueuedDirectorySurvivesACheckpointWithTheClonesDots() throws IOException {
+    setPaused(gamma, true);
+    gamma.getDisk().renamePath("D/a", "D/b");
+    alpha.getDisk().deleteRecursively("D");
+    runFor(5);
+    setPaused(gamma, false);
+    syncAfterDelay();
+    // This move saves the implied directory, and the rename keeps that version.
+    setPaused(beta, true);
+    beta.getDisk().renamePath("D/b", "D/e");
+    runFor(5);
+    queueRename("D", "F");
+    alpha.writeText("D/c", "new");
+    clone.writeText("other", "own");
+
+    restartAfterCollection();
+
+    assertEverywhere(Map.of("F/e", "a", "F/c", "new", "other", "own"));
+  }
+
+  @Test
   void choiceAgainstTheOppositeChoiceOfACloneKeepsBothVersions() throws IOException {
     createConflict("f");
     syncAfterDelay();
