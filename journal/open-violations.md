@@ -277,8 +277,8 @@ Each correction accepts one history that [the rules](tree-model.md) decide. `Ren
 | 32716 on 2d053e98 | A choice keeps its user's next save if the device sees that first. |
 | 33553 on 2d053e98 | A wait that names a rename's blocked old directory has not acknowledged the new name. |
 | 43326 on 3abef747 | A file stays at its path if a user renames its directory and saves there at once. A colleague's rename of that directory does not take it. |
-
-Seed 58060 is probably like 46515, but its device excluded the file between the rename and its capture. The oracle still rejects that.
+| 58060 on d4de4b3c | A directory's rename keeps the files that its device excludes at the capture, and not only at the rename. |
+| 56548 on d4de4b3c | The forgotten rename of a directory can be that of an empty one. |
 
 Making a rename over a file supersede a colleague's choice, as an edit does, was the alternative for the first row. It would hide a version that a user has chosen.
 

@@ -231,6 +231,9 @@ final class DeviceFaults {
       excuseCollectedVersions(workstation, listUnrecordedFiles(workstation.disk, files));
     }
     excuseRenamedCopies(workstation, files);
+    for (String target : workstation.entryActions.listUnacknowledgedRenames()) {
+      workstation.editor.recordAction(EntryActions.Kind.FORGET_RENAME, target);
+    }
     context.history.listUnacknowledged(workstation.name).forEach(context.history::forgetBase);
     workstation.inheritedWrites.forEach(write -> write.certainParents.clear());
     recordIndexReset(workstation, true);

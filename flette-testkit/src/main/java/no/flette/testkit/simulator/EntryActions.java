@@ -14,6 +14,8 @@ final class EntryActions {
 
     /** Has the new path of a directory. */
     RENAME_DIRECTORY,
+    /** The same, if the device has lost its index before the rename was acknowledged. */
+    FORGET_RENAME,
     TOUCH_FILE
   }
 
@@ -46,6 +48,15 @@ final class EntryActions {
         .filter(action -> waitSequencesByAction.getOrDefault(action, 0L) <= indexResetSequence)
         .forEach(selected.actions::add);
     return selected;
+  }
+
+  /** Returns the new paths of the renamed directories that no wait has covered. */
+  List<String> listUnacknowledgedRenames() {
+    return actions.stream()
+        .filter(action -> action.kind == Kind.RENAME_DIRECTORY)
+        .filter(action -> !waitSequencesByAction.containsKey(action))
+        .map(Action::path)
+        .toList();
   }
 
   boolean hasAction(Kind kind, Predicate<String> isMatchingPath) {

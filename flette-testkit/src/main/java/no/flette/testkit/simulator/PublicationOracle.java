@@ -298,11 +298,13 @@ record PublicationOracle(
   private boolean followsForgottenRename(Write version, String path) {
     return !isQueued(version)
         && history.renames.canAppearAt(version, path)
-        && history.getWrites().stream()
-            .anyMatch(target ->
-                target.rename != null
-                    && target.isRepeatable
-                    && target.machine.equals(machine)
-                    && PathKeys.isWithin(path, target.rename.target));
+        && (queuedActions.hasAction(
+                EntryActions.Kind.FORGET_RENAME, target -> PathKeys.isWithin(path, target))
+            || history.getWrites().stream()
+                .anyMatch(target ->
+                    target.rename != null
+                        && target.isRepeatable
+                        && target.machine.equals(machine)
+                        && PathKeys.isWithin(path, target.rename.target)));
   }
 }

@@ -25,6 +25,7 @@ final class RecordedEditor {
   /** When this user last saved or touched each file. */
   private final Map<String, Long> changeNanosByPath = new HashMap<>();
 
+  private final Map<String, String> sourcesByRenamedDirectory = new LinkedHashMap<>();
   private boolean isRacing;
 
   RecordedEditor(RunContext context, Workstation workstation) {
@@ -219,11 +220,8 @@ final class RecordedEditor {
     // entry is recorded as durable, so the user must make it so.
     workstation.disk.syncPaths(listDirectories(target));
     context.history.moveQueuedWrites(workstation.name, source, target);
-    for (Write write : context.history.getWrites()) {
-      if (PathKeys.isWithin(write.path, source) && !workstation.isSelected(write.path)) {
-        write.unselectedTargets.add(PathKeys.replacePrefix(write.path, source, target));
-      }
-    }
+    sourcesByRenamedDirectory.put(target, source);
+    recordUnselectedMoves();
     Map<Write, Write> savesByDelete = new LinkedHashMap<>();
     for (ShownVersion version : moved) {
       if (version.role() == Role.CONFLICT_COPY) {
@@ -237,6 +235,20 @@ final class RecordedEditor {
     }
     RenameGraph.Rename rename = addRename(source, target, true);
     savesByDelete.forEach((delete, save) -> context.history.pairWrites(rename, delete, save));
+  }
+
+  /** A directory's rename moves the files that the device excludes when it captures the rename. */
+  void recordUnselectedMoves() {
+    for (String target : workstation.entryActions.listUnacknowledgedRenames()) {
+      String source = sourcesByRenamedDirectory.get(target);
+      for (Write write : context.history.getWrites()) {
+        if (source != null
+            && PathKeys.isWithin(write.path, source)
+            && !workstation.isSelected(write.path)) {
+          write.unselectedTargets.add(PathKeys.replacePrefix(write.path, source, target));
+        }
+      }
+    }
   }
 
   /** Saving over a conflict copy deletes that sibling and creates an ordinary file. */

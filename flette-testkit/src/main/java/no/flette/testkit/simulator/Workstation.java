@@ -188,6 +188,7 @@ final class Workstation {
       context.world.traceMessage(name + " selects " + newSelection);
       formerSelections.add(selection);
       selection = newSelection;
+      editor.recordUnselectedMoves();
       excuseHiddenDeletes();
       device.setConfig(selection.toConfig());
       device.getNode().crashNode();

@@ -106,6 +106,17 @@ class PublicationOracleTest {
   }
 
   @Test
+  void fileInAnEmptyRenamedDirectoryIsRepublishedOnlyAfterAnIndexLoss() {
+    history.renames.addRename("d", "e", true);
+    actions.addAction(EntryActions.Kind.RENAME_DIRECTORY, "e", history.advanceSequence());
+    history.addWrite("x", new VersionKey("d/a.dwg", 1), List.of());
+    assertUnexplained(() -> createOracle("y").checkEdit("e/a.dwg", List.of(1)));
+    actions.addAction(EntryActions.Kind.FORGET_RENAME, "e", history.advanceSequence());
+    createOracle("y").checkEdit("e/a.dwg", List.of(1));
+    assertUnexplained(() -> createOracle("y").checkEdit("d/a.dwg", List.of(1)));
+  }
+
+  @Test
   void saveExplainsOneRecord() {
     history.addWrite("x", KEY, List.of());
     createOracle("x").checkEdit("a.dwg", List.of(1));
