@@ -279,6 +279,7 @@ Each correction accepts one history that [the rules](tree-model.md) decide. `Ren
 | 43326 on 3abef747 | A file stays at its path if a user renames its directory and saves there at once. A colleague's rename of that directory does not take it. |
 | 58060 on d4de4b3c | A directory's rename keeps the files that its device excludes at the capture, and not only at the rename. |
 | 56548 on d4de4b3c | The forgotten rename of a directory can be that of an empty one. |
+| 65056 on 1fcf6210 | Two queued renames of a file to the same path are two moves. |
 
 Making a rename over a file supersede a colleague's choice, as an edit does, was the alternative for the first row. It would hide a version that a user has chosen.
 

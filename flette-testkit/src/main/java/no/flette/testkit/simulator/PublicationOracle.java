@@ -4,6 +4,7 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Predicate;
 import no.flette.core.PathKeys;
@@ -75,7 +76,12 @@ record PublicationOracle(
     boolean needsNoWrite =
         isWithinRenamedDirectory(path)
             && (isGuarded || mayBeAbsent(path) || reusesDirectoryName(path));
+    // Two queued renames to one path both precede the seal of the first.
+    Optional<Write> unexplained =
+        targets.stream().filter(write -> write.path.equals(path) && !write.hasMoveRecord).findFirst();
+    unexplained.ifPresent(write -> write.hasMoveRecord = true);
     if ((isRepeated || !needsNoWrite)
+        && unexplained.isEmpty()
         && WorkingCopyReader.isRecorded(path)
         && targets.stream()
             .noneMatch(write ->

@@ -78,6 +78,9 @@ final class Write {
   /** Whether a record has had its content at its path, as opposed to a former name. */
   boolean hasRecordAtPath;
 
+  /** Whether {@link PublicationOracle} has attributed a KEEP at its path to it. */
+  boolean hasMoveRecord;
+
   /** Whether the write may never take effect, such as an unacknowledged one on a wiped disk. */
   boolean isOptional;
 

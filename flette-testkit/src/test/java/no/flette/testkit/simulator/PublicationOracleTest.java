@@ -117,6 +117,17 @@ class PublicationOracleTest {
   }
 
   @Test
+  void twoQueuedRenamesToOnePathExplainTwoMoves() {
+    history.addWrite("y", KEY, List.of());
+    renameFile();
+    renameFile();
+    long sealSequence = history.advanceSequence();
+    createOracle("y").checkMove("b.dwg", false, 0);
+    createOracle("y").checkMove("b.dwg", false, sealSequence);
+    assertUnexplained(() -> createOracle("y").checkMove("b.dwg", false, sealSequence));
+  }
+
+  @Test
   void saveExplainsOneRecord() {
     history.addWrite("x", KEY, List.of());
     createOracle("x").checkEdit("a.dwg", List.of(1));
