@@ -78,7 +78,9 @@ record PublicationOracle(
             && (isGuarded || mayBeAbsent(path) || reusesDirectoryName(path));
     // Two queued renames to one path both precede the seal of the first.
     Optional<Write> unexplained =
-        targets.stream().filter(write -> write.path.equals(path) && !write.hasMoveRecord).findFirst();
+        targets.stream()
+            .filter(write -> write.path.equals(path) && !write.hasMoveRecord)
+            .findFirst();
     unexplained.ifPresent(write -> write.hasMoveRecord = true);
     if ((isRepeated || !needsNoWrite)
         && unexplained.isEmpty()
