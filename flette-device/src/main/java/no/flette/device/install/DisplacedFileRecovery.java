@@ -122,8 +122,8 @@ public final class DisplacedFileRecovery {
   }
 
   /**
-   * Finds the saves that only the history has, because they were replaced, deleted or renamed since,
-   * and adds their paths.
+   * Finds the saves that only the history has, because they were replaced, deleted or renamed
+   * since, and adds their paths.
    */
   private CompletableFuture<Void> findFormerPaths(
       List<Orphans.DisplacedFile> files, Map<Long, @Nullable String> pathsByDigest) {

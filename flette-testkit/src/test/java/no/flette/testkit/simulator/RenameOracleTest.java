@@ -280,7 +280,9 @@ class RenameOracleTest {
     Write moved = renameFile("x", ORIGINAL, "e/b.dwg");
     Write delete =
         history.addWrite(
-            "y", new VersionKey("e/b.dwg", Write.NO_CONTENT), List.of(new VersionKey("e/b.dwg", 2)));
+            "y",
+            new VersionKey("e/b.dwg", Write.NO_CONTENT),
+            List.of(new VersionKey("e/b.dwg", 2)));
     Write target = history.addWrite("y", new VersionKey("f/b.dwg", 2), List.of());
     history.pairWrites(history.renames.addRename("e", "f", true), delete, target);
     assertRejected(Invariant.P2_REPLACED, edit.getKey());
@@ -312,7 +314,8 @@ class RenameOracleTest {
           history.addWrite(
               machine, new VersionKey(PATH, Write.NO_CONTENT), List.of(version.getKey()));
       Write target =
-          history.addWrite(machine, new VersionKey(machine + "/a.dwg", version.contentId), List.of());
+          history.addWrite(
+              machine, new VersionKey(machine + "/a.dwg", version.contentId), List.of());
       history.pairWrites(history.renames.addRename("draft", machine, true), delete, target);
     }
     assertThat(RenameRules.mayKeepItsPath(history, edit)).isFalse();
