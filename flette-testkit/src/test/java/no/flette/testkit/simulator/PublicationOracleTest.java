@@ -122,9 +122,9 @@ class PublicationOracleTest {
     renameFile();
     renameFile();
     long sealSequence = history.advanceSequence();
-    createOracle("y").checkMove("b.dwg", false, 0);
-    createOracle("y").checkMove("b.dwg", false, sealSequence);
-    assertUnexplained(() -> createOracle("y").checkMove("b.dwg", false, sealSequence));
+    createOracle("y").checkMove("b.dwg", List.of(1), false, 0);
+    createOracle("y").checkMove("b.dwg", List.of(1), false, sealSequence);
+    assertUnexplained(() -> createOracle("y").checkMove("b.dwg", List.of(1), false, sealSequence));
   }
 
   @Test
