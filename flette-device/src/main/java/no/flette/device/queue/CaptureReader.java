@@ -245,7 +245,7 @@ public final class CaptureReader {
   /** Returns whether only the content tells if the file with {@code stat} is still {@code save}. */
   private static boolean isAmbiguous(@Nullable Snapshot save, FileStat stat) {
     return save != null
-        && save.hasSizeAndTimeOf(stat)
+        && save.stat().size() == stat.size()
         && (stat.changeNanos() == 0 || !save.matchesStat(stat));
   }
 

@@ -2,6 +2,7 @@ package no.flette.testkit.scenario;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import no.flette.core.Content;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
@@ -310,6 +311,26 @@ class ReplacedDirectoryScenarioTest extends BaseHistoryScenarioTest {
     assertEverywhere(Map.of("E/a", "first", "D/a", "second", ".fletteignore", "Payroll"));
     assertThat(listVersions(gamma, "E/a"))
         .noneMatch(version -> version.size() == "second".length());
+  }
+
+  /** The file waits for the delete of the directory's children, so it has a delayed copy. */
+  @Test
+  void touchOfALargeFileThatReplacesADirectoryIsNoSecondSave() throws IOException {
+    writeAndSync(alpha, "D/a", "first");
+    runFor(5);
+    byte[] content = createRandomBytes(2 * Content.MAX_CHUNK_BYTES, 1);
+    alpha.getDisk().deleteRecursively("D");
+    alpha.getDisk().writeFile("D", content);
+    cluster.getWorld().runFor(Duration.ofMillis(500));
+    try (FileHandle file = alpha.getDisk().openFile("D", OpenMode.READ_WRITE)) {
+      file.setAttributes(file.getStat().modifiedNanos() + 400_000_000, file.getStat().permissions());
+    }
+
+    cluster.awaitSynced();
+    assertThat(gamma.listEntries()).containsOnlyKeys("D");
+    assertThat(listVersions(gamma, "D"))
+        .filteredOn(version -> version.size() == content.length)
+        .hasSize(1);
   }
 
   @Test
