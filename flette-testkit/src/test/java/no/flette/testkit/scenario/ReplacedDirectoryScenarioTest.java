@@ -2,12 +2,12 @@ package no.flette.testkit.scenario;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import no.flette.core.Content;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import no.flette.core.Content;
 import no.flette.core.PathKeys;
 import no.flette.device.scan.Scanner;
 import no.flette.platform.fs.FileHandle;
@@ -323,7 +323,8 @@ class ReplacedDirectoryScenarioTest extends BaseHistoryScenarioTest {
     alpha.getDisk().writeFile("D", content);
     cluster.getWorld().runFor(Duration.ofMillis(500));
     try (FileHandle file = alpha.getDisk().openFile("D", OpenMode.READ_WRITE)) {
-      file.setAttributes(file.getStat().modifiedNanos() + 400_000_000, file.getStat().permissions());
+      file.setAttributes(
+          file.getStat().modifiedNanos() + 400_000_000, file.getStat().permissions());
     }
 
     cluster.awaitSynced();
