@@ -138,6 +138,7 @@ confirmed cause. Scripts are in `regressions/`.
 | H15 | Wrong | With the home of a backup device that has no daemon, `backup verify` and `restore` lack the folders' keys. | `OffsiteBackupTest` | Fixed: [cause](bugs/backup-run-discarded-membership.md) |
 | H16 | Wrong | `backup verify` does not report a folder whose whole directory is missing from the backup. | `OffsiteBackupScenarioTest#reportsAFolderWhose*` | Fixed: [summaries](bugs/lost-backup-volume-leaves-no-record.md) |
 | H17 | Text | `backup verify` calls a lost volume repaired, and exits with 0, although the tree of that run can no longer be restored. After a first run on a full disk, `verify` and `restore` suspect the key. | `OffsiteBackupScenarioTest#lostVolumeWith*`, `#firstRunOnAFullDisk*` | Fixed: [summaries](bugs/lost-backup-volume-leaves-no-record.md) |
+| H18 | Wrong | `flette changes` lists a deleted file under each former name, and a file that survived a delete as deleted. | `ChangeListingScenarioTest` | [Fixed](bugs/changes-rows-by-path.md) |
 | I1 | Wrong | `wait --until synced` omits, with a warning, the saves that only written-off servers hold. | `RemovedServerScenarioTest#syncWaitIncludes*` | Fixed: [the wait fails](bugs/sync-wait-omits-written-off-servers.md) |
 | I2 | Wrong | It misses the newest saves in a cut-off site if a server was added elsewhere with `--force`, `--offline` or `--replace`. | `CutOffServersScenarioTest` | [Undecidable](undecidable-cases.md#servers), [upheld](undecidable-cases.md#review) |
 | I3 | Wrong | With only 3 servers reachable, a file has its old name if it was renamed while they were down. | `ThreeServersScenarioTest#holdersOfTheContent*` | [Undecidable](undecidable-cases.md#servers), [upheld](undecidable-cases.md#review) |
@@ -192,6 +193,7 @@ confirmed cause. Scripts are in `regressions/`.
 | U44 | Stall | A save that follows 2 MiB of new files in its directory waits for the whole of an earlier import. | `ImportScenarioTest#smallBurst*` | [Fixed](bugs/small-burst-waits-for-import.md) |
 | U45 | Wrong | Seed 30001 on 2d053e98: a new file whose event is late stays in a renamed directory whose name a colleague has used again. | `RenameIdentityScenarioTest#fileWithALateEvent*` | [Fixed](bugs/late-event-in-reused-directory.md) if the rename is installed first. Open, from the code, if both are merged together. |
 | U46 | Wrong | Seed 55063 on d4de4b3c: while `mv d r29` settles, a colleague's `mv d r23` is installed as a copy, and the power fails. The rows of `d` are then duplicates, so `r29` is published as new files beside `r23`. | The seed only | Open |
+| U47 | Wrong | Seed 51259 on d4de4b3c: a `touch` of a large file whose save waits publishes its bytes twice. | `ReplacedDirectoryScenarioTest#touchOfALargeFile*` | [Fixed](bugs/touch-publishes-delayed-copy.md) |
 | O1 | Wrong | With files on demand, a restore or an undo skipped every absent path. An exchange of two directories, or a new directory with the fetched names, left absent files behind. A pin did not follow an exchange. | `OnDemandScenarioTest` | [Fixed](on-demand.md#what-a-tester-found) |
 | O2 | Wrong | After an exchange of two partly fetched directories, two absent files with one name are a conflict until both moves are merged: 10 to 20 ms in the simulator. If neither directory has a fetched file, the exchange is not published. | `OnDemandScenarioTest#exchangeOfAbsentFiles*`, an expected failure | Open. The moves can be in different segments. |
 
