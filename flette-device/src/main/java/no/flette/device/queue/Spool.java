@@ -20,6 +20,7 @@ import no.flette.platform.Errors;
 import no.flette.platform.Futures;
 import no.flette.platform.Lane;
 import no.flette.platform.Scheduler;
+import no.flette.platform.Workers;
 import no.flette.platform.fs.FileStat;
 import no.flette.platform.fs.FileSystem;
 import no.flette.platform.fs.NoSpaceException;
@@ -134,9 +135,29 @@ public final class Spool {
                   SYNC_DELAY,
                   () -> {
                     syncTimer = null;
-                    context.syncIndex(Lane.BULK, () -> {});
+                    countChangeAndSync();
                   });
     }
+  }
+
+  /**
+   * Nothing else counts a blocked operation without content, so an earlier image of the working
+   * copy would fit the index.
+   */
+  private void countChangeAndSync() {
+    WorkingCopy workingCopy = context.workingCopy();
+    context.syncIndex(Lane.BULK, () -> {});
+    context
+        .getScheduler()
+        .observeFuture(
+            Workers.runAction(
+                context.getScheduler(), Lane.BULK, () -> workingCopy.syncChanges(List.of())),
+            _ ->
+                context
+                    .index()
+                    .getMetadata()
+                    .setChangeCount(workingCopy.marker().getDurableChangeCount()),
+            error -> Futures.requireIoException(error));
   }
 
   /** Reports that a commit is about to sync the index. */

@@ -68,6 +68,27 @@ class ChangeDuringRebuildScenarioTest extends BaseSpoolScenarioTest {
   }
 
   @Test
+  void imageFromBeforeABlockedChangeWithoutContentPublishesNoOldVersion() throws IOException {
+    writeAndSync(alpha, "plan", "first");
+    runFor(SETTLE_SECONDS);
+    changeMembership(edit -> edit.grantAccess(gamma.getDeviceName(), getFolderId(), false));
+    runFor(SETTLE_SECONDS);
+    SimulatedDisk.Snapshot image = gamma.getDisk().takeSnapshot();
+    gamma.getDisk().deleteFile("plan");
+    gamma.getDisk().createSymlink("plan", "target");
+    runFor(SETTLE_SECONDS);
+    gamma.getNode().crashNode();
+    gamma.getDisk().restoreSnapshot(image);
+    alpha.writeText("plan", "second");
+    gamma.startProcess();
+    changeMembership(edit -> edit.grantAccess(gamma.getDeviceName(), getFolderId(), true));
+
+    syncAfterDelay();
+    assertThat(containsText(alpha, "first")).as("the replaced version returns").isFalse();
+    assertThat(containsText(alpha, "second")).isTrue();
+  }
+
+  @Test
   void offlineDeleteIsPublished() throws IOException {
     writeFiles(alpha, Map.of("D/a.txt", "a", "D/b.txt", "b"));
     startOfflineRebuild();
