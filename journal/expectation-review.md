@@ -195,5 +195,12 @@ The same reviewer read the later hunks that remove a line, and all changes of th
 | `UnobservedSaves`: an overwrite may conflict if a stop hid it | **Looser, as the promise now is.** It closes U23 by accepting a needless conflict, which keeps both versions. It needs an earlier load under a lock file, and a stop. |
 | A forgotten rename's duplicates, a delayed touch, an overwritten merge, a rejection on full servers, a late rename's successor, a released save | Looser for one history each. None excuses a missing version: they allow a record, or a tree with both texts. |
 | `PublicationMonitor` accepts any claim | The random users make none, so a claim without a user's action would pass. |
-| The promise checker accepts a directory's earlier name | The outcomes are right. But it also accepted an overwritten version at that name while an offline device's rename was unacknowledged. |
+| The promise checker accepts a directory's earlier name | The outcomes are right. It also accepted an overwritten version at that name while an offline device's rename was unacknowledged; its author has closed that gap. |
+| It accepts a copy that its main file's rename keeps, and skips the flags of a version kept against a delete | Rules of the tree model. Each needs a delete. |
+| `UnobservedSaves` also covers a start, a lock file before the capture, and a reload that no wait has followed | Looser again, in the same direction: a needless conflict, never a loss. |
+| `mayKeepItsPath`, an inherited choice, both halves of a blocked rename, two queued moves, a forgotten rename of an empty directory | One history each, with a rejected one beside it. `mayKeepItsPath` applies only if no user has edited or deleted the version. |
+| `recordUnselectedMoves`, `isUntraceable` | No test has a rejected history for the first. It also covers files that were saved after the rename, until the next wait. |
+| `ambiguousDirectories` | It hides U41, which is [decidable](undecidable-cases.md#third-review). It should go with that fix. |
+| `NettyNetworkTest` allows 1% more received bytes | The count now includes TLS. The frames are still compared exactly. |
+| `QueueFixtureTest`, `ServerIndexFixtureTest`, `RandomRecords`, `ReplacedDirectoryScenarioTest`, `ChangeListingScenarioTest` | As strict or stricter. |
 | `files_on_demand.py pin_follows_exchange` allows cached files of the other directory | The pin and its files are exact. The reviewer made this change, so it is not independently reviewed. |

@@ -189,7 +189,7 @@ confirmed cause. Scripts are in `regressions/`.
 | K2 | Wrong | The history listed a kept version of a checkpoint under a generated name. | `PathChangeTest` | Fixed: [the KEEP's path](bugs/history-shows-generated-home-path.md) |
 | K3 | Wrong | A device renames a file or its directory while its last save cannot be captured, as on a full disk. A colleague has deleted the version before that save. The rename keeps that version, which is shown until the save follows: 0.4 s in both reports. | None; the plans with full disks and lost indexes on bb88bd2b | Open |
 | U40 | Wrong | Seed 29950 on 2d053e98: `mv D F`, a colleague's concurrent `mkdir D/new`, and `rm -r F` on a third device. A surviving edit of `F/new/file` ends in `D/new`, because only the nearest descendant names an implied directory. | `UndoneDeleteScenarioTest#editBelowAnEarlierSubdirectory*`, an expected failure | Open. It needs another rule in `NodePosition`. |
-| U41 | Wrong | Seed 32115: a directory is deleted within the clock tick of its install, and a new one gets its inode and birth time. | `UndecidableCaseScenarioTest#newDirectoryWithTheInode*` | [Undecidable](undecidable-cases.md#renames), awaiting refutation |
+| U41 | Wrong | Seed 32115: a directory is deleted within the clock tick of its install, and a new one gets its inode and birth time. | `UndecidableCaseScenarioTest#newDirectoryWithTheInode*` | Open on file systems with inode generations, such as ext4: the argument is [refuted](undecidable-cases.md#third-review) |
 | U42 | Loss | Seed 300233: a restore destroys the queued save of `mv draft final`, and both files are deleted. | `IgnoredOverwriteScenarioTest#overwrittenFileStaysIfARestore*` | [Fixed](bugs/destroyed-save-deletes-its-sources.md) |
 | U44 | Stall | A save that follows 2 MiB of new files in its directory waits for the whole of an earlier import. | `ImportScenarioTest#smallBurst*` | [Fixed](bugs/small-burst-waits-for-import.md) |
 | U45 | Wrong | Seed 30001 on 2d053e98: a new file whose event is late stays in a renamed directory whose name a colleague has used again. | `RenameIdentityScenarioTest#fileWithALateEvent*` | [Fixed](bugs/late-event-in-reused-directory.md) if the rename is installed first. Open, from the code, if both are merged together. |
@@ -197,7 +197,7 @@ confirmed cause. Scripts are in `regressions/`.
 | U47 | Wrong | Seed 51259 on d4de4b3c: a `touch` of a large file whose save waits publishes its bytes twice. | `ReplacedDirectoryScenarioTest#touchOfALargeFile*` | [Fixed](bugs/touch-publishes-delayed-copy.md) |
 | O1 | Wrong | With files on demand, a restore or an undo skipped every absent path. An exchange of two directories, or a new directory with the fetched names, left absent files behind. A pin did not follow an exchange. | `OnDemandScenarioTest` | [Fixed](on-demand.md#what-a-tester-found) |
 | O2 | Wrong | After an exchange of two partly fetched directories, two absent files with one name are a conflict until both moves are merged: 10 to 20 ms in the simulator. If neither directory has a fetched file, the exchange is not published. | `OnDemandScenarioTest#exchangeOfAbsentFiles*`, an expected failure | Open. The moves can be in different segments. |
-| V1 | Wrong | A joining device creates a directory for a new save, and its user renames that at once. The files keep the old name on all devices, and the new name is an empty directory. | `rename_during_join.py` | Open. The directory's row probably lacks its inode until the install's batch is synced. |
+| V1 | Wrong | A joining device creates a directory for a new save, and its user renames that at once. The files keep the old name on all devices, and the new name is an empty directory. | `rename_during_join.py` | Fixed: [the install records the inode](bugs/directory-without-recorded-inode.md). It failed in 11 of 11 tries before, and passed in 7 of 7 since. |
 | V2 | Wrong | A file that a colleague has claimed is replaced with its mode kept, within 1 s of its directory's rename or in the same stop. It is then read-only everywhere, also after the release. | `claim_after_directory_rename.py save` | Open |
 | V3 | Wrong | After an exchange of two directories within 1 s, a claim stays at its path, and so protects the other directory's file. | `claim_after_directory_rename.py exchange` | Open. An exchange is captured file by file, with new nodes. |
 | V4 | Wrong | `flette changes` listed a renamed and then deleted file under each former name, and called a file that had survived its delete deleted. | `recorded_run.py` | Fixed: [final check](final-check.md) |

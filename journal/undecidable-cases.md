@@ -34,7 +34,7 @@ The sections below are the original arguments. The [review](#review) refuted sev
 | G4 | An application saves a bundle: `mv B B.old`, and the same names again. Excluded files must stay, or removing `B.old` takes them out of the document. | A user archives a project, and copies a template to its name. | All files | Only the names' meaning differs. |
 | E15 | An application deletes a bundle and writes all its files again. The save must follow a colleague's rename. | A user deletes a directory, and creates another with all the same file names. The colleague's renamed files should survive. | History | Taking it for a new one leaves an ordinary save's predecessor at the new name. That breaks P2, as for a single file in E5. |
 | E6 | With the daemon stopped, on FAT, a user deletes a directory's files and adds another. | The user deletes the directory, and creates it again. | History | The calls differ, but no event or inode number shows it. Windows has also passed the birth time to the reused name; another one [is recognized](bugs/replaced-directory-without-inodes.md). |
-| U41 | `mv D E` of an empty directory. A colleague's new `D/n` must follow. | `rmdir D; mkdir E` within the clock tick in which `D` was created. | Both files, in `E` | `E` gets the inode number and the birth time of `D`. A tick is at most 4 ms on ext4. Awaiting refutation. |
+| U41 | `mv D E` of an empty directory. A colleague's new `D/n` must follow. | `rmdir D; mkdir E` within the clock tick in which `D` was created. | Both files, in `E` | `E` gets the inode number and the birth time of `D`. A tick is at most 4 ms on ext4. [Refuted](#third-review). |
 | A12 | Under 0.1.0 a file is deleted, and another created with its name. A colleague's rename keeps the first. | It is edited, which gave it a new ID in that release. | Both files | Only a checkpoint makes them equal: `rename_against_edit_before_upgrade.py checkpoint`, with and without `recreated`. That script compares the outcomes, not the checkpoints. |
 
 ## Restores
@@ -160,6 +160,7 @@ A third model that wrote none of the code read the remaining arguments and their
 | E1, for a system account of this machine on NFS | The argument says that the client's rename to `.nfsXXXX` comes too late. It applies to a name, not to the inode, so a second hard link keeps the file. This follows from the NFS client's design, and was not run. | Link the file, and unlink the name that was opened. While a `.nfsXXXX` entry has its inode, the file is open. [Built since](bugs/hidden-handle-after-many-installs.md). |
 | U22, a rename and a stale save while the daemon runs | The test stops the daemon. A running one gets the rename's events, even if it handles them after the save, so the histories differ. | Move the unread version's row with the event. [Built since](bugs/stale-save-before-capture.md). |
 | U21, on a Mac's volume without hard links | No test has this pair. A descriptor with `O_EVTONLY` does not count as a use of the file, so it should let the daemon examine the file after its `delete`. That was not run. | Keep such a descriptor across the `delete`. [Built since](bugs/hidden-handle-after-many-installs.md). |
+| U41 | On ext4, `rmdir D; mkdir E` gave the same inode number with another generation, which `FS_IOC_GETVERSION` reports to any user. | Record the generation, or let a staged directory's tick pass before its install. |
 | U24, a kill inside the daemon's own read under Wine | A durable intent before the read would decide it. Wine is only a test environment, so this matters only if real Windows also ignores `SetFileTime`. | Run the contract on Windows. |
 
 | Upheld | Attempt, and why it fails |
