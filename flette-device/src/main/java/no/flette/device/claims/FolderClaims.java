@@ -19,6 +19,7 @@ import no.flette.core.Item;
 import no.flette.core.Link;
 import no.flette.core.LiveRecord;
 import no.flette.core.NodeOperation;
+import no.flette.core.PathKeys;
 import no.flette.core.Version;
 import no.flette.device.engine.EngineStatus;
 import no.flette.device.engine.FolderEngine;
@@ -211,20 +212,28 @@ public final class FolderClaims {
         queue.isUnacknowledged(record.getNode()));
   }
 
-  /** If the node is deleted, a file that took its path or was made from it has the claim. */
+  /**
+   * An exchange of directories or a new extension replaces the node by one that was made from it.
+   * One with another name may be a backup, so a file at the claimed path precedes it.
+   */
   private String findCurrentPath(Change.Claim claim) {
     Chain chain = index.findChain(claim.file());
     if (chain != null) {
       return chain.getPath();
     }
-    return index.getEntry(claim.path()).hasLiveFile()
-        ? claim.path()
-        : index.listDependents(claim.file()).stream()
+    List<String> successorPaths =
+        index.listDependents(claim.file()).stream()
             .map(index::findChain)
             .filter(Objects::nonNull)
             .map(Chain::getPath)
-            .findFirst()
-            .orElse(claim.path());
+            .toList();
+    String name = PathKeys.getName(claim.path());
+    return successorPaths.stream()
+        .filter(path -> PathKeys.getName(path).equals(name))
+        .findFirst()
+        .or(() -> Optional.of(claim.path()).filter(path -> index.getEntry(path).hasLiveFile()))
+        .or(() -> successorPaths.stream().findFirst())
+        .orElse(claim.path());
   }
 
   private static Optional<Version> findFileVersion(Entry entry) {

@@ -16,10 +16,12 @@ import no.flette.device.history.UndoStatus;
 import no.flette.platform.fs.FileHandle;
 import no.flette.platform.fs.FileSystem;
 import no.flette.simulation.FileSystemProfile;
+import no.flette.simulation.SimulatedDisk;
 import no.flette.simulation.SimulatedNode;
 import no.flette.testkit.simulator.SimulatedCluster;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 
 class ClaimScenarioTest extends BaseClaimScenarioTest {
@@ -167,6 +169,22 @@ class ClaimScenarioTest extends BaseClaimScenarioTest {
     alpha.getDisk().renamePath("Issued/house.txt", "Issued/house.md");
     assertClaimedByAlpha("Issued/house.md");
     releaseFile(alpha, "Issued/house.md", false);
+    assertUnclaimed();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"E/a, 0", "E/b, 0", "E/a, 2"})
+  void claimFollowsAnExchangeOfDirectories(String otherPath, int deviceIndex) throws IOException {
+    writeFiles(alpha, Map.of("D/a", "claimed", otherPath, "other"));
+    claimFile(alpha, "D/a");
+    syncAfterDelay();
+    SimulatedDisk disk = cluster.getDevice(deviceIndex).getDisk();
+    disk.renamePath("D", "T");
+    disk.renamePath("E", "D");
+    disk.renamePath("T", "E");
+    syncAfterDelay();
+    assertClaimedByAlpha("E/a");
+    releaseFile(alpha, "E/a", false);
     assertUnclaimed();
   }
 
