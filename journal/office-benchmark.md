@@ -37,6 +37,24 @@ One run each with seed 101, on 32 cores of an AMD EPYC machine. The measured lin
 - The first 1 MB from the site sent 4.86 MB instead of 3.35. Retransmissions are the likely cause: ten connections start at once behind a queue of 250 kB.
 - Syncthing 2.0.15 had not finished the import after the 240 s that this run allowed, so it has no valid figure.
 
+## Before the release of 0.2
+
+`f6763aaa` and `ccf68664` alternately, with seeds 7301 to 7303, on the same kind of machine: `bin/bench office r1 --no-peer`, then `bin/bench s1 s3`.
+
+| Figure | `f6763aaa` | `ccf68664` |
+|---|---|---|
+| R1: p99 in ms | 332, 315, 350 | 358, 452, 352 |
+| R1: p50 in ms | 67, 60, 67 | 68, 62, 58 |
+| R4 in s, for 2,564, 2,918 and 2,783 MB | 73.8, 84.1, 79.4 | 74.1, 83.7, 79.2 |
+| S1: p99 in ms | 236, 288, 228 | 248, 324, 267 |
+| S1: its import in s | 20.0, 24.4, 20.1 | 16.0, 18.3, 15.4 |
+| S3 in s | 14.0, 16.6, 13.1 | 9.7, 9.0, 9.6 |
+| S3: the writer's CPU seconds | 44, 51, 41 | 34, 31, 34 |
+
+The ranges of S1 overlap, and those of R1 nearly do, so neither is a shown gain. S3 is 46% slower, and `s5r` 36% in one run; both exceed the allowed 10%
+([why](tree-model-cost.md)). R2, R3, R5, R6 and `s5r` had one run each, with seeds 7311 and 7312; [performance.md](../docs/performance.md#the-office) has them.
+R8, R9 and `m3 --scale 0.125` were stopped after 90, 140 and 235 s without a result. Those limits were guesses, and whether the rows would have ended was not examined.
+
 ## Mistakes in the harness
 
 | Symptom | Cause | Change |
