@@ -417,7 +417,7 @@ public final class RenameCandidates {
       before = before.withGeneration(index.getMoves().inodes().getGeneration(path));
     }
     // What a merged move has left behind is only a duplicate.
-    return children.isEmpty() && RowCapture.isDuplicate(index, path, main)
+    return children.isEmpty() && RowCapture.isDuplicate(index, path, main) && !hasOwnFile(path)
         ? Optional.empty()
         : Optional.of(
             new RenameProbe.Source(
@@ -427,6 +427,16 @@ public final class RenameCandidates {
                 main.snapshot().hash(),
                 children,
                 hasAbsentChild));
+  }
+
+  /** Returns whether a file or conflict copy below {@code directory} has no duplicate elsewhere. */
+  private boolean hasOwnFile(String directory) {
+    return index.listDescendants(directory, "", SAMPLED_CHILD_COUNT).stream()
+        .anyMatch(entry ->
+            entry.local() instanceof LocalFile row
+                && !row.isDirectory()
+                && !row.hasUnknownBase()
+                && !RowCapture.isDuplicate(index, entry.path(), row));
   }
 
   /** Adds the recorded generation of a vanished directory, which no successor has overwritten. */

@@ -168,6 +168,28 @@ class RenameIdentityScenarioTest extends BaseScenarioTest {
   }
 
   @Test
+  void settlingRenameSurvivesTheInstallOfAnotherRenameAndACrash() throws IOException {
+    createConflict("D/e/a");
+    runFor(5);
+    boolean isAlphaShown = gamma.readText("D/e/a").equals("from alpha");
+    setPaused(gamma, true);
+    // The version of gamma's main file becomes a conflict copy at the new path.
+    (isAlphaShown ? beta : alpha).writeText("D/e/a", "edited");
+    runFor(5);
+    alpha.getDisk().renamePath("D", "F");
+    runFor(5);
+    gamma.getDisk().renamePath("D", "G");
+    cluster.getWorld().runFor(Duration.ofMillis(100));
+    setPaused(gamma, false);
+    cluster.getWorld().runFor(Duration.ofMillis(500));
+    gamma.restartProcess();
+    syncAfterDelay();
+
+    assertThat(alpha.readAllTexts().values())
+        .containsExactlyInAnyOrder(isAlphaShown ? "from alpha" : "from beta", "edited");
+  }
+
+  @Test
   void chmodBesideARenameIsNotTakenForARestore() throws IOException {
     writeFiles(alpha, Map.of("Draft/a", "first", "Draft/b", "second", "secret", "third"));
     runFor(10);
