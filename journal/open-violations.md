@@ -174,7 +174,7 @@ confirmed cause. Scripts are in `regressions/`.
 | U13 | Lead | `join --dry-run` failed in 1 of 3 runs with "the folder cannot be read completely". | `resolve_destroys_withheld_file.py` | Not reproduced in one run since the preview repeats a read whose listed segment the servers have collected. No test forces that race. |
 | U14 | Lead | A restored home rebuilt its index endlessly, because its journal's snapshot lacked a chain. That journal decodes since the fix, but the restore was not repeated. | `ChangeDuringRebuildScenarioTest#rebuildEnds*` | Not reproduced: 6 timings of a delete against a snapshot, each followed by a rebuild. They were not run without the fix of 867e405f. |
 | U15 | Lead | The other failing seeds of 039b8d41. The worst are 7427 and 3991. | [Simulator](#simulator) | Fixed, in the product or the oracle |
-| U16 | Lead | 38 untraced seeds of the I10, rename and race checks, on seven commits from c805e981 to bcdcfc28. | `SeedHistoryScenarioTest` | [Each was replayed on its commit](untraced-rename-seeds.md). Seven still failed on 2d053e98 or d4de4b3c, and that file has their results. The others are not reproduced. Fixed: [an ignore rule withdrew an overwriting SAVE but not its REMOVE](bugs/ignored-overwrite-deletes-target.md) (edcc76df 63502; `IgnoredOverwriteScenarioTest`); a delayed save at a renamed directory's old name followed it (11c5e953 7109; `InvalidRuleRenameScenarioTest`). |
+| U16 | Lead | 38 untraced seeds of the I10, rename and race checks, on seven commits from c805e981 to bcdcfc28. | `SeedHistoryScenarioTest` | [Each was replayed on its commit](untraced-rename-seeds.md). Ten still failed in later sweeps, and that file names them. The others are not reproduced. Fixed: [an ignore rule withdrew an overwriting SAVE but not its REMOVE](bugs/ignored-overwrite-deletes-target.md) (edcc76df 63502; `IgnoredOverwriteScenarioTest`); a delayed save at a renamed directory's old name followed it (11c5e953 7109; `InvalidRuleRenameScenarioTest`). |
 | U17 | Lead | Seed 46185 on 8dc5638d: a clone renames a file that its twin deletes. A checkpoint shows the twin's records, so `ForgottenOperations` withdraws the KEEP as collected, and the file is lost. | `CollectedRenameScenarioTest` | Fixed: [the file is withheld](bugs/withdrawn-rename-loses-last-copy.md) |
 | U18 | Wrong | Seeds 4841, 7253, 56544, 59055, 64399 and 64629 of U16: a delete precedes its new name, or a leftover directory is published. | `DeleteOrderScenarioTest` | Fixed: [the order of an action](bugs/overwritten-version-goes-before-its-successor.md), [an unscanned directory](bugs/unscanned-successor-hides-new-name.md), [a restart](bugs/restart-forgets-queued-new-name.md), [the leftover](bugs/action-publishes-leftover-directory.md) |
 | U19 | Wrong | Seeds 5176 and 7109 on 676cb364: a colleague's new file does not follow a directory's rename, or follows the wrong one. | `ReplacedDirectoryScenarioTest#*WithoutARecordedInode`, `#birthTimePairs*` | [Fixed](bugs/directory-without-recorded-inode.md) |
@@ -194,6 +194,7 @@ confirmed cause. Scripts are in `regressions/`.
 | U44 | Stall | A save that follows 2 MiB of new files in its directory waits for the whole of an earlier import. | `ImportScenarioTest#smallBurst*` | [Fixed](bugs/small-burst-waits-for-import.md) |
 | U45 | Wrong | Seed 30001 on 2d053e98: a new file whose event is late stays in a renamed directory whose name a colleague has used again. | `RenameIdentityScenarioTest#fileWithALateEvent*` | [Fixed](bugs/late-event-in-reused-directory.md) if the rename is installed first. Open, from the code, if both are merged together. |
 | U46 | Wrong | Seed 55063 on d4de4b3c: while `mv d r29` settles, a colleague's `mv d r23` is installed as a copy, and the power fails. The rows of `d` are then duplicates, so `r29` is published as new files beside `r23`. | `RenameIdentityScenarioTest#settlingRename*` | [Fixed](bugs/half-moved-directory-taken-for-duplicate.md) |
+| U47 | Wrong | Seed 66413 of U16: the same, but all files of the directory are installed elsewhere as copies. The rename is then that of a leftover, and publishes them again. | `RenameIdentityScenarioTest#settlingRenameSurvivesTheInstallOfAll*`, an expected failure | Open. The installer should not copy a file whose rename is suspended. |
 | U47 | Wrong | Seed 51259 on d4de4b3c: a `touch` of a large file whose save waits publishes its bytes twice. | `ReplacedDirectoryScenarioTest#touchOfALargeFile*` | [Fixed](bugs/touch-publishes-delayed-copy.md) |
 | O1 | Wrong | With files on demand, a restore or an undo skipped every absent path. An exchange of two directories, or a new directory with the fetched names, left absent files behind. A pin did not follow an exchange. | `OnDemandScenarioTest` | [Fixed](on-demand.md#what-a-tester-found) |
 | O2 | Wrong | After an exchange of two partly fetched directories, two absent files with one name are a conflict until both moves are merged: 10 to 20 ms in the simulator. If neither directory has a fetched file, the exchange is not published. | `OnDemandScenarioTest#exchangeOfAbsentFiles*`, an expected failure | Open. The moves can be in different segments. |

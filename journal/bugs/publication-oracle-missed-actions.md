@@ -28,3 +28,10 @@
 |---|---|---|
 | 55738 | A file is renamed, and another is renamed over it. The KEEP of the first counted as the publication of both. | A KEEP publishes a rename over a file only if it has that content. |
 | 58996, 59670 | Without inode numbers, a file is saved or touched, and renamed within 5 ms. | Within 250 ms of such a change, nothing has to relate the names. |
+
+## Seeds of d67ab647
+
+| Seed | History | Change of the oracle |
+|---|---|---|
+| 71477 | A file is saved and renamed within 3 ms, and a power loss undoes the record of that save. | After a crash, nothing has to relate the names of a save that was under 250 ms old. |
+| 73849 | A file is born on a whole second, so it has no generation. It is renamed and edited while the daemon is suspended. | The race has the outcomes of a file system with coarse timestamps. |

@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import no.flette.device.DeviceApi;
+import no.flette.platform.fs.FileStat;
 import no.flette.simulation.SimulatedDisk;
 import no.flette.testkit.simulator.Violation.Invariant;
 
@@ -44,6 +45,11 @@ final class RaceRunner {
       }
     }
     context.awaitSynced();
+    for (Map.Entry<String, Race> race : racesByDirectory.entrySet()) {
+      if (race.getValue().needsInodeNumbers() && lacksGeneration(race.getKey() + "/D/a.dwg")) {
+        race.setValue(race.getValue().allowEditAtOldName());
+      }
+    }
     phase.actors.forEach(actor -> actor.device.setIsolated(true));
     Duration duration = scheduleSteps();
     for (Workstation actor : phase.actors) {
@@ -147,6 +153,11 @@ final class RaceRunner {
   /** Without inode numbers and exact birth times, nothing identifies a renamed and edited file. */
   private boolean canIdentifyChangedFile() throws IOException {
     return hasInodeNumbers(0) && !phase.actors.getFirst().hasCoarseTimestamps;
+  }
+
+  /** A birth time that falls on a whole second looks like one of a coarse file system. */
+  private boolean lacksGeneration(String path) throws IOException {
+    return FileStat.computeGeneration(phase.actors.getFirst().disk.readBirthNanos(path)) == 0;
   }
 
   /** Clones have one device name, so both keep the same side of a conflict. */

@@ -15,6 +15,17 @@ final class RenameRules {
 
   private RenameRules() {}
 
+  /** Returns whether a crash can undo the only record of the inode that {@code target} renames. */
+  static boolean renamesUnrecordedSave(Write target) {
+    return !target.renameSources.isEmpty()
+        && target.renameSources.stream()
+            .allMatch(source ->
+                source.machine.equals(target.machine)
+                    && source.rename == null
+                    && !source.isPublished()
+                    && target.timeNanos - source.timeNanos < MIN_SOURCE_AGE.toNanos());
+  }
+
   /** Without inode numbers, only a scanned size and time relate the two names of a file. */
   static boolean isUntraceable(boolean hasInodeNumbers, long nanosSinceChange) {
     return !hasInodeNumbers && nanosSinceChange < MIN_SOURCE_AGE.toNanos();

@@ -119,6 +119,7 @@ final class Workstation {
     user = new SimulatedUser(context, this);
     device.getNode().addExitListener(() -> isResolving = false);
     device.getNode().addExitListener(this::recordLostEvents);
+    device.getNode().addExitListener(this::recordLostSources);
     device.getNode().addExitListener(this::forgetScan);
     device.getNode().addExitListener(() -> isObserving = false);
     unobservedSaves =
@@ -242,6 +243,16 @@ final class Workstation {
         if (write.rename != null) {
           write.rename.isUntraceable = true;
         }
+      }
+    }
+  }
+
+  private void recordLostSources() {
+    for (Write write : context.history.listUnacknowledged(name)) {
+      if (write.rename != null
+          && !write.rename.isDirectory
+          && RenameRules.renamesUnrecordedSave(write)) {
+        write.rename.isUntraceable = true;
       }
     }
   }

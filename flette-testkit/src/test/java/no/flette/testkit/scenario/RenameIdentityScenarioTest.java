@@ -15,6 +15,7 @@ import no.flette.simulation.FileSystemProfile;
 import no.flette.simulation.OperationHook;
 import no.flette.simulation.OperationHook.Operation;
 import no.flette.simulation.WatcherFaults;
+import no.flette.testkit.ExpectedFailure;
 import org.junit.jupiter.api.Test;
 
 /** Which entries are one file under two names, and which only resemble each other. */
@@ -187,6 +188,29 @@ class RenameIdentityScenarioTest extends BaseScenarioTest {
 
     assertThat(alpha.readAllTexts().values())
         .containsExactlyInAnyOrder(isAlphaShown ? "from alpha" : "from beta", "edited");
+  }
+
+  @Test
+  @ExpectedFailure(messagePart = "texts on")
+  void settlingRenameSurvivesTheInstallOfAllItsFilesAndACrash() throws IOException {
+    createConflict("D/a");
+    runFor(5);
+    setPaused(gamma, true);
+    alpha.getDisk().renamePath("D", "F");
+    runFor(5);
+    alpha.getDisk().renamePath("F/a", "b");
+    runFor(5);
+    // Both of gamma's versions become conflict copies at the new path.
+    alpha.writeText("b", "edited");
+    runFor(5);
+    gamma.getDisk().renamePath("D", "G");
+    cluster.getWorld().runFor(Duration.ofMillis(100));
+    setPaused(gamma, false);
+    cluster.getWorld().runFor(Duration.ofMillis(800));
+    gamma.restartProcess();
+    syncAfterDelay();
+
+    assertThat(alpha.readAllTexts().values()).as("texts on %s", alpha).doesNotHaveDuplicates();
   }
 
   @Test

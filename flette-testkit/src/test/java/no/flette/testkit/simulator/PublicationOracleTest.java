@@ -203,6 +203,16 @@ class PublicationOracleTest {
   }
 
   @Test
+  void crashHidesOnlyTheRenameOfAnOwnRecentUnpublishedSave() {
+    Write source = history.addWrite("y", KEY, List.of());
+    nanos.addAndGet(-999_000_000 - 1_000_000_000);
+    Write target = renameFile();
+    assertThat(RenameRules.renamesUnrecordedSave(target)).isTrue();
+    source.publishedSequence = history.advanceSequence();
+    assertThat(RenameRules.renamesUnrecordedSave(target)).isFalse();
+  }
+
+  @Test
   void twoSavesExplainTwoRecordsInAnyOrder() {
     history.addWrite("x", KEY, List.of());
     PublicationOracle earlierSegment = createOracle("x");
