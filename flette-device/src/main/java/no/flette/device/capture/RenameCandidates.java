@@ -432,11 +432,13 @@ public final class RenameCandidates {
   /** Returns whether a file or conflict copy below {@code directory} has no duplicate elsewhere. */
   private boolean hasOwnFile(String directory) {
     return index.listDescendants(directory, "", SAMPLED_CHILD_COUNT).stream()
-        .anyMatch(entry ->
-            entry.local() instanceof LocalFile row
-                && !row.isDirectory()
-                && !row.hasUnknownBase()
-                && !RowCapture.isDuplicate(index, entry.path(), row));
+        .anyMatch(entry -> {
+          LocalFile row = entry.local();
+          return row != null
+              && !row.isDirectory()
+              && !row.hasUnknownBase()
+              && !RowCapture.isDuplicate(index, entry.path(), row);
+        });
   }
 
   /** Adds the recorded generation of a vanished directory, which no successor has overwritten. */
