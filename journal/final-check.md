@@ -45,6 +45,7 @@ The rule does not check paths before an epoch's end. It excuses a version that a
 | 3 | fa137e02 | 30 days | 2,811 | 58 | 350 | 1 |
 | 4 | 9180277f | 30 days | 2,825 | 60 | 365 | 8 |
 | 5 | e713face | 40 s | 2,819 | 56 | 324 | 5 |
+| 6 | 1dae4427 | 30 days | 2,750 | 52 | 321 | 1 |
 
 | Report | Trace | Result |
 |---|---|---|
@@ -54,13 +55,14 @@ The rule does not check paths before an epoch's end. It excuses a version that a
 | 4: a deleted conflict copy stays. | The user deleted it while the main file still had the same version, between the two steps of an install. | The checker's. Such a delete is no longer binding. |
 | 4: a directory's rename is undone. | A wiped device was joining. The script needs a directory that was created for a new save. | The product's: V1, fixed |
 | 4, 5: a file stays read-only after its claim. | A protected file was saved just after its directory's rename. | The product's: V2, open |
+| 6: a directory has three names. | A wiped device was joining, and had it under two names. Its user moved a file into one, and renamed the other when that was empty. No version was lost. | The product's: V5, open and not reduced |
 
 ## As a user
 
 | Feature | Cases | Finds |
 |---|---|---|
 | Files on demand | 38 in `files_on_demand.py`, and a disk of 110 MiB | A restore or undo skipped absent files, and its first fix hung. An exchange of directories, or a new one at a renamed one's name, left absent files behind. A pin missed an exchange. All are fixed, but for O2. |
-| The mount | 20 cases, and 18 random series of commands against a plain directory | The rename of an absent directory left its files behind, in 11 of 60 tries. A move to the trash split a directory, and one to `.fuse_hidden1` deleted the file. The first is fixed and was retested; the others were fixed by their author. |
+| The mount | 20 cases, and 18 random series of commands against a plain directory | The rename of an absent directory left its files behind, in 11 of 60 tries. A move to the trash split a directory, and one to `.fuse_hidden1` deleted the file. All are fixed. |
 | Claims | 22 cases | V2 and V3 |
 | `flette changes`, the page | 18 queries; Activity, Compare, Download, Keep and Undo delete in Chromium | Only wording. V4 needed the random run. |
 
