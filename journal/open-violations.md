@@ -185,9 +185,10 @@ confirmed cause. Scripts are in `regressions/`.
 | U24 | Loss | Under Wine the daemon's own read changes a document's access time, and so passes for the editor's reload. Real Windows was not run. | `HostFileSystemContract#hardLinkShows*` and `WindowsFileSystemTest#ownRead*`, under Wine | [Fixed](bugs/own-read-under-wine.md) |
 | U25 | Stall | In the long plan on f2541bbd, with real power loss, 11 of 20 devices crashed with a `StackOverflowError`, 2 ran out of heap and 5 filled their disks. Deliveries were up to 20 minutes late, and no device finished. | `FolderIndexTest#arrivalOfAMissingDot*` | Fixed: the recursion, and [the pending sets](bugs/pending-sets-rewritten-per-gap.md). [promise-checker.md](promise-checker.md#the-long-plan-with-real-power-loss) traces the other reports. |
 | U26 | Wrong | In the same run, a renamed file was briefly at neither name, on devices that were catching up. A new file had taken its old name. | `InstallOrderScenarioTest#renamedVersionsOutlast*` | Fixed: [copies and moved nodes wait too](bugs/departed-file-removed-with-its-directory.md) |
-| K1 | Stall | In the long plan on bb88bd2b, six devices stayed up to 15 minutes behind after a power loss of all 20. | `CausalDeliveryTest#stallChecks*`, `EventLoopTest#deferredBacklogEnds*` | [Three causes](bugs/busy-device-never-catches-up.md) are fixed. |
-| K2 | Wrong | The history listed a kept version of a checkpoint under a generated name. | `PathChangeTest` | Fixed: [the KEEP's path](bugs/history-shows-generated-home-path.md) |
-| K3 | Wrong | A device renames a file or its directory while its last save cannot be captured, as on a full disk. A colleague has deleted the version before that save. The rename keeps that version, which is shown until the save follows: 0.4 s in both reports. | None; the plans with full disks and lost indexes on bb88bd2b | Open |
+| U27 | Stall | In the long plan on bb88bd2b, six devices stayed up to 15 minutes behind after a power loss of all 20. | `CausalDeliveryTest#stallChecks*`, `EventLoopTest#deferredBacklogEnds*` | [Three causes](bugs/busy-device-never-catches-up.md) are fixed. |
+| U28 | Wrong | The history listed a kept version of a checkpoint under a generated name. | `PathChangeTest` | Fixed: [the KEEP's path](bugs/history-shows-generated-home-path.md) |
+| U29 | Wrong | A user renames a file or its directory, or deletes its conflict copy, before its last save is captured, as on a full disk or after a restart. That action keeps the version before the save. If colleagues have deleted it, it returns until the save follows: 0.4 s in each of the checker's reports. | `UncapturedSaveScenarioTest`, an expected failure | Open. The action could omit the KEEP of a row whose file is known to be modified. |
+| U30 | Lead | In the plan with two wipes, at a load average of 100, a device published KEEPs of three conflict copies after a save by two renames. It had probably captured the 13 ms between them as a delete. The final trees were right. | None | Open. The next run had no report, and no change addresses it. |
 | U40 | Wrong | Seed 29950 on 2d053e98: `mv D F`, a colleague's concurrent `mkdir D/new`, and `rm -r F` on a third device. A surviving edit of `F/new/file` ends in `D/new`, because only the nearest descendant names an implied directory. | `UndoneDeleteScenarioTest#editBelowAnEarlierSubdirectory*`, an expected failure | Open. It needs another rule in `NodePosition`. |
 | U41 | Wrong | Seed 32115: a directory is deleted within the clock tick of its install, and a new one gets its inode and birth time. | `UndecidableCaseScenarioTest#newDirectoryWithTheInode*` | Open on file systems with inode generations, such as ext4: the argument is [refuted](undecidable-cases.md#third-review) |
 | U42 | Loss | Seed 300233: a restore destroys the queued save of `mv draft final`, and both files are deleted. | `IgnoredOverwriteScenarioTest#overwrittenFileStaysIfARestore*` | [Fixed](bugs/destroyed-save-deletes-its-sources.md) |
