@@ -190,3 +190,5 @@ clock really are its own? One machine cannot make file times jump with the clock
 On `bb88bd2b` no daemon crashed, and all devices kept up until all 20 lost power at 1,015 s. Six then stayed 5 to 15 minutes behind, and the run was ended at 1,950 s.
 Their machines had lost 4 to 32% of their CPU time to other tenants. Profiles of five event loops showed [three causes](bugs/busy-device-never-catches-up.md).
 Question for the third run: do they catch up without those?
+
+Question for the fourth run: does the result hold on the last code, which has other fixes of renames and of the merge? No earlier run was on a commit of the main branch.
