@@ -162,8 +162,8 @@ confirmed cause. Scripts are in `regressions/`.
 | U1 | Lead | Simulator seeds 378, 1142 and 1655 on a46bd17. | `SeedHistoryScenarioTest` | Not reproduced: each was [replayed](#seeds-of-commits-before-the-tree-model), and its reduced history passes. |
 | U2 | Lead | Simulator seeds 813274, 813841, 814548, 818319, 813382 and 818795 on ccf6866. | `SeedHistoryScenarioTest` | Not reproduced: each was [replayed](#seeds-of-commits-before-the-tree-model), and its reduced history passes. |
 | U3 | Lead | The untraced seeds of older commits. | `SeedHistoryScenarioTest` | Not reproduced: 34 were [replayed](#seeds-of-commits-before-the-tree-model), and the scenarios of their causes pass; 528154 has none. 178 were not, most of which have no recorded number. |
-| U4 | Lead | Versions that were briefly absent or shown too long, and deleted files that returned, in the promise checker's runs. | [One machine](#promise-checker), [several](#promise-checker-on-several-machines) | Open. The original records were not replayed. A new report of this kind is B5. The 24 races of A18 showed no replaced version. |
-| U5 | Lead | Late deliveries and acknowledgements in those runs, under load. | The same | Open |
+| U4 | Lead | Versions that were briefly absent or shown too long, and deleted files that returned, in the promise checker's runs. | [One machine](#promise-checker), [several](#promise-checker-on-several-machines) | Open as U29, U32 and U33; U26 is fixed. The original records were not replayed. A new report of this kind is B5. The 24 races of A18 showed no replaced version. |
+| U5 | Lead | Late deliveries and acknowledgements in those runs, under load. | The same | Open as U31; U25 and U27 are fixed. |
 | U6 | Lead | The independent recorders' untraced reports. | [Other runs](#other-runs) | Not reproduced; the original records were not replayed. On edcc76df, 96 random histories on three real devices (online, paused, SIGKILL, lost `state/`) lost no version, and ended with equal trees. They found E19. In one, a file was at two paths after an exchange of two files, a lost index and a colleague's rename of its directory; that was not traced. |
 | U7 | Lead | Simulator seed 5389 on 867e405f: a cloned device publishes an ATTRIBUTE without a user's action. | `PublicationOracleTest#waitCoversNoAction*` | Fixed: [the oracle's error](bugs/publication-oracle-missed-actions.md) |
 | U8 | Lead | Seed 2548 on 867e405f: a wait completed while both halves of a rename waited for each other. | `SeedHistoryScenarioTest` | Not reproduced: [replayed](#seeds-of-commits-before-the-tree-model). A path that waits for another delays no `flette wait` itself, so the omission needs a deadlock, and this one is fixed. |
@@ -185,10 +185,13 @@ confirmed cause. Scripts are in `regressions/`.
 | U24 | Loss | Under Wine the daemon's own read changes a document's access time, and so passes for the editor's reload. Real Windows was not run. | `HostFileSystemContract#hardLinkShows*` and `WindowsFileSystemTest#ownRead*`, under Wine | [Fixed](bugs/own-read-under-wine.md) |
 | U25 | Stall | In the long plan on f2541bbd, with real power loss, 11 of 20 devices crashed with a `StackOverflowError`, 2 ran out of heap and 5 filled their disks. Deliveries were up to 20 minutes late, and no device finished. | `FolderIndexTest#arrivalOfAMissingDot*` | Fixed: the recursion, and [the pending sets](bugs/pending-sets-rewritten-per-gap.md). [promise-checker.md](promise-checker.md#the-long-plan-with-real-power-loss) traces the other reports. |
 | U26 | Wrong | In the same run, a renamed file was briefly at neither name, on devices that were catching up. A new file had taken its old name. | `InstallOrderScenarioTest#renamedVersionsOutlast*` | Fixed: [copies and moved nodes wait too](bugs/departed-file-removed-with-its-directory.md) |
-| U27 | Stall | In the long plan on bb88bd2b, six devices stayed up to 15 minutes behind after a power loss of all 20. | `CausalDeliveryTest#stallChecks*`, `EventLoopTest#deferredBacklogEnds*` | [Three causes](bugs/busy-device-never-catches-up.md) are fixed. |
+| U27 | Stall | In the second long run on separate machines, six devices stayed up to 15 minutes behind after a power loss of all 20. | `CausalDeliveryTest#stallChecks*`, `EventLoopTest#deferredBacklogEnds*` | [Three causes](bugs/busy-device-never-catches-up.md) are fixed, and all devices finished the next run. U31 has what remains. |
 | U28 | Wrong | The history listed a kept version of a checkpoint under a generated name. | `PathChangeTest` | Fixed: [the KEEP's path](bugs/history-shows-generated-home-path.md) |
-| U29 | Wrong | A user renames a file or its directory, or deletes its conflict copy, before its last save is captured, as on a full disk or after a restart. That action keeps the version before the save. If colleagues have deleted it, it returns until the save follows: 0.4 s in each of the checker's reports. | `UncapturedSaveScenarioTest`, an expected failure | Open. The action could omit the KEEP of a row whose file is known to be modified. |
+| U29 | Wrong | A user renames a file or its directory, or deletes its conflict copy, before its last save is captured, as on a full disk or after a restart. That action keeps the version before the save. If colleagues have deleted it, it returns until the save follows: 0.4 to 9 s in the checker's reports. | `UncapturedSaveScenarioTest`, an expected failure | Open. The action could omit the KEEP of a row whose file is known to be modified. |
 | U30 | Lead | In the plan with two wipes, at a load average of 100, a device published KEEPs of three conflict copies after a save by two renames. It had probably captured the 13 ms between them as a delete. The final trees were right. | None | Open. The next run had no report, and no change addresses it. |
+| U31 | Stall | In the long plan, a device with 2 cores, up to 300,000 files and 19 busy colleagues can take minutes to catch up after an outage, and to have its own changes acknowledged. | [The runs](promise-checker.md#the-long-plan-with-real-power-loss) | Open. The late devices had the machines that lost most CPU time to other tenants, or an import of their own. |
+| U32 | Wrong | Third long run: a directory was renamed, and an older version of one of its files returned at the old name. Two devices installed that before the move, so the newer version was at neither name for 0.5 s. | None; one report | Open |
+| U33 | Lead | Third long run: a delete undid the renames of a file and its directory. Three devices showed the deleted content under the file's first name for 0.4 s, before a concurrent edit replaced it. `MoveView.isDeletedWithRename` should prevent that move. | None; one report | Open |
 | U40 | Wrong | Seed 29950 on 2d053e98: `mv D F`, a colleague's concurrent `mkdir D/new`, and `rm -r F` on a third device. A surviving edit of `F/new/file` ends in `D/new`, because only the nearest descendant names an implied directory. | `UndoneDeleteScenarioTest#editBelowAnEarlierSubdirectory*`, an expected failure | Open. It needs another rule in `NodePosition`. |
 | U41 | Wrong | Seed 32115: a directory is deleted within the clock tick of its install, and a new one gets its inode and birth time. | `UndecidableCaseScenarioTest#newDirectoryWithTheInode*` | Open on file systems with inode generations, such as ext4: the argument is [refuted](undecidable-cases.md#third-review) |
 | U42 | Loss | Seed 300233: a restore destroys the queued save of `mv draft final`, and both files are deleted. | `IgnoredOverwriteScenarioTest#overwrittenFileStaysIfARestore*` | [Fixed](bugs/destroyed-save-deletes-its-sources.md) |

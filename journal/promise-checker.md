@@ -187,8 +187,39 @@ clock really are its own? One machine cannot make file times jump with the clock
 
 ### Second run
 
-On `bb88bd2b` no daemon crashed, and all devices kept up until all 20 lost power at 1,015 s. Six then stayed 5 to 15 minutes behind, and the run was ended at 1,950 s.
+On `7450191b` with the change of `111b78cb` no daemon crashed, and all devices kept up until all 20 lost power at 1,015 s. Six then stayed 5 to 15 minutes behind, and the run was ended at 1,950 s.
 Their machines had lost 4 to 32% of their CPU time to other tenants. Profiles of five event loops showed [three causes](bugs/busy-device-never-catches-up.md).
 Question for the third run: do they catch up without those?
+
+| Reports, with the checker of that time | Cause |
+|---|---|
+| 3,122 of P5 and 25 of P6 | Those devices |
+| 1 of P3 | U26 |
+| 5 of P2, 4 of P4 | [Documented outcomes](bugs/checker-rejects-earlier-directory-name.md#three-more-documented-outcomes) that the checker lacked |
+| 1 of P2 | U29 |
+| 1 of P4 | A delete raced with a rename of which only a part was published. The version survived until the renamer's own delete. |
+| 10 of P2 | Not traced one by one. 8 are flags on devices that were behind, as in U20, whose fix this build lacked. |
+
+The three smaller plans ran on the same build.
+
+| Plan | Reports |
+|---|---|
+| Power loss | None |
+| Full disks and clock jumps | 1 of P2: U29 |
+| Lost indexes | 1 of P2: U20. 1 of P4: U29. 2 of RETENTION: U28. 2 of P5 and 1 of P6, of 67 to 72 s: after a pause of 90 s with three imports to install, and during a rebuild with an import. |
+
+### Third run
+
+On `2d053e98` with the five changes up to `49f7191b`, all 20 devices finished with equal trees, and no daemon crashed. Their machines lost 1 to 33% of their CPU time to other tenants.
+
+| Reports | Cause |
+|---|---|
+| 185 of P5, up to 158 s, and 27 of P6, up to 212 s | U31. The 99th percentile of all deliveries fell from 49 to 14 s. |
+| 2 of P2, 1 of P4 | U29, on devices that were offline or behind |
+| 1 of P2, 2 of P4 | A device that was a minute behind renamed a directory, which keeps its versions against a delete. The checker's bound does not cover a name from another device's rename. |
+| 1 of P4, and its deliveries among those of P5 | A version that was deleted, and kept by a rename, yielded to a concurrent edit, as documented. The checker does not find that edit under a third directory name. |
+| 1 of P4 | A delete raced with a partly published rename, as in the second run. |
+| 1 of P3 | U32 |
+| 3 of INTEGRITY | U33 |
 
 Question for the fourth run: does the result hold on the last code, which has other fixes of renames and of the merge? No earlier run was on a commit of the main branch.

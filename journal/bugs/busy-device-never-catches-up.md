@@ -1,6 +1,6 @@
 # A device that was behind spent its event loop on the backlog's side effects
 
-**Found by.** The promise checker's long plan on `bb88bd2b`. After a power loss of all 20 devices, six stayed 5 to 15 minutes behind.
+**Found by.** The promise checker's long plan on `7450191b` with the change of `111b78cb`. After a power loss of all 20 devices, six stayed 5 to 15 minutes behind.
 
 Each column is a 15 s profile of one device's event loop.
 

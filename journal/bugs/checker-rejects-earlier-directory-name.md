@@ -18,7 +18,7 @@ A user's edit or delete under such a name was not attributed to the version, whi
 
 ## Three more documented outcomes
 
-The next run of that plan, on `bb88bd2b`, reported these. Each now has a pair of histories in `CheckerTest`.
+The next run of that plan, on `7450191b` with the change of `111b78cb`, reported these. Each now has a pair of histories in `CheckerTest`.
 
 | Outcome | What the checker lacked |
 |---|---|

@@ -1,6 +1,6 @@
 # The history listed a version under a generated name
 
-**Found by.** The promise checker's plan with lost indexes, on `bb88bd2b`: two versions at paths such as `shared/directory-1/ec584bc7165ebeed`. Their bytes were right.
+**Found by.** The promise checker's plan with lost indexes, on `7450191b` with the change of `111b78cb`: two versions at paths such as `shared/directory-1/ec584bc7165ebeed`. Their bytes were right.
 
 **Cause.** A checkpoint has no source path of a KEEP. If the kept version's SAVE was gone too, the history used the node's home path. A node that is
 created where another has moved away has a random home, which no user has seen.
