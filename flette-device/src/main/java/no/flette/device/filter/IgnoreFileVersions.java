@@ -15,6 +15,7 @@ import no.flette.core.Version;
 import no.flette.device.index.FolderIndex;
 import no.flette.device.index.rows.Entry;
 import no.flette.device.index.rows.Snapshot;
+import no.flette.device.index.rows.SpooledFile;
 import no.flette.grid.Priority;
 import no.flette.grid.content.FolderContent;
 import no.flette.platform.Errors;
@@ -75,6 +76,9 @@ final class IgnoreFileVersions {
     }
     Hash hash = file.content().hash();
     IgnoreFile rules = filesByHash.computeIfAbsent(hash, _ -> readLocalCopy(entry, file));
+    if (rules == null && version.dot().isProvisional() && file.content().chunks().isEmpty()) {
+      rules = readQueuedVersion(file);
+    }
     if (rules == null && pendingHashes.add(hash)) {
       downloadVersion(version, hash);
     }
@@ -97,6 +101,27 @@ final class IgnoreFileVersions {
       }
     }
     return null;
+  }
+
+  /**
+   * No server has this version, and its upload may wait for a new file, which waits for the rules.
+   * Without a copy it has no rules besides those on disk. Returns null after an I/O error.
+   */
+  private @Nullable IgnoreFile readQueuedVersion(Item.File file) {
+    try {
+      for (SpooledFile copy : index.getJournal().getQueueTable().listSpooled()) {
+        if (copy.snapshot().hasContentOf(file) && fileSystem.statPath(copy.spoolPath()) != null) {
+          IgnoreFile rules =
+              IgnoreFile.parseRules(
+                  FileOperations.readAll(fileSystem, copy.spoolPath()), fileSystem.getRootPath());
+          filesByHash.put(file.content().hash(), rules);
+          return rules;
+        }
+      }
+      return IgnoreFile.ofPatterns(List.of());
+    } catch (IOException _) {
+      return null;
+    }
   }
 
   private boolean isUnchanged(String path, Snapshot snapshot) throws IOException {

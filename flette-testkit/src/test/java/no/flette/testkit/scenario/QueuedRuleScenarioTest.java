@@ -1,0 +1,37 @@
+package no.flette.testkit.scenario;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import no.flette.testkit.simulator.FileBackup;
+import org.junit.jupiter.api.Test;
+
+/** A queued version of the ignore file applies although no server has it. */
+class QueuedRuleScenarioTest extends BaseScenarioTest {
+  @Test
+  void restoredQueueIsPublishedWithoutItsIgnoreFileOnDisk() throws IOException {
+    syncAfterDelay();
+    setPaused(beta, true);
+    beta.writeText("d/a", "new");
+    runFor(5);
+    beta.getDisk().renamePath("d", "e");
+    runFor(5);
+    beta.writeText(".fletteignore", "secret\n");
+    runFor(5);
+    beta.writeText("secret", "private");
+    runFor(5);
+    FileBackup backup = new FileBackup(beta.getDisk());
+    beta.getNode().crashNode();
+    for (String name : beta.getDisk().listNames("")) {
+      beta.getDisk().deleteRecursively(name);
+    }
+    backup.restoreFiles(/* keepsTimestamps= */ false);
+    beta.getDisk().deleteFile(".fletteignore");
+
+    beta.startProcess();
+    setPaused(beta, false);
+    runFor(60);
+
+    assertThat(alpha.readAllTexts()).containsEntry("e/a", "new").doesNotContainKey("secret");
+  }
+}
