@@ -265,6 +265,8 @@ the fix and passed; the others were classified from their traces. The other chec
 | 41427 on 3abef747 | [An unscanned directory matches an empty sibling](bugs/unscanned-directory-matches-empty-sibling.md) | Fixed |
 | 50914 on d4de4b3c | [An implied directory loses its chain](bugs/implied-directory-loses-its-chain.md), which damages the index | Fixed |
 | 45710 on 3abef747 | [A withdrawn SAVE takes its rename along](bugs/collected-save-takes-its-rename.md) | Fixed |
+| 70057 on d67ab647 | [The queue waits for its own rules](bugs/queue-waits-for-its-own-rules.md) | Fixed |
+| 75755 on d67ab647 | [A rename drops an awaited install](bugs/rename-drops-awaited-install.md) | Fixed |
 
 ### Errors of the oracle
 

@@ -685,6 +685,7 @@ public final class RenameDetector {
             rename.knowledge,
             rename.suspension.generation),
         () -> {
+          passInstallGenerations(rename, move);
           streamTasks(rename).filter(PathTask::isStalled).toList().forEach(table::wakeTask);
           for (PathTask task : streamTasks(rename).filter(task -> task.change != null).toList()) {
             renamePairs.splitPair(task);
@@ -739,6 +740,19 @@ public final class RenameDetector {
                 .allMatch(path -> index.getEntry(path).local() == null)
         ? origin
         : null;
+  }
+
+  /** A wait that covers an install at an old path must cover it at the new one. */
+  private void passInstallGenerations(Rename rename, MoveJournal.Move move) {
+    for (PathTask task : streamTasks(rename).toList()) {
+      if (task.installGeneration != Generations.NONE
+          && PathKeys.isWithin(task.path, move.sourcePath())) {
+        String path = PathKeys.replacePrefix(task.path, move.sourcePath(), move.targetPath());
+        if (table.findTask(path) != null) {
+          table.requestInstall(path, task.lane, task.installGeneration);
+        }
+      }
+    }
   }
 
   private Stream<PathTask> streamTasks(Rename rename) {
