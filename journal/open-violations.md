@@ -294,6 +294,10 @@ Each correction accepts one history that [the rules](tree-model.md) decide. `Ren
 | 43326 on 3abef747 | A file stays at its path if a user renames its directory and saves there at once. A colleague's rename of that directory does not take it. |
 | 58060 on d4de4b3c | A directory's rename keeps the files that its device excludes at the capture, and not only at the rename. |
 | 56548 on d4de4b3c | The forgotten rename of a directory can be that of an empty one. |
+| 72531 on d67ab647 | A user can choose a version over its own successor. Against the opposite choice, both stay. |
+| 74078 on d67ab647 | An action can save an implied ancestor to which the user's own earlier rename leads. |
+| 74239 on d67ab647 | A directory's rename can keep a file, and then move it to the same path. |
+| 77374 on d67ab647 | A choice survives its user's edit of the new file that a rename over another has made. |
 | 65056 on 1fcf6210 | Two queued renames of a file to the same path are two moves. |
 
 Making a rename over a file supersede a colleague's choice, as an edit does, was the alternative for the first row. It would hide a version that a user has chosen.

@@ -78,6 +78,7 @@ final class Oracle {
         if (!older.isRepeatable
             && older.duplicatePaths.isEmpty()
             && newer.hasCertainAncestor(older)
+            && !areOppositeChoices(older, newer)
             && (newer.isEditOf(older) || !survivesByChoice(older))) {
           throw new Violation(
               Invariant.P2_REPLACED, machine + " flags " + older + " against successor " + newer);
@@ -117,7 +118,7 @@ final class Oracle {
       for (VersionKey key : shown) {
         if (isShownAs(write, key)
             && !RenameRules.survivesAsCopy(history, write, key.path())
-            && !survivesByChoice(write)
+            && history.findVersions(key).stream().noneMatch(Oracle::survivesByChoice)
             && !(key.equals(write.getKey()) && RenameRules.mayKeepItsPath(history, write))
             && !RenameRules.survivesUnselected(history, write, key.path())
             && !RenameRules.survivesAsDuplicate(history, write, key.path())
@@ -130,6 +131,14 @@ final class Oracle {
         }
       }
     }
+  }
+
+  /** One user has removed {@code newer} in favor of {@code older}, and another has kept it. */
+  private static boolean areOppositeChoices(Write older, Write newer) {
+    return older.choices.stream()
+        .filter(rejection -> rejection.certainParents.contains(newer))
+        .anyMatch(rejection ->
+            newer.choices.stream().anyMatch(choice -> !choice.machine.equals(rejection.machine)));
   }
 
   /** A choice keeps {@code version} against another user's delete of it or of its successor. */
@@ -155,7 +164,16 @@ final class Oracle {
                         .noneMatch(change ->
                             change.machine.equals(choice.machine)
                                 && change.sequence > choice.sequence
-                                && !change.isOptional));
+                                && !change.isOptional
+                                && !changesAnotherFile(change, version)));
+  }
+
+  /** A rename of {@code version} over another file has made a new file, which has the change. */
+  private static boolean changesAnotherFile(Write change, Write version) {
+    return !version.possibleChildren.contains(change)
+        && version.renameTargets.stream().allMatch(Write::isOverwritingRename)
+        && !version.renameTargets.isEmpty()
+        && version.renameSources.isEmpty();
   }
 
   /** An optional write counts once a write that took effect has seen it. */

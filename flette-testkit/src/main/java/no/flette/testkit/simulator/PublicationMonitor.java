@@ -44,7 +44,7 @@ final class PublicationMonitor implements SimulatedNetwork.FrameObserver {
   private record PreparedSegment(
       Workstation author, long sequence, Map<Integer, List<Share>> sharesByServer) {}
 
-  private record PublishedMove(Workstation author, Dot versionDot, String path) {}
+  private record PublishedMove(Workstation author, Dot versionDot, String path, boolean isGuarded) {}
 
   private record StoredShare(SimulatedNode server, RangeProto range) {}
 
@@ -163,7 +163,7 @@ final class PublicationMonitor implements SimulatedNetwork.FrameObserver {
       }
       case Change.Keep _ when record.sourcePath() == null -> oracle.checkChoice(path);
       case Change.Keep keep -> {
-        PublishedMove move = new PublishedMove(author, keep.version().dot(), path);
+        PublishedMove move = new PublishedMove(author, keep.version().dot(), path, !keep.guard().isEmpty());
         Long previousSequence = sealSequencesByMove.put(move, segment.sequence());
         oracle.checkMove(
             path,

@@ -186,7 +186,7 @@ record PublicationOracle(
     Set<String> paths = listConnectedPaths(path);
     Predicate<String> isBelow =
         other ->
-            history.renames.listNewPaths(other, machine).stream()
+            history.renames.listNewPaths(other, "").stream()
                 .anyMatch(name -> paths.stream().anyMatch(root -> PathKeys.isWithin(name, root)));
     requireCause(
         isWithinRenamedDirectory(path)

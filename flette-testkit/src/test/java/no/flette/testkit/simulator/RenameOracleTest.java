@@ -327,6 +327,35 @@ class RenameOracleTest {
     assertThat(RenameRules.mayKeepItsPath(history, edit)).isTrue();
   }
 
+  @Test
+  void predecessorConflictsWithAnEditOnlyAfterOppositeChoices() {
+    Write original = history.getWrites().getFirst();
+    Write edit = changeOriginal("x", 2);
+    Runnable check = () -> oracle.checkConflictIsConcurrent("r", List.of(ORIGINAL, edit.getKey()));
+    original.choices.add(
+        history.addWrite("z", new VersionKey(PATH, Write.NO_CONTENT), List.of(edit.getKey())));
+    assertViolation(Invariant.P2_REPLACED, check);
+
+    addChoice(edit);
+
+    check.run();
+  }
+
+  @Test
+  void choiceSurvivesItsUsersEditOnlyOfTheFileThatARenameHasMade() {
+    Write original = history.getWrites().getFirst();
+    addChoice(original);
+    renameFile("x", ORIGINAL, "b.dwg").replacesFile = true;
+    Write edit =
+        history.addWrite("y", new VersionKey("b.dwg", 2), List.of(new VersionKey("b.dwg", 1)));
+    original.possibleChildren.remove(edit);
+    assertAccepted(ORIGINAL, edit.getKey());
+
+    original.possibleChildren.add(edit);
+
+    assertRejected(Invariant.P2_REPLACED, ORIGINAL, edit.getKey());
+  }
+
   private void addChoice(Write version) {
     version.choices.add(
         history.addWrite("y", new VersionKey(version.path, Write.NO_CONTENT), List.of()));
