@@ -228,8 +228,16 @@ Any change of a device's I/O changes which seeds fail, so replay a seed on its o
 | 4a735c36 | 1 to 10,000 | 6 | 1 |
 | 7852c43e | 1 to 10,000 | 5 | 1 |
 | ed2d2aac | 10,001 to 25,000 | 17 | 6 |
+| bd514d7e | 1 to 10,000 | 0 | 0 |
+| bd514d7e | 90,001 to 93,000 | 4 | 0 |
+| c5480429 | 10,001 to 20,000 | 3 | 0 |
+| 2d053e98 | 20,001 to 40,000 | 15 | 5 |
+| 3abef747 | 40,001 to 50,000 | 5 | 3 |
+| d4de4b3c | 50,001 to 60,000 | 13 | 5 |
+| 1fcf6210 | 60,001 to 70,000 | 4 | 0 |
+| d67ab647 | 70,001 to 80,000 | 13 | 8 |
 
-The rows of 4a735c36 and 7852c43e follow fixes of those very seeds, so they understate the rate. On unused seeds it is about 1 in 1,000, and nearly every failure has its own cause.
+The later rows of seeds 1 to 20,000 follow fixes of those very seeds, so they understate the rate. On unused seeds it is about 1 in 1,000, and nearly every failure has its own cause.
 These fail on 7852c43e:
 
 | Seeds | Check | Finding |
@@ -242,6 +250,15 @@ These fail on 7852c43e:
 The next two tables have the failures of P1 to P6, and of the race of opposite choices. Those of 039b8d41, except 617, were replayed with
 the fix and passed; the others were classified from their traces. The other checks' failures are in U7, U10, U11, U16 and U17, and in
 [the oracle's missed actions](bugs/publication-oracle-missed-actions.md) and [a rebuild's missed save](bugs/history-search-misses-followed-save.md).
+
+These are open, and have no test but their seed on d67ab647:
+
+| Seed | Check | Finding |
+|---|---|---|
+| 77855 | P2 | A restored state has the queued SAVE of an empty directory that was since published, deleted and collected. The directory returns. `findForgottenDot` finds no forgotten dot, probably because the log has supplied the device's latest one before the checkpoint. A file may be affected alike. |
+| 71124 | P2 | A device deletes a renamed directory whose empty subdirectory it has not installed, and collects that one's KEEP. The subdirectory survives under the first name of its parent. Like U40. |
+| 71592 | I10 | A conflict copy is renamed over its main file, which is then moved. The copy's late REMOVE has the new directory with the old name, a path that never existed. |
+| 75660 | P2 | Probably the oracle: a rename keeps a deleted file, and its directory is moved into the successor of another rename. |
 
 ### Bugs in the product
 

@@ -44,7 +44,8 @@ final class PublicationMonitor implements SimulatedNetwork.FrameObserver {
   private record PreparedSegment(
       Workstation author, long sequence, Map<Integer, List<Share>> sharesByServer) {}
 
-  private record PublishedMove(Workstation author, Dot versionDot, String path, boolean isGuarded) {}
+  private record PublishedMove(
+      Workstation author, Dot versionDot, String path, boolean isGuarded) {}
 
   private record StoredShare(SimulatedNode server, RangeProto range) {}
 
@@ -163,7 +164,8 @@ final class PublicationMonitor implements SimulatedNetwork.FrameObserver {
       }
       case Change.Keep _ when record.sourcePath() == null -> oracle.checkChoice(path);
       case Change.Keep keep -> {
-        PublishedMove move = new PublishedMove(author, keep.version().dot(), path, !keep.guard().isEmpty());
+        PublishedMove move =
+            new PublishedMove(author, keep.version().dot(), path, !keep.guard().isEmpty());
         Long previousSequence = sealSequencesByMove.put(move, segment.sequence());
         oracle.checkMove(
             path,
