@@ -4,8 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
 import java.time.Duration;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
+import no.flette.platform.Scheduler;
 import org.junit.jupiter.api.Test;
 
 /** A wait covers what was acknowledged before it, also if a later rename moves that. */
@@ -18,12 +18,11 @@ class RenameDuringWaitScenarioTest extends BaseScenarioTest {
     alpha.writeText("D/b", "second");
     alpha.awaitAcknowledged();
     AtomicBoolean isInstalled = new AtomicBoolean();
-    CompletableFuture<Void> wait =
-        beta.awaitResult(() ->
-            CompletableFuture.completedFuture(
-                beta.getProgram()
-                    .awaitSynced()
-                    .thenRun(() -> isInstalled.set(beta.listEntries().containsKey("F/b")))));
+    Scheduler scheduler = beta.getEnvironment().scheduler();
+    scheduler.execute(() ->
+        scheduler.observeFuture(
+            beta.getProgram().awaitSynced(),
+            _ -> isInstalled.set(beta.listEntries().containsKey("F/b"))));
     runFor(1);
 
     beta.getDisk().renamePath("D", "F");
@@ -31,7 +30,6 @@ class RenameDuringWaitScenarioTest extends BaseScenarioTest {
     setPaused(beta, false);
     runFor(10);
 
-    assertThat(wait).isCompleted();
     assertThat(isInstalled).isTrue();
   }
 }
