@@ -36,6 +36,9 @@ covers a rename, also one that happens while the daemon is stopped.
 | Symptom | Cause |
 |---|---|
 | On Windows, the claimant's own `chmod a-w` never arrived | Without inodes, size and time identify a file, and the staged version had the same ones. Private files no longer match. |
+| Seed 356: without inodes, two claimed files of equal size and time replaced each other's entry | An entry now stays with a file that is still at its path. An unclaimed read-only file with that size and time would still be mistaken for the claimed one, on a volume without inodes and birth times. |
+
+A tester found [two more](bugs/claim-loses-renamed-directory.md).
 
 `ClaimRaceScenarioTest` cuts the power at each write of a claim's life, and runs random histories on the three file system profiles.
 `-Dflette.claimSeedCount=N` runs more. The simulator's own seeds have no claims, and their digest did not change.

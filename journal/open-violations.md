@@ -203,8 +203,8 @@ confirmed cause. Scripts are in `regressions/`.
 | O1 | Wrong | With files on demand, a restore or an undo skipped every absent path. An exchange of two directories, or a new directory with the fetched names, left absent files behind. A pin did not follow an exchange. | `OnDemandScenarioTest` | [Fixed](on-demand.md#what-a-tester-found) |
 | O2 | Wrong | After an exchange of two partly fetched directories, two absent files with one name are a conflict until both moves are merged: 10 to 20 ms in the simulator. If neither directory has a fetched file, the exchange is not published. | `OnDemandScenarioTest#exchangeOfAbsentFiles*`, an expected failure | Open. The moves can be in different segments. |
 | V1 | Wrong | A joining device creates a directory for a new save, and its user renames that at once. The files keep the old name on all devices, and the new name is an empty directory. | `rename_during_join.py` | Fixed: [the install records the inode](bugs/directory-without-recorded-inode.md). It failed in 12 of 12 tries before, and passed in 7 of 7 since. |
-| V2 | Wrong | A file that a colleague has claimed is replaced with its mode kept, within 1 s of its directory's rename or in the same stop. It is then read-only everywhere, also after the release. | `claim_after_directory_rename.py save` | Open |
-| V3 | Wrong | After an exchange of two directories within 1 s, a claim stays at its path, and so protects the other directory's file. | `claim_after_directory_rename.py exchange` | Open. An exchange is captured file by file, with new nodes. |
+| V2 | Wrong | A file that a colleague has claimed is replaced with its mode kept, within 1 s of its directory's rename or in the same stop. It is then read-only everywhere, also after the release. | `claim_after_directory_rename.py save` | Fixed: the list of protected files follows the index's renames. |
+| V3 | Wrong | After an exchange of two directories within 1 s, a claim stays at its path, and so protects the other directory's file. | `claim_after_directory_rename.py exchange` | Fixed: the claim passes to the node of the same name that was made from its own. |
 | V4 | Wrong | `flette changes` listed a renamed and then deleted file under each former name, and called a file that had survived its delete deleted. | `recorded_run.py` | Fixed: [final check](final-check.md) |
 | V5 | Wrong | A joining device showed a directory under its present name, and then also under the older name of a checkpoint. A file that its user had moved into it did not follow a colleague's rename, so the directory had two names on all devices. | None; seen once, on a build without the fix of V1. Five directed runs without a checkpoint passed. | Open |
 

@@ -9,6 +9,8 @@ import java.util.stream.Collectors;
 import no.flette.core.Change;
 import no.flette.device.disk.ProtectedFiles;
 import no.flette.device.index.FolderIndex;
+import no.flette.device.index.rows.Entry;
+import no.flette.device.index.rows.LocalFile;
 import no.flette.device.work.FolderContext;
 import no.flette.platform.Lane;
 import no.flette.platform.Workers;
@@ -49,9 +51,11 @@ public final class ClaimProtection {
       observeRecords();
       return awaitUpdate();
     });
-    index.addLocalObserver((_, _) -> requestUpdate());
+    index.addLocalObserver(this::observeRow);
     protectedFiles.setMoveObserver(() -> context.getScheduler().execute(this::requestUpdate));
     observeRecords();
+    // A crash may have preceded the update after a rename.
+    claims.listClaims().forEach(claim -> followRow(index.getEntry(claim.path())));
   }
 
   public void stopTracking() {
@@ -64,6 +68,20 @@ public final class ClaimProtection {
       lastUpdate = lastUpdate.thenCompose(_ -> updateFiles());
     }
     return lastUpdate.copy();
+  }
+
+  private void observeRow(Entry before, Entry after) {
+    if (before.local() == null) {
+      followRow(after);
+    }
+    requestUpdate();
+  }
+
+  private void followRow(Entry entry) {
+    LocalFile row = entry.getMain();
+    if (row != null && row.snapshot().isFile()) {
+      protectedFiles.followRow(() -> index.getDiskPath(entry.path()), row.snapshot().stat());
+    }
   }
 
   private void observeRecords() {

@@ -3,9 +3,12 @@ package no.flette.device.disk;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Queue;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ConcurrentSkipListSet;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import no.flette.core.PathKeys;
 import no.flette.device.disk.Protection.State;
@@ -35,6 +38,9 @@ public final class ProtectedFiles {
   /** The paths at which a file was found since it left its listed path. */
   private final ConcurrentSkipListSet<String> foundPaths = new ConcurrentSkipListSet<>();
 
+  /** The entries of {@link #followRow} that {@link #protections} lacks. */
+  private final Queue<Protection> movedEntries = new ConcurrentLinkedQueue<>();
+
   private volatile List<Protection> protections;
   private volatile Set<String> claimedPaths = Set.of();
   private volatile Runnable moveObserver = () -> {};
@@ -58,6 +64,26 @@ public final class ProtectedFiles {
     moveObserver = observer;
   }
 
+  /**
+   * Reports that the index has the file {@code indexed} at a new path. A save may have replaced it
+   * there already, so that only the path identifies it. Does not block.
+   */
+  public void followRow(Supplier<String> getDiskPath, FileStat indexed) {
+    if (protections.isEmpty() || indexed.permissions().isReadOnly()) {
+      return;
+    }
+    String path = getDiskPath.get();
+    for (Protection entry : protections) {
+      if (!entry.diskPath().equals(path) && entry.isSameFile(path, indexed)) {
+        // Without inodes, the row may be that of a writable copy, which is no override.
+        State state = entry.state() == State.APPLIED ? State.PENDING : entry.state();
+        movedEntries.add(Protection.of(path, state, indexed));
+        foundPaths.add(path);
+        return;
+      }
+    }
+  }
+
   /** Returns false if {@link #updateFiles} of an empty set would do nothing. */
   public boolean hasFiles() {
     return !claimedPaths.isEmpty()
@@ -71,6 +97,7 @@ public final class ProtectedFiles {
    */
   public synchronized void updateFiles(Set<String> paths) throws IOException {
     claimedPaths = paths;
+    addMovedEntries();
     Set<String> examinedPaths = new TreeSet<>(paths);
     streamListedPaths().forEach(examinedPaths::add);
     for (String path; (path = foundPaths.pollFirst()) != null; ) {
@@ -97,6 +124,7 @@ public final class ProtectedFiles {
       return;
     }
     synchronized (this) {
+      addMovedEntries();
       for (String path : paths) {
         unprotectFile(path);
       }
@@ -107,7 +135,7 @@ public final class ProtectedFiles {
 
   /** Call before the metadata is read, because a file may be unprotected during that read. */
   Mask createMask() {
-    return new Mask(protections);
+    return new Mask(listEntries());
   }
 
   /** Removes the effect of a protection from metadata that was read since its creation. */
@@ -119,7 +147,7 @@ public final class ProtectedFiles {
     }
 
     FileStat maskStat(String path, FileStat stat) {
-      Protection current = findCause(protections, path, stat);
+      Protection current = findCause(listEntries(), path, stat);
       if (current != null && !current.diskPath().equals(path) && foundPaths.add(path)) {
         moveObserver.run();
       }
@@ -145,6 +173,19 @@ public final class ProtectedFiles {
     }
   }
 
+  /** Reads the queue first, which an entry leaves only once it is in the list. */
+  private List<Protection> listEntries() {
+    return movedEntries.isEmpty()
+        ? protections
+        : Stream.concat(List.copyOf(movedEntries).stream(), protections.stream()).toList();
+  }
+
+  private void addMovedEntries() {
+    for (Protection entry; (entry = movedEntries.peek()) != null; movedEntries.remove()) {
+      protections = Stream.concat(Stream.of(entry), protections.stream()).toList();
+    }
+  }
+
   /** Updates the entry of a claimed {@code path}. A file that was read-only before gets none. */
   private void listFile(String path) throws IOException {
     FileStat stat = statFile(path);
@@ -157,8 +198,7 @@ public final class ProtectedFiles {
       state = findCause(protections, path, stat) == null ? null : State.APPLIED;
     } else {
       boolean isOverridden =
-          protections.stream()
-              .anyMatch(entry -> entry.state() != State.PENDING && entry.isSameFile(path, stat));
+          listOwnEntries(path, stat).stream().anyMatch(entry -> entry.state() != State.PENDING);
       state = isOverridden ? State.OVERRIDDEN : State.PENDING;
     }
     replaceEntries(path, stat, state);
@@ -188,7 +228,8 @@ public final class ProtectedFiles {
    * Sets the entry of the file {@code stat} at {@code path}, or removes it if {@code state} is
    * null. The entry of a former file of that path loses its path.
    */
-  private void replaceEntries(String path, @Nullable FileStat stat, @Nullable State state) {
+  private void replaceEntries(String path, @Nullable FileStat stat, @Nullable State state)
+      throws IOException {
     Protection added = stat == null || state == null ? null : Protection.of(path, state, stat);
     if (added != null && protections.contains(added)) {
       return;
@@ -197,15 +238,32 @@ public final class ProtectedFiles {
     if (added != null) {
       updated.add(added);
     }
+    List<Protection> replaced = stat == null ? List.of() : listOwnEntries(path, stat);
     int absentCount = 0;
     for (Protection entry : protections) {
-      Protection kept = entry.diskPath().equals(path) ? entry.withoutPath() : entry;
-      if ((stat == null || !entry.isSameFile(path, stat))
+      Protection kept = entry.diskPath().equals(path) ? entry.withPath("") : entry;
+      if (!replaced.contains(entry)
           && (!kept.diskPath().isEmpty() || ++absentCount <= MAX_ABSENT_FILE_COUNT)) {
         updated.add(kept);
       }
     }
     protections = List.copyOf(updated);
+  }
+
+  /** Omits the entry of another file that, without inodes, has the same size and time. */
+  private List<Protection> listOwnEntries(String path, FileStat stat) throws IOException {
+    List<Protection> entries = new ArrayList<>();
+    for (Protection entry : protections) {
+      if (entry.isSameFile(path, stat)) {
+        String listedPath = entry.diskPath();
+        FileStat other =
+            listedPath.isEmpty() || listedPath.equals(path) ? null : statFile(listedPath);
+        if (other == null || !entry.isSameFile(listedPath, other)) {
+          entries.add(entry);
+        }
+      }
+    }
+    return entries;
   }
 
   private boolean isListedOrClaimed(String path) {

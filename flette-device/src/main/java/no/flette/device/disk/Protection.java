@@ -23,8 +23,8 @@ record Protection(
         diskPath, state, stat.inode(), stat.generation(), stat.size(), stat.modifiedNanos());
   }
 
-  Protection withoutPath() {
-    return new Protection("", state, inode, generation, size, modifiedNanos);
+  Protection withPath(String path) {
+    return new Protection(path, state, inode, generation, size, modifiedNanos);
   }
 
   /**

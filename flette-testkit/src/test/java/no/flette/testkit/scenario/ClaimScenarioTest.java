@@ -218,6 +218,42 @@ class ClaimScenarioTest extends BaseClaimScenarioTest {
     assertUnclaimed();
   }
 
+  @ParameterizedTest
+  @CsvSource({"LINUX, false", "LINUX, true", "MACOS, false", "MACOS, true"})
+  void saveAfterAnUncapturedRenameOfItsDirectoryPublishesNoMode(
+      FileSystemProfile profile, boolean isStopped) throws IOException {
+    startCluster(1, SERVER_COUNT, profile);
+    createClaimedFile();
+    if (isStopped) {
+      beta.getNode().crashNode();
+    }
+    beta.getDisk().renamePath("Model", "Final");
+    saveWithCopiedMode(beta, "Final/main.txt", "second");
+    if (isStopped) {
+      beta.startProcess();
+    }
+    assertEverywhere(Map.of("Final/main.txt", "second"));
+    assertClaimedByAlpha("Final/main.txt");
+    releaseFile(alpha, "Final/main.txt", false);
+    assertUnclaimed();
+  }
+
+  @Test
+  void filesOfEqualSizeAndTimeAreProtectedSeparatelyWithoutInodes() throws IOException {
+    startCluster(1, SERVER_COUNT, FileSystemProfile.WINDOWS);
+    writeFiles(alpha, Map.of("a", "1", "b", "2"));
+    claimFile(alpha, "a");
+    syncAfterDelay();
+    claimFile(alpha, "b");
+    syncAfterDelay();
+    assertThat(listReadOnlyPaths(beta)).containsExactly("a", "b");
+    setPaused(beta, true);
+    releaseFile(alpha, "a", false);
+    releaseFile(alpha, "b", false);
+    setPaused(beta, false);
+    assertUnclaimed();
+  }
+
   @Test
   void backupOfAProtectedFileBecomesWritable() throws IOException {
     createClaimedFile();
