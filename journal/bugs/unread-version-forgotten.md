@@ -11,4 +11,6 @@ keep the access time. [stale-saves.md](../stale-saves.md) has the design.
 
 A backward step of the wall clock made later saves seem to precede the start, and so conflict (seed 300885 of 89b9b3d7). The start's time now follows such a step.
 
+Without inode numbers, an installed copy took over its source's row at a later update, and so stayed unread (seed 78294 of d67ab647). Only a path that gets the content now does.
+
 **Tests.** `StaleSaveScenarioTest`, `HostFileSystemContract#hardLinkShows*`.

@@ -258,7 +258,8 @@ public final class UnreadVersions {
     if (former != null) {
       context.getScheduler().execute(() -> removeIfReplaced(former));
     }
-    if (row != null && isDocument(row)) {
+    // Without inode numbers, an installed copy looks like its source at each update of its row.
+    if (row != null && isDocument(row) && !hasContent(before.local(), row.snapshot())) {
       rows.listWithHash(row.snapshot().hash()).stream()
           .filter(source -> source.installed().isSameFile(row.snapshot().stat()))
           .filter(source -> !table.isSwapping(after.path()) || !isIndexed(source))
@@ -274,8 +275,11 @@ public final class UnreadVersions {
   }
 
   private boolean isIndexed(UnreadVersion version) {
-    LocalFile row = context.index().getEntry(version.path()).getMain();
-    return row != null && row.snapshot().hasContentOf(version.installed());
+    return hasContent(context.index().getEntry(version.path()).getMain(), version.installed());
+  }
+
+  private static boolean hasContent(@Nullable LocalFile row, Snapshot snapshot) {
+    return row != null && row.snapshot().hasContentOf(snapshot);
   }
 
   private void startPolling() {

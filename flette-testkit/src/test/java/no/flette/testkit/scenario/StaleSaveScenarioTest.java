@@ -181,6 +181,25 @@ class StaleSaveScenarioTest extends BaseScenarioTest {
     assertConflictEverywhere("a.psd", "first", "second", "from beta");
   }
 
+  /** Without inode numbers, a copy has all the metadata of the unread file. */
+  @Test
+  void installedCopyOfAnUnreadVersionIsAnOrdinaryFile() throws IOException {
+    runScript(FileSystemProfile.WINDOWS, "a.psd", "read install");
+    alpha.writeText("b.psd", installedText);
+    try (FileHandle file = alpha.getDisk().openFile("b.psd", OpenMode.READ_WRITE)) {
+      file.setAttributes(alpha.getDisk().statPath("a.psd").modifiedNanos(), false);
+    }
+    syncAfterDelay();
+    runAction("chmod", "b.psd");
+    runFor(10);
+
+    readFile("b.psd");
+    runAction("save", "b.psd");
+    syncAfterDelay();
+
+    assertEverywhere(Map.of("a.psd", installedText, "b.psd", "from beta"));
+  }
+
   @Test
   void newFileAfterTheDeleteOfAnUnreadVersionIsNoRename() throws IOException {
     runScript(FileSystemProfile.LINUX, "a.psd", "read install");
