@@ -12,6 +12,7 @@ import no.flette.platform.fs.FileSystem;
 import no.flette.simulation.FileSystemProfile;
 import no.flette.simulation.SimulatedDisk;
 import no.flette.simulation.SimulatedNode;
+import no.flette.testkit.ExpectedFailure;
 import no.flette.testkit.simulator.FileBackup;
 import no.flette.testkit.simulator.SimulatedCluster;
 import org.junit.jupiter.api.BeforeEach;
@@ -42,6 +43,26 @@ class CollectedQueueScenarioTest extends BaseSpoolScenarioTest {
 
     assertThat(alpha.readAllTexts()).isEqualTo(Map.of("plan", "second"));
     assertWithheld(gamma, "notes", "plan");
+  }
+
+  @Test
+  @ExpectedFailure(messagePart = "\"notes\"=\"queued file\"")
+  void backupWithholdsCollectedSavesAfterARecentSaveOfItsDevice() throws IOException {
+    var _ = backUpQueuedSaves();
+    FileBackup files = new FileBackup(gamma.getDisk());
+    SimulatedNode.Snapshot state = gamma.getNode().takeSnapshot();
+    setPaused(gamma, false);
+    cluster.awaitSynced();
+    alpha.getDisk().deleteFile("notes");
+    runFor(COLLECTION_SECONDS);
+    writeAndSync(gamma, "recent", "recent");
+    gamma.getNode().crashNode();
+    runFor(1);
+
+    restoreHome(files, state, false);
+    startGamma();
+
+    assertThat(alpha.readAllTexts()).doesNotContainKey("notes");
   }
 
   @Test
