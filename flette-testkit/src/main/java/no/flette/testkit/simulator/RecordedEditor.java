@@ -281,6 +281,9 @@ final class RecordedEditor {
     write.isOptional |= isShownAtNewPath(seen.key());
     if (seen.role() == Role.CONFLICT_COPY) {
       write.isCopyDelete = true;
+      if (isRacing) {
+        write.chooseSuccessors();
+      }
       ShownVersion main = findMainFile(seen.key().path());
       write.isOptional |= isRacing || (main != null && main.key().equals(seen.key()));
     }

@@ -168,6 +168,14 @@ final class Write {
         .forEach(choices::add);
   }
 
+  /** This delete races with an install, which its device may take for the earlier event. */
+  void chooseSuccessors() {
+    certainParents.stream()
+        .flatMap(parent -> parent.possibleChildren.stream())
+        .filter(successor -> !successor.isDelete() && successor.isPublished())
+        .forEach(successor -> successor.choices.add(this));
+  }
+
   VersionKey getKey() {
     return new VersionKey(path, contentId);
   }

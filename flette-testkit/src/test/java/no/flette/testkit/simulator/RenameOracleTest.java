@@ -356,6 +356,20 @@ class RenameOracleTest {
     assertRejected(Invariant.P2_REPLACED, ORIGINAL, edit.getKey());
   }
 
+  @Test
+  void racingDeleteOfACopyKeepsOnlyAPublishedSuccessor() {
+    Write edit = changeOriginal("x", 2);
+    history.addWrite("x", new VersionKey(PATH, Write.NO_CONTENT), List.of(edit.getKey()));
+    Write delete = changeOriginal("y", Write.NO_CONTENT);
+    delete.chooseSuccessors();
+    assertRejected(Invariant.P2_REPLACED, edit.getKey());
+
+    edit.publishedSequence = history.advanceSequence();
+    delete.chooseSuccessors();
+
+    assertAccepted(edit.getKey());
+  }
+
   private void addChoice(Write version) {
     version.choices.add(
         history.addWrite("y", new VersionKey(version.path, Write.NO_CONTENT), List.of()));
