@@ -16,6 +16,7 @@ import no.flette.platform.fs.FileSystem.OpenMode;
 import no.flette.simulation.FileSystemProfile;
 import no.flette.simulation.OperationHook;
 import no.flette.simulation.SimulatedDisk;
+import no.flette.testkit.ExpectedFailure;
 import no.flette.testkit.simulator.FileBackup;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -154,6 +155,27 @@ class ReplacedDirectoryScenarioTest extends BaseHistoryScenarioTest {
     runFor(30);
 
     assertThat(alpha.readAllTexts()).containsEntry("F/a", "first").doesNotContainKey("A/a");
+  }
+
+  @Test
+  @ExpectedFailure(messagePart = "D/e.conflict-")
+  void copyBesideADirectoryStaysInItsRenamedParentIfBothNamesAreUsedAgain() throws IOException {
+    setPaused(beta, true);
+    beta.getDisk().createDirectories("D/e");
+    alpha.writeText("D/e", "copy");
+    runFor(5);
+    setPaused(beta, false);
+    syncAfterDelay();
+    runFor(5);
+
+    beta.getDisk().renamePath("D", "F");
+    cluster.getWorld().runFor(Duration.ofMillis(70));
+    beta.getDisk().renamePath("F/e", "G");
+    cluster.getWorld().runFor(Duration.ofMillis(70));
+    beta.writeText("D/e", "new");
+    syncAfterDelay();
+
+    assertEverywhere(Map.of("D/e", "new", "F/e", "copy"));
   }
 
   @Test
