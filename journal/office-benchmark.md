@@ -53,7 +53,8 @@ One run each with seed 101, on 32 cores of an AMD EPYC machine. The measured lin
 
 The ranges of S1 overlap, and those of R1 nearly do, so neither is a shown gain. S3 is 46% slower, and `s5r` 36% in one run; both exceed the allowed 10%
 ([why](tree-model-cost.md)). R2, R3, R5, R6 and `s5r` had one run each, with seeds 7311 and 7312; [performance.md](../docs/performance.md#the-office) has them.
-R8, R9 and `m3 --scale 0.125` were stopped after 90, 140 and 235 s without a result. Those limits were guesses, and whether the rows would have ended was not examined.
+R8, R9 (`--saves 1`) and `m3 --scale 0.125` had one run of `8c81e455` with seed 7321, and none of `ccf68664`. They need 140, 180 and 250 s; a first attempt had allowed less.
+M3 shared the machine with R8. During R9 the virtual CPUs waited for the host for 73 s, so its distance from earlier runs of `ccf68664` (10.3-10.8 s; 154-182 ms) needs alternating runs.
 
 ## Mistakes in the harness
 
