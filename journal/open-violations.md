@@ -159,6 +159,7 @@ confirmed cause. Scripts are in `regressions/`.
 | J5 | Text | With 2 of 12 servers down, the page is green although one more failure stops all saving. A resumed upload shows eight times its rate. | `StatusAccuracyScenarioTest#rateOfAResumedUpload*`; `page.test.js` | Fixed: [servers](bugs/page-ignored-spare-servers.md), [rate](bugs/rate-counted-reused-bytes.md) |
 | J6 | Lead | The page's test of an undo fails under load. | `RestoreOutcomeScenarioTest#directoryDeleteDoesNotTakeTheTime*` | Fixed: [cause](bugs/directory-delete-took-childs-time.md) |
 | J7 | Lead | A daemon exits at its start with `SQLITE_CANTOPEN` on a disk without free inodes. | `start_without_free_inodes.py` | Fixed: [no inodes count as no space](bugs/no-free-inodes.md) |
+| J8 | Wrong | A new directory that `flette discard` has removed returns empty, and is published later. | `DiscardScenarioTest#removedDirectory*` | [Fixed](bugs/discarded-directory-installed-again.md) |
 | U1 | Lead | Simulator seeds 378, 1142 and 1655 on a46bd17. | `SeedHistoryScenarioTest` | Not reproduced: each was [replayed](#seeds-of-commits-before-the-tree-model), and its reduced history passes. |
 | U2 | Lead | Simulator seeds 813274, 813841, 814548, 818319, 813382 and 818795 on ccf6866. | `SeedHistoryScenarioTest` | Not reproduced: each was [replayed](#seeds-of-commits-before-the-tree-model), and its reduced history passes. |
 | U3 | Lead | The untraced seeds of older commits. | `SeedHistoryScenarioTest` | Not reproduced: 34 were [replayed](#seeds-of-commits-before-the-tree-model), and the scenarios of their causes pass; 528154 has none. 178 were not, most of which have no recorded number. |

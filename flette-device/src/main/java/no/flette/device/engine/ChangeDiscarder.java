@@ -127,6 +127,9 @@ public final class ChangeDiscarder {
     NavigableSet<String> paths = new TreeSet<>(discard.savedPaths());
     paths.addAll(editPathsByIsWithin.getOrDefault(true, List.of()));
     discard.paths().addAll(paths);
+    // Until its operation is withdrawn, the projection would install a removed entry again.
+    Suspensions.Suspension suspension =
+        suspensions.suspendRoots(List.copyOf(paths), false, context.getGeneration());
     return AsyncLoop.repeatStep(
             context.getScheduler(),
             () ->
@@ -134,6 +137,7 @@ public final class ChangeDiscarder {
                     ? CompletableFuture.completedFuture(false)
                     : discardFile(paths.removeLast(), discard).thenApply(_ -> true))
         .thenCompose(_ -> withdrawals.applyDiscard(discard, result.backupDirectory()))
+        .whenComplete((_, _) -> resumePaths(suspension))
         .thenRun(() -> {
           discard.paths().removeAll(discard.failuresByPath().keySet());
           result.discardedPaths().forEach(discard.paths()::remove);
@@ -201,9 +205,13 @@ public final class ChangeDiscarder {
             }),
         error -> {
           paths.forEach(path -> result.failuresByPath().put(path, Errors.describeError(error)));
-          suspension.waitingTasks.forEach(table::wakeTask);
-          suspensions.resumeRoots(suspension);
+          resumePaths(suspension);
         });
+  }
+
+  private void resumePaths(Suspensions.Suspension suspension) {
+    suspension.waitingTasks.forEach(table::wakeTask);
+    suspensions.resumeRoots(suspension);
   }
 
   /** Blocking. A directory stays if it has other entries. */

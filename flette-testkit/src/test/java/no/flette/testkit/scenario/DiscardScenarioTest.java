@@ -3,9 +3,11 @@ package no.flette.testkit.scenario;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
+import java.time.Duration;
 import java.util.Map;
 import no.flette.core.Permissions;
 import no.flette.device.engine.ChangeDiscarder;
+import no.flette.simulation.DelayRange;
 import no.flette.testkit.simulator.SimulatedCluster;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -95,6 +97,16 @@ class DiscardScenarioTest extends BaseSpoolScenarioTest {
     setWriteAccess(true);
     syncAfterDelay();
     assertThat(alpha.listEntries()).doesNotContainKey("new");
+  }
+
+  /** The withdrawal of the directory's operation waits for the backup of every spooled save. */
+  @Test
+  void removedDirectoryIsNotInstalledBeforeItsWithdrawal() throws IOException {
+    for (int index = 0; index < 8; index++) {
+      beta.writeText("new" + index + "/note", "note " + index);
+    }
+    beta.getNode().setWorkDelay(DelayRange.of(Duration.ZERO, Duration.ofMillis(16)));
+    assertDiscardsEverything("");
   }
 
   private void assertDiscardsEverything(String root) throws IOException {
