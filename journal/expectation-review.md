@@ -201,6 +201,8 @@ The same reviewer read the later hunks that remove a line, and all changes of th
 | `mayKeepItsPath`, an inherited choice, both halves of a blocked rename, two queued moves, a forgotten rename of an empty directory | One history each, with a rejected one beside it. `mayKeepItsPath` applies only if no user has edited or deleted the version. |
 | `recordUnselectedMoves`, `isUntraceable` | No test has a rejected history for the first. It also covers files that were saved after the rename, until the next wait. |
 | `ambiguousDirectories` | It hides U41, which is [decidable](undecidable-cases.md#third-review). It should go with that fix. |
+| `areOppositeChoices`, `changesAnotherFile`, `recordLostSources`, `lacksGeneration` | One history each, in which every version is kept. |
+| A guarded and an unguarded KEEP count separately; an implied directory may follow its own device's renames | No test has a rejected history. One repeated KEEP would pass if only its guard differed. |
 | `NettyNetworkTest` allows 1% more received bytes | The count now includes TLS. The frames are still compared exactly. |
 | `QueueFixtureTest`, `ServerIndexFixtureTest`, `RandomRecords`, `ReplacedDirectoryScenarioTest`, `ChangeListingScenarioTest` | As strict or stricter. |
 | `files_on_demand.py pin_follows_exchange` allows cached files of the other directory | The pin and its files are exact. The reviewer made this change, so it is not independently reviewed. |

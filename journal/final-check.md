@@ -5,7 +5,7 @@ other tests: `regressions/load/recorded_run.py`, `recorded_user.py` and `record_
 
 ## Method
 
-A run has 14 servers and 5 devices on 3 cores, beside other work at load averages of 50 to 150. One device has files on demand and a cache of 8 MiB. Each user saves,
+A run has 14 servers and 5 devices on 3 cores, beside other work at load averages of 50 to 240. One device has files on demand and a cache of 8 MiB. Each user saves,
 deletes, renames, restricts, claims and resolves about every 2 s, on some 30 shared documents, and each epoch has an import of 600 files. Sizes are log-normal,
 with a median of 220 kB and a maximum of 32 MiB. Users go on while their daemon is down.
 
@@ -38,6 +38,9 @@ The rule does not check paths before an epoch's end. It excuses a version that a
 
 ## Runs
 
+The last two ran at the same time, on the code of the release. Runs 1, 7 and 8 have two epochs, and the others three. Runs 1 and 2 have no claims, and their
+resolutions were refused, because the recorder named a file outside the folder. The checks of the history, `changes` and undo need the long retention.
+
 | Seed | Commit | Retention | Actions | Faults | Views | Reports |
 |---|---|---|---|---|---|---|
 | 1 | ed2d2aac | 30 days | 1,624 | 25 | 190 | None |
@@ -46,6 +49,8 @@ The rule does not check paths before an epoch's end. It excuses a version that a
 | 4 | 9180277f | 30 days | 2,825 | 60 | 365 | 8 |
 | 5 | e713face | 40 s | 2,819 | 56 | 324 | 5 |
 | 6 | 1dae4427 | 30 days | 2,750 | 52 | 321 | 1 |
+| 7 | d659c3eb | 30 days | 1,772 | 32 | 206 | None |
+| 8 | d659c3eb | 40 s | 1,823 | 36 | 236 | 2 |
 
 | Report | Trace | Result |
 |---|---|---|
@@ -54,8 +59,9 @@ The rule does not check paths before an epoch's end. It excuses a version that a
 | 4: an overwritten version returns for 40 s. | With the daemon stopped, its author saved three times and deleted a conflict copy. The daemon published the choice first, which kept the version against a colleague's delete of its successor. Nothing on the disk has to show that order. | The checker's. It now accepts that for saves and a choice during a stop. |
 | 4: a deleted conflict copy stays. | The user deleted it while the main file still had the same version, between the two steps of an install. | The checker's. Such a delete is no longer binding. |
 | 4: a directory's rename is undone. | A wiped device was joining. The script needs a directory that was created for a new save. | The product's: V1, fixed |
-| 4, 5: a file stays read-only after its claim. | A protected file was saved just after its directory's rename. | The product's: V2, open |
+| 4, 5: a file stays read-only after its claim. | A protected file was saved just after its directory's rename. | The product's: V2, fixed |
 | 6: a directory has three names. | A wiped device was joining, and had it under two names. Its user moved a file into one, and renamed the other when that was empty. No version was lost. | The product's: V5, open and not reduced |
+| 8: a document has two paths, and one has a replaced version. | With the daemon stopped, its user moved it and renamed its former directory. The move was published as a new file, so a concurrent edit did not follow. | The product's: V6, open |
 
 ## As a user
 
@@ -63,7 +69,7 @@ The rule does not check paths before an epoch's end. It excuses a version that a
 |---|---|---|
 | Files on demand | 38 in `files_on_demand.py`, and a disk of 110 MiB | A restore or undo skipped absent files, and its first fix hung. An exchange of directories, or a new one at a renamed one's name, left absent files behind. A pin missed an exchange. All are fixed, but for O2. |
 | The mount | 20 cases, and 18 random series of commands against a plain directory | The rename of an absent directory left its files behind, in 11 of 60 tries. A move to the trash split a directory, and one to `.fuse_hidden1` deleted the file. All are fixed. |
-| Claims | 22 cases | V2 and V3 |
+| Claims | 22 cases | V2 and V3, both fixed |
 | `flette changes`, the page | 18 queries; Activity, Compare, Download, Keep and Undo delete in Chromium | Only wording. V4 needed the random run. |
 
 A `chmod 600` that directly followed two renames and a delete was published after 30 s, in 2 of 2 runs. That is within P5, and was not traced.

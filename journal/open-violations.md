@@ -210,6 +210,7 @@ confirmed cause. Scripts are in `regressions/`.
 | V3 | Wrong | After an exchange of two directories within 1 s, a claim stays at its path, and so protects the other directory's file. | `claim_after_directory_rename.py exchange` | Fixed: the claim passes to the node of the same name that was made from its own. |
 | V4 | Wrong | `flette changes` listed a renamed and then deleted file under each former name, and called a file that had survived its delete deleted. | `recorded_run.py` | Fixed: [final check](final-check.md) |
 | V5 | Wrong | A joining device showed a directory under its present name, and then also under the older name of a checkpoint. A file that its user had moved into it did not follow a colleague's rename, so the directory had two names on all devices. | None; seen once, on a build without the fix of V1. Five directed runs without a checkpoint passed. | Open |
+| V6 | Wrong | With the daemon stopped, a file is moved out of a directory, which is then renamed. A colleague's edit stays in that directory, and its predecessor is at the file's new path, with no conflict (P2). | `move_out_of_renamed_directory.py` | Open. 2 of 8 cases failed in each of two runs, and not the same ones, so it probably depends on the order of the scans. |
 
 ## Simulator
 
