@@ -39,4 +39,4 @@ A sweep of 2d053e98 then showed that four of these seeds still had their histori
 | 37613 | A power loss undoes the withdrawal of a save that full servers have refused. | Belongs to the queue, and not to renames |
 
 A sweep of d4de4b3c added 56548, 58996 and 59670. The last two are [errors of the oracle](bugs/publication-oracle-missed-actions.md#seeds-of-d4de4b3c).
-A later sweep added 62154, 65056 and 66413. [The list](open-violations.md) has the last as U47.
+A later sweep added 62154, 65056 and 66413. [The list](open-violations.md) has the last as U70.
