@@ -55,6 +55,7 @@ so applications get the real error numbers. A path that has a row and no file is
 | A directory's absent files follow its rename only after the capture | `mv a b && cp -r b c` would silently miss them | The rename returns after the capture |
 | libfuse renames a deleted open file to `.fuse_hidden*`, which would be published | `hard_remove` passes null paths, on which jfuse crashes (read from its code) | The real file is deleted, and the hidden name exists only in the mount |
 | jfuse cannot set `st_blocks`, and `tar --sparse` takes 0 blocks for a hole | | Set through reflection |
+| libfuse's `auto_unmount` left a dead mount in 1 of 2 kills, at a load average of 250 | | A start also removes a mount point that has no status |
 | Programs that read everything | A budget per process would also stop `rsync` and `cp -r` | Only known indexers are refused |
 
 One run, with 10 servers on loopback, data on tmpfs, 8 cores and a load average of 60:

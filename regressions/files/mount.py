@@ -105,7 +105,8 @@ def run_mount(cluster, laptop, desktop):
     try:
         check_listing(mount, laptop, desktop)
         process.kill()
-        check_equal("a crash unmounts", wait_until(lambda: get_error_number(mount.stat) is None), True)
+        process.wait()
+        time.sleep(1)  # libfuse usually removes the mount by then. Otherwise the next start does.
         process = start_mount(laptop, mount)
         check_reads(cluster, mount, desktop)
         check_changes(cluster, mount, laptop, desktop)

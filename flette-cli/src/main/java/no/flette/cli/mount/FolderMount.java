@@ -86,6 +86,7 @@ public final class FolderMount {
   }
 
   private static Path requireMountPoint(Home home, Path mountPoint) throws IOException {
+    removeStaleMount(mountPoint.toAbsolutePath());
     Path directory = FileSystems.canonicalizePath(mountPoint.toAbsolutePath());
     if (DeviceSettings.readSettings(home).rootsByFolderName().values().stream()
         .anyMatch(directory::startsWith)) {
@@ -97,6 +98,17 @@ public final class FolderMount {
       }
     }
     return directory;
+  }
+
+  /** libfuse's {@code auto_unmount} can miss a crash, after which the mount point has no status. */
+  private static void removeStaleMount(Path mountPoint) throws IOException {
+    if (!Files.exists(mountPoint) && !Files.notExists(mountPoint)) {
+      new ProcessBuilder("fusermount3", "-u", "-z", "--", mountPoint.toString())
+          .inheritIO()
+          .start()
+          .onExit()
+          .join();
+    }
   }
 
   /** jfuse needs the absolute path, which the dynamic linker reports for a symbol. */
