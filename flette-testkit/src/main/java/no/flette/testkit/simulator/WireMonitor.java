@@ -24,6 +24,8 @@ final class WireMonitor implements SimulatedNetwork.FrameObserver {
   /** Stated here, and not imported, so that a change of the product's constant is a violation. */
   private static final int HOLDER_COUNT = 10;
 
+  private static final int FRAGMENT_COUNT = 3;
+
   private record RequestKey(int connectionId, String server, long requestId) {}
 
   private record DotKey(long replicaId, long counter) {}
@@ -31,6 +33,10 @@ final class WireMonitor implements SimulatedNetwork.FrameObserver {
   private static final class Segment {
     final Set<String> preparers = new LinkedHashSet<>();
     final Set<String> holders = new LinkedHashSet<>();
+
+    /** The servers whose last answer to a Prepare has reported a missing range. */
+    final Set<String> lackingServers = new LinkedHashSet<>();
+
     String author = "";
     String dots = "";
     long publishedSequence;
@@ -40,6 +46,7 @@ final class WireMonitor implements SimulatedNetwork.FrameObserver {
   private final Map<ByteString, Segment> segmentsById = new HashMap<>();
   private final Map<DotKey, Segment> segmentsByDot = new HashMap<>();
   private final Map<RequestKey, Set<String>> confirmersByRequest = new HashMap<>();
+  private final Map<RequestKey, Segment> segmentsByPrepare = new HashMap<>();
   private final List<Segment> published = new ArrayList<>();
 
   WireMonitor(History history) {
@@ -58,14 +65,22 @@ final class WireMonitor implements SimulatedNetwork.FrameObserver {
       Request request = frame.getRequest();
       if (request.hasPrepare()) {
         byte[] id = Hash.computeHash(request.getPrepare().getHeader().toByteArray()).toBytes();
-        confirmersByRequest.put(key, getSegment(ByteString.copyFrom(id)).preparers);
+        Segment segment = getSegment(ByteString.copyFrom(id));
+        segmentsByPrepare.put(key, segment);
+        confirmersByRequest.put(key, segment.preparers);
       } else if (request.hasPutCommit()) {
         confirmersByRequest.put(key, observeCommit(sender, parseCommit(request)).holders);
       }
     } else if (frame.hasResponse()) {
-      Set<String> confirmers =
-          confirmersByRequest.remove(new RequestKey(connectionId, sender, frame.getRequestId()));
+      RequestKey key = new RequestKey(connectionId, sender, frame.getRequestId());
+      Set<String> confirmers = confirmersByRequest.remove(key);
       Response response = frame.getResponse();
+      Segment prepared = segmentsByPrepare.remove(key);
+      if (prepared != null && response.getMissingRanges().getRangesCount() > 0) {
+        prepared.lackingServers.add(sender);
+      } else if (prepared != null && !response.hasFailure()) {
+        prepared.lackingServers.remove(sender);
+      }
       if (!response.getWrittenOffServers().isEmpty()) {
         observeWriteOffs(receiver, response.getWrittenOffServers());
       }
@@ -83,12 +98,26 @@ final class WireMonitor implements SimulatedNetwork.FrameObserver {
       if (segment.author.equals(machine)
           && segment.publishedSequence > fromSequence
           && segment.publishedSequence < toSequence
-          && segment.holders.size() < HOLDER_COUNT) {
+          && segment.holders.size() < HOLDER_COUNT
+          && !isReplaced(segment)) {
         throw new Violation(
             Invariant.P1_DURABLE,
             machine + " acknowledged " + segment.dots + " held only by " + segment.holders);
       }
     }
+  }
+
+  /** A writer publishes the operations of a lost segment again, and acknowledges that commit. */
+  private boolean isReplaced(Segment segment) {
+    return segment.preparers.stream()
+                .filter(server -> !segment.lackingServers.contains(server))
+                .count()
+            < FRAGMENT_COUNT
+        && published.stream()
+            .anyMatch(later ->
+                later.author.equals(segment.author)
+                    && later.publishedSequence > segment.publishedSequence
+                    && later.holders.size() >= HOLDER_COUNT);
   }
 
   /** Returns when {@code machine} last published a commit, or 0. */

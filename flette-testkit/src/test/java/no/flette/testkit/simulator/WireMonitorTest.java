@@ -8,6 +8,7 @@ import no.flette.grid.proto.Commit;
 import no.flette.grid.proto.Frame;
 import no.flette.grid.proto.Prepare;
 import no.flette.grid.proto.PutCommit;
+import no.flette.grid.proto.RangeProto;
 import no.flette.grid.proto.Request;
 import no.flette.grid.proto.Response;
 import no.flette.grid.proto.Signed;
@@ -34,6 +35,22 @@ class WireMonitorTest {
   }
 
   @Test
+  void onlyALostAndReplacedSegmentNeedsNoTenHolders() {
+    Runnable check = () -> monitor.checkAcknowledged("d", 0, Long.MAX_VALUE);
+    prepareSegment("first", 10);
+    commitSegment("first", 9);
+    reportMissingRange("first", 8);
+    assertViolation(Invariant.P1_DURABLE, check);
+
+    prepareSegment("second", 10);
+    commitSegment("second", 10, 2);
+    check.run();
+
+    prepareSegment("first", 1);
+    assertViolation(Invariant.P1_DURABLE, check);
+  }
+
+  @Test
   void secondSegmentWithSameDotIsRejected() {
     prepareSegment("first", 10);
     prepareSegment("second", 10);
@@ -46,21 +63,41 @@ class WireMonitorTest {
     exchangeFrames(Request.newBuilder().setPrepare(prepare), serverCount);
   }
 
+  private void reportMissingRange(String header, int serverCount) {
+    Response.Builder response = Response.newBuilder();
+    response.setMissingRanges(
+        response.getMissingRanges().toBuilder().addRanges(RangeProto.getDefaultInstance()));
+    Prepare.Builder prepare = Prepare.newBuilder().setHeader(ByteString.copyFromUtf8(header));
+    exchangeFrames(Request.newBuilder().setPrepare(prepare), serverCount, response.build());
+  }
+
   private void commitSegment(String header, int serverCount) {
+    commitSegment(header, serverCount, 0);
+  }
+
+  private void commitSegment(String header, int serverCount, long firstCounter) {
     byte[] segmentId = Hash.computeHash(ByteString.copyFromUtf8(header).toByteArray()).toBytes();
     Commit commit =
-        Commit.newBuilder().setSegmentId(ByteString.copyFrom(segmentId)).setRecordCount(1).build();
+        Commit.newBuilder()
+            .setSegmentId(ByteString.copyFrom(segmentId))
+            .setFirstCounter(firstCounter)
+            .setRecordCount(1)
+            .build();
     Signed.Builder signed = Signed.newBuilder().setPayload(commit.toByteString());
     exchangeFrames(
         Request.newBuilder().setPutCommit(PutCommit.newBuilder().setCommit(signed)), serverCount);
   }
 
   private void exchangeFrames(Request.Builder request, int serverCount) {
-    Frame success = Frame.newBuilder().setResponse(Response.getDefaultInstance()).build();
+    exchangeFrames(request, serverCount, Response.getDefaultInstance());
+  }
+
+  private void exchangeFrames(Request.Builder request, int serverCount, Response response) {
+    Frame answer = Frame.newBuilder().setResponse(response).build();
     for (int number = 0; number < serverCount; number++) {
       monitor.observeFrame(
           "d", "s" + number, number, Frame.newBuilder().setRequest(request).build());
-      monitor.observeFrame("s" + number, "d", number, success);
+      monitor.observeFrame("s" + number, "d", number, answer);
     }
   }
 }
