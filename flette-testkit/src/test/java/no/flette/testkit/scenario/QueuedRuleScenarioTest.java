@@ -3,11 +3,13 @@ package no.flette.testkit.scenario;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
+import no.flette.simulation.OperationHook;
+import no.flette.testkit.ExpectedFailure;
 import no.flette.testkit.simulator.FileBackup;
 import org.junit.jupiter.api.Test;
 
-/** A queued version of the ignore file applies although no server has it. */
-class QueuedRuleScenarioTest extends BaseScenarioTest {
+/** The rules of an ignore file that no server has. */
+class QueuedRuleScenarioTest extends BaseHistoryScenarioTest {
   @Test
   void restoredQueueIsPublishedWithoutItsIgnoreFileOnDisk() throws IOException {
     syncAfterDelay();
@@ -33,5 +35,26 @@ class QueuedRuleScenarioTest extends BaseScenarioTest {
     runFor(60);
 
     assertThat(alpha.readAllTexts()).containsEntry("e/a", "new").doesNotContainKey("secret");
+  }
+
+  @Test
+  @ExpectedFailure(messagePart = "history of the ignored file")
+  void fileIsNotPublishedIfItIsDeletedWithARuleThatWasNeverRead() throws IOException {
+    syncAfterDelay();
+    beta.getNode()
+        .setOperationHook((operation, _, path) -> {
+          if (operation == OperationHook.Operation.READ && path.equals(".fletteignore")) {
+            throw new IOException("injected I/O error");
+          }
+        });
+    beta.writeText(".fletteignore", "secret\n");
+    beta.writeText("secret", "private");
+    runFor(2);
+
+    beta.getDisk().deleteFile(".fletteignore");
+    beta.getDisk().deleteFile("secret");
+    syncAfterDelay();
+
+    assertThat(listVersions(alpha, "secret")).as("history of the ignored file").isEmpty();
   }
 }
