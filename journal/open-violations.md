@@ -188,11 +188,14 @@ confirmed cause. Scripts are in `regressions/`.
 | U26 | Wrong | In the same run, a renamed file was briefly at neither name, on devices that were catching up. A new file had taken its old name. | `InstallOrderScenarioTest#renamedVersionsOutlast*` | Fixed: [copies and moved nodes wait too](bugs/departed-file-removed-with-its-directory.md) |
 | U27 | Stall | In the second long run on separate machines, six devices stayed up to 15 minutes behind after a power loss of all 20. | `CausalDeliveryTest#stallChecks*`, `EventLoopTest#deferredBacklogEnds*` | [Three causes](bugs/busy-device-never-catches-up.md) are fixed, and all devices finished the next run. U31 has what remains. |
 | U28 | Wrong | The history listed a kept version of a checkpoint under a generated name. | `PathChangeTest` | Fixed: [the KEEP's path](bugs/history-shows-generated-home-path.md) |
-| U29 | Wrong | A user renames a file or its directory, or deletes its conflict copy, before its last save is captured, as on a full disk or after a restart. That action keeps the version before the save. If colleagues have deleted it, it returns until the save follows: 0.4 to 9 s in the checker's reports. | `UncapturedSaveScenarioTest`, an expected failure | Open. The action could omit the KEEP of a row whose file is known to be modified. |
+| U29 | Wrong | A user renames a file or its directory, or deletes its conflict copy, before its last save is captured, as on a full disk or after a restart. That action keeps the version before the save. If colleagues have deleted it, it returns until the save follows: 0.4 to 22 s in the checker's reports. | `UncapturedSaveScenarioTest`, an expected failure | Open. The action could omit the KEEP of a row whose file is known to be modified. |
 | U30 | Lead | In the plan with two wipes, at a load average of 100, a device published KEEPs of three conflict copies after a save by two renames. It had probably captured the 13 ms between them as a delete. The final trees were right. | None | Open. The next run had no report, and no change addresses it. |
-| U31 | Stall | In the long plan, a device with 2 cores, up to 300,000 files and 19 busy colleagues can take minutes to catch up after an outage, and to have its own changes acknowledged. | [The runs](promise-checker.md#the-long-plan-with-real-power-loss) | Open. The late devices had the machines that lost most CPU time to other tenants, or an import of their own. |
+| U31 | Stall | In the long plan, a device with 2 cores, up to 300,000 files and 19 busy colleagues can take minutes to catch up after an outage, and to have its own changes acknowledged. | [The runs](promise-checker.md#the-long-plan-with-real-power-loss) | Open. The machines lost up to a third of their CPU time to other tenants. Of a late device's event loop, 25 to 31% still plans paths, mostly conflicts. The plan with power losses also had late imports. |
 | U32 | Wrong | Third long run: a directory was renamed, and an older version of one of its files returned at the old name. Two devices installed that before the move, so the newer version was at neither name for 0.5 s. | None; one report | Open |
-| U33 | Lead | Third long run: a delete undid the renames of a file and its directory. Three devices showed the deleted content under the file's first name for 0.4 s, before a concurrent edit replaced it. `MoveView.isDeletedWithRename` should prevent that move. | None; one report | Open |
+| U33 | Wrong | Third long run: a delete undid the renames of a file and its directory. Three devices showed the deleted content under the file's first name for 0.4 s, before a concurrent edit replaced it. `MoveView.isDeletedWithRename` should prevent that move. The plan with lost indexes showed it again on d659c3eb, without a directory's rename. | None; two cases | Open |
+| U34 | Lead | Third long run: the history lists an expired version of a renamed file once more, in one of two reports under its renamer's name. Probably a checkpoint's KEEP of a node with a generated home, which has no source path since the fix of U28, and so is listed as a choice. | None; two reports | Open |
+| U35 | Wrong | Fourth long run: a file and its directory were renamed, and the directory was deleted. A device that was behind saved the file under its new name. That save appeared on every device under the file's earlier name. | None; one case | Open. Why the save lacked the rename's link is not traced. |
+| U36 | Wrong | Fourth long run: a version arrived just before a power loss. After the restart, a save of the open document replaced it on disk, but was published as a conflict with it. | None; one case | Open, not traced |
 | U40 | Wrong | Seeds 29950 on 2d053e98 and 21267 on d659c3eb: `mv D F`, a colleague's concurrent `mkdir D/new`, and `rm -r F` on a third device. A surviving edit of `F/new/file` ends in `D/new`, because only the nearest descendant names an implied directory. In 37440 on d659c3eb, an action below that implied directory has saved it under the earlier name before the edit arrives. | `UndoneDeleteScenarioTest#editBelowAnEarlierSubdirectory*`, an expected failure | Open. It needs another rule in `NodePosition`. |
 | U41 | Wrong | Seed 32115: a directory is deleted within the clock tick of its install, and a new one gets its inode and birth time. | `UndecidableCaseScenarioTest#newDirectoryWithTheInode*` | Open on file systems with inode generations, such as ext4: the argument is [refuted](undecidable-cases.md#third-review) |
 | U42 | Loss | Seed 300233: a restore destroys the queued save of `mv draft final`, and both files are deleted. | `IgnoredOverwriteScenarioTest#overwrittenFileStaysIfARestore*` | [Fixed](bugs/destroyed-save-deletes-its-sources.md) |

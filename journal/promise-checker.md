@@ -221,5 +221,30 @@ On `2d053e98` with the five changes up to `49f7191b`, all 20 devices finished wi
 | 1 of P4 | A delete raced with a partly published rename, as in the second run. |
 | 1 of P3 | U32 |
 | 3 of INTEGRITY | U33 |
+| 2 of USER_ACTION | U34 |
+
+The four one-machine plans ran on the same build, at a load average of 80 to 105. Only that with two wipes had a report: U30.
 
 Question for the fourth run: does the result hold on the last code, which has other fixes of renames and of the merge? No earlier run was on a commit of the main branch.
+
+### Fourth run
+
+On `1414dd22`, all 20 devices finished with equal trees after 2,150 s, and no daemon crashed. Their machines lost 1 to 24% of their CPU time. The final reader was not run,
+so repair, the read without 7 servers and USER_ACTION are unchecked.
+
+| Reports | Cause |
+|---|---|
+| 5 of P5, up to 202 s, and 41 of P6, up to 228 s | U31. Two late devices spent 25 and 31% of their event loop on plans. One plan per conflict, shared by its copies' tasks, is the next step. |
+| 20 of INTEGRITY, 19 of P5, 1 of P4 | U35, one save |
+| 4 of P2 | U29, one version, for up to 22 s |
+| 2 of P2 | The rest of U20, probably: flags on devices that were behind, after a directory's rename |
+| 1 of P2 | U36 |
+| 3 of P4 | A deleted file returned for up to 9 s, through a rename that was concurrent or only partly published. The checker's bounds do not cover these. |
+
+The three smaller plans ran again on `d659c3eb`.
+
+| Plan | Reports |
+|---|---|
+| Power loss | 5 of P6, of 65 to 115 s, on the three devices whose imports were interrupted and written again. The run before took at most 55 s. These machines lost 6 to 32% of their CPU time; one run cannot exclude a regression. |
+| Full disks and clock jumps | None |
+| Lost indexes | 1 of INTEGRITY: U33 |
