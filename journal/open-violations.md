@@ -200,7 +200,7 @@ confirmed cause. Scripts are in `regressions/`.
 | U41 | Wrong | Seed 32115: a directory is deleted within the clock tick of its install, and a new one gets its inode and birth time. | `UndecidableCaseScenarioTest#newDirectoryWithTheInode*` | Open on file systems with inode generations, such as ext4: the argument is [refuted](undecidable-cases.md#third-review) |
 | U42 | Loss | Seed 300233: a restore destroys the queued save of `mv draft final`, and both files are deleted. | `IgnoredOverwriteScenarioTest#overwrittenFileStaysIfARestore*` | [Fixed](bugs/destroyed-save-deletes-its-sources.md) |
 | U44 | Stall | A save that follows 2 MiB of new files in its directory waits for the whole of an earlier import. | `ImportScenarioTest#smallBurst*` | [Fixed](bugs/small-burst-waits-for-import.md) |
-| U45 | Wrong | Seed 30001 on 2d053e98: a new file whose event is late stays in a renamed directory whose name a colleague has used again. | `RenameIdentityScenarioTest#fileWithALateEvent*` | [Fixed](bugs/late-event-in-reused-directory.md) if the rename is installed first. Open, from the code, if both are merged together. Also open: in seed 54829 on d659c3eb, a restarted device merges the new directory before the rename, and captures a file that was saved while it was stopped in the new one. 17 timings of a scenario passed. |
+| U45 | Wrong | Seed 30001 on 2d053e98: a new file whose event is late stays in a renamed directory whose name a colleague has used again. | `RenameIdentityScenarioTest#fileWithALateEvent*` | [Fixed](bugs/late-event-in-reused-directory.md) if the rename is installed first. Open, from the code, if both are merged together. Also open: in seeds 54829 and 66994 on d659c3eb, a restarted device merges the new directory before the rename, and captures a file that was saved while it was stopped in the new one. `RenameIdentityScenarioTest#uncapturedFile*` is its expected failure. |
 | U46 | Wrong | Seed 55063 on d4de4b3c: while `mv d r29` settles, a colleague's `mv d r23` is installed as a copy, and the power fails. The rows of `d` are then duplicates, so `r29` is published as new files beside `r23`. | `RenameIdentityScenarioTest#settlingRename*` | [Fixed](bugs/half-moved-directory-taken-for-duplicate.md) |
 | U70 | Wrong | Seed 66413 of U16: the same, but all files of the directory are installed elsewhere as copies. The rename is then that of a leftover, and publishes them again. | `RenameIdentityScenarioTest#settlingRenameSurvivesTheInstallOfAll*`, an expected failure | Open. The installer should not copy a file whose rename is suspended. |
 | U71 | Wrong | Seed 19141 on d659c3eb: during a rebuild, a matched file is renamed over an unmatched one, and the power fails. The delete waits for the search of the history, but not for the capture of the new name, and is published first. | The seed only; 30 timings of a scenario passed | Open |

@@ -214,6 +214,26 @@ class RenameIdentityScenarioTest extends BaseScenarioTest {
   }
 
   @Test
+  @ExpectedFailure(messagePart = "D/n")
+  void uncapturedFileFollowsTheRenameOfAReusedName() throws IOException {
+    // With this seed, beta merges the new directory before the rename.
+    startCluster(9, SERVER_COUNT, FileSystemProfile.LINUX);
+    writeFiles(alpha, Map.of("D/a", "first", "E/b", "second"));
+    runFor(5);
+    beta.getNode().crashNode();
+    // This rename delays the capture of D/n by 1 s.
+    beta.getDisk().renamePath("E", "G");
+    beta.writeText("D/n", "concurrent");
+    alpha.getDisk().renamePath("D", "F");
+    alpha.writeText("D/m", "reuse");
+    runFor(5);
+    beta.startProcess();
+    syncAfterDelay();
+
+    assertEverywhere(Map.of("D/m", "reuse", "F/a", "first", "F/n", "concurrent", "G/b", "second"));
+  }
+
+  @Test
   void chmodBesideARenameIsNotTakenForARestore() throws IOException {
     writeFiles(alpha, Map.of("Draft/a", "first", "Draft/b", "second", "secret", "third"));
     runFor(10);
