@@ -196,7 +196,7 @@ confirmed cause. Scripts are in `regressions/`.
 | U34 | Lead | Third long run: the history lists an expired version of a renamed file once more, in one of two reports under its renamer's name. Probably a checkpoint's KEEP of a node with a generated home, which has no source path since the fix of U28, and so is listed as a choice. | None; two reports | Open |
 | U35 | Wrong | Fourth long run: a file and its directory were renamed, and the directory was deleted. A device that was behind saved the file under its new name. That save appeared on every device under the file's earlier name. | None; one case | Open. Why the save lacked the rename's link is not traced. |
 | U36 | Wrong | Fourth long run: a version arrived just before a power loss. After the restart, a save of the open document replaced it on disk, but was published as a conflict with it. | None; one case | Open, not traced |
-| U40 | Wrong | Seeds 29950 on 2d053e98 and 21267 on d659c3eb: `mv D F`, a colleague's concurrent `mkdir D/new`, and `rm -r F` on a third device. A surviving edit of `F/new/file` ends in `D/new`, because only the nearest descendant names an implied directory. In 37440 on d659c3eb, an action below that implied directory has saved it under the earlier name before the edit arrives. | `UndoneDeleteScenarioTest#editBelowAnEarlierSubdirectory*`, an expected failure | Open. It needs another rule in `NodePosition`. |
+| U40 | Wrong | Seed 29950 on 2d053e98, and 21267 and 70600 on d659c3eb: `mv D F`, a colleague's concurrent `mkdir D/new`, and `rm -r F` on a third device. A surviving edit of `F/new/file` ends in `D/new`, because only the nearest descendant names an implied directory. In 37440 on d659c3eb, an action below that implied directory has saved it under the earlier name before the edit arrives. | `UndoneDeleteScenarioTest#editBelowAnEarlierSubdirectory*`, an expected failure | Open. It needs another rule in `NodePosition`. |
 | U41 | Wrong | Seed 32115: a directory is deleted within the clock tick of its install, and a new one gets its inode and birth time. | `UndecidableCaseScenarioTest#newDirectoryWithTheInode*` | Open on file systems with inode generations, such as ext4: the argument is [refuted](undecidable-cases.md#third-review) |
 | U42 | Loss | Seed 300233: a restore destroys the queued save of `mv draft final`, and both files are deleted. | `IgnoredOverwriteScenarioTest#overwrittenFileStaysIfARestore*` | [Fixed](bugs/destroyed-save-deletes-its-sources.md) |
 | U44 | Stall | A save that follows 2 MiB of new files in its directory waits for the whole of an earlier import. | `ImportScenarioTest#smallBurst*` | [Fixed](bugs/small-burst-waits-for-import.md) |
