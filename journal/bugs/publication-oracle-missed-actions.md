@@ -35,3 +35,6 @@
 |---|---|---|
 | 71477 | A file is saved and renamed within 3 ms, and a power loss undoes the record of that save. | After a crash, nothing has to relate the names of a save that was under 250 ms old. |
 | 73849 | A file is born on a whole second, so it has no generation. It is renamed and edited while the daemon is suspended. | The race has the outcomes of a file system with coarse timestamps. |
+
+In seed 77628 on d659c3eb, a user deletes a directory that a rebuild has matched as a replaced one. Its node is in no other record, so the oracle took the delete for a file's.
+A node now counts as a file only if a record has shown one. The user must still have removed a directory at that path.

@@ -53,6 +53,7 @@ final class PublicationMonitor implements SimulatedNetwork.FrameObserver {
   private final Map<ByteString, PreparedSegment> preparedById = new HashMap<>();
   private final Set<ByteString> committedIds = new HashSet<>();
   private final Set<FileId> directoryIds = new HashSet<>();
+  private final Set<FileId> fileIds = new HashSet<>();
   private final Map<PublishedMove, Long> sealSequencesByMove = new HashMap<>();
   private final Set<StoredShare> storedShares = new HashSet<>();
   private final Map<String, Long> publishedBytesByPath = new HashMap<>();
@@ -150,6 +151,9 @@ final class PublicationMonitor implements SimulatedNetwork.FrameObserver {
     for (; directory != null; directory = directory.parent()) {
       directoryIds.add(directory.getNode());
     }
+    if (item != null && !(item instanceof Item.Directory)) {
+      fileIds.add(record.getNode());
+    }
     switch (record.change()) {
       case Change.Save _ when item instanceof Item.Directory -> oracle.checkDirectory(path, false);
       // Without inode numbers, a deleted and a new empty directory look like a rename.
@@ -177,7 +181,8 @@ final class PublicationMonitor implements SimulatedNetwork.FrameObserver {
       case Change.Remove remove
           when remove.isResolution() && !directoryIds.contains(record.getNode()) ->
           oracle.checkRejection(path);
-      case Change.Remove _ -> oracle.checkDelete(path, directoryIds.contains(record.getNode()));
+      // A rebuild gives a replaced directory a node that no other record has.
+      case Change.Remove _ -> oracle.checkDelete(path, !fileIds.contains(record.getNode()));
       // The only record that needs no user's action. No wait must cover it.
       case Change.Collect _ -> author.lastActionSequence = context.history.advanceSequence();
       case Change.Claim _ -> {}
