@@ -24,4 +24,6 @@ The script has 18 races now.
 **Wrong guess.** Finding the source by inode in the migration does not help an unchanged file, because that is not in the spool. It is kept for edited ones.
 At first it compared only the inode number, so an unrelated new file that had reused one became owner-only.
 
+The first fix had [a crash](unit-started-twice.md).
+
 **Tests.** `regressions/load/races_at_upgrade.py`; `MissedRestrictionScenarioTest#delayedSaveWithANewExtension*`.

@@ -46,9 +46,10 @@ def run_commands(device, commands):
 
 
 def wait_for_sync(devices):
-    require_condition(
-        all(device.wait_for_state(state, 90) for state in ("acknowledged", "synced") for device in devices), "the devices are synced"
-    )
+    for state in ("acknowledged", "synced"):
+        for device in devices:
+            response = device.call_api(f"wait/{state}", timeout=120, timeout_millis=90_000)
+            require_condition(response.get("is_reached"), f"{device.name} is {state}: {response}")
 
 
 def stop_nodes(nodes):

@@ -17,7 +17,7 @@ final class Unit {
     WAITING,
     /** It waits for the folder to become writable, for the ignore rules or for a timer. */
     DEFERRED,
-    /** Its content is being uploaded, pinned or moved to a backup. */
+    /** Its content is being uploaded, pinned or moved to a backup, or its history is being read. */
     STORING,
     /** It is in a {@link SealQueue}. */
     READY,

@@ -289,6 +289,8 @@ final class UnitScheduler implements SegmentLane.Listener, Outbox.Listener {
       return false;
     }
     if (legacyRaces.needsHistory(unit)) {
+      // A retry of a deferred unit would start it a second time.
+      states.setState(unit, Unit.State.STORING);
       legacyRaces.readHistory(unit, this::onHistoryRead);
       return false;
     }
