@@ -207,7 +207,7 @@ confirmed cause. Scripts are in `regressions/`.
 | U47 | Wrong | Seed 51259 on d4de4b3c: a `touch` of a large file whose save waits publishes its bytes twice. | `ReplacedDirectoryScenarioTest#touchOfALargeFile*` | [Fixed](bugs/touch-publishes-delayed-copy.md) |
 | U60 | Wrong | Seed 77855 on d67ab647: a restored home has a queued save that was since published, deleted and collected. It is published again if the log supplies the device's latest dot before the checkpoint does, because `ForgottenSaves.findForgottenDot` then takes that dot for known. That is likely whenever the device has saved within the retention. | `CollectedQueueScenarioTest#backupWithholdsCollectedSavesAfterARecent*`, an expected failure | Open |
 | U61 | Wrong | Seed 5233 on d659c3eb: `D/e` is a directory in conflict with a file. Within 1 s, `mv D F`, `mv F/e G` and a new file `D/e` take the conflict copy from `F` back to `D`, where it conflicts with the new file. | `ReplacedDirectoryScenarioTest#copyBesideADirectory*`, an expected failure | Open |
-| U62 | Leak | Seed 37940 on d659c3eb: the read of a new `.fletteignore` fails, and is repeated only after 5 s or at that file's capture. A file that it covers gets a delayed copy. Both files are deleted before the next read, and the copy is published, and then its delete. | `QueuedRuleScenarioTest#fileIsNotPublishedIf*`, an expected failure | Open |
+| U62 | Leak | Seed 37940 on d659c3eb: the read of a new `.fletteignore` fails, and is repeated only after 5 s or at that file's capture. A file that it covers gets a delayed copy. Both files are deleted before the next read, and the copy is published, and then its delete. | `QueuedRuleScenarioTest#fileIsNotPublishedIf*` | [Fixed](bugs/delayed-copy-under-unread-rules.md) |
 | O1 | Wrong | With files on demand, a restore or an undo skipped every absent path. An exchange of two directories, or a new directory with the fetched names, left absent files behind. A pin did not follow an exchange. | `OnDemandScenarioTest` | [Fixed](on-demand.md#what-a-tester-found) |
 | O2 | Wrong | After an exchange of two partly fetched directories, two absent files with one name are a conflict until both moves are merged: 10 to 20 ms in the simulator. If neither directory has a fetched file, the exchange is not published. | `OnDemandScenarioTest#exchangeOfAbsentFiles*`, an expected failure | Open. The moves can be in different segments. |
 | V1 | Wrong | A joining device creates a directory for a new save, and its user renames that at once. The files keep the old name on all devices, and the new name is an empty directory. | `rename_during_join.py` | Fixed: [the install records the inode](bugs/directory-without-recorded-inode.md). It failed in 12 of 12 tries before, and passed in 7 of 7 since. |

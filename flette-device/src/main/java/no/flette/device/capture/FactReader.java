@@ -129,12 +129,16 @@ public record FactReader(
         entry.local() != null
             && !change.hasCreatedRow
             && entry.local().snapshot().hash().equals(present.hash());
+    // Its copy would be published if the file and the unread rules were both deleted.
+    boolean mayBeIgnored =
+        (entry.local() == null || entry.local().hasUnknownBase())
+            && context.filter().hasUnreadableRules();
     return new ChangeFacts.Present(
         present,
         change.diskName,
         context.getElapsed(change.startNanos),
         hasNewBytes,
-        !stat.equals(change.delayedStat),
+        !stat.equals(change.delayedStat) && !mayBeIgnored,
         present.isDirectory() && getVerdict(task, entry) != PathFilter.Verdict.IGNORED
             ? ChangeFacts.Children.NONE
             : readChildren(task, entry),

@@ -29,7 +29,6 @@ import no.flette.device.index.rows.Entry;
 import no.flette.device.index.rows.LocalFile;
 import no.flette.device.index.rows.MovedDirectory;
 import no.flette.grid.content.FolderContent;
-import no.flette.platform.Errors;
 import no.flette.platform.Scheduler;
 import no.flette.platform.fs.FileOperations;
 import no.flette.platform.fs.FileStat;
@@ -488,7 +487,7 @@ public final class FilterLoader {
       }
       return true;
     } catch (IOException e) {
-      setDiskFile(IgnoreFile.ofProblem(Errors.describeError(e)));
+      setDiskFile(IgnoreFile.ofReadError(e));
       return false;
     }
   }

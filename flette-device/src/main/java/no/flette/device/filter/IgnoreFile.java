@@ -17,8 +17,9 @@ import org.jspecify.annotations.Nullable;
  *
  * @param rules those of the lines that have a meaning, in order of precedence: the last line first
  * @param problem the first fault in the file
+ * @param isUnreadable whether its read has failed, so that it may cover any path
  */
-record IgnoreFile(List<Rule> rules, @Nullable String problem) {
+record IgnoreFile(List<Rule> rules, @Nullable String problem, boolean isUnreadable) {
   static final int MAX_BYTES = 64 << 10;
 
   private static final Pattern INNER_BYTE_ORDER_MARK = Pattern.compile("[^\\s\\ufeff]\\ufeff\\S");
@@ -40,6 +41,14 @@ record IgnoreFile(List<Rule> rules, @Nullable String problem) {
       String exampleName = PathKeys.getName(pattern.replaceFirst("/$", "")).replace('*', 'x');
       return IgnoreRules.classifyName(exampleName, isDirectory) == tier;
     }
+  }
+
+  IgnoreFile(List<Rule> rules, @Nullable String problem) {
+    this(rules, problem, false);
+  }
+
+  static IgnoreFile ofReadError(IOException error) {
+    return new IgnoreFile(List.of(), Errors.describeError(error), true);
   }
 
   /** Reverses {@link #formatPatterns}. */

@@ -202,6 +202,11 @@ public final class PathFilter {
             "new files are not published until " + IGNORE_FILE_PATH + " is corrected: " + problem);
   }
 
+  /** Returns whether the ignore file on disk could not be read. */
+  public boolean hasUnreadableRules() {
+    return ignoreFiles.stream().anyMatch(IgnoreFile::isUnreadable);
+  }
+
   /** Returns whether new files wait for the download of a live version of the ignore file. */
   public boolean isAwaitingRules() {
     return isAwaitingRules;

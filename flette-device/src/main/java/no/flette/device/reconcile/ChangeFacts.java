@@ -57,7 +57,7 @@ public sealed interface ChangeFacts {
    * @param diskName the name on disk, if it is not in NFC
    * @param age the time since the change was first suspected
    * @param hasNewBytes whether no known version has the content
-   * @param needsCopy whether no private copy of the content was attempted
+   * @param needsCopy whether a private copy of the content is allowed, and none was attempted
    * @param ignoreFileProblem why the ignore rules are invalid
    */
   record Present(

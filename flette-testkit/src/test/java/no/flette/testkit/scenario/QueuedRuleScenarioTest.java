@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
 import no.flette.simulation.OperationHook;
-import no.flette.testkit.ExpectedFailure;
 import no.flette.testkit.simulator.FileBackup;
 import org.junit.jupiter.api.Test;
 
@@ -38,7 +37,6 @@ class QueuedRuleScenarioTest extends BaseHistoryScenarioTest {
   }
 
   @Test
-  @ExpectedFailure(messagePart = "history of the ignored file")
   void fileIsNotPublishedIfItIsDeletedWithARuleThatWasNeverRead() throws IOException {
     syncAfterDelay();
     beta.getNode()
