@@ -324,8 +324,9 @@ Each correction accepts one history that [the rules](tree-model.md) decide. `Ren
 | 74239 on d67ab647 | A directory's rename can keep a file, and then move it to the same path. |
 | 77374 on d67ab647 | A choice survives its user's edit of the new file that a rename over another has made. |
 | 65056 on 1fcf6210 | Two queued renames of a file to the same path are two moves. |
-| 1447 on d659c3eb | The delete of a conflict copy inside the install of its successor can keep that successor. |
+| 1447, 55053 on d659c3eb | The delete of a conflict copy inside the install of its successor can keep that successor. |
 | 27062 on d659c3eb | A segment with 9 holders is lost if the audit wipes 7. The wait then acknowledges the commit that replaces it. |
+| 57403 on d659c3eb | An edit of the duplicate that a forgotten rename has left does not replace the original. |
 
 Making a rename over a file supersede a colleague's choice, as an edit does, was the alternative for the first row. It would hide a version that a user has chosen.
 

@@ -122,6 +122,9 @@ final class Oracle {
             && !(key.equals(write.getKey()) && RenameRules.mayKeepItsPath(history, write))
             && !RenameRules.survivesUnselected(history, write, key.path())
             && !RenameRules.survivesAsDuplicate(history, write, key.path())
+            && history.getWrites(key.path()).stream()
+                .filter(version -> version.getKey().equals(key))
+                .noneMatch(version -> RenameRules.hasOnlyChangedDuplicates(history, version))
             && history.findVersions(key).stream()
                 .allMatch(version -> replaced.contains(version) && !version.isRepeatable)) {
           throw new Violation(

@@ -152,6 +152,15 @@ final class RenameRules {
         .anyMatch(target -> history.renames.listNewPaths(target, "").contains(path));
   }
 
+  /** Returns whether users have changed only duplicates of {@code version}, at their paths. */
+  static boolean hasOnlyChangedDuplicates(History history, Write version) {
+    return !version.duplicatePaths.isEmpty()
+        && version.possibleChildren.stream()
+            .allMatch(change ->
+                !change.path.equals(version.path)
+                    && survivesAsDuplicate(history, version, change.path));
+  }
+
   /** The delete of a copy alone is a resolution, which no rename undoes. */
   private static boolean losesToOwnerRename(
       History history, Write version, Write change, String path) {

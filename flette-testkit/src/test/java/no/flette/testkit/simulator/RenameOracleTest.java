@@ -370,6 +370,20 @@ class RenameOracleTest {
     assertAccepted(edit.getKey());
   }
 
+  @Test
+  void versionSurvivesOnlyAnEditOfItsDuplicate() {
+    Write edit = changeOriginal("y", 2);
+    renamePath("x", PATH, "b.dwg");
+    history.getWrites().getLast().isOptional = true;
+    VersionKey successor = new VersionKey("b.dwg", 3);
+    history.addWrite("z", successor, List.of(new VersionKey("b.dwg", 2)));
+    assertRejected(Invariant.P2_REPLACED, edit.getKey(), successor);
+
+    edit.duplicatePaths.add("b.dwg");
+
+    assertAccepted(edit.getKey(), successor);
+  }
+
   private void addChoice(Write version) {
     version.choices.add(
         history.addWrite("y", new VersionKey(version.path, Write.NO_CONTENT), List.of()));
