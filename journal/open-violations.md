@@ -260,12 +260,13 @@ The next two tables have the failures of P1 to P6, and of the race of opposite c
 the fix and passed; the others were classified from their traces. The other checks' failures are in U7, U10, U11, U16 and U17, and in
 [the oracle's missed actions](bugs/publication-oracle-missed-actions.md) and [a rebuild's missed save](bugs/history-search-misses-followed-save.md).
 
-These are open, and have no test but their seed on d67ab647:
+These are open, and have no test but their seed, on d67ab647 unless the row names another commit:
 
 | Seed | Check | Finding |
 |---|---|---|
 | 71124 | P2 | A device deletes a renamed directory whose empty subdirectory it has not installed, and collects that one's KEEP. The subdirectory survives under the first name of its parent. Like U40. |
 | 71592 | I10 | A conflict copy is renamed over its main file, which is then moved. The copy's late REMOVE has the new directory with the old name, a path that never existed. |
+| 62077 on d659c3eb | I10 | A user deletes a file whose save is delayed, and the device then removes its directory, which a colleague has deleted. The delayed copy creates that directory again, and both are then deleted. The final tree is right. |
 | 75660 | P2 | Probably the oracle: a rename keeps a deleted file, and its directory is moved into the successor of another rename. |
 
 ### Bugs in the product
