@@ -267,6 +267,8 @@ These are open, and have no test but their seed, on d67ab647 unless the row name
 | 71124 | P2 | A device deletes a renamed directory whose empty subdirectory it has not installed, and collects that one's KEEP. The subdirectory survives under the first name of its parent. Like U40. |
 | 71592 | I10 | A conflict copy is renamed over its main file, which is then moved. The copy's late REMOVE has the new directory with the old name, a path that never existed. |
 | 62077 on d659c3eb | I10 | A user deletes a file whose save is delayed, and the device then removes its directory, which a colleague has deleted. The delayed copy creates that directory again, and both are then deleted. The final tree is right. |
+| 62256 on d659c3eb | P6 | Without inode numbers or exact birth times, a stopped device's user renames a directory and empties it, and empties an unindexed sibling. The device takes that sibling for the new name, so a colleague's new entries move there. |
+| 63674 on d659c3eb | P2 | A file replaces a directory and is deleted within 1 s. Its delayed copy is published, and its delete settles again. A colleague's rename of the parent meanwhile installs the version as a conflict copy, and the delete is never published. |
 | 75660 | P2 | Probably the oracle: a rename keeps a deleted file, and its directory is moved into the successor of another rename. |
 
 ### Bugs in the product
