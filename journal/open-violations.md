@@ -269,6 +269,7 @@ These are open, and have no test but their seed, on d67ab647 unless the row name
 | 62077 on d659c3eb | I10 | A user deletes a file whose save is delayed, and the device then removes its directory, which a colleague has deleted. The delayed copy creates that directory again, and both are then deleted. The final tree is right. |
 | 62256 on d659c3eb | P6 | Without inode numbers or exact birth times, a stopped device's user renames a directory and empties it, and empties an unindexed sibling. The device takes that sibling for the new name, so a colleague's new entries move there. |
 | 63674 on d659c3eb | P2 | A file replaces a directory and is deleted within 1 s. Its delayed copy is published, and its delete settles again. A colleague's rename of the parent meanwhile installs the version as a conflict copy, and the delete is never published. |
+| 67836 on d659c3eb | I10 | A cloned device with a new selection restores a backup without timestamps. A replaced version, under the old name of a directory that was renamed twice, is published as a new file. Why the rebuild does not match it is not traced. |
 | 75660 | P2 | Probably the oracle: a rename keeps a deleted file, and its directory is moved into the successor of another rename. |
 
 ### Bugs in the product
