@@ -270,6 +270,8 @@ These are open, and have no test but their seed, on d67ab647 unless the row name
 | 62256 on d659c3eb | P6 | Without inode numbers or exact birth times, a stopped device's user renames a directory and empties it, and empties an unindexed sibling. The device takes that sibling for the new name, so a colleague's new entries move there. |
 | 63674 on d659c3eb | P2 | A file replaces a directory and is deleted within 1 s. Its delayed copy is published, and its delete settles again. A colleague's rename of the parent meanwhile installs the version as a conflict copy, and the delete is never published. |
 | 67836 on d659c3eb | I10 | A cloned device with a new selection restores a backup without timestamps. A replaced version, under the old name of a directory that was renamed twice, is published as a new file. Why the rebuild does not match it is not traced. |
+| 73050 on d659c3eb | P5 | A backup is taken between a directory's rename and its capture, and restored after its publication. A colleague renames the directory again during the rebuild, which then publishes the first rename a second time and so reverts the colleague's. |
+| 73203 on d659c3eb | I10 | After a loss of index and journal inside an install, among concurrent renames of a directory, a conflict copy and a displaced file are published as new files. Not traced further. |
 | 75660 | P2 | Probably the oracle: a rename keeps a deleted file, and its directory is moved into the successor of another rename. |
 
 ### Bugs in the product
