@@ -272,6 +272,9 @@ These are open, and have no test but their seed, on d67ab647 unless the row name
 | 67836 on d659c3eb | I10 | A cloned device with a new selection restores a backup without timestamps. A replaced version, under the old name of a directory that was renamed twice, is published as a new file. Why the rebuild does not match it is not traced. |
 | 73050 on d659c3eb | P5 | A backup is taken between a directory's rename and its capture, and restored after its publication. A colleague renames the directory again during the rebuild, which then publishes the first rename a second time and so reverts the colleague's. |
 | 73203 on d659c3eb | I10 | After a loss of index and journal inside an install, among concurrent renames of a directory, a conflict copy and a displaced file are published as new files. Not traced further. |
+| 85430 on d659c3eb | P2 | After two rollbacks, a document is locked for 2 ms and saved 0.8 s later. The save is based on an earlier loaded version, and so conflicts with the one that it overwrote. Not traced further. |
+| 87165 on d659c3eb | P2 | Probably the oracle, like 31271: a delete removes a file's rename, so an offline edit is under its own name. |
+| 87809 on d659c3eb | P2 | Like U61: a directory is renamed, and a conflicting file's old path is used again within 1 s. Its conflict copies move back to there. |
 | 75660 | P2 | Probably the oracle: a rename keeps a deleted file, and its directory is moved into the successor of another rename. |
 
 ### Bugs in the product
