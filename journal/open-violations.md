@@ -314,6 +314,7 @@ Each correction accepts one history that [the rules](tree-model.md) decide. `Ren
 | 46515 | A directory's rename also keeps the files that its device excludes. |
 | 47957 | A delete removes its file's rename, so a stale copy can move back before a concurrent edit replaces it. |
 | 12659, on ed2d2aac | A save over two files with equal content deletes one of them. That delete is published alone if the save is overwritten before its upload. |
+| 80215, on d659c3eb | A file that is named like a conflict copy can have a conflict of its own, whose versions its users choose. `RecordedEditorTest` has the pair. |
 | 22469 | A save that leaves a chosen predecessor beside it stays in conflict with it. |
 | 21555, 24411 | A version that is published again, after a loss of index and journal under an unpublished rename, is also shown. |
 | 23476, 38770, 40275, 54789, 55224 | A restarted clone withholds a save that is older than a retention of seconds. The scripts now release it. |

@@ -305,7 +305,7 @@ final class RecordedEditor {
     return workstation
         .reader
         .listVersions(path ->
-            paths.contains(WorkingCopyReader.removeCopyMarkers(path))
+            (paths.contains(path) || paths.contains(WorkingCopyReader.removeCopyMarkers(path)))
                 && !path.equals(file.diskPath())
                 && !workstation.wasOpenSince(path, Long.MAX_VALUE - 1))
         .stream()
