@@ -275,6 +275,7 @@ These are open, and have no test but their seed, on d67ab647 unless the row name
 | 85430 on d659c3eb | P2 | After two rollbacks, a document is locked for 2 ms and saved 0.8 s later. The save is based on an earlier loaded version, and so conflicts with the one that it overwrote. Not traced further. |
 | 87165 on d659c3eb | P2 | Probably the oracle, like 31271: a delete removes a file's rename, so an offline edit is under its own name. |
 | 87809 on d659c3eb | P2 | Like U61: a directory is renamed, and a conflicting file's old path is used again within 1 s. Its conflict copies move back to there. |
+| 94092 on d659c3eb | I10 | Under invalid rules, a directory is renamed and its name used again. The delayed copy of a new file there follows the rename. At the next save of that path it enters the history of a colleague's file, just before that save. |
 | 75660 | P2 | Probably the oracle: a rename keeps a deleted file, and its directory is moved into the successor of another rename. |
 
 ### Bugs in the product
