@@ -38,3 +38,6 @@
 
 In seed 77628 on d659c3eb, a user deletes a directory that a rebuild has matched as a replaced one. Its node is in no other record, so the oracle took the delete for a file's.
 A node now counts as a file only if a record has shown one. The user must still have removed a directory at that path.
+
+In seed 88347, a directory is renamed and a file is written at an old path within 1 s, which is a save of that file. Its node moves into the new directory, to the path that an earlier move gave it.
+A move now counts as repeated only below the same directory node.

@@ -38,6 +38,7 @@ import no.flette.grid.trust.Membership;
 import no.flette.simulation.SimulatedNetwork;
 import no.flette.simulation.SimulatedNode;
 import no.flette.testkit.simulator.Violation.Invariant;
+import org.jspecify.annotations.Nullable;
 
 /** Decrypts each segment when its commit is first sent, and submits its records to the oracle. */
 final class PublicationMonitor implements SimulatedNetwork.FrameObserver {
@@ -45,7 +46,11 @@ final class PublicationMonitor implements SimulatedNetwork.FrameObserver {
       Workstation author, long sequence, Map<Integer, List<Share>> sharesByServer) {}
 
   private record PublishedMove(
-      Workstation author, Dot versionDot, String path, boolean isGuarded) {}
+      Workstation author,
+      Dot versionDot,
+      String path,
+      boolean isGuarded,
+      @Nullable FileId parent) {}
 
   private record StoredShare(SimulatedNode server, RangeProto range) {}
 
@@ -169,7 +174,12 @@ final class PublicationMonitor implements SimulatedNetwork.FrameObserver {
       case Change.Keep _ when record.sourcePath() == null -> oracle.checkChoice(path);
       case Change.Keep keep -> {
         PublishedMove move =
-            new PublishedMove(author, keep.version().dot(), path, !keep.guard().isEmpty());
+            new PublishedMove(
+                author,
+                keep.version().dot(),
+                path,
+                !keep.guard().isEmpty(),
+                record.chain().getParentNode());
         Long previousSequence = sealSequencesByMove.put(move, segment.sequence());
         oracle.checkMove(
             path,
