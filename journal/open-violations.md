@@ -246,6 +246,7 @@ Any change of a device's I/O changes which seeds fail, so replay a seed on its o
 | d4de4b3c | 50,001 to 60,000 | 13 | 5 |
 | 1fcf6210 | 60,001 to 70,000 | 4 | 0 |
 | d67ab647 | 70,001 to 80,000 | 13 | 8 |
+| d659c3eb | 1 to 100,000 | 36 | 16 |
 
 The later rows of seeds 1 to 20,000 follow fixes of those very seeds, so they understate the rate. On unused seeds it is about 1 in 1,000, and nearly every failure has its own cause.
 These fail on 7852c43e:
@@ -277,6 +278,8 @@ These are open, and have no test but their seed, on d67ab647 unless the row name
 | 87165 on d659c3eb | P2 | Probably the oracle, like 31271: a delete removes a file's rename, so an offline edit is under its own name. |
 | 87809 on d659c3eb | P2 | Like U61: a directory is renamed, and a conflicting file's old path is used again within 1 s. Its conflict copies move back to there. |
 | 94092 on d659c3eb | I10 | Under invalid rules, a directory is renamed and its name used again. The delayed copy of a new file there follows the rename. At the next save of that path it enters the history of a colleague's file, just before that save. |
+| 96451 on d659c3eb | I10 | Like 94092, but the stray save replaces a colleague's version that its user has not edited. The device publishes that version again 2 s later, from its disk. Without that, it would be only in the history. |
+| 99259 on d659c3eb | P2 | A directory's rename is found late. A colleague's subdirectory that is at the old name by then is moved into the successor, and stays there. |
 | 75660 | P2 | Probably the oracle: a rename keeps a deleted file, and its directory is moved into the successor of another rename. |
 
 ### Bugs in the product
