@@ -206,3 +206,7 @@ The same reviewer read the later hunks that remove a line, and all changes of th
 | `NettyNetworkTest` allows 1% more received bytes | The count now includes TLS. The frames are still compared exactly. |
 | `QueueFixtureTest`, `ServerIndexFixtureTest`, `RandomRecords`, `ReplacedDirectoryScenarioTest`, `ChangeListingScenarioTest` | As strict or stricter. |
 | `files_on_demand.py pin_follows_exchange` allows cached files of the other directory | The pin and its files are exact. The reviewer made this change, so it is not independently reviewed. |
+| `WireMonitor` accepts a lost, unacknowledged segment | Right. But any later commit of that device counts as its replacement, so only the checks of the versions would notice a missing one. |
+| `chooseSuccessors`, `hasOnlyChangedDuplicates`, `listSiblings` | One history each, with a rejected one beside it. None excuses a missing version. |
+| A REMOVE of an unknown node counts as a directory's; a move is repeated only below the same parent | No test has a rejected history. A file's REMOVE that preceded its SAVE would get the looser check. |
+| `mount.py` no longer requires that a crash unmounts | Looser, as the manual now is. It requires that the next mount works. |

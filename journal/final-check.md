@@ -38,7 +38,7 @@ The rule does not check paths before an epoch's end. It excuses a version that a
 
 ## Runs
 
-The last two ran at the same time, on the code of the release. Runs 1, 7 and 8 have two epochs, and the others three. Runs 1 and 2 have no claims, and their
+The last two ran at the same time. Later fixes of the mount, of `discard` and of the spool were not part of any run. Runs 1, 7 and 8 have two epochs, and the others three. Runs 1 and 2 have no claims, and their
 resolutions were refused, because the recorder named a file outside the folder. The checks of the history, `changes` and undo need the long retention.
 
 | Seed | Commit | Retention | Actions | Faults | Views | Reports |
