@@ -26,7 +26,7 @@ between 1 in 1,000 and 1 in 3,000 histories fail. A pass of 10,000 fixed seeds t
 | Start after the first 10,000, and sweep further seeds only at the end | The later finds included a lost file. Not looking for them would meet the rule only in its wording. |
 | Count brief wrong answers as delays | A false conflict copy is on the user's disk, however briefly. |
 
-The rate of d659c3eb is too low by an unknown amount, because the causes of seeds 1 to 80,000 had just been fixed, and some of those seeds kept their histories. Of the unused 80,001 to 100,000, 10 failed.
+The rate of d659c3eb is too low by an unknown amount, because the causes of seeds 1 to 80,000 had just been fixed, and some of those seeds kept their histories. Of 80,001 to 100,000, which were nearly all unused, 10 failed.
 
 The time went into the finds instead. A wrong guess: that the remaining causes were few, because each sweep's failures had only two or three. Each sweep had new ones.
 
