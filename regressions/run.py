@@ -18,7 +18,7 @@ from pathlib import Path
 SCRIPT_DIRECTORY = Path(__file__).resolve().parent
 CASE_TIMEOUT_SECONDS = 900
 PORTS_PER_CASE = 100
-RELEASE_COMMITS_BY_VARIABLE = {"RELEASED_BINARY": "95dcd2c", "PROTOCOL_3_BINARY": "ccf6866"}
+RELEASE_COMMITS_BY_VARIABLE = {"RELEASED_BINARY": "95dcd2c", "PROTOCOL_3_BINARY": "ccf6866", "PROTOCOL_4_BINARY": "045537e3"}
 # Python also exits with 1 after an uncaught exception, so a violation needs a harness's report.
 VIOLATION_PATTERN = re.compile(r"^FAIL  |^WRONG: |\] VIOLATION ", re.MULTILINE)
 
