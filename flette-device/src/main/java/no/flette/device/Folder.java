@@ -207,7 +207,7 @@ final class Folder implements Closeable {
   private static long countStoredChanges(FolderIndex index, boolean readsRows) {
     QueueTable queue = index.getJournal().getQueueTable();
     Set<String> paths = new HashSet<>();
-    queue.listOperations().forEach(queued -> paths.add(queued.operation().chain().getPath()));
+    queue.streamOperations().forEach(queued -> paths.add(queued.operation().chain().getPath()));
     queue.listCommits().forEach(commit -> paths.addAll(commit.paths()));
     IndexCursor cursor = new IndexCursor(index, PAGE_SIZE);
     while (readsRows && !cursor.isExhausted()) {

@@ -186,6 +186,7 @@ final class FolderSync implements Closeable {
     protection.stopTracking();
     engine.getLoadedDocuments().close();
     engine.getRestoreDetector().close();
+    engine.getQueue().close();
 
     monitor.close();
   }

@@ -70,7 +70,7 @@ final class ContentUploader {
 
   /** Completes with false if the content exists nowhere. Fails if a later attempt may succeed. */
   CompletableFuture<Boolean> storeContent(QueueEntry entry) {
-    SpooledFile spooled = entry.row.spooled();
+    SpooledFile spooled = entry.getRow().spooled();
     if (spooled != null && !spooled.snapshot().isFile()) {
       return readDisplacedLink(entry, spooled);
     }
@@ -115,9 +115,11 @@ final class ContentUploader {
         .thenApply(target -> {
           store.storeRow(
               entry,
-              entry.row.withOperation(
-                  Operations.replaceItem(
-                      entry.getOperation(), new Item.Symlink(target), ServerSet.EMPTY)));
+              entry
+                  .getRow()
+                  .withOperation(
+                      Operations.replaceItem(
+                          entry.getOperation(), new Item.Symlink(target), ServerSet.EMPTY)));
           return !target.isEmpty();
         });
   }
@@ -194,7 +196,8 @@ final class ContentUploader {
       return Set.of();
     }
     Set<String> paths = new LinkedHashSet<>();
-    String path = index.listLocalPaths(entry.getNode()).stream().findFirst().orElse(entry.path);
+    String path =
+        index.listLocalPaths(entry.getNode()).stream().findFirst().orElse(entry.getPath());
     paths.add(index.getDiskPath(PathKeys.getParent(path)));
     if (operation.sourcePath() != null) {
       paths.add(index.getDiskPath(PathKeys.getParent(operation.sourcePath())));
@@ -253,10 +256,10 @@ final class ContentUploader {
   }
 
   private Read chooseFile(Job job) {
-    SpooledFile spooled = job.entry.row.spooled();
+    SpooledFile spooled = job.entry.getRow().spooled();
     String diskPath =
         index.getDiskPath(
-            Objects.requireNonNullElse(store.findLocalPath(job.entry), job.entry.path));
+            Objects.requireNonNullElse(store.findLocalPath(job.entry), job.entry.getPath()));
     return new Read(job, spooled == null ? diskPath : spooled.spoolPath(), diskPath, spooled);
   }
 
@@ -274,7 +277,7 @@ final class ContentUploader {
           usableReads.add(read);
           sources.add(
               new UploadBatch.Source(
-                  entry.path,
+                  entry.getPath(),
                   read.diskPath,
                   present,
                   read.originalDiskPath,
@@ -343,7 +346,7 @@ final class ContentUploader {
     store.storeRow(
         entry,
         entry
-            .row
+            .getRow()
             .withOperation(Operations.replaceItem(entry.getOperation(), item, holders))
             .withHolders(holders));
     store.setUpload(entry, stored.upload());
@@ -358,13 +361,13 @@ final class ContentUploader {
       return;
     }
     LoggerFactory.getLogger(ContentUploader.class)
-        .warn("the spooled copy {} of {} is missing or damaged", read.diskPath, entry.path);
-    store.storeRow(entry, entry.row.withSpooled(null));
+        .warn("the spooled copy {} of {} is missing or damaged", read.diskPath, entry.getPath());
+    store.storeRow(entry, entry.getRow().withSpooled(null));
     spool.deleteFiles(List.of(read.spooled));
     queueJob(read.job);
   }
 
   private static boolean isDisplaced(QueueEntry entry) {
-    return entry.row.spooled() != null && entry.row.spooled().isDisplaced();
+    return entry.getRow().spooled() != null && entry.getRow().spooled().isDisplaced();
   }
 }

@@ -38,8 +38,9 @@ final class CreationFilter {
             unit.entries,
             entry ->
                 Operations.isCreation(entry.getOperation())
-                    && !entry.path.equals(PathFilter.IGNORE_FILE_PATH)
-                    && (entry.row.spooled() == null || !entry.row.spooled().isDisplaced()));
+                    && !entry.getPath().equals(PathFilter.IGNORE_FILE_PATH)
+                    && (entry.getRow().spooled() == null
+                        || !entry.getRow().spooled().isDisplaced()));
     PathFilter filter = context.filter();
     if (creations.isEmpty()) {
       return true;
@@ -52,7 +53,8 @@ final class CreationFilter {
     } else if (!isFirstScanDone
         && hasMatch(
             creations,
-            entry -> filter.classifyPath(entry.path, false) == PathFilter.Verdict.UNSELECTED)) {
+            entry ->
+                filter.classifyPath(entry.getPath(), false) == PathFilter.Verdict.UNSELECTED)) {
       // Only until its seal is the absence of such a file a delete.
       states.deferUnit(unit, null);
       return false;
@@ -71,7 +73,7 @@ final class CreationFilter {
 
   static boolean isIgnored(PathFilter filter, QueueEntry entry) {
     return filter.classifyPath(
-            entry.path, Operations.findItem(entry.getOperation()) instanceof Item.Directory)
+            entry.getPath(), Operations.findItem(entry.getOperation()) instanceof Item.Directory)
         == PathFilter.Verdict.IGNORED;
   }
 

@@ -68,7 +68,7 @@ final class DependencyGraph {
       addAwaitedKeys(entry, awaitedKeys);
       addChangedKeys(entry, changedKeys);
       addUnitsOf(entry.getOperation().listDependencies(), prerequisites);
-      addUnitsOf(entry.row.dependencies(), prerequisites);
+      addUnitsOf(entry.getRow().dependencies(), prerequisites);
     }
     for (Key key : changedKeys) {
       if (key instanceof PathKey || key instanceof NameKey) {
@@ -85,7 +85,7 @@ final class DependencyGraph {
       }
     }
     prerequisites.removeIf(other -> other.sequence >= unit.sequence);
-    prerequisites.forEach(other -> other.dependents.add(unit));
+    prerequisites.forEach(other -> other.addDependent(unit));
     unit.prerequisites = List.copyOf(prerequisites);
     unit.prerequisiteCount = prerequisites.size();
     unit.keys = List.copyOf(changedKeys);
@@ -126,15 +126,15 @@ final class DependencyGraph {
     keys.add(new NodeKey(operation.getNode()));
     if (operation.change() instanceof Change.Remove) {
       Collections.addAll(
-          keys, new DescendantsKey(operation.getNode()), new DeparturesKey(entry.path));
+          keys, new DescendantsKey(operation.getNode()), new DeparturesKey(entry.getPath()));
     }
     if (Operations.findItem(operation) == null || Operations.isGuardedKeep(operation)) {
       return;
     }
-    if (entry.path.equals(PathFilter.IGNORE_FILE_PATH)) {
+    if (entry.getPath().equals(PathFilter.IGNORE_FILE_PATH)) {
       keys.add(new DirectoryMovesKey());
     }
-    String path = entry.path;
+    String path = entry.getPath();
     for (Chain chain = operation.chain();
         chain != null && pathKeyCount > 0;
         chain = chain.parent()) {
@@ -156,7 +156,9 @@ final class DependencyGraph {
     if (operation.change() instanceof Change.Remove
         || operation.change().equals(Change.Attribute.CHMOD)) {
       Collections.addAll(
-          keys, new PathKey(entry.path), new NameKey(chain.getParentNode(), chain.link().name()));
+          keys,
+          new PathKey(entry.getPath()),
+          new NameKey(chain.getParentNode(), chain.link().name()));
     } else if (sourcePath != null && !Operations.isGuardedKeep(operation)) {
       Collections.addAll(
           keys, new PathKey(sourcePath), new DeparturesKey(PathKeys.getParent(sourcePath)));

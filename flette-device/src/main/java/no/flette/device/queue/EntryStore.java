@@ -17,7 +17,9 @@ import java.util.TreeSet;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
+import java.util.function.LongFunction;
 import java.util.function.UnaryOperator;
+import java.util.stream.Gatherers;
 import java.util.stream.Stream;
 import no.flette.core.Change;
 import no.flette.core.CommittedSegment;
@@ -50,9 +52,12 @@ final class EntryStore {
   /** Sequence numbers are reserved in blocks, so that none is reused after a restart. */
   private static final int SEQUENCE_BLOCK_SIZE = 1 << 16;
 
+  private static final int PROJECTION_SLICE_NODE_COUNT = 4096;
+
   private final FolderContext context;
   private final FolderIndex index;
   private final QueueTable table;
+  private final LongFunction<QueuedOperation> rowReader;
   private final Spool spool;
   private final SealedDots sealedDots = new SealedDots();
   private final SharedBudget.Account unsentBytes;
@@ -65,6 +70,7 @@ final class EntryStore {
     this.context = context;
     this.index = context.index();
     this.table = index.getJournal().getQueueTable();
+    this.rowReader = table::readOperation;
     this.spool = spool;
     this.unsentBytes = context.budgets().unsentBytes().openAccount();
     this.sequenceLimit = table.getSequenceLimit();
@@ -90,6 +96,11 @@ final class EntryStore {
   /** Returns all entries, oldest first. */
   Stream<QueueEntry> streamEntries() {
     return entriesBySequence.values().stream();
+  }
+
+  /** Returns the entries whose change is of {@code type}, oldest first. */
+  Stream<QueueEntry> streamEntries(Class<? extends Change> type) {
+    return streamEntries().filter(entry -> entry.hasChangeType(type));
   }
 
   List<QueueEntry> listEntries(FileId node) {
@@ -126,18 +137,26 @@ final class EntryStore {
 
   /** Adds {@code row} to {@code unit}, in memory only. */
   QueueEntry addEntry(Unit unit, QueuedOperation row) {
-    QueueEntry entry = new QueueEntry(unit, row);
+    List<QueueEntry> earlier = listEntries(row.operation().getNode());
+    FileId node = earlier.isEmpty() ? row.operation().getNode() : earlier.getFirst().getNode();
+    QueueEntry entry = new QueueEntry(unit, row, node, rowReader);
     unit.entries.add(entry);
     entriesBySequence.put(entry.getSequence(), entry);
     entriesByNode.computeIfAbsent(entry.getNode(), _ -> new ArrayList<>(1)).add(entry);
     reserveSequence(entry.getSequence());
     addReferences(entry);
+    for (long sequence : row.dependencies()) {
+      QueueEntry awaited = findEntry(sequence);
+      if (awaited != null) {
+        awaited.addWaiter(entry);
+      }
+    }
     return entry;
   }
 
   void storeRow(QueueEntry entry, QueuedOperation row) {
-    entry.row = row;
     table.putOperation(row);
+    entry.updateRow(row);
   }
 
   void setUpload(QueueEntry entry, @Nullable Upload upload) {
@@ -149,6 +168,15 @@ final class EntryStore {
   /** Shows the unsealed operations of {@code nodes} in the projection. */
   void projectNodes(Collection<FileId> nodes, Consumer<String> onChange) {
     index.updateAtomically(() -> nodes.forEach(node -> setQueuedState(node, onChange)), onChange);
+  }
+
+  /** Projects in slices, because an update holds all its nodes in memory. */
+  void projectAllNodes() {
+    streamEntries()
+        .filter(entry -> listEntries(entry.getNode()).getFirst().equals(entry))
+        .map(QueueEntry::getNode)
+        .gather(Gatherers.windowFixed(PROJECTION_SLICE_NODE_COUNT))
+        .forEach(nodes -> projectNodes(nodes, _ -> {}));
   }
 
   /**
@@ -197,11 +225,11 @@ final class EntryStore {
             operation.change() instanceof Change.Keep keep
                 ? versionsByDot.get(keep.version().dot())
                 : null;
-        LocalFile previous = referrer.row.previousRow();
+        LocalFile previous = referrer.getRow().previousRow();
         storeRow(
             referrer,
             referrer
-                .row
+                .getRow()
                 .withOperation(
                     kept == null ? operation : Operations.replaceKeptVersion(operation, kept))
                 .withPreviousRow(previous == null ? null : resolveRow(previous, versionsByDot)));
@@ -231,19 +259,22 @@ final class EntryStore {
     entry.sealedDot = null;
     storeRow(
         entry,
-        entry.row.withOperation(
-            Operations.extendBase(entry.getOperation(), DotSet.of(lostDot), DotSet.EMPTY)));
+        entry
+            .getRow()
+            .withOperation(
+                Operations.extendBase(entry.getOperation(), DotSet.of(lostDot), DotSet.EMPTY)));
+    entry.referrers.forEach(referrer -> nodes.add(referrer.getNode()));
     for (Unit dependent : entry.unit.dependents) {
       dependent.entries.forEach(other -> nodes.add(other.getNode()));
     }
     for (FileId node : nodes) {
       for (QueueEntry other : listEntries(node)) {
         if (other.getSequence() > entry.getSequence()) {
-          LocalFile previous = other.row.previousRow();
+          LocalFile previous = other.getRow().previousRow();
           storeRow(
               other,
               other
-                  .row
+                  .getRow()
                   .withOperation(Operations.replaceDot(other.getOperation(), lostDot, dot))
                   .withPreviousRow(previous == null ? null : previous.mapDots(mapping)));
           addReferences(other);
@@ -327,7 +358,7 @@ final class EntryStore {
     successor.ifPresent(version -> {
       storeRow(
           entry,
-          entry.row.withOperation(entry.getOperation().withChange(keep.withVersion(version))));
+          entry.getRow().withOperation(entry.getOperation().withChange(keep.withVersion(version))));
       entry.isContentMissing = false;
       projectNodes(List.of(entry.getNode()), onChange);
     });
@@ -367,11 +398,11 @@ final class EntryStore {
         Operations.bypassOperation(
             referrer.getOperation(), withdrawn.getOperation(), withdrawn.findPreviousVersion());
     if (operation != null) {
-      LocalFile previous = referrer.row.previousRow();
+      LocalFile previous = referrer.getRow().previousRow();
       storeRow(
           referrer,
           referrer
-              .row
+              .getRow()
               .withOperation(operation)
               .withPreviousRow(
                   previous == null ? null : RevertedRows.revertRow(previous, withdrawn)));
@@ -381,6 +412,7 @@ final class EntryStore {
   }
 
   private void removeEntry(QueueEntry entry) {
+    entry.loadRow();
     setUpload(entry, null);
     entry.isRemoved = true;
     entry.unit.entries.remove(entry);
@@ -397,14 +429,14 @@ final class EntryStore {
 
   private void deleteSpooledFiles(List<QueueEntry> entries) {
     spool.deleteFiles(
-        entries.stream().map(entry -> entry.row.spooled()).filter(Objects::nonNull).toList());
+        entries.stream().map(entry -> entry.getRow().spooled()).filter(Objects::nonNull).toList());
   }
 
   private void addReferences(QueueEntry entry) {
     for (long sequence : entry.getOperation().listDependencies()) {
       QueueEntry named = findEntry(sequence);
       if (named != null) {
-        named.referrers.add(entry);
+        named.addReferrer(entry);
       }
     }
   }
@@ -413,8 +445,8 @@ final class EntryStore {
     List<LiveRecord> records = new ArrayList<>(1);
     DotSet replacedDots = DotSet.EMPTY;
     for (QueueEntry entry : listEntries(node)) {
-      NodeOperation operation = entry.getOperation();
       if (entry.sealedDot == null) {
+        NodeOperation operation = entry.getOperation();
         replacedDots = replacedDots.computeUnion(operation.base());
         records.removeIf(record -> operation.base().containsDot(record.dot()));
         if (operation.change().canBeLive()) {

@@ -172,7 +172,8 @@ public final class ForgottenOperations {
   private Optional<Publication> takePublication(QueueEntry entry) {
     List<Publication> unmatched =
         unmatchedByPath.getOrDefault(
-            Objects.requireNonNullElse(entry.getOperation().sourcePath(), entry.path), List.of());
+            Objects.requireNonNullElse(entry.getOperation().sourcePath(), entry.getPath()),
+            List.of());
     Optional<Publication> match =
         unmatched.stream().filter(publication -> isPublishedAs(entry, publication)).findFirst();
     match.ifPresent(unmatched::remove);
@@ -211,7 +212,7 @@ public final class ForgottenOperations {
             && operation.sourcePath().equals(record.sourcePath())
             && operation.chain().link().moveCount() == record.chain().link().moveCount()
             && operation.change().getClass() == record.change().getClass()
-            && PathKeys.findAncestor(entry.path, laterTargetPaths::contains) == null;
+            && PathKeys.findAncestor(entry.getPath(), laterTargetPaths::contains) == null;
     return isCombinedMove
         || ((entry.getNode().equals(record.getNode()) || Operations.isCreation(operation))
             && isSameAction(operation, record.chain(), record.change()));

@@ -21,15 +21,15 @@ final class LargeUploads {
 
   void addEntry(QueueEntry entry) {
     if (entry.getSize() > Content.MAX_CHUNK_BYTES) {
-      entriesByPath.computeIfAbsent(entry.path, _ -> HashSet.newHashSet(1)).add(entry);
+      entriesByPath.computeIfAbsent(entry.getPath(), _ -> HashSet.newHashSet(1)).add(entry);
     }
   }
 
   /** Returns whether {@code entry} has large content. */
   boolean removeEntry(QueueEntry entry) {
-    Set<QueueEntry> entries = entriesByPath.get(entry.path);
+    Set<QueueEntry> entries = entriesByPath.get(entry.getPath());
     boolean isRemoved = entries != null && entries.remove(entry);
-    entriesByPath.remove(entry.path, Set.of());
+    entriesByPath.remove(entry.getPath(), Set.of());
     return isRemoved;
   }
 

@@ -63,9 +63,6 @@ final class LegacyMoves {
   }
 
   private boolean hasQueuedDelete(String path) {
-    return store
-        .streamEntries()
-        .anyMatch(entry ->
-            entry.path.equals(path) && entry.getOperation().change() instanceof Change.Remove);
+    return store.streamEntries(Change.Remove.class).anyMatch(entry -> entry.getPath().equals(path));
   }
 }

@@ -32,7 +32,7 @@ record LostSegment(
     List<QueueEntry> replaced = entriesByIsNeeded.getOrDefault(false, List.of());
     List<SpooledFile> files = new ArrayList<>(commit.legacySaves());
     replaced.stream()
-        .map(entry -> entry.row.spooled())
+        .map(entry -> entry.getRow().spooled())
         .filter(Objects::nonNull)
         .forEach(files::add);
     return SpoolBackups.backUpFiles(context, backups, files)

@@ -3,7 +3,7 @@ package no.flette.device.queue;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.EnumMap;
-import java.util.LinkedHashMap;
+import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -11,6 +11,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import no.flette.core.Change;
 import no.flette.core.Dot;
 import no.flette.core.FileId;
 import no.flette.core.NodeOperation;
@@ -88,6 +89,11 @@ public final class OperationQueue {
     }
   }
 
+  /** Call when the folder closes. */
+  public void close() {
+    scheduler.close();
+  }
+
   /** Returns the sequence number of the next action's first operation. */
   public long getNextSequence() {
     return store.getNextSequence();
@@ -150,7 +156,7 @@ public final class OperationQueue {
     return entry != null
         && entry.isUnsealed()
         && entry.getSize() > 0
-        && entry.row.spooled() == null;
+        && entry.getRow().spooled() == null;
   }
 
   /** Returns the newest operation of {@code node} that is not acknowledged. */
@@ -161,7 +167,10 @@ public final class OperationQueue {
 
   /** Returns the unacknowledged saves of files, oldest first. */
   public Stream<NodeOperation> streamFileSaves() {
-    return store.streamEntries().map(QueueEntry::getOperation).filter(Operations::isFileSave);
+    return store
+        .streamEntries(Change.Save.class)
+        .map(QueueEntry::getOperation)
+        .filter(Operations::isFileSave);
   }
 
   public boolean isUnacknowledged(FileId node) {
@@ -189,7 +198,9 @@ public final class OperationQueue {
   /** Returns the private paths of the displaced files that operations refer to. */
   public Set<String> listDisplacedFiles() {
     return Stream.concat(
-            store.streamEntries().flatMap(entry -> Stream.ofNullable(entry.row.spooled())),
+            store
+                .streamEntries(Change.Save.class)
+                .flatMap(entry -> Stream.ofNullable(entry.getRow().spooled())),
             scheduler.getOutbox().listCommits().stream()
                 .flatMap(commit -> commit.legacySaves().stream()))
         .filter(SpooledFile::isDisplaced)
@@ -273,32 +284,38 @@ public final class OperationQueue {
   }
 
   private void loadOperations() {
-    Map<Long, Unit> unitsBySequence = new LinkedHashMap<>();
-    Set<FileId> nodes = new LinkedHashSet<>();
-    for (QueuedOperation row : context.index().getJournal().getQueueTable().listOperations()) {
-      Unit unit =
-          unitsBySequence.computeIfAbsent(
-              row.unitSequence(), sequence -> new Unit(sequence, row.lane(), Generations.OLDEST));
-      QueueEntry entry = store.addEntry(unit, row);
-      nodes.add(entry.getNode());
-      if (row.spooled() != null) {
-        spool.countFile(row.spooled());
-      } else if (Operations.isFileSave(row.operation()) && entry.getSize() > 0) {
-        scheduleCopy(entry);
-      }
-    }
+    Map<Long, Dot> sealedDotsBySequence = new HashMap<>();
     for (OutboxCommit commit : scheduler.getOutbox().listCommits()) {
       commit.legacySaves().forEach(spool::countFile);
       for (int recordIndex = 0; recordIndex < commit.operationSequences().size(); recordIndex++) {
         long sequence = commit.operationSequences().get(recordIndex);
-        QueueEntry entry = store.findEntry(sequence);
+        sealedDotsBySequence.put(sequence, commit.getDot(recordIndex));
         store.reserveSequence(sequence);
-        if (entry != null) {
-          entry.sealedDot = commit.getDot(recordIndex);
-        }
       }
     }
-    store.projectNodes(nodes, _ -> {});
-    unitsBySequence.values().forEach(scheduler::addUnit);
+    List<Unit> units = new ArrayList<>();
+    context
+        .index()
+        .getJournal()
+        .getQueueTable()
+        .streamOperations()
+        .forEach(row -> {
+          if (units.isEmpty() || units.getLast().sequence != row.unitSequence()) {
+            units.add(new Unit(row.unitSequence(), row.lane(), Generations.OLDEST));
+          }
+          QueueEntry entry = store.addEntry(units.getLast(), row);
+          entry.sealedDot = sealedDotsBySequence.get(entry.getSequence());
+          if (row.spooled() != null) {
+            spool.countFile(row.spooled());
+          } else if (Operations.isFileSave(row.operation()) && entry.getSize() > 0) {
+            scheduleCopy(entry);
+          }
+          entry.evictRow();
+        });
+    store.projectAllNodes();
+    for (Unit unit : units) {
+      unit.entries.forEach(QueueEntry::loadRow);
+      scheduler.addUnit(unit);
+    }
   }
 }

@@ -76,7 +76,7 @@ final class Outbox {
         new OutboxCommit(
             nextSequence,
             prepared.commit(),
-            entries.stream().map(entry -> entry.path).toList(),
+            entries.stream().map(entry -> entry.getPath()).toList(),
             entries.stream().map(QueueEntry::getSequence).toList(),
             segment.firstDot(),
             List.of());

@@ -3,6 +3,7 @@ package no.flette.device.queue;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.LongFunction;
 import no.flette.core.Change;
 import no.flette.core.Content;
 import no.flette.core.Dot;
@@ -10,22 +11,29 @@ import no.flette.core.FileId;
 import no.flette.core.NodeOperation;
 import no.flette.core.ServerSet;
 import no.flette.core.Version;
+import no.flette.device.index.rows.LocalFile;
 import no.flette.device.index.rows.QueuedOperation;
 import no.flette.grid.content.Upload;
 import org.jspecify.annotations.Nullable;
 
-/** One operation, from its capture to its acknowledgement. */
+/**
+ * One operation, from its capture to its acknowledgement. A million can exist, so the fields are
+ * few, and the row of a unit in the {@link UnitBacklog} is only in the index.
+ */
 final class QueueEntry {
   final Unit unit;
 
-  /** The written path. */
-  final String path;
-
   /** The later operations that name this one's provisional dot. */
-  final List<QueueEntry> referrers = new ArrayList<>(0);
+  List<QueueEntry> referrers = List.of();
 
-  /** Only {@link EntryStore} replaces it. */
-  QueuedOperation row;
+  /** The later operations that wait for this one without naming it. */
+  List<QueueEntry> waiters = List.of();
+
+  private final LongFunction<QueuedOperation> rowReader;
+  private final long sequence;
+  private final FileId node;
+  private final Class<? extends Change> changeType;
+  private @Nullable QueuedOperation cachedRow;
 
   /** Set while the operation's commit is in the outbox. */
   @Nullable Dot sealedDot;
@@ -51,26 +59,73 @@ final class QueueEntry {
   /** Set once the operation is acknowledged or withdrawn. */
   boolean isRemoved;
 
-  QueueEntry(Unit unit, QueuedOperation row) {
+  /** {@code node} equals the node of {@code row}; the entries of one node share the object. */
+  QueueEntry(Unit unit, QueuedOperation row, FileId node, LongFunction<QueuedOperation> rowReader) {
     this.unit = unit;
-    this.row = row;
-    this.path = row.operation().chain().getPath();
+    this.rowReader = rowReader;
+    this.sequence = row.operation().sequence();
+    this.node = node;
+    this.changeType = row.operation().change().getClass();
+    this.cachedRow = row;
+  }
+
+  QueuedOperation getRow() {
+    return cachedRow != null ? cachedRow : rowReader.apply(sequence);
+  }
+
+  /** Only {@link EntryStore} calls it, after it has stored {@code row}. */
+  void updateRow(QueuedOperation row) {
+    cachedRow = cachedRow == null ? null : row;
+  }
+
+  /** Keeps the row in memory. */
+  void loadRow() {
+    cachedRow = getRow();
+  }
+
+  void evictRow() {
+    cachedRow = null;
+  }
+
+  void addReferrer(QueueEntry later) {
+    referrers = appendElement(referrers, later);
+  }
+
+  void addWaiter(QueueEntry later) {
+    waiters = appendElement(waiters, later);
+  }
+
+  /** Appends to a list that shares one object with all others while it is empty. */
+  static <T> List<T> appendElement(List<T> list, T element) {
+    List<T> result = list.isEmpty() ? new ArrayList<>(1) : list;
+    result.add(element);
+    return result;
   }
 
   NodeOperation getOperation() {
-    return row.operation();
+    return getRow().operation();
   }
 
   long getSequence() {
-    return row.operation().sequence();
+    return sequence;
   }
 
   FileId getNode() {
-    return row.operation().getNode();
+    return node;
+  }
+
+  /** Returns the written path. */
+  String getPath() {
+    return getOperation().chain().getPath();
+  }
+
+  /** Reads no row. */
+  boolean hasChangeType(Class<? extends Change> type) {
+    return changeType.equals(type);
   }
 
   @Nullable Content findContent() {
-    return Operations.findContent(row.operation());
+    return Operations.findContent(getOperation());
   }
 
   long getSize() {
@@ -80,6 +135,7 @@ final class QueueEntry {
 
   /** Returns the servers that probably store the content; empty if it was never stored. */
   ServerSet getHolders() {
+    QueuedOperation row = getRow();
     return row.operation().change() instanceof Change.Keep keep
         ? keep.version().holders()
         : row.holders();
@@ -87,7 +143,8 @@ final class QueueEntry {
 
   /** Returns the version of this node that a SAVE has replaced in the working copy. */
   @Nullable Version findPreviousVersion() {
-    Version version = row.previousRow() == null ? null : row.previousRow().version();
+    LocalFile previousRow = getRow().previousRow();
+    Version version = previousRow == null ? null : previousRow.version();
     return version != null
             && version.node().equals(getNode())
             && getOperation().base().containsDot(version.dot())
@@ -109,7 +166,7 @@ final class QueueEntry {
   boolean isOverwrittenBy(QueueEntry save) {
     return getOperation().change() instanceof Change.Remove
         && unit.equals(save.unit)
-        && path.equals(save.path)
+        && getPath().equals(save.getPath())
         && Operations.isFileSave(save.getOperation());
   }
 }

@@ -54,9 +54,10 @@ public final class QueueStatus {
         store
             .streamEntries()
             .filter(entry ->
-                entry.getOperation().change().isWorkingCopyChange() && listedPaths.add(entry.path))
+                entry.getOperation().change().isWorkingCopyChange()
+                    && listedPaths.add(entry.getPath()))
             .limit(MAX_ACTIVITY_PATH_COUNT)
-            .map(entry -> new Activity.QueuedPath(entry.path, getQueueReason(entry.unit)))
+            .map(entry -> new Activity.QueuedPath(entry.getPath(), getQueueReason(entry.unit)))
             .toList(),
         recentSaves.listSaved());
   }

@@ -30,7 +30,7 @@ final class RevertedRows {
         reverted.records().isEmpty()
             ? row.view().withoutNode(node.getId())
             : row.view().withNode(reverted);
-    LocalFile previous = withdrawn.row.previousRow();
+    LocalFile previous = withdrawn.getRow().previousRow();
     if (row.version() == null || !row.version().dot().equals(dot)) {
       return row.withView(view, row.version());
     } else if (previous == null
@@ -48,7 +48,7 @@ final class RevertedRows {
     List<BaseRecord> records = new ArrayList<>(node.records());
     versions.removeIf(version -> ownDot.containsDot(version.dot()));
     records.removeIf(record -> ownDot.containsDot(record.dot()));
-    LocalFile previousRow = withdrawn.row.previousRow();
+    LocalFile previousRow = withdrawn.getRow().previousRow();
     NodeView previous = previousRow == null ? null : previousRow.view().findNode(node.getId());
     if (previous != null) {
       versions.addAll(previous.versions());

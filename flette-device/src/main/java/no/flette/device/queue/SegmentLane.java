@@ -109,7 +109,7 @@ final class SegmentLane {
         if (entry.upload != null && seenUploads.add(entry.upload)) {
           uploads.add(entry.upload);
         }
-        SaveTrace.SEALED.recordStage(context, entry.path);
+        SaveTrace.SEALED.recordStage(context, entry.getPath());
       }
     }
     scheduler.observeFuture(

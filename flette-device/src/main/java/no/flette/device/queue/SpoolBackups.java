@@ -30,9 +30,9 @@ final class SpoolBackups {
       FolderContext context, EntryStore store, List<QueueEntry> entries) {
     List<Move> moves = new ArrayList<>();
     for (QueueEntry entry : entries) {
-      SpooledFile file = entry.row.spooled();
+      SpooledFile file = entry.getRow().spooled();
       if (file != null) {
-        String path = Objects.requireNonNullElse(store.findLocalPath(entry), entry.path);
+        String path = Objects.requireNonNullElse(store.findLocalPath(entry), entry.getPath());
         moves.add(
             new Move(
                 file,

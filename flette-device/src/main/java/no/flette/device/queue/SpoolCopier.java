@@ -88,12 +88,12 @@ final class SpoolCopier {
           if (file != null && entry.isRemoved) {
             spool.deleteFiles(List.of(file));
           } else if (file != null) {
-            store.storeRow(entry, entry.row.withSpooled(file));
+            store.storeRow(entry, entry.getRow().withSpooled(file));
             spool.scheduleSync();
           } else if (result.isTransient()) {
             addEntry(entry); // The row may be about to follow a rename.
           } else if (entry.isUnsealed()) {
-            spool.setProblem(entry.path, result.problem());
+            spool.setProblem(entry.getPath(), result.problem());
           }
         });
   }

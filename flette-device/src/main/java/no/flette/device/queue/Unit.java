@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
 final class Unit {
   /** The stages of a unit. A failure returns it to {@link #DEFERRED}. */
   enum State {
-    /** It has prerequisites. */
+    /** It has prerequisites, or is in the {@link UnitBacklog}. */
     WAITING,
     /** It waits for the folder to become writable, for the ignore rules or for a timer. */
     DEFERRED,
@@ -34,7 +34,7 @@ final class Unit {
   List<Unit> prerequisites = List.of();
 
   int prerequisiteCount;
-  final List<Unit> dependents = new ArrayList<>(0);
+  List<Unit> dependents = List.of();
 
   /** The keys under which the {@link DependencyGraph} has this unit. */
   List<DependencyGraph.Key> keys = List.of();
@@ -45,6 +45,9 @@ final class Unit {
 
   /** The generation under which {@link Generations} counts this unit. */
   long countedGeneration = Generations.NONE;
+
+  /** Whether it has left the {@link UnitBacklog}, and is not finished. */
+  boolean hasSlot;
 
   int failureCount;
 
@@ -66,6 +69,10 @@ final class Unit {
     this.sequence = sequence;
     this.lane = lane;
     this.generation = generation;
+  }
+
+  void addDependent(Unit later) {
+    dependents = QueueEntry.appendElement(dependents, later);
   }
 
   /** Returns whether no transfer or segment uses its operations. */

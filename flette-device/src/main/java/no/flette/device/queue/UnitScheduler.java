@@ -9,7 +9,6 @@ import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collection;
-import java.util.Collections;
 import java.util.Deque;
 import java.util.EnumMap;
 import java.util.LinkedHashMap;
@@ -63,10 +62,12 @@ final class UnitScheduler implements SegmentLane.Listener, Outbox.Listener {
   private final ForgottenOperations forgotten;
   private final Map<Lane, SegmentLane> segmentLanes = new EnumMap<>(Lane.class);
   private final UnitStates states;
+  private final UnitBacklog backlog;
   private final CreationFilter creationFilter;
   private final LargeUploads largeUploads;
   private @Nullable QueueListener listener;
   private @Nullable String lastFailure;
+  private boolean isAdmissionScheduled;
 
   UnitScheduler(
       FolderContext context,
@@ -83,6 +84,7 @@ final class UnitScheduler implements SegmentLane.Listener, Outbox.Listener {
     this.largeUploads = largeUploads;
     this.backups = backups;
     this.states = new UnitStates(context, this::retryUnit);
+    this.backlog = new UnitBacklog(context.budgets().scheduledUnits(), states);
     this.creationFilter = new CreationFilter(context, store, this, states);
     this.graph =
         new DependencyGraph(sequence -> {
@@ -124,6 +126,10 @@ final class UnitScheduler implements SegmentLane.Listener, Outbox.Listener {
     retryUnits();
   }
 
+  void close() {
+    backlog.releaseSlots();
+  }
+
   void reportFirstScan() {
     creationFilter.reportFirstScan();
     retryUnits();
@@ -131,18 +137,47 @@ final class UnitScheduler implements SegmentLane.Listener, Outbox.Listener {
 
   /** Adds {@code unit}, which follows all others. It is sealed already if an earlier run has. */
   void addUnit(Unit unit) {
-    graph.addUnit(unit);
     if (unit.entries.getFirst().sealedDot != null) {
       unit.state = Unit.State.SEALED;
-      return;
-    }
-    forgotten.addUnit(unit);
-    openUnit(unit);
-    if (unit.prerequisiteCount == 0) {
-      startUnit(unit);
     } else {
+      forgotten.addUnit(unit);
+      unit.entries.forEach(largeUploads::addEntry);
+      states.setState(unit, Unit.State.WAITING);
+    }
+    if (backlog.tryAdmitUnit(unit) && scheduleUnit(unit)) {
+      startUnit(unit);
+    }
+  }
+
+  /** Orders {@code unit}, which has got a slot, and returns whether it can start. */
+  private boolean scheduleUnit(Unit unit) {
+    graph.addUnit(unit);
+    unit.entries.stream().filter(QueueEntry::isUnsealed).forEach(guardedKeeps::addEntry);
+    if (unit.state == Unit.State.WAITING && unit.prerequisiteCount > 0) {
       promotePrerequisites(unit);
     }
+    return unit.state == Unit.State.WAITING && unit.prerequisiteCount == 0;
+  }
+
+  /** Runs in a task of its own, because a unit can finish within a change of the index. */
+  private void scheduleAdmissions() {
+    if (!isAdmissionScheduled && !backlog.isEmpty()) {
+      isAdmissionScheduled = true;
+      context.getScheduler().execute(this::admitUnits);
+    }
+  }
+
+  private void admitUnits() {
+    isAdmissionScheduled = false;
+    for (int count = 0; count < SealQueue.MAX_RECORD_COUNT; count++) {
+      Unit unit = backlog.admitNextUnit();
+      if (unit == null) {
+        return;
+      } else if (scheduleUnit(unit)) {
+        startUnit(unit);
+      }
+    }
+    scheduleAdmissions();
   }
 
   /** Starts the deferred units again, without waiting for their timers. */
@@ -248,9 +283,9 @@ final class UnitScheduler implements SegmentLane.Listener, Outbox.Listener {
   /** The row that protects a withheld file must be set in the same task as the withdrawal. */
   private CompletableFuture<Void> withdrawWhenIdle(List<QueueEntry> entries) {
     List<QueueEntry> withheld = entries.stream().filter(entry -> entry.isWithheld).toList();
-    // A running match can give the file at entry.path its row.
+    // A running match can give the file at entry.getPath() its row.
     if (withheld.stream()
-        .map(entry -> Objects.requireNonNullElse(store.findLocalPath(entry), entry.path))
+        .map(entry -> Objects.requireNonNullElse(store.findLocalPath(entry), entry.getPath()))
         .anyMatch(getListener()::isRowInUse)) {
       CompletableFuture<Void> delay = new CompletableFuture<>();
       context.getScheduler().scheduleTask(ROW_POLL_INTERVAL, () -> delay.complete(null));
@@ -277,7 +312,11 @@ final class UnitScheduler implements SegmentLane.Listener, Outbox.Listener {
 
   /** Starts {@code unit} again after the loss of its segment. */
   void reopenUnit(Unit unit) {
-    openUnit(unit);
+    for (QueueEntry entry : unit.entries) {
+      guardedKeeps.addEntry(entry);
+      largeUploads.addEntry(entry);
+    }
+    states.setState(unit, Unit.State.WAITING);
     startUnit(unit);
   }
 
@@ -309,7 +348,7 @@ final class UnitScheduler implements SegmentLane.Listener, Outbox.Listener {
   @Override
   public void onPrepared(Lane lane, List<Unit> units, FolderLog.PreparedSegment prepared) {
     List<QueueEntry> entries = units.stream().flatMap(unit -> unit.entries.stream()).toList();
-    entries.forEach(entry -> SaveTrace.PREPARED.recordStage(context, entry.path));
+    entries.forEach(entry -> SaveTrace.PREPARED.recordStage(context, entry.getPath()));
     updateIndex(
         lane,
         onChange ->
@@ -342,6 +381,7 @@ final class UnitScheduler implements SegmentLane.Listener, Outbox.Listener {
       withdrawAutomatically(obstructing);
     } else if (error instanceof FileSystemException && unit.failureCount >= BLOCKED_FAILURE_COUNT) {
       states.blockUnit(unit, Errors.describeError(error));
+      scheduleAdmissions();
     }
   }
 
@@ -384,24 +424,16 @@ final class UnitScheduler implements SegmentLane.Listener, Outbox.Listener {
         .forEach(getListener()::onAcknowledged);
   }
 
-  private void openUnit(Unit unit) {
-    for (QueueEntry entry : unit.entries) {
-      guardedKeeps.addEntry(entry);
-      largeUploads.addEntry(entry);
-    }
-    states.setState(unit, Unit.State.WAITING);
-  }
-
   /** Releases what waits for the seal or the withdrawal of {@code entry}. */
   private void closeEntry(QueueEntry entry) {
     for (FileId directory : guardedKeeps.removeEntry(entry)) {
       List.copyOf(store.listEntries(directory)).forEach(move -> retryUnit(move.unit));
     }
     boolean wasLarge = largeUploads.removeEntry(entry);
-    if (!getListener().hasChange(entry.path)) {
-      spool.setProblem(entry.path, null);
+    if (!getListener().hasChange(entry.getPath())) {
+      spool.setProblem(entry.getPath(), null);
       if (wasLarge) {
-        largeUploads.releaseSession(entry.path, entry.sealedDot != null);
+        largeUploads.releaseSession(entry.getPath(), entry.sealedDot != null);
       }
     }
   }
@@ -413,6 +445,8 @@ final class UnitScheduler implements SegmentLane.Listener, Outbox.Listener {
       Unit unit = units.remove();
       if (unit.entries.isEmpty()) {
         states.setState(unit, Unit.State.FINISHED);
+        backlog.releaseSlot(unit);
+        scheduleAdmissions();
         graph.removeUnit(unit).stream()
             .filter(next -> next.state == Unit.State.WAITING)
             .forEach(units::add);
@@ -482,14 +516,14 @@ final class UnitScheduler implements SegmentLane.Listener, Outbox.Listener {
 
   /** Returns the entries of {@code unit}, and the deletes of the old names that wait for it. */
   private static List<QueueEntry> listActionEntries(Unit unit) {
-    List<Long> sequences = mapList(unit.entries, QueueEntry::getSequence);
     Stream<QueueEntry> deletes =
-        unit.dependents.stream()
-            .filter(dependent -> dependent.isIdle() && dependent.entries.size() == 1)
-            .map(dependent -> dependent.entries.getFirst())
-            .filter(entry ->
-                entry.getOperation().change() instanceof Change.Remove
-                    && !Collections.disjoint(entry.row.dependencies(), sequences));
+        unit.entries.stream()
+            .flatMap(entry -> entry.waiters.stream())
+            .distinct()
+            .filter(waiter ->
+                waiter.hasChangeType(Change.Remove.class)
+                    && waiter.unit.isIdle()
+                    && waiter.unit.entries.equals(List.of(waiter)));
     return Stream.concat(unit.entries.stream(), deletes).toList();
   }
 

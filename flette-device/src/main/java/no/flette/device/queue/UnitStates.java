@@ -52,7 +52,7 @@ final class UnitStates {
         if (!next.entries.isEmpty()) {
           blockagesByUnit.put(
               next,
-              new BlockedPath(next.entries.getFirst().path, reason, BlockedPath.Kind.UNSAVED));
+              new BlockedPath(next.entries.getFirst().getPath(), reason, BlockedPath.Kind.UNSAVED));
         }
         updateGeneration(next);
         units.addAll(next.dependents);

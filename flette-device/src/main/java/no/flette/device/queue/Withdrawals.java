@@ -1,5 +1,7 @@
 package no.flette.device.queue;
 
+import static no.flette.core.SmallLists.mapList;
+
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.LinkedHashSet;
@@ -19,6 +21,7 @@ import no.flette.core.DotSet;
 import no.flette.core.FileId;
 import no.flette.core.NodeOperation;
 import no.flette.core.PathKeys;
+import no.flette.core.RecordId;
 import no.flette.device.filter.PathFilter;
 import no.flette.device.index.rows.LocalFile;
 import no.flette.device.work.FolderContext;
@@ -103,7 +106,7 @@ public final class Withdrawals {
       findDependentPath(entry, outsidePaths)
           .ifPresent(path ->
               discard.failuresByPath.put(
-                  entry.path,
+                  entry.getPath(),
                   "the change of %s depends on this rename; discard that first, or a directory that has both"
                       .formatted(path)));
     }
@@ -149,7 +152,7 @@ public final class Withdrawals {
       // Such a device downloads the files again, so a later grant must not delete them (I10).
       withdrawIdle(
           store
-              .streamEntries()
+              .streamEntries(Change.Remove.class)
               .filter(entry ->
                   isSharedDelete(entry) && entry.getOperation().timeMillis() >= lapseMillis)
               .flatMap(entry -> streamSeenEntries(entry.getNode(), DotSet.EMPTY)));
@@ -160,10 +163,9 @@ public final class Withdrawals {
       appliedFilter = filter;
       withdrawIdle(
           store
-              .streamEntries()
+              .streamEntries(Change.Save.class)
               .filter(entry ->
-                  entry.getOperation().change() instanceof Change.Save
-                      && !isShared(entry.getNode())
+                  !isShared(entry.getNode())
                       && !isDisplaced(entry)
                       && CreationFilter.isIgnored(filter, entry))
               .flatMap(entry -> CreationFilter.includeOverwrites(store, entry)));
@@ -199,7 +201,7 @@ public final class Withdrawals {
     return previous.unit.state == Unit.State.WAITING
         && previous.unit.entries.equals(List.of(previous))
         && previous.upload != null
-        && previous.row.spooled() == null
+        && previous.getRow().spooled() == null
         && Operations.isFileSave(next.getOperation())
         && next.getOperation().base().containsDot(previous.getOperation().getProvisionalDot());
   }
@@ -219,7 +221,7 @@ public final class Withdrawals {
   }
 
   private static boolean isDisplaced(QueueEntry entry) {
-    return entry.row.spooled() != null && entry.row.spooled().isDisplaced();
+    return entry.getRow().spooled() != null && entry.getRow().spooled().isDisplaced();
   }
 
   private void withdrawIdle(Stream<QueueEntry> candidates) {
@@ -238,7 +240,7 @@ public final class Withdrawals {
             .noneMatch(other ->
                 other.getOperation().change() instanceof Change.Keep
                     || (Operations.isFileSave(other.getOperation())
-                        && other.path.equals(entry.path)));
+                        && other.getPath().equals(entry.getPath())));
   }
 
   private boolean isWithin(QueueEntry entry, String root) {
@@ -248,16 +250,15 @@ public final class Withdrawals {
       return PathKeys.isWithin(getCurrentPath(entry), root);
     }
     // A guarded KEEP belongs to the rename of its guard's directory.
+    List<FileId> guardNodes = mapList(Operations.getGuard(operation), RecordId::node);
     int depth = 0;
     for (Chain chain = operation.chain();
-        !entry.guardNodes.isEmpty()
-            && chain.parent() != null
-            && !entry.guardNodes.contains(chain.getNode());
+        !guardNodes.isEmpty() && chain.parent() != null && !guardNodes.contains(chain.getNode());
         chain = chain.parent()) {
       depth++;
     }
     return PathKeys.isWithin(PathKeys.getAncestor(sourcePath, depth), root)
-        || PathKeys.isWithin(PathKeys.getAncestor(entry.path, depth), root);
+        || PathKeys.isWithin(PathKeys.getAncestor(entry.getPath(), depth), root);
   }
 
   /** A change that stays would conflict with the returning entry, or move along with it. */
@@ -266,9 +267,10 @@ public final class Withdrawals {
     if (source == null || Operations.isGuardedKeep(rename.getOperation())) {
       return Optional.empty();
     }
-    return Stream.of(source, source + "/", rename.path, rename.path + "/")
+    return Stream.of(source, source + "/", rename.getPath(), rename.getPath() + "/")
         .flatMap(start -> Stream.ofNullable(paths.ceiling(start)))
-        .filter(path -> PathKeys.isWithin(path, source) || PathKeys.isWithin(path, rename.path))
+        .filter(
+            path -> PathKeys.isWithin(path, source) || PathKeys.isWithin(path, rename.getPath()))
         .findFirst();
   }
 

@@ -29,11 +29,9 @@ final class QueueFixture {
     NodeOperation operation =
         new NodeOperation(sequence, 0, chain, change, DotSet.EMPTY, DotSet.EMPTY, sourcePath);
     Unit unit = new Unit(sequence, Lane.BULK, 0);
-    unit.entries.add(
-        new QueueEntry(
-            unit,
-            new QueuedOperation(
-                operation, sequence, Lane.BULK, List.of(), null, ServerSet.EMPTY, null)));
+    QueuedOperation row =
+        new QueuedOperation(operation, sequence, Lane.BULK, List.of(), null, ServerSet.EMPTY, null);
+    unit.entries.add(new QueueEntry(unit, row, operation.getNode(), _ -> row));
     unitsBySequence.put(sequence, unit);
     return unit;
   }

@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Objects;
+import java.util.stream.Stream;
 import no.flette.device.index.rows.OutboxCommit;
 import no.flette.device.index.rows.QueueRows;
 import no.flette.device.index.rows.QueuedOperation;
@@ -19,6 +20,8 @@ import no.flette.platform.store.KeyValueStore;
 public final class QueueTable {
   /** No operation has the sequence number 0. */
   private static final byte[] SEQUENCE_LIMIT_KEY = Table.QUEUE.getKey(0);
+
+  private static final int PAGE_ROW_COUNT = 1024;
 
   private final KeyValueStore store;
   private final Transactions transactions;
@@ -52,10 +55,25 @@ public final class QueueTable {
     removeRow(Table.QUEUE.getKey(sequence));
   }
 
-  /** Returns the operations in capture order. */
-  public List<QueuedOperation> listOperations() {
+  /** Requires that the operation {@code sequence} is stored. */
+  public QueuedOperation readOperation(long sequence) {
+    byte[] value = Objects.requireNonNull(store.getValue(Table.QUEUE.getKey(sequence)));
+    return RowCodec.parseRow(() -> QueueRows.decodeOperation(sequence, value));
+  }
+
+  /** Returns the operations in capture order. It holds one page in memory. */
+  public Stream<QueuedOperation> streamOperations() {
+    return Stream.iterate(
+            listOperations(1),
+            page -> !page.isEmpty(),
+            page -> listOperations(page.getLast().operation().sequence() + 1))
+        .flatMap(List::stream);
+  }
+
+  /** Returns one page of the operations from {@code firstSequence} on. */
+  private List<QueuedOperation> listOperations(long firstSequence) {
     return store
-        .scanRows(Table.QUEUE.getKey(1), Table.QUEUE.getEndKey(), Integer.MAX_VALUE)
+        .scanRows(Table.QUEUE.getKey(firstSequence), Table.QUEUE.getEndKey(), PAGE_ROW_COUNT)
         .stream()
         .map(row ->
             RowCodec.parseRow(
@@ -104,10 +122,7 @@ public final class QueueTable {
   public List<SpooledFile> listSpooled() {
     List<SpooledFile> files = new ArrayList<>(listDelayed());
     listCommits().forEach(commit -> files.addAll(commit.legacySaves()));
-    listOperations().stream()
-        .map(QueuedOperation::spooled)
-        .filter(Objects::nonNull)
-        .forEach(files::add);
+    streamOperations().map(QueuedOperation::spooled).filter(Objects::nonNull).forEach(files::add);
     return files;
   }
 
