@@ -77,5 +77,5 @@ that replaces the dot in place if the projection cannot change.
 
 ## Limits
 
-- Every queued operation is in memory. Only the number of renamed or deleted files bounds that.
+- Every queued operation has an object in memory, but [only the oldest have their rows there](bugs/offline-renames-exhaust-heap.md).
 - A commit that index 9 or earlier signed has no operations. If the servers lose its segment, its files are saved again, but its deletes are not repeated.
