@@ -9,7 +9,7 @@ import { formatCount, formatTime } from "./format.js";
  * @typedef {object} UndoStatus
  * @property {string} id
  * @property {boolean} is_done
- * @property {Record<keyof typeof OUTCOME_LABELS, number>} counts
+ * @property {Record<keyof typeof OUTCOME_LABELS | "resolved", number>} counts
  * @property {{outcome: keyof typeof OUTCOME_LABELS, path: string, target_path?: string, reason?: string}[]} paths
  * @property {string} [error]
  */
@@ -24,9 +24,10 @@ const OUTCOME_LABELS = {
 
 /** @param {string} folder @param {string} device @param {string} sinceMillis */
 export async function previewDeviceUndo(folder, device, sinceMillis) {
-  const parameters = { folder, device, since_millis: sinceMillis };
   const plan = await awaitUndo(`Reading the changes of ${device}`, {
-    ...parameters,
+    folder,
+    device,
+    since_millis: sinceMillis,
     dry_run: "true",
   });
   const changeCount = countChanges(plan);
@@ -49,6 +50,7 @@ export async function previewDeviceUndo(folder, device, sinceMillis) {
           `Undo ${formatCount(changeCount, "change")}`,
           async () => {
             dialog.close();
+            const parameters = { folder, preview: plan.id };
             showOutcome(device, await awaitUndo(`Undoing the changes of ${device}`, parameters));
           },
           { className: "primary" },
@@ -78,7 +80,7 @@ async function awaitUndo(label, parameters) {
 
 /** @param {UndoStatus} status */
 function countChanges({ counts }) {
-  return counts.restored + counts.removed + counts.renamed;
+  return counts.restored + counts.removed + counts.renamed + counts.resolved;
 }
 
 /** @param {string} heading @param {UndoStatus["paths"]} paths */

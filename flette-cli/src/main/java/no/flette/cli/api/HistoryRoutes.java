@@ -139,6 +139,12 @@ public final class HistoryRoutes {
 
   private UndoStatus startDeviceUndo(ApiRequest request) throws IOException {
     String folder = request.getParameter("folder");
+    Optional<String> previewId = request.findParameter("preview");
+    if (previewId.isPresent()) {
+      requireNoDryRun(request);
+      return loop.runOperation(
+          () -> getOnlineHistory(folder).confirmDeviceUndo(previewId.get()).getStatus());
+    }
     String name = request.getParameter("device");
     long sinceMillis = request.getNumber("since_millis");
     boolean isDryRun = request.getFlag("dry_run");
@@ -146,6 +152,12 @@ public final class HistoryRoutes {
         getOnlineHistory(folder)
             .startDeviceUndo(device.resolveDeviceName(name), sinceMillis, isDryRun)
             .getStatus());
+  }
+
+  private static void requireNoDryRun(ApiRequest request) throws IOException {
+    if (request.getFlag("dry_run")) {
+      throw new IOException("'preview' excludes 'dry_run'");
+    }
   }
 
   private UndoStatus getDeviceUndoStatus(ApiRequest request) throws IOException {

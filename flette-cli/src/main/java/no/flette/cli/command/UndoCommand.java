@@ -73,7 +73,7 @@ final class UndoCommand extends HomeCommand {
                 "",
                 folderName,
                 true,
-                new UndoStatus.Counts(0, 0, 0, 0, 0),
+                new UndoStatus.Counts(0, 0, 0, 0, 0, 0),
                 List.of(),
                 Errors.describeError(error));
       }

@@ -12,6 +12,7 @@ import no.flette.core.PathView;
 import no.flette.core.Permissions;
 import no.flette.core.Version;
 import no.flette.device.capture.RestoreRemovals;
+import no.flette.device.documents.OpenDocuments;
 import no.flette.device.filter.OsMetadata;
 import no.flette.device.filter.PathFilter;
 import no.flette.device.index.FolderIndex;
@@ -27,6 +28,7 @@ import no.flette.device.work.FolderContext;
 import no.flette.grid.content.ContentUnavailableException;
 import no.flette.platform.Lane;
 import no.flette.platform.Workers;
+import no.flette.platform.fs.FileStat;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -42,6 +44,9 @@ public final class Restorations {
       super(message);
     }
   }
+
+  private static final String OPEN_FILE_MESSAGE =
+      "the file is open in an application; close it first";
 
   private final LocalRows localRows;
   private final RestoreRemovals restoreRemovals;
@@ -186,7 +191,8 @@ public final class Restorations {
       return CompletableFuture.completedFuture(false);
     }
     if (isDryRun) {
-      return planRemoval(index.getDiskPath(path), local.isDirectory(), lane);
+      return requireClosed(entry, lane)
+          .thenCompose(_ -> planRemoval(index.getDiskPath(path), local.isDirectory(), lane));
     }
     return local.isDirectory()
         ? commands.removeDirectory(path, lane).thenApply(_ -> true)
@@ -198,7 +204,7 @@ public final class Restorations {
   public CompletableFuture<Boolean> renamePath(String path, String targetPath, Lane lane)
       throws IOException {
     Entry entry = index.getEntry(path);
-    if (context.filter().isOnlyOnGrid(getEntry(targetPath))) {
+    if (!isDryRun && context.filter().isOnlyOnGrid(getEntry(targetPath))) {
       throw new IOException("'%s' is in use".formatted(targetPath));
     } else if (!context.filter().isOnlyOnGrid(entry)) {
       requireIdle(entry, entry.showsDirectory());
@@ -208,11 +214,30 @@ public final class Restorations {
     if (!context.filter().isOnlyOnGrid(index.getEntry(targetPath))) {
       requireIdle(index.getEntry(targetPath), entry.showsDirectory());
     }
-    if (isDryRun) {
-      plannedRemovals.add(index.getDiskPath(path));
-      return CompletableFuture.completedFuture(true);
+    String diskPath = index.getDiskPath(path);
+    return requireClosed(entry, lane)
+        .thenCompose(_ ->
+            isDryRun
+                ? planRemoval(diskPath, false, lane)
+                : commands.renamePath(path, targetPath, lane).thenApply(_ -> true));
+  }
+
+  /** Fails if an application has the file of {@code entry} open. */
+  private CompletableFuture<Void> requireClosed(Entry entry, Lane lane) {
+    if (entry.local() == null || entry.local().snapshot().stat().type() != FileStat.Type.FILE) {
+      return CompletableFuture.completedFuture(null);
     }
-    return commands.renamePath(path, targetPath, lane).thenApply(_ -> true);
+    String diskPath = index.getDiskPath(entry.path());
+    OpenDocuments documents =
+        new OpenDocuments(context.getFileSystem(), context.filter(), context.lockNames());
+    return Workers.runAction(
+        context.getScheduler(),
+        lane,
+        () -> {
+          if (documents.findHold(diskPath).isPresent()) {
+            throw new IOException(OPEN_FILE_MESSAGE);
+          }
+        });
   }
 
   /** Resolves the conflict at {@code path} with {@code kept}. */
@@ -230,7 +255,8 @@ public final class Restorations {
             .orElse(path);
     try {
       return isDryRun
-          ? CompletableFuture.completedFuture(null)
+          ? requireClosed(
+              keepPath.equals(path) ? Entry.ofEmpty(path) : index.getEntry(path), Lane.BULK)
           : commands.resolveConflict(path, keepPath, kept.dot().toString());
     } catch (IOException e) {
       return CompletableFuture.failedFuture(e);
@@ -248,12 +274,12 @@ public final class Restorations {
                     OsMetadata.requireOnlyMetadata(
                         context.getFileSystem(), filter, diskPath, plannedRemovals))
             : CompletableFuture.completedFuture(null);
-    return check.thenApply(_ -> plannedRemovals.add(diskPath));
+    return check.thenRun(() -> plannedRemovals.add(diskPath)).thenApply(_ -> true);
   }
 
   private CompletableFuture<Boolean> runOperation(Operation operation, Lane lane) {
     return isDryRun
-        ? CompletableFuture.completedFuture(true)
+        ? requireClosed(getEntry(operation.path()), lane).thenApply(_ -> true)
         : commands.runOperation(operation, lane).thenCompose(Restorations::toResult);
   }
 
@@ -305,7 +331,7 @@ public final class Restorations {
     }
     return CompletableFuture.failedFuture(
         switch (outcome.kind()) {
-          case OPEN -> new IOException("the file is open in an application; close it first");
+          case OPEN -> new IOException(OPEN_FILE_MESSAGE);
           // A save that raced with the restore stays, so this is not retried.
           case CHANGED ->
               new IOException(

@@ -12,10 +12,13 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import no.flette.core.Dot;
@@ -28,6 +31,7 @@ import no.flette.core.Permissions;
 import no.flette.core.Projection;
 import no.flette.core.Version;
 import no.flette.device.engine.Restorations;
+import no.flette.device.filter.PathFilter;
 import no.flette.device.history.UndoStatus.Outcome;
 import no.flette.device.history.UndoStatus.PathOutcome;
 import no.flette.device.index.rows.Entry;
@@ -36,6 +40,7 @@ import no.flette.grid.history.UndoPlan;
 import no.flette.grid.history.UndoPlan.Edit;
 import no.flette.grid.history.UndoPlan.Location;
 import no.flette.grid.history.UndoPlan.Move;
+import no.flette.grid.history.UndoPlan.Predecessors;
 import no.flette.grid.history.UndoPlan.Removal;
 import no.flette.platform.Errors;
 import no.flette.platform.Lane;
@@ -44,11 +49,18 @@ import org.jspecify.annotations.Nullable;
 /**
  * Applies an {@link UndoPlan} to the working copy, from which it is published like a user's work.
  * It removes what the device added, then reverts its renames, and then restores what it replaced. A
- * path is overwritten or removed only while all of its versions are those of the undone records.
+ * new file with the content of a deleted one is removed last, unless its path is needed. A path is
+ * overwritten or removed only while all of its versions are those of the undone records.
  */
 final class DeviceUndo {
-  /** A former version of {@code node}, which is null if it has expired. */
-  private record Restoration(FileId node, @Nullable Version version, boolean isResolution) {}
+  /**
+   * A former version of {@code node}.
+   *
+   * @param version null if it has expired
+   * @param isOverwrite whether a path showed {@code node} when this was planned
+   */
+  private record Restoration(
+      FileId node, @Nullable Version version, boolean isResolution, boolean isOverwrite) {}
 
   private final FolderContext context;
   private final Restorations restorations;
@@ -62,6 +74,18 @@ final class DeviceUndo {
   private final Map<String, List<Restoration>> restorationsByPath = new TreeMap<>();
   private final Map<FileId, String> reasonsByChangedNode = new LinkedHashMap<>();
   private final Set<FileId> newNodes = new HashSet<>();
+  private final Set<FileId> removedNodes = new HashSet<>();
+  private final List<Edit> deferredRemovals = new ArrayList<>();
+
+  /** The targets of the renames and restorations with their ancestors, before any rename. */
+  private final Set<String> neededPaths = new HashSet<>();
+
+  /** The nodes that get a version back which the device removed from a conflict. */
+  private final Set<FileId> restoredNodes = new HashSet<>();
+
+  /** The nodes whose undone versions stay, so that no restoration may replace them. */
+  private final Set<FileId> retainedNodes = new HashSet<>();
+
   private final UndoRenamedFiles renamedFiles = new UndoRenamedFiles();
 
   /** {@code awaitSynced} publishes the working copy's changes, and fails if that takes too long. */
@@ -84,59 +108,80 @@ final class DeviceUndo {
   CompletableFuture<Void> applyPlan(boolean isDryRun) {
     List<Move> moves = new ArrayList<>();
     // An interrupted undo may have removed these files already.
-    listFormerVersions(plan.collectRestrictedDots()).forEach(renamedFiles::addRestriction);
+    listVersions(plan.collectRestrictedDots()).forEach(renamedFiles::addRestriction);
     return awaitSynced
         .get()
         .thenCompose(_ -> tree.visitInPages(plan.moves(), tree::addMove))
+        .thenCompose(_ ->
+            tree.visitInPages(
+                tree.listMoves(), move -> addNeededPath(tree.resolveLocation(move.source()))))
         .thenCompose(_ -> tree.visitInPages(plan.removals(), this::checkFormerPath))
         .thenCompose(_ -> tree.visitInPages(plan.edits(), this::undoEdit))
+        .thenCompose(_ -> tree.visitInPages(deferredRemovals, this::removeIfPathIsNeeded))
         // A new directory can have a renamed entry's former name, or contain renamed entries.
         .thenCompose(_ -> removeDirectories(_ -> {}))
         .thenCompose(_ -> tree.visitInPages(tree.listMoves(), move -> selectMove(move, moves)))
         .thenCompose(_ ->
             new UndoMoves(context, restorations, tree, report, awaitSynced)
                 .undoMoves(moves, isDryRun))
-        .thenCompose(_ ->
-            removeDirectories(
-                node -> reasonsByChangedNode.put(node, "a new directory with other entries")))
+        .thenCompose(_ -> removeDirectories(_ -> {}))
         .thenCompose(_ -> tree.visitInPages(overwrites, this::addOverwrite))
-        .thenCompose(_ -> tree.visitInPages(plan.removals(), this::addRemoval))
+        .thenCompose(_ -> tree.visitInPages(plan.removals(), removal -> addRemoval(removal, false)))
         .thenCompose(_ ->
             tree.visitInPages(
                 restorationsByPath.entrySet(), path -> restorePath(path.getKey(), path.getValue())))
+        .thenCompose(_ -> tree.visitInPages(deferredRemovals, this::removeNewFile))
+        .thenCompose(_ ->
+            removeDirectories(
+                node -> reasonsByChangedNode.put(node, "a new directory with other entries")))
         .thenCompose(
             _ -> tree.visitInPages(reasonsByChangedNode.entrySet(), this::reportChangedNode))
         .thenCompose(_ -> context.index().getTransactions().syncStore(Lane.INTERACTIVE));
   }
 
-  /** Records the versions of {@code removal} whose path a colleague has given to another file. */
+  private CompletableFuture<Void> addNeededPath(String path) {
+    String ancestor = path;
+    while (!ancestor.isEmpty() && neededPaths.add(ancestor)) {
+      ancestor = PathKeys.getParent(ancestor);
+    }
+    return completedFuture(null);
+  }
+
+  /** Records which versions of {@code removal} are to return, and which of those cannot. */
   private CompletableFuture<Void> checkFormerPath(Removal removal) {
     FileId node = removal.chain().getNode();
+    List<Version> former = listVersions(removal.predecessors().formerDots());
+    former.forEach(version -> restoredNodes.add(version.node()));
     if (removal.isResolution() || tree.findPath(node) != null) {
       return completedFuture(null);
     }
     String path = tree.resolveNode(node);
     List<Version> others = listOtherVersions(context.index().getEntry(path));
-    if (others.stream().anyMatch(other -> !tree.hasMove(other.node()))) {
-      listFormerVersions(removal.formerDots()).stream()
-          .filter(version -> others.stream().noneMatch(version::hasContentOf))
-          .forEach(version -> renamedFiles.addOccupiedPath(version, path));
+    for (Version version : former) {
+      renamedFiles.addDeletedVersion(version);
+      if (others.stream().anyMatch(version::hasContentOf)) {
+        continue;
+      }
+      if (others.stream().anyMatch(other -> !tree.hasMove(other.node()))) {
+        renamedFiles.addBlockedVersion(version, path, "is in use");
+      } else if (context.filter().classifyPath(path, false) != PathFilter.Verdict.SYNCED) {
+        renamedFiles.addBlockedVersion(version, path, "is not synced on this device");
+      }
     }
-    return completedFuture(null);
+    return addNeededPath(path);
   }
 
   private CompletableFuture<Void> undoEdit(Edit edit) {
     FileId node = edit.chain().getNode();
-    boolean isNew = edit.formerDots().isEmpty();
-    if (isNew) {
+    String path = tree.findPath(node);
+    if (edit.isCreation()) {
       newNodes.add(node);
     }
-    String path = tree.findPath(node);
     if (path == null) {
-      return isNew ? completedFuture(null) : markChanged(node, "deleted since");
+      return edit.isCreation() ? completedFuture(null) : markChanged(node, "deleted since");
     }
-    if (isNew && !tree.hasLink(edit.chain().link())) {
-      return markChanged(node, "renamed since");
+    if (edit.isCreation() && !tree.hasLink(edit.chain().link())) {
+      return retainRenamedNode(node);
     }
     if (edit.isDirectory()) {
       newDirectories.add(node);
@@ -147,61 +192,147 @@ final class DeviceUndo {
     if (!others.isEmpty()) {
       return keepOtherVersions(edit, entry, others);
     }
-    if (isNew) {
-      return removeNewFile(entry);
+    if (!edit.predecessors().formerDots().isEmpty() || restoredNodes.contains(node)) {
+      overwrites.add(edit);
+      return completedFuture(null);
     }
-    overwrites.add(edit);
-    return completedFuture(null);
+    // Without the edit, the file would not exist.
+    newNodes.add(node);
+    if (entry.view().getPermissions().isOwnerOnly()) {
+      entry.getLive().forEach(renamedFiles::addRestriction);
+    }
+    if (entry.getLive().stream().anyMatch(renamedFiles::hasDeletedContent)) {
+      deferredRemovals.add(edit);
+      return completedFuture(null);
+    }
+    return removeNewFile(edit);
   }
 
-  private CompletableFuture<Void> removeNewFile(Entry entry) {
-    String path = entry.path();
-    for (Version version : entry.getLive()) {
-      String formerPath = renamedFiles.findOccupiedPath(version);
-      if (formerPath != null) {
-        report.skipRename(path, formerPath);
-        return completedFuture(null);
-      }
-      if (entry.view().getPermissions().isOwnerOnly()) {
-        renamedFiles.addRestriction(version);
-      }
+  private CompletableFuture<Void> retainRenamedNode(FileId node) {
+    retainedNodes.add(node);
+    return markChanged(node, "renamed since");
+  }
+
+  private CompletableFuture<Void> removeIfPathIsNeeded(Edit edit) {
+    String path = tree.resolveNode(edit.chain().getNode());
+    Predicate<String> isNeededNewDirectory =
+        ancestor ->
+            neededPaths.contains(ancestor)
+                && context.index().getEntry(ancestor).view().listDirectories().stream()
+                    .anyMatch(directory -> newDirectories.contains(directory.getId()));
+    return neededPaths.contains(path) || PathKeys.findAncestor(path, isNeededNewDirectory) != null
+        ? removeNewFile(edit)
+        : completedFuture(null);
+  }
+
+  /** Has no effect if it is called again for {@code edit}. */
+  private CompletableFuture<Void> removeNewFile(Edit edit) {
+    FileId node = edit.chain().getNode();
+    String path = tree.findPath(node);
+    if (!removedNodes.add(node) || path == null) {
+      return completedFuture(null);
+    }
+    if (!tree.hasLink(edit.chain().link())) {
+      return retainRenamedNode(node);
+    }
+    if (skipIfBlocked(node, path)) {
+      return completedFuture(null);
     }
     return report.observeChange(
         Outcome.REMOVED,
         path,
         null,
-        replaceUndone(path, () -> restorations.removePath(path, Lane.BULK)));
+        removePath(node, path)
+            .whenComplete((_, error) -> {
+              if (error != null) {
+                retainedNodes.add(node);
+              }
+            }));
   }
 
-  private List<Version> listFormerVersions(DotSet dots) {
+  /** Skips a file whose content would be lost, because its former path does not get it back. */
+  private boolean skipIfBlocked(FileId node, String path) {
+    Optional<String> blockage = renamedFiles.findBlockage(context.index().getEntry(path));
+    if (blockage.isPresent()) {
+      retainedNodes.add(node);
+      report.skipPath(path, blockage.get());
+    }
+    return blockage.isPresent();
+  }
+
+  private CompletableFuture<Boolean> removePath(FileId node, String path) {
+    return replaceUndone(
+        path,
+        () -> path.equals(tree.findPath(node)),
+        () -> restorations.removePath(path, Lane.BULK));
+  }
+
+  private List<Version> listVersions(DotSet dots) {
     return dots.listDots().stream().map(formerVersions::get).filter(Objects::nonNull).toList();
+  }
+
+  /**
+   * Returns whether one of {@code others} may be the colleague's save that replaced {@code dot}.
+   */
+  private boolean isOverwritten(Dot dot, List<Version> others) {
+    Version version = formerVersions.get(dot);
+    return version != null
+        && plan.overwrittenDots().containsDot(dot)
+        && others.stream()
+            .anyMatch(other ->
+                other.node().equals(version.node()) && other.editCount() > version.editCount());
   }
 
   /** Resolves a conflict between {@code edit} and one colleague's concurrent version. */
   private CompletableFuture<Void> keepOtherVersions(Edit edit, Entry entry, List<Version> others) {
-    List<Version> former = listFormerVersions(edit.formerDots());
-    if (!entry.isConflict() || !entry.view().getVersionDots().containsDot(edit.dot())) {
-      boolean isUndone = former.stream().anyMatch(others.getFirst()::hasContentOf);
-      return isUndone
-          ? completedFuture(null)
-          : markChanged(edit.chain().getNode(), describeWriter(others));
+    FileId node = edit.chain().getNode();
+    if (!entry.view().getVersionDots().containsDot(edit.dot()) || !plan.isUndone(edit.dot())) {
+      return markUnlessUndone(node, edit.predecessors(), others);
     }
-    // A version that is no successor of the former one was already in conflict with it.
+    List<Dot> lostDots =
+        edit.predecessors().formerDots().listDots().stream()
+            .filter(dot -> !isOverwritten(dot, others))
+            .filter(dot ->
+                listVersions(DotSet.of(dot)).stream()
+                    .noneMatch(version -> others.stream().anyMatch(version::hasContentOf)))
+            .toList();
+    if (lostDots.isEmpty() && !entry.isConflict()) {
+      return markUnlessUndone(node, edit.predecessors(), others);
+    }
     Version kept = others.getFirst();
-    if (others.size() > 1
-        || former.stream().anyMatch(version -> version.editCount() >= kept.editCount())) {
+    if (!lostDots.isEmpty() || !others.stream().allMatch(kept::hasContentOf)) {
       report.skipPath(
           entry.path(), "it has a conflict between other versions too; resolve that first");
+      return completedFuture(null);
+    }
+    if (skipIfBlocked(node, entry.path())) {
       return completedFuture(null);
     }
     return FolderContext.recoverFromFailure(
         restorations
             .keepVersion(entry.path(), kept)
-            .thenCompose(_ ->
-                markChanged(
-                    edit.chain().getNode(),
-                    "saved concurrently by %s, whose version is kept".formatted(kept.getWriter()))),
+            .thenCompose(_ -> {
+              report.countResolution();
+              return markChanged(
+                  kept.node(),
+                  "saved concurrently by %s, whose version is kept".formatted(kept.getWriter()));
+            }),
         error -> report.skipPath(entry.path(), Errors.describeError(error)));
+  }
+
+  /** Lists {@code node} as changed, unless an earlier undo has restored its content. */
+  private CompletableFuture<Void> markUnlessUndone(
+      FileId node, Predecessors predecessors, List<Version> others) {
+    boolean isUndone =
+        listVersions(predecessors.getAllDots()).stream()
+            .anyMatch(version -> others.stream().anyMatch(version::hasContentOf));
+    return isUndone
+        ? completedFuture(null)
+        : markChanged(
+            node,
+            others.isEmpty()
+                ? "another device has also deleted or restored it"
+                : describeWriter(others));
   }
 
   /** Removes the new directories that are empty, deepest first, and publishes all removals. */
@@ -227,7 +358,7 @@ final class DeviceUndo {
       return completedFuture(null);
     }
     return FolderContext.recoverFromFailure(
-        replaceUndone(path, () -> restorations.removePath(path, Lane.BULK))
+        removePath(node, path)
             .thenRun(() -> {
               newDirectories.remove(node);
               report.addOutcome(new PathOutcome(Outcome.REMOVED, path, null, null));
@@ -250,30 +381,53 @@ final class DeviceUndo {
   }
 
   private CompletableFuture<Void> addOverwrite(Edit edit) {
-    Link link = tree.findLink(edit.chain().getNode());
-    return link == null
-        ? markChanged(edit.chain().getNode(), "deleted since")
-        : addRemoval(new Removal(edit.chain().withLink(link), edit.formerDots(), false));
+    FileId node = edit.chain().getNode();
+    Link link = tree.findLink(node);
+    if (link == null) {
+      return markChanged(node, "deleted since");
+    }
+    return edit.predecessors().formerDots().isEmpty() || skipIfBlocked(node, tree.resolveNode(node))
+        ? completedFuture(null)
+        : addRemoval(new Removal(edit.chain().withLink(link), edit.predecessors(), false), true);
   }
 
-  private CompletableFuture<Void> addRemoval(Removal removal) {
-    FileId node = removal.chain().getNode();
-    List<Restoration> restored =
-        restorationsByPath.computeIfAbsent(tree.resolveNode(node), _ -> new ArrayList<>(1));
+  private CompletableFuture<Void> addRemoval(Removal removal, boolean isOverwrite) {
+    FileId removedNode = removal.chain().getNode();
+    DotSet formerDots = removal.predecessors().formerDots();
+    if (formerDots.isEmpty()) {
+      return removal.isResolution()
+          ? completedFuture(null)
+          : markUnlessUndone(
+              removedNode,
+              removal.predecessors(),
+              listOtherVersions(context.index().getEntry(tree.resolveNode(removedNode))));
+    }
     int linkBits = removal.chain().link().modes().getPermissions().bits();
-    for (Dot dot : removal.formerDots().listDots()) {
+    for (Dot dot : formerDots.listDots()) {
       Version version = formerVersions.get(dot);
+      // A choice in a conflict also removes the versions of other nodes, which may have moved
+      // there.
+      FileId node =
+          version != null && plan.locations().containsKey(version.node())
+              ? version.node()
+              : removedNode;
       if (version != null && !(version.item() instanceof Item.Symlink)) {
         // The link has the chmods since the former save. No restriction is lifted.
         boolean isOwnerOnly =
             version.item().permissions().isOwnerOnly()
                 || plan.isRestricted(node)
+                || plan.isRestricted(removedNode)
                 || renamedFiles.isRestricted(version);
         version =
             version.withPermissions(
                 Permissions.of(linkBits | (isOwnerOnly ? Permissions.OWNER_ONLY : 0)));
       }
-      restored.add(new Restoration(node, version, removal.isResolution()));
+      boolean isSameNode = node.equals(removedNode);
+      restorationsByPath
+          .computeIfAbsent(tree.resolveNode(node), _ -> new ArrayList<>(1))
+          .add(
+              new Restoration(
+                  node, version, removal.isResolution() || !isSameNode, isOverwrite && isSameNode));
     }
     return completedFuture(null);
   }
@@ -281,34 +435,64 @@ final class DeviceUndo {
   private CompletableFuture<Void> restorePath(String path, List<Restoration> restored) {
     Entry entry = restorations.getEntry(path);
     List<Version> others = listOtherVersions(entry);
+    List<Version> rivals =
+        Stream.concat(
+                others.stream(),
+                restored.stream().flatMap(restoration -> Stream.ofNullable(restoration.version())))
+            .toList();
     List<Version> versions = new ArrayList<>(1);
     for (Restoration restoration : restored) {
       Version version = restoration.version();
       if (version == null) {
         report.skipPath(path, "its former version has expired");
-      } else if (others.isEmpty()
-          || restoration.isResolution()
-          || (version.item() instanceof Item.Directory && entry.showsDirectory())) {
+      } else if (!isOverwritten(version.dot(), rivals)
+          && (others.isEmpty()
+              || restoration.isResolution()
+              || (version.item() instanceof Item.Directory && entry.showsDirectory()))) {
         versions.add(version);
-      } else if (others.stream().noneMatch(version::hasContentOf)) {
+      } else if (!others.isEmpty() && others.stream().noneMatch(version::hasContentOf)) {
+        renamedFiles.addBlockedVersion(version, path, "is in use");
         reasonsByChangedNode.putIfAbsent(restoration.node(), describeWriter(others));
       }
     }
-    return versions.isEmpty()
-        ? completedFuture(null)
-        : report.observeChange(
-            Outcome.RESTORED,
-            path,
-            null,
-            tree.ensureParent(new Location(restored.getFirst().node(), "", null), path)
-                .thenCompose(_ -> writeVersions(entry, versions, others)));
+    if (versions.isEmpty()) {
+      return completedFuture(null);
+    }
+    BooleanSupplier isInPlace =
+        () -> restored.stream().allMatch(restoration -> isInPlace(restoration, path));
+    CompletableFuture<Boolean> isChanged;
+    if (!isInPlace.getAsBoolean()) {
+      isChanged = failedFuture(createChangedPathError());
+    } else if (others.isEmpty() && entry.isConflict() && !entry.showsDirectory()) {
+      isChanged = failedFuture(new IOException("the path has a conflict; resolve it first"));
+    } else {
+      isChanged =
+          tree.ensureParent(new Location(restored.getFirst().node(), "", null), path)
+              .thenCompose(_ -> writeVersions(entry, versions, others, isInPlace));
+    }
+    return report.observeChange(
+        Outcome.RESTORED,
+        path,
+        null,
+        isChanged.whenComplete((_, error) -> {
+          if (error != null) {
+            versions.forEach(
+                version -> renamedFiles.addBlockedVersion(version, path, "was not restored"));
+          }
+        }));
+  }
+
+  /** Returns false after a colleague's rename of the node or an ancestor, or a delete of it. */
+  private boolean isInPlace(Restoration restoration, String path) {
+    FileId node = restoration.node();
+    return path.equals(restoration.isOverwrite() ? tree.findPath(node) : tree.resolveNode(node));
   }
 
   /**
    * Beside {@code others}, the versions become ordinary files with the names of conflict copies.
    */
   private CompletableFuture<Boolean> writeVersions(
-      Entry entry, List<Version> versions, List<Version> others) {
+      Entry entry, List<Version> versions, List<Version> others, BooleanSupplier isInPlace) {
     CompletableFuture<Boolean> isChanged = completedFuture(false);
     for (Version version : versions) {
       if (version.item() instanceof Item.Directory(Permissions permissions)) {
@@ -330,6 +514,7 @@ final class DeviceUndo {
         isChanged =
             replaceUndone(
                     step.path(),
+                    isInPlace,
                     () ->
                         restorations.restorePath(
                             step.path(), step.version(), step.mayReplace(), Lane.BULK))
@@ -340,18 +525,24 @@ final class DeviceUndo {
   }
 
   /** The check and the start of each attempt share a loop task, so no merge can come between. */
-  private CompletableFuture<Boolean> replaceUndone(String path, BusyRetry.Attempt attempt) {
+  private CompletableFuture<Boolean> replaceUndone(
+      String path, BooleanSupplier isInPlace, BusyRetry.Attempt attempt) {
     return BusyRetry.runAttempts(
         context,
         () ->
-            listOtherVersions(restorations.getEntry(path)).isEmpty()
+            isInPlace.getAsBoolean() && listOtherVersions(restorations.getEntry(path)).isEmpty()
                 ? attempt.startAttempt()
-                : failedFuture(new IOException("the path changed during the undo")));
+                : failedFuture(createChangedPathError()));
   }
 
+  private static IOException createChangedPathError() {
+    return new IOException("the path changed during the undo; repeat the undo");
+  }
+
+  /** Returns the versions of {@code entry} that the undo must neither replace nor remove. */
   private List<Version> listOtherVersions(Entry entry) {
     return entry.getLive().stream()
-        .filter(version -> !plan.undoneDots().containsDot(version.dot()))
+        .filter(version -> !plan.isUndone(version.dot()) || retainedNodes.contains(version.node()))
         .toList();
   }
 

@@ -176,9 +176,8 @@ public final class FolderHistory implements HistoryApi {
       PointInTime.@Nullable DeleteBurst undoneBurst)
       throws IOException {
     String path = resolvePath(argument);
-    Optional<String> writeProblem = findWriteProblem.get();
-    if (output == null && writeProblem.isPresent()) {
-      throw new IOException(writeProblem.get());
+    if (output == null) {
+      requireWritable();
     }
     Dot dot = source instanceof VersionId(String versionId) ? parseVersionId(versionId) : null;
     boolean isDryRun = source.isDryRun();
@@ -250,16 +249,26 @@ public final class FolderHistory implements HistoryApi {
   @Override
   public Undo startDeviceUndo(String device, long sinceMillis, boolean isDryRun)
       throws IOException {
-    Optional<String> writeProblem = findWriteProblem.get();
-    if (writeProblem.isPresent()) {
-      throw new IOException(writeProblem.get());
-    }
+    requireWritable();
     return undoRuns.startUndo(device, sinceMillis, isDryRun);
+  }
+
+  @Override
+  public Undo confirmDeviceUndo(String previewId) throws IOException {
+    requireWritable();
+    return undoRuns.confirmPreview(previewId);
   }
 
   @Override
   public Undo getDeviceUndo(String id) throws IOException {
     return undoRuns.getUndo(id);
+  }
+
+  private void requireWritable() throws IOException {
+    Optional<String> writeProblem = findWriteProblem.get();
+    if (writeProblem.isPresent()) {
+      throw new IOException(writeProblem.get());
+    }
   }
 
   /** Validates a path. A conflict copy stands for the path that it belongs to. */

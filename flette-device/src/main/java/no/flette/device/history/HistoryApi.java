@@ -214,6 +214,12 @@ public interface HistoryApi {
   /** Starts to revert the changes that {@code device} made from {@code sinceMillis} on. */
   Undo startDeviceUndo(String device, long sinceMillis, boolean isDryRun) throws IOException;
 
+  /**
+   * Starts the undo that the dry run {@code previewId} has listed. It leaves the device's later
+   * changes, and fails without a change if the list is no longer true.
+   */
+  Undo confirmDeviceUndo(String previewId) throws IOException;
+
   /** Returns the running or last undo of a device's changes, if it has {@code id}. */
   Undo getDeviceUndo(String id) throws IOException;
 }

@@ -3,18 +3,23 @@ package no.flette.device.history;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import java.io.IOException;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Deque;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
+import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import no.flette.core.FileId;
+import no.flette.core.NodeView;
 import no.flette.core.PathKeys;
 import no.flette.device.engine.Restorations;
 import no.flette.device.history.UndoStatus.Outcome;
@@ -59,12 +64,62 @@ final class UndoMoves {
   CompletableFuture<Void> undoMoves(List<Move> moves, boolean isDryRun) {
     moves.forEach(move -> pendingMoves.put(move.chain().getNode(), move));
     return isDryRun
-        ? listSteps()
-            .thenCompose(steps ->
-                tree.visitInPages(
-                    steps, step -> reportStep(step, renameNode(step, step.targetPath()))))
+        ? listSteps().thenCompose(this::previewSteps)
         : AsyncLoop.repeatStep(
             context.getScheduler(), () -> listSteps().thenCompose(this::runRound));
+  }
+
+  /** A rename succeeds if its target is vacant, or is vacated by another one that succeeds. */
+  private CompletableFuture<Void> previewSteps(List<Step> steps) {
+    Map<String, Step> stepsByPath = indexSteps(steps);
+    Map<String, List<Step>> waitingStepsByPath = new HashMap<>();
+    Deque<Step> blocked = new ArrayDeque<>();
+    Set<Step> allowed = new LinkedHashSet<>();
+    Restorations probe = restorations.createDryRun();
+    return tree.visitInPages(
+            stepsByPath.values(),
+            step -> {
+              Step occupant = findOccupant(step, stepsByPath);
+              if (occupant != null) {
+                waitingStepsByPath
+                    .computeIfAbsent(occupant.path(), _ -> new ArrayList<>(1))
+                    .add(step);
+              } else if (isInUse(step.targetPath())) {
+                report.skipRename(step.path(), step.targetPath());
+                blocked.add(step);
+                return completedFuture(null);
+              }
+              return FolderContext.recoverFromFailure(
+                  renameNode(probe, step, step.targetPath()).thenRun(() -> allowed.add(step)),
+                  error -> {
+                    report.skipPath(step.path(), Errors.describeError(error));
+                    blocked.add(step);
+                  });
+            })
+        .thenCompose(_ -> {
+          while (!blocked.isEmpty()) {
+            for (Step waiting : waitingStepsByPath.getOrDefault(blocked.pop().path(), List.of())) {
+              if (isInUse(waiting.targetPath()) && allowed.remove(waiting)) {
+                report.skipRename(waiting.path(), waiting.targetPath());
+                blocked.add(waiting);
+              }
+            }
+          }
+          return tree.visitInPages(
+              allowed, step -> reportStep(step, renameNode(restorations, step, step.targetPath())));
+        });
+  }
+
+  /** The nodes at one path are renamed together, by the first of their steps. */
+  private static Map<String, Step> indexSteps(List<Step> steps) {
+    Map<String, Step> stepsByPath = new LinkedHashMap<>();
+    steps.forEach(step -> stepsByPath.putIfAbsent(step.path(), step));
+    return stepsByPath;
+  }
+
+  private boolean isInUse(String path) {
+    Entry entry = restorations.getEntry(path);
+    return entry.local() != null || context.filter().isOnlyOnGrid(entry);
   }
 
   private CompletableFuture<List<Step>> listSteps() {
@@ -87,8 +142,7 @@ final class UndoMoves {
 
   /** Returns whether another round is needed. */
   private CompletableFuture<Boolean> runRound(List<Step> steps) {
-    Map<String, Step> stepsByPath = new LinkedHashMap<>();
-    steps.forEach(step -> stepsByPath.putIfAbsent(step.path(), step));
+    Map<String, Step> stepsByPath = indexSteps(steps);
     List<Step> ready =
         selectIndependent(
             stepsByPath.values().stream()
@@ -153,15 +207,14 @@ final class UndoMoves {
 
   private CompletableFuture<Void> runStep(Step step) {
     pendingMoves.remove(step.move().chain().getNode());
-    Entry target = context.index().getEntry(step.targetPath());
-    if (target.local() != null || context.filter().isOnlyOnGrid(target)) {
+    if (isInUse(step.targetPath())) {
       report.skipRename(step.path(), step.targetPath());
       return completedFuture(null);
     }
     return reportStep(
         step,
         tree.ensureParent(step.move().source(), step.targetPath())
-            .thenCompose(_ -> renameNode(step, step.targetPath())));
+            .thenCompose(_ -> renameNode(restorations, step, step.targetPath())));
   }
 
   /** The temporary name keeps the extension, because a new one would make it another file. */
@@ -172,7 +225,7 @@ final class UndoMoves {
         "undo-%08x-%s"
             .formatted(context.environment().random().nextInt(), PathKeys.getName(step.path()));
     return FolderContext.recoverFromFailure(
-        renameNode(step, PathKeys.joinPath(PathKeys.getParent(step.path()), name))
+        renameNode(restorations, step, PathKeys.joinPath(PathKeys.getParent(step.path()), name))
             .thenAccept(_ -> {}),
         error -> {
           pendingMoves.remove(node);
@@ -185,14 +238,29 @@ final class UndoMoves {
     return report.observeChange(Outcome.RENAMED, path, step.targetPath(), isRenamed);
   }
 
-  private CompletableFuture<Boolean> renameNode(Step step, String targetPath) {
+  private CompletableFuture<Boolean> renameNode(
+      Restorations destination, Step step, String targetPath) {
     return BusyRetry.runAttempts(
         context,
         () -> {
           if (!step.path().equals(tree.findPath(step.move().chain().getNode()))) {
             throw new IOException("it was renamed or deleted during the undo");
           }
-          return restorations.renamePath(step.path(), targetPath, Lane.BULK);
+          if (!restorations.getEntry(step.path()).view().nodes().stream()
+              .allMatch(node -> sharesSource(node, step))) {
+            throw new IOException(
+                "another file or directory has got this name too, so it is not renamed to '%s'"
+                    .formatted(step.targetPath()));
+          }
+          return destination.renamePath(step.path(), targetPath, Lane.BULK);
         });
+  }
+
+  /** A rename on the disk takes every node of its path along. */
+  private boolean sharesSource(NodeView node, Step step) {
+    FileId moved = step.move().chain().getNode();
+    Move move = tree.findMove(node.getId());
+    return tree.isSameNode(node.getId(), moved)
+        || (move != null && tree.resolveLocation(move.source()).equals(step.targetPath()));
   }
 }

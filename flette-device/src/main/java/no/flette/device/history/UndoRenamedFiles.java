@@ -3,32 +3,51 @@ package no.flette.device.history;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Stream;
 import no.flette.core.Hash;
 import no.flette.core.Item;
 import no.flette.core.Version;
-import org.jspecify.annotations.Nullable;
+import no.flette.device.index.rows.Entry;
 
 /**
  * Relates the files that an undo removes to those that it restores, by their content. A rename that
  * changes the extension or replaces a file is published as a new node and an unrelated delete.
  */
 final class UndoRenamedFiles {
-  private final Map<Hash, String> occupiedPathsByHash = new HashMap<>();
+  private final Map<Hash, String> reasonsByBlockedHash = new HashMap<>();
+  private final Set<Hash> deletedHashes = new HashSet<>();
   private final Set<Hash> restrictedHashes = new HashSet<>();
 
-  /** Records that the deleted {@code version} cannot return, because another file has its path. */
-  void addOccupiedPath(Version version, String path) {
+  /** Records that the undo is to restore the deleted {@code version}. */
+  void addDeletedVersion(Version version) {
     if (version.item() instanceof Item.File file) {
-      occupiedPathsByHash.put(file.content().hash(), path);
+      deletedHashes.add(file.content().hash());
     }
   }
 
-  /** Returns the occupied path that had the content of {@code version}, if any. */
-  @Nullable String findOccupiedPath(Version version) {
+  boolean hasDeletedContent(Version version) {
     return version.item() instanceof Item.File file
-        ? occupiedPathsByHash.get(file.content().hash())
-        : null;
+        && deletedHashes.contains(file.content().hash());
+  }
+
+  /** Records that {@code version} does not return to {@code path}, which has {@code problem}. */
+  void addBlockedVersion(Version version, String path, String problem) {
+    if (version.item() instanceof Item.File file) {
+      reasonsByBlockedHash.put(
+          file.content().hash(), "its former path '%s' %s".formatted(path, problem));
+    }
+  }
+
+  /** Returns why the file of {@code entry} must stay, if it has the content of such a version. */
+  Optional<String> findBlockage(Entry entry) {
+    return entry.getLive().stream()
+        .flatMap(version ->
+            version.item() instanceof Item.File file
+                ? Stream.ofNullable(reasonsByBlockedHash.get(file.content().hash()))
+                : Stream.empty())
+        .findFirst();
   }
 
   /** Records that the undo removes an owner-only file with {@code version}. */

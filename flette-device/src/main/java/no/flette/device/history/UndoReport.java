@@ -19,7 +19,23 @@ final class UndoReport {
   private final Map<Outcome, Long> counts = new EnumMap<>(Outcome.class);
   private final List<PathOutcome> paths = new ArrayList<>();
 
+  private long resolvedCount;
+
+  /** The sum of the hashes of all outcomes, which arrive in any order. */
+  private long digest;
+
+  void countResolution() {
+    resolvedCount++;
+  }
+
+  long getDigest() {
+    return digest;
+  }
+
   void addOutcome(PathOutcome path) {
+    // The reason of a skip can change while its path stays as it is.
+    digest +=
+        NewPathRemover.hashPath(path.outcome() == Outcome.SKIPPED ? path.path() : path.toString());
     if (counts.merge(path.outcome(), 1L, Long::sum) <= MAX_LISTED_PATH_COUNT) {
       paths.add(path);
     }
@@ -54,6 +70,7 @@ final class UndoReport {
         getCount(Outcome.REMOVED),
         getCount(Outcome.RENAMED),
         getCount(Outcome.CHANGED_SINCE),
+        resolvedCount,
         getCount(Outcome.SKIPPED));
   }
 

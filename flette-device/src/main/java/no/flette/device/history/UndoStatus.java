@@ -34,9 +34,13 @@ public record UndoStatus(
     }
   }
 
-  /** The number of paths with each {@link Outcome}. */
+  /**
+   * The number of paths with each {@link Outcome}.
+   *
+   * @param resolved those of {@code changedSince} whose conflict the undo has resolved
+   */
   public record Counts(
-      long restored, long removed, long renamed, long changedSince, long skipped) {}
+      long restored, long removed, long renamed, long changedSince, long resolved, long skipped) {}
 
   /**
    * The result for one path.

@@ -74,6 +74,16 @@ final class UndoTree {
     return movesByNode.containsKey(node);
   }
 
+  UndoPlan.@Nullable Move findMove(FileId node) {
+    return movesByNode.get(node);
+  }
+
+  /** Returns whether {@code recorded}, which may be an ID of log format 2, names {@code shown}. */
+  boolean isSameNode(FileId shown, FileId recorded) {
+    StoredNode node = tree.findShownNode(recorded);
+    return node != null && node.id().equals(shown);
+  }
+
   Collection<UndoPlan.Move> listMoves() {
     return movesByNode.values();
   }

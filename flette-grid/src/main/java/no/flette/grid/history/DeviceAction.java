@@ -12,11 +12,13 @@ import org.jspecify.annotations.Nullable;
 /**
  * The part of a {@link LogRecord} that an undo needs.
  *
+ * @param contextSize the number of dots that the device knew. It grows along every causal chain,
+ *     unlike the times, and the dots of its interleaved lanes.
  * @param isDirectory false in a REMOVE, which has no item
  */
 record DeviceAction(
     Dot dot,
-    long timeMillis,
+    long contextSize,
     Kind kind,
     Chain chain,
     boolean isDirectory,
@@ -31,7 +33,7 @@ record DeviceAction(
   }
 
   /** Returns null for a record that changes neither content nor a name by itself. */
-  static @Nullable DeviceAction ofRecord(Dot dot, LogRecord record) {
+  static @Nullable DeviceAction ofRecord(Dot dot, long contextSize, LogRecord record) {
     Kind kind =
         switch (record.change()) {
           case Change.Save save ->
@@ -45,7 +47,7 @@ record DeviceAction(
         ? null
         : new DeviceAction(
             dot,
-            record.timeMillis(),
+            contextSize,
             kind,
             record.chain(),
             record.findItem() instanceof Item.Directory,

@@ -4,9 +4,9 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.concurrent.CompletableFuture;
 import no.flette.core.Chain;
 import no.flette.core.Change;
+import no.flette.core.CheckpointEntry;
 import no.flette.core.CommittedSegment;
 import no.flette.core.Dot;
 import no.flette.core.FileId;
@@ -41,14 +41,12 @@ final class UndoLinkReader {
     plan.moves().forEach(move -> movesByNode.put(move.chain().getNode(), move));
   }
 
-  CompletableFuture<UndoPlan> readPlan(RetainedHistory history) {
-    return history
-        .readBaseEntries(entry -> PathChange.listBaseChanges(entry).forEach(this::addChange))
-        .thenCompose(_ -> history.readSegments(this::addSegment))
-        .thenApply(_ -> completePlan());
+  void addBaseEntry(CheckpointEntry entry) {
+    PathChange.listBaseChanges(entry).forEach(this::addChange);
   }
 
-  private void addSegment(CommittedSegment committed) {
+  void addSegment(CommittedSegment committed) {
+
     for (int index = 0; index < committed.segment().records().size(); index++) {
       addChange(PathChange.ofRecord(committed, index));
     }
@@ -101,7 +99,7 @@ final class UndoLinkReader {
     }
   }
 
-  private UndoPlan completePlan() {
+  UndoPlan completePlan() {
     List<Move> moves = plan.moves().stream().map(this::bindSource).toList();
     Map<FileId, Location> locations = new HashMap<>(plan.locations());
     for (Move move : moves) {
@@ -114,7 +112,14 @@ final class UndoLinkReader {
     }
     locations.replaceAll((node, location) ->
         new Location(location.parent(), location.path(), findRestrictionDot(node)));
-    return new UndoPlan(plan.undoneDots(), plan.edits(), plan.removals(), moves, locations);
+    return new UndoPlan(
+        plan.undoneDots(),
+        plan.chosenDots(),
+        plan.overwrittenDots(),
+        plan.edits(),
+        plan.removals(),
+        moves,
+        locations);
   }
 
   /** The source stays a path if no record has the former link, as in log format 2. */

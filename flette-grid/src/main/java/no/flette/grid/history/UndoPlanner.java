@@ -1,7 +1,6 @@
 package no.flette.grid.history;
 
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -13,27 +12,20 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Stream;
 import no.flette.core.Chain;
-import no.flette.core.Dot;
 import no.flette.core.DotSet;
 import no.flette.core.FileId;
 import no.flette.core.Link;
 import no.flette.core.PathKeys;
-import no.flette.grid.history.UndoPlan.Edit;
 import no.flette.grid.history.UndoPlan.Location;
 import no.flette.grid.history.UndoPlan.Move;
-import no.flette.grid.history.UndoPlan.Removal;
 import org.jspecify.annotations.Nullable;
 
-/** Reduces one device's actions to their net effect. Pure. */
+/** Reduces one device's actions to their net effect on names and positions. Pure. */
 final class UndoPlanner {
   private record Rename(String sourcePath, String targetPath) {}
 
-  private final Map<Dot, DotSet> formerDotsBySave = new HashMap<>();
-  private final Map<FileId, DeviceAction> lastSaves = new LinkedHashMap<>();
-  private final Set<Dot> overwrittenDots = new HashSet<>();
   private final Set<Rename> directoryRenames = new HashSet<>();
-  private final List<Removal> removals = new ArrayList<>();
-  private final Map<FileId, Chain> lastChains = new HashMap<>();
+
   private final Map<FileId, Location> locations = new HashMap<>();
   private final Map<FileId, Move> moves = new LinkedHashMap<>();
 
@@ -45,41 +37,27 @@ final class UndoPlanner {
 
   private UndoPlanner() {}
 
+  /** Returns a plan without edits and removals, for {@code actions} in causal order. */
   static UndoPlan createPlan(List<DeviceAction> actions) {
     UndoPlanner planner = new UndoPlanner();
-    Map<Long, Long> startMillisByReplica = new HashMap<>();
     for (DeviceAction action : actions) {
-      startMillisByReplica.merge(action.dot().replicaId(), action.timeMillis(), Math::min);
       if (action.isDirectory() && action.sourcePath() != null) {
         planner.directoryRenames.add(new Rename(action.sourcePath(), action.chain().getPath()));
       }
     }
-    actions.stream()
-        .sorted(
-            Comparator.comparingLong((DeviceAction action) ->
-                    startMillisByReplica.getOrDefault(action.dot().replicaId(), 0L))
-                .thenComparing(DeviceAction::dot))
-        .forEachOrdered(planner::addAction);
-    return planner.toPlan(DotSet.ofDots(actions.stream().map(DeviceAction::dot).toList()));
-  }
-
-  private UndoPlan toPlan(DotSet undoneDots) {
-    List<Edit> edits =
-        lastSaves.values().stream()
-            // The SAVE of a renamed implied directory creates nothing.
-            .filter(save -> !save.isDirectory() || save.kind() == DeviceAction.Kind.CREATE)
-            .map(save ->
-                new Edit(
-                    save.dot(),
-                    lastChains.getOrDefault(save.getNode(), save.chain()),
-                    save.isDirectory(),
-                    getFormerDots(List.of(save.dot()))))
-            .toList();
-    return new UndoPlan(undoneDots, edits, removals, List.copyOf(moves.values()), locations);
+    actions.forEach(planner::addAction);
+    return new UndoPlan(
+        DotSet.ofDots(actions.stream().map(DeviceAction::dot).toList()),
+        DotSet.EMPTY,
+        DotSet.EMPTY,
+        List.of(),
+        List.of(),
+        List.copyOf(planner.moves.values()),
+        planner.locations);
   }
 
   private void addAction(DeviceAction action) {
-    addVersions(action);
+
     Move move = moves.get(action.getNode());
     boolean isRename =
         action.sourcePath() != null
@@ -87,7 +65,7 @@ final class UndoPlanner {
     if (move != null && !isConsecutive(move.chain().link(), action.chain().link(), isRename)) {
       moves.remove(action.getNode());
     }
-    lastChains.put(action.getNode(), action.chain());
+
     for (Chain chain = action.chain(); chain != null; chain = chain.parent()) {
       boolean isOwnerOnly = chain.link().modes().getPermissions().isOwnerOnly();
       locations.put(
@@ -102,34 +80,6 @@ final class UndoPlanner {
         setSource(child, action.getNode(), "");
       }
     }
-  }
-
-  private void addVersions(DeviceAction action) {
-    List<Dot> replacedDots = action.predecessors().listDots();
-    lastSaves.computeIfPresent(
-        action.getNode(),
-        (_, save) ->
-            action.kind() == DeviceAction.Kind.KEEP && !replacedDots.contains(save.dot())
-                ? save
-                : null);
-    if (action.isSave()) {
-      overwrittenDots.addAll(replacedDots);
-      formerDotsBySave.put(action.dot(), getFormerDots(replacedDots));
-      lastSaves.put(action.getNode(), action);
-      return;
-    }
-    // One action on a conflict writes a record for each node, and each lists the same versions.
-    DotSet formerDots = getFormerDots(replacedDots.stream().filter(overwrittenDots::add).toList());
-    if (!formerDots.isEmpty()) {
-      removals.add(
-          new Removal(action.chain(), formerDots, action.kind() != DeviceAction.Kind.REMOVE));
-    }
-  }
-
-  private DotSet getFormerDots(List<Dot> dots) {
-    return dots.stream()
-        .map(dot -> formerDotsBySave.getOrDefault(dot, DotSet.of(dot)))
-        .reduce(DotSet.EMPTY, DotSet::computeUnion);
   }
 
   /** Returns false if another device has renamed the node between the two links. */

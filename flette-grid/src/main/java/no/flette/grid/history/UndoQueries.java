@@ -3,10 +3,13 @@ package no.flette.grid.history;
 import java.io.IOException;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
+import no.flette.core.CheckpointEntry;
 import no.flette.core.CommittedSegment;
 import no.flette.core.Dot;
 import no.flette.core.DotSet;
@@ -31,34 +34,75 @@ public final class UndoQueries {
     }
   }
 
+  /** A plan that still needs the records of all devices. */
+  private record Draft(UndoPlan plan, UndoLinkReader links, UndoVersionGraph versions) {
+    void addBaseEntry(CheckpointEntry entry) {
+      links.addBaseEntry(entry);
+      versions.addBaseEntry(entry);
+    }
+
+    void addSegment(CommittedSegment committed) {
+      links.addSegment(committed);
+      versions.addSegment(committed.segment());
+    }
+
+    UndoPlan completePlan() {
+      return versions.completePlan(links.completePlan());
+    }
+  }
+
   private UndoQueries() {}
 
-  /** Plans the undo of the records of {@code device} with times from {@code sinceMillis} on. */
+  /**
+   * Plans the undo of the records of {@code device} with times from {@code sinceMillis} on.
+   *
+   * @param isSelected excludes further records, which then count as a colleague's
+   */
   public static CompletableFuture<UndoPlan> readPlan(
-      LogSearch search, Scheduler scheduler, String device, long sinceMillis) {
+      LogSearch search,
+      Scheduler scheduler,
+      String device,
+      long sinceMillis,
+      Predicate<Dot> isSelected) {
     return RetainedHistory.runQuery(
             search,
             new FileScope(""),
-            history -> new ActionReader(history, device, sinceMillis).readActions())
+            history -> new ActionReader(history, device, sinceMillis, isSelected).readActions())
         .thenCompose(Result::requireComplete)
-        .thenCompose(
-            actions -> scheduler.offloadWork(Lane.BULK, () -> UndoPlanner.createPlan(actions)))
-        .thenCompose(plan -> readLinks(search, plan, device, sinceMillis));
+        .thenCompose(actions ->
+            scheduler.offloadWork(Lane.BULK, () -> createDraft(actions, device, sinceMillis)))
+        .thenCompose(draft -> completeDraft(search, scheduler, draft));
   }
 
-  private static CompletableFuture<UndoPlan> readLinks(
-      LogSearch search, UndoPlan plan, String device, long sinceMillis) {
-    if (plan.moves().isEmpty() && plan.collectFormerDots().isEmpty()) {
-      return CompletableFuture.completedFuture(plan);
+  private static Draft createDraft(List<DeviceAction> actions, String device, long sinceMillis) {
+    List<DeviceAction> sorted =
+        actions.stream()
+            .sorted(
+                Comparator.comparingLong(DeviceAction::contextSize)
+                    .thenComparing(DeviceAction::dot))
+            .toList();
+    UndoPlan plan = UndoPlanner.createPlan(sorted);
+    return new Draft(
+        plan,
+        new UndoLinkReader(plan, device, sinceMillis),
+        new UndoVersionGraph(sorted, plan.undoneDots()));
+  }
+
+  private static CompletableFuture<UndoPlan> completeDraft(
+      LogSearch search, Scheduler scheduler, Draft draft) {
+    if (draft.plan().undoneDots().isEmpty()) {
+      return CompletableFuture.completedFuture(draft.plan());
     }
     return RetainedHistory.runQuery(
             search,
             new FileScope(""),
             history ->
-                new UndoLinkReader(plan, device, sinceMillis)
-                    .readPlan(history)
-                    .thenApply(completed -> new Result<>(completed, history.listProblems())))
-        .thenCompose(Result::requireComplete);
+                history
+                    .readBaseEntries(draft::addBaseEntry)
+                    .thenCompose(_ -> history.readSegments(draft::addSegment))
+                    .thenApply(_ -> new Result<>(draft, history.listProblems())))
+        .thenCompose(Result::requireComplete)
+        .thenCompose(_ -> scheduler.offloadWork(Lane.BULK, draft::completePlan));
   }
 
   /** Returns the versions with {@code dots}, without those that have expired. */
@@ -76,11 +120,14 @@ public final class UndoQueries {
     private final RetainedHistory history;
     private final String device;
     private final long sinceMillis;
+    private final Predicate<Dot> isSelected;
     private final List<DeviceAction> actions = new ArrayList<>();
     private long lastLegacyMillis = Long.MIN_VALUE;
 
-    ActionReader(RetainedHistory history, String device, long sinceMillis) {
+    ActionReader(
+        RetainedHistory history, String device, long sinceMillis, Predicate<Dot> isSelected) {
       this.history = history;
+      this.isSelected = isSelected;
       this.device = device;
       this.sinceMillis = sinceMillis;
     }
@@ -98,10 +145,12 @@ public final class UndoQueries {
     @Override
     public void onSegment(CommittedSegment committed) {
       Segment segment = committed.segment();
+      long contextSize = segment.context().countDots();
       for (int index = 0; index < segment.records().size(); index++) {
         LogRecord record = segment.records().get(index);
-        DeviceAction action = DeviceAction.ofRecord(segment.getDot(index), record);
+        DeviceAction action = DeviceAction.ofRecord(segment.getDot(index), contextSize, record);
         if (action != null
+            && isSelected.test(action.dot())
             && record.timeMillis() >= sinceMillis
             && committed.author().equals(device)) {
           actions.add(action);

@@ -76,22 +76,28 @@ abstract class BaseHistoryScenarioTest extends BaseScenarioTest {
   }
 
   /**
-   * Runs commands such as {@code mv A B; beta rm C}, on {@code gamma} unless they name {@code
-   * beta}. No time passes between commands that "&&" joins.
+   * Runs commands such as {@code mv A B; beta rm C}, on {@code gamma} unless they name {@code beta}
+   * or {@code alpha}. No time passes between commands that "&&" joins.
    */
   final void runCommands(String commands) throws IOException {
+    runCommandsWithoutSync(commands);
+    cluster.awaitSynced();
+  }
+
+  /** Like {@link #runCommands}, if a device may still be paused at the end. */
+  final void runCommandsWithoutSync(String commands) throws IOException {
     for (String group : commands.split("; ", -1)) {
       for (String command : group.split(" && ", -1)) {
         runCommand(command);
       }
       runFor(40);
     }
-    cluster.awaitSynced();
   }
 
   private void runCommand(String command) throws IOException {
-    SimulatedDevice device = command.startsWith("beta ") ? beta : gamma;
-    String[] words = command.replace("beta ", "").split(" ", -1);
+    SimulatedDevice device =
+        command.startsWith("beta ") ? beta : command.startsWith("alpha ") ? alpha : gamma;
+    String[] words = command.replaceFirst("^(alpha|beta) ", "").split(" ", -1);
     switch (words[0]) {
       case "write" -> device.writeText(words[1], words[2]);
       case "mv" -> device.getDisk().renamePath(words[1], words[2]);
@@ -102,6 +108,8 @@ abstract class BaseHistoryScenarioTest extends BaseScenarioTest {
       case "unrestrict" -> device.getDisk().setPermissions(words[1], Permissions.DEFAULT);
       case "executable" ->
           device.getDisk().setPermissions(words[1], Permissions.of(Permissions.EXECUTABLE));
+      case "keep" -> resolveConflict(device, words[1], findPath(device, words[2]));
+      case "reject" -> device.getDisk().deleteRecursively(findPath(device, words[1]));
       case "pause", "resume" -> setPaused(device, words[0].equals("pause"));
       default -> throw new IllegalArgumentException("unknown command: " + command);
     }

@@ -1,0 +1,176 @@
+package no.flette.testkit.scenario;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import no.flette.device.history.UndoStatus;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** {@code alpha} undoes what {@code gamma} did concurrently with its colleagues. */
+class UndoPredecessorScenarioTest extends BaseHistoryScenarioTest {
+  /** The columns are the commands before and after the time, the tree and the skipped paths. */
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          pause; beta rm a.dwg        | write a.dwg x; resume                                               |                 | 0
+                                      | pause; beta write a.dwg y; beta rm a.dwg; write a.dwg x; resume     |                 | 0
+                                      | pause; beta rm a.dwg; rm a.dwg; resume                              |                 | 0
+                                      | pause; beta write a.dwg y; write a.dwg x; resume; keep a.dwg x      | a.dwg=y         | 0
+                                      | pause; beta write a.dwg y; write a.dwg x; resume; keep a.dwg y      | a.dwg=y         | 0
+                                      | pause; beta write a.dwg y; write a.dwg x; resume; reject y          | a.dwg=y         | 0
+                                      | pause; beta write a.dwg y; write a.dwg x; resume; reject x          | a.dwg=y         | 0
+                                      | pause; beta write a.dwg y; write a.dwg x; resume; rm D; write a.dwg z | a.dwg=y       | 0
+                                      | pause; beta write a.dwg y; write a.dwg x; resume; beta reject y     | a.dwg=x         | 0
+                                      | pause; beta write n.dwg y; write n.dwg x; resume; beta reject y     | a.dwg=a n.dwg=x | 0
+                                      | pause; beta write n.dwg y; mv a.dwg n.dwg; resume; keep n.dwg a     | a.dwg=a n.dwg=y | 0
+                                      | pause; beta write n.dwg y; mv a.dwg n.dwg; resume; keep n.dwg y     | a.dwg=a n.dwg=y | 0
+          beta pause; beta rm a.dwg; alpha mv a.dwg b.dwg; beta resume | write b.dwg x                      | b.dwg=a         | 0
+          beta pause; beta rm a.dwg; alpha mv a.dwg b.dwg; beta resume | rm b.dwg                           | b.dwg=a         | 0
+                                      | mv a.dwg a.bak; beta write a.dwg y; rm D                            | a.bak=a a.dwg=y | 1
+          """)
+  void restoresWhatWouldBeShownWithoutTheDevice(
+      @Nullable String earlierCommands, String commands, @Nullable String tree, int skippedCount)
+      throws IOException {
+    UndoStatus status = undoCommands(earlierCommands, commands);
+
+    Map<String, String> expected = new TreeMap<>(Map.of("D/d.dwg", "d"));
+    for (String file : tree == null ? new String[0] : tree.split(" ", -1)) {
+      expected.put(file.split("=", -1)[0], file.split("=", -1)[1]);
+    }
+    assertThat(status.counts().skipped()).as("%s", status).isEqualTo(skippedCount);
+    assertEverywhere(expected);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          beta pause; alpha write a.dwg p; alpha write a.dwg q; beta write a.dwg y; beta resume | write a.dwg x
+          | pause; mv a.dwg n.dwg; beta write n.dwg p; beta write n.dwg y; resume
+          | pause; mv a.dwg n.dwg; write n.dwg x; beta write n.dwg p; beta write n.dwg y; resume
+          | pause; mv D E; beta write E/n.dwg y; resume
+          | mv D E; beta write D/n.dwg y
+          """)
+  void skipsWhatWouldChangeTheFileOfAColleague(@Nullable String earlierCommands, String commands)
+      throws IOException {
+    long sinceMillis = runHistory(earlierCommands, commands);
+    Map<String, String> before = beta.readAllTexts();
+
+    assertThat(undoAfterDryRun(sinceMillis).counts().skipped()).isPositive();
+
+    cluster.awaitSynced();
+    assertThat(beta.readAllTexts()).isEqualTo(before);
+  }
+
+  /** An import and single saves are in two replicas, whose dots do not show their order. */
+  @Test
+  void followsVersionsAcrossLanes() throws IOException {
+    long sinceMillis = runHistory(null, "write a.dwg x");
+    for (int index = 0; index < 120; index++) {
+      gamma.writeText("Import/" + index + ".dwg", "imported " + index);
+    }
+    cluster.awaitSynced();
+    runCommands(
+        "beta write Import/119.dwg y; write Import/119.dwg x; rm Import/118.dwg; write Import/117.dwg x");
+
+    undoAfterDryRun(sinceMillis);
+
+    assertEverywhere(Map.of("a.dwg", "a", "D/d.dwg", "d", "Import/119.dwg", "y"));
+  }
+
+  @Test
+  void renamedFileStaysIfItsFormerPathIsNotSynced() throws IOException {
+    long sinceMillis = runHistory(null, "mv D/d.dwg d.bak");
+    restartWithSelection(alpha, List.of(), List.of("D"));
+    cluster.awaitSynced();
+
+    assertThat(undoAfterDryRun(sinceMillis).counts().skipped()).isEqualTo(2);
+
+    cluster.awaitSynced();
+    assertThat(beta.readAllTexts()).isEqualTo(Map.of("a.dwg", "a", "d.bak", "d"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"mv a.dwg b.dwg", "write b.dwg x"})
+  void skipsAnOpenDocument(String commands) throws IOException {
+    long sinceMillis = runHistory(null, commands);
+    alpha.writeText("b.dwl", "lock");
+    cluster.awaitSynced();
+
+    assertThat(undoAfterDryRun(sinceMillis).counts().skipped()).isOne();
+
+    assertThat(alpha.listEntries()).containsKey("b.dwg");
+  }
+
+  @Test
+  void confirmedPreviewLeavesLaterChanges() throws IOException {
+    String previewId = runUndo(runHistory(null, "write a.dwg x"), true).id();
+    runCommands("write D/d.dwg later; write n.dwg new");
+
+    assertThat(confirmPreview(previewId).error()).isNull();
+
+    assertEverywhere(Map.of("a.dwg", "a", "D/d.dwg", "later", "n.dwg", "new"));
+  }
+
+  @Test
+  void outdatedPreviewChangesNothing() throws IOException {
+    String previewId =
+        runUndo(runHistory(null, "write a.dwg x; write N/n.dwg x; beta write N/m.dwg y"), true)
+            .id();
+    runCommands("beta rm N/m.dwg");
+
+    assertThat(confirmPreview(previewId).error()).contains("preview the undo again");
+
+    assertEverywhere(Map.of("a.dwg", "x", "D/d.dwg", "d", "N/n.dwg", "x"));
+  }
+
+  private UndoStatus confirmPreview(String previewId) throws IOException {
+    return alpha.awaitResult(
+        () -> getHistory(alpha).confirmDeviceUndo(previewId).awaitCompletion());
+  }
+
+  private UndoStatus undoCommands(@Nullable String earlierCommands, String commands)
+      throws IOException {
+    return undoAfterDryRun(runHistory(earlierCommands, commands));
+  }
+
+  /** Returns the time between the two series of commands. */
+  private long runHistory(@Nullable String earlierCommands, String commands) throws IOException {
+    writeFiles(alpha, Map.of("a.dwg", "a", "D/d.dwg", "d"));
+    if (earlierCommands != null) {
+      runCommandsWithoutSync(earlierCommands);
+    }
+    runFor(1);
+    long sinceMillis = alpha.getEnvironment().clock().getWallMillis();
+    runFor(1);
+    runCommands(commands);
+    return sinceMillis;
+  }
+
+  private UndoStatus undoAfterDryRun(long sinceMillis) throws IOException {
+    UndoStatus preview = runUndo(sinceMillis, true);
+    UndoStatus status = runUndo(sinceMillis, false);
+    assertThat(preview.counts()).as("%s against %s", preview, status).isEqualTo(status.counts());
+    return status;
+  }
+
+  private UndoStatus runUndo(long sinceMillis, boolean isDryRun) throws IOException {
+    UndoStatus status =
+        alpha.awaitResult(() ->
+            getHistory(alpha)
+                .startDeviceUndo(gamma.getDeviceName(), sinceMillis, isDryRun)
+                .awaitCompletion());
+    assertThat(status.error()).isNull();
+    return status;
+  }
+}
