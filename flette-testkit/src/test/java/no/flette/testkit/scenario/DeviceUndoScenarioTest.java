@@ -233,18 +233,19 @@ class DeviceUndoScenarioTest extends BaseHistoryScenarioTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"mv, A/a.bak", "replace, A/b.dwg"})
-  void interruptedUndoLiftsNoLaterRestriction(String command, String path) throws IOException {
+  @CsvSource({"mv, A/a.bak, true", "replace, A/b.dwg, false"})
+  void interruptedUndoLiftsNoLaterRestriction(String command, String path, boolean isRestoredFirst)
+      throws IOException {
     writeFiles(alpha, FILES);
     long sinceMillis = markTime().timeMillis();
-    // The undo reverts the rename of B between the removal and the restore.
+    // The undo reverts the rename of B between the removal of a needed path and the restore.
     runCommands("mv B Z; %s A/a.dwg %s; beta restrict %s".formatted(command, path, path));
     alpha.awaitResult(() ->
         completedFuture(
             getHistory(alpha).startDeviceUndo(gamma.getDeviceName(), sinceMillis, false)));
     waitUntil(() -> !beta.listEntries().containsKey(path));
     alpha.getNode().crashNode();
-    assertThat(alpha.listEntries()).doesNotContainKey("A/a.dwg");
+    assertThat(alpha.listEntries().containsKey("A/a.dwg")).isEqualTo(isRestoredFirst);
     alpha.startProcess();
     cluster.awaitSynced();
 
