@@ -23,6 +23,13 @@ def start_mount(device, mount_point):
     return process
 
 
+def has_request_to_itself(process, duration_seconds):
+    """A process that is killed during such a request never ends."""
+    thread_id = sorted(map(int, os.listdir(f"/proc/{process.pid}/task")))[1]
+    with open(f"/proc/{process.pid}/task/{thread_id}/wchan", "rb", buffering=0) as wait_channel:
+        return wait_until(lambda: os.pread(wait_channel.fileno(), 64, 0) == b"request_wait_answer", duration_seconds, 0)
+
+
 def check_listing(mount, laptop, desktop):
     def describe_tree(root):
         return {str(path.relative_to(root)): (path.lstat().st_mode, path.is_file() and path.stat().st_size,
@@ -103,6 +110,7 @@ def run_mount(cluster, laptop, desktop):
     mount = cluster.temporary_directory / "mount"
     process = start_mount(laptop, mount)
     try:
+        check_equal("the mount calls itself", has_request_to_itself(process, 3), False)
         check_listing(mount, laptop, desktop)
         process.kill()
         process.wait()

@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.time.temporal.ChronoUnit;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import no.flette.core.PathKeys;
 import no.flette.device.DeviceApi;
 import no.flette.device.ondemand.OnDemandFiles;
 import no.flette.platform.Futures;
@@ -34,6 +35,17 @@ record OnDemandRoutes(DeviceApi device, LoopBridge loop) {
         request -> awaitResult(request, (files, path) -> files.getAbsentEntries().findEntry(path)),
         "GET files/absent",
         this::listAbsentChildren,
+        "GET files/rename-check",
+        this::checkRename,
+        "POST files/unseen",
+        request ->
+            awaitResult(
+                request,
+                (files, path) ->
+                    files
+                        .getUnseenVersions()
+                        .markPath(path)
+                        .thenApply(_ -> new ApiMessages.Empty())),
         "GET files/pins",
         this::listPins);
   }
@@ -42,6 +54,12 @@ record OnDemandRoutes(DeviceApi device, LoopBridge loop) {
     String cursor = request.getParameter("after");
     return awaitResult(
         request, (files, path) -> files.getAbsentEntries().listChildren(path, cursor));
+  }
+
+  private Object checkRename(ApiRequest request) throws IOException {
+    String target = PathKeys.normalizePath(request.getParameter("target"));
+    return awaitResult(
+        request, (files, path) -> files.getAbsentEntries().checkRename(path, target));
   }
 
   private Object listPins(ApiRequest request) throws IOException {

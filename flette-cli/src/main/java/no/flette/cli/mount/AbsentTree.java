@@ -14,6 +14,7 @@ import no.flette.core.PathKeys;
 import no.flette.device.ondemand.AbsentEntries.AbsentEntry;
 import no.flette.device.ondemand.AbsentEntries.Listing;
 import no.flette.device.ondemand.AbsentEntries.Lookup;
+import no.flette.device.ondemand.AbsentEntries.RenameCheck;
 import org.jspecify.annotations.Nullable;
 
 /** The entries that only the daemon has. Thread-safe. */
@@ -49,7 +50,9 @@ final class AbsentTree {
     AbsentEntry entry = entriesByPath.get(path);
     if (entry == null) {
       entry = lookUpPath(path).entry();
-      if (entry != null) {
+      if (entry != null && !PathKeys.getName(entry.path()).equals(PathKeys.getName(path))) {
+        return null; // A download would create the name in another Unicode normalization form.
+      } else if (entry != null) {
         entriesByPath.put(path, entry);
         if (PathKeys.getParent(path).equals(listedDirectory)) {
           // `ls -l` asks for the following entries next.
@@ -90,18 +93,22 @@ final class AbsentTree {
     }
   }
 
-  /** Waits until the absent entries have followed the rename of {@code oldDirectory}. */
-  void awaitRename(String oldDirectory) throws IOException {
-    boolean isCaptured =
-        new Deadline(CAPTURE_TIMEOUT).pollUntil(() -> !lookUpPath(oldDirectory).hasRow());
-    if (!isCaptured) {
-      throw new IOException(
-          "the daemon has not yet seen the rename of '%s'".formatted(oldDirectory));
-    }
+  RenameCheck checkRename(String source, String target) throws IOException {
+    return client.sendLongRequest(
+        "GET",
+        "files/rename-check",
+        Map.of("folder", folderName, "path", source, "target", target),
+        RenameCheck.class);
   }
 
-  boolean isSynced(String directory) throws IOException {
-    return lookUpPath(directory).isSynced();
+  /** Returns whether the daemon has captured the removal of {@code path} before the timeout. */
+  boolean awaitRemoval(String path) throws IOException {
+    return new Deadline(CAPTURE_TIMEOUT).pollUntil(() -> !lookUpPath(path).hasRow());
+  }
+
+  /** Makes the next save at {@code path} conflict with the version that is installed there. */
+  void markUnseen(String path) throws IOException {
+    sendRequest("POST", "files/unseen", path, "", ApiMessages.Empty.class);
   }
 
   void clearCache() {
@@ -115,7 +122,7 @@ final class AbsentTree {
     return cache.entriesByPath();
   }
 
-  private Lookup lookUpPath(String path) throws IOException {
+  Lookup lookUpPath(String path) throws IOException {
     return sendRequest("GET", "files/entry", path, "", Lookup.class);
   }
 

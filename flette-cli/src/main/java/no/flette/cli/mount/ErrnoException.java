@@ -11,6 +11,7 @@ final class ErrnoException extends IOException {
   static final int EACCES = 13;
   static final int EBUSY = 16;
   static final int EINVAL = 22;
+  static final int ENAMETOOLONG = 36;
   static final int ENOTEMPTY = 39;
   static final int EILSEQ = 84;
 

@@ -44,7 +44,11 @@ record FileStatus(
   }
 
   static FileStatus readDescriptor(int descriptor) throws IOException {
-    return Objects.requireNonNull(readStatus(Path.of("/proc/self/fd/" + descriptor)));
+    return Objects.requireNonNull(readStatus(getDescriptorPath(descriptor)));
+  }
+
+  static Path getDescriptorPath(int descriptor) {
+    return Path.of("/proc/self/fd/" + descriptor);
   }
 
   /** {@code root} supplies the owner, and the time of a directory. */
@@ -63,8 +67,23 @@ record FileStatus(
     return new FileStatus(mode, 0, entry.size(), root.userId(), root.groupId(), time, time);
   }
 
+  /** Hides what a download changes, which {@code tar} would report as a concurrent change. */
+  FileStatus withDirectoryConstants(FileStatus root) {
+    return isDirectory()
+        ? new FileStatus(mode, inode, 0, userId, groupId, modified, root.changed())
+        : this;
+  }
+
   boolean isDirectory() {
     return Stat.S_ISDIR.test(mode);
+  }
+
+  boolean isFile() {
+    return Stat.S_ISREG.test(mode);
+  }
+
+  boolean hasSizeAndTimeOf(FileStatus other) {
+    return isFile() && other.isFile() && size == other.size && modified.equals(other.modified);
   }
 
   void writeTo(Stat stat) throws ReflectiveOperationException {

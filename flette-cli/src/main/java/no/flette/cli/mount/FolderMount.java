@@ -6,10 +6,13 @@ import java.io.IOException;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.UUID;
 import java.util.function.Consumer;
+import java.util.function.IntSupplier;
 import java.util.stream.Stream;
 import no.flette.cli.api.DeviceClient;
 import no.flette.cli.home.DeviceSettings;
@@ -65,24 +68,32 @@ public final class FolderMount {
     builder.setLibraryPath(findLibraryPath(library, libraryName));
     // The kernel has already applied the umask of the calling application.
     callLibc("umask", 0);
+    IntSupplier getCallerId = () -> getCallerId(library);
+    HiddenFiles hiddenFiles = new HiddenFiles(folder.root(), getCallerId);
     Fuse fuse =
         builder.build(
             new MountOperations(
-                new OverlayTree(folder.root(), absent),
+                new OverlayTree(folder.root(), absent, hiddenFiles, reportError),
                 builder.errno(),
-                () -> getCallerId(library),
+                getCallerId,
                 reportError));
-    Object parentDevice = Files.getAttribute(directory, "unix:dev");
+    String sourceName = "flette-" + UUID.randomUUID();
     try {
-      fuse.mount("flette", directory, "-o", OPTIONS);
+      fuse.mount("flette", directory, "-o", OPTIONS + ",fsname=" + sourceName);
       onMounted.run();
-      while (!Files.getAttribute(directory, "unix:dev").equals(parentDevice)) {
+      while (isMounted(sourceName)) {
         Thread.sleep(UNMOUNT_POLL_INTERVAL);
       }
     } catch (FuseMountFailedException | InterruptedException error) {
       throw new IOException(
           "the mount at %s failed: %s".formatted(directory, error.getMessage()), error);
     }
+  }
+
+  /** A process that is killed during a call to its own mount waits for the answer forever. */
+  private static boolean isMounted(String sourceName) throws IOException {
+    return Files.readAllLines(Path.of("/proc/self/mounts"), StandardCharsets.ISO_8859_1).stream()
+        .anyMatch(line -> line.startsWith(sourceName + " "));
   }
 
   private static Path requireMountPoint(Home home, Path mountPoint) throws IOException {

@@ -19,6 +19,7 @@ import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.IntSupplier;
 import java.util.regex.Pattern;
+import no.flette.core.CopyNames;
 import no.flette.core.PathKeys;
 import no.flette.platform.Errors;
 import org.cryptomator.jfuse.api.DirFiller;
@@ -35,7 +36,8 @@ final class MountOperations implements FuseOperations {
   private static final int AT_FDCWD = -100;
   private static final int AT_SYMLINK_NOFOLLOW = 0x100;
   private static final long UTIME_OMIT = (1L << 30) - 2;
-  private static final int MAX_NAME_BYTES = 255;
+  private static final int O_APPEND = 02000;
+  private static final int RWF_APPEND = 0x10;
 
   /** The programs that read every file that they list. */
   private static final Pattern INDEXER =
@@ -143,12 +145,22 @@ final class MountOperations implements FuseOperations {
 
   @Override
   public int read(String fusePath, ByteBuffer buffer, long count, long offset, FileInfo info) {
-    return runCall(fusePath, _ -> transferBytes("pread", buffer, offset, info));
+    return runCall(
+        fusePath,
+        _ -> {
+          tree.recordRead(getDescriptor(info));
+          return transferBytes("pread", buffer, offset, info);
+        });
   }
 
   @Override
   public int write(String fusePath, ByteBuffer buffer, long count, long offset, FileInfo info) {
-    return runCall(fusePath, _ -> transferBytes("pwrite", buffer, offset, info));
+    return runCall(
+        fusePath,
+        _ ->
+            (info.getFlags() & O_APPEND) != 0
+                ? appendBytes(buffer, info)
+                : transferBytes("pwrite", buffer, offset, info));
   }
 
   @Override
@@ -178,12 +190,15 @@ final class MountOperations implements FuseOperations {
 
   @Override
   public int truncate(String fusePath, long size, @Nullable FileInfo info) {
-    return runCall(
+    return runAction(
         fusePath,
-        path ->
-            info == null
-                ? callLibc("truncate", tree.fetchPath(path), size)
-                : callLibc("ftruncate", getDescriptor(info), size));
+        path -> {
+          if (info == null) {
+            tree.truncateFile(path, size);
+          } else {
+            tree.truncateDescriptor(path, getDescriptor(info), size);
+          }
+        });
   }
 
   @Override
@@ -250,7 +265,7 @@ final class MountOperations implements FuseOperations {
           result.setBlocks(store.getTotalSpace() / blockBytes);
           result.setBfree(store.getUnallocatedSpace() / blockBytes);
           result.setBavail(store.getUsableSpace() / blockBytes);
-          result.setNameMax(MAX_NAME_BYTES);
+          result.setNameMax(CopyNames.MAX_NAME_BYTES);
         });
   }
 
@@ -265,6 +280,16 @@ final class MountOperations implements FuseOperations {
       throws IOException {
     return callLibc(
         function, getDescriptor(info), MemorySegment.ofBuffer(buffer), buffer.remaining(), offset);
+  }
+
+  /** The kernel's offset is outdated if a process has appended to the real file. */
+  private static int appendBytes(ByteBuffer buffer, FileInfo info) throws IOException {
+    try (Arena arena = Arena.ofConfined()) {
+      MemorySegment vector =
+          arena.allocateFrom(
+              ValueLayout.JAVA_LONG, MemorySegment.ofBuffer(buffer).address(), buffer.remaining());
+      return callLibc("pwritev2", getDescriptor(info), vector, 1, 0, RWF_APPEND);
+    }
   }
 
   private static int getDescriptor(FileInfo info) {

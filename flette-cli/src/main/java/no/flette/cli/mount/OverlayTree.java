@@ -3,6 +3,7 @@ package no.flette.cli.mount;
 import static no.flette.cli.mount.ErrnoException.callLibc;
 
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.LinkOption;
 import java.nio.file.NoSuchFileException;
@@ -11,13 +12,16 @@ import java.time.Duration;
 import java.util.Objects;
 import java.util.SortedSet;
 import java.util.TreeSet;
-import java.util.regex.Pattern;
+import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import no.flette.cli.api.Deadline;
+import no.flette.core.CopyNames;
 import no.flette.core.PathKeys;
 import no.flette.device.ondemand.AbsentEntries.AbsentEntry;
-import org.cryptomator.jfuse.api.Stat;
+import no.flette.device.ondemand.AbsentEntries.Lookup;
+import no.flette.device.ondemand.AbsentEntries.RenameCheck;
+import no.flette.platform.Errors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,54 +30,70 @@ import org.jspecify.annotations.Nullable;
  * Thread-safe.
  */
 final class OverlayTree {
+  private static final int O_WRONLY = 01;
+  private static final int ACCESS_MODE_MASK = 03;
   private static final int O_CREAT = 0100;
   private static final int O_TRUNC = 01000;
-  private static final int O_CLOEXEC = 02000000;
 
-  /** The access mode, O_CREAT, O_EXCL, O_TRUNC, O_APPEND and O_SYNC. */
-  private static final int FORWARDED_FLAGS = 03 | O_CREAT | 0200 | O_TRUNC | 02000 | 04010000;
+  /**
+   * The access mode, O_CREAT, O_EXCL, O_TRUNC and O_SYNC. With O_APPEND, {@code pwrite} would also
+   * append the pages of a mapping.
+   */
+  private static final int FORWARDED_FLAGS = ACCESS_MODE_MASK | O_CREAT | 0200 | O_TRUNC | 04010000;
 
   private static final int AT_FDCWD = -100;
   private static final int RENAME_NOREPLACE = 1;
 
+  /** The cache may evict the first files of a large tree during the download of its last. */
+  private static final int MAX_FETCH_PASS_COUNT = 4;
+
   /** The kernel reports a close after the application's call has returned. */
   private static final Duration CLOSE_TIMEOUT = Duration.ofSeconds(1);
-
-  /** libfuse renames an open file to such a name instead of deleting it. */
-  private static final Pattern HIDDEN_NAME = Pattern.compile("\\.fuse_hidden[0-9a-f]{16}");
 
   private final Path root;
   private final FileStatus rootStatus;
   private final AbsentTree absent;
+  private final HiddenFiles hiddenFiles;
+  private final Consumer<String> reportError;
   private final OpenFiles openFiles = new OpenFiles();
+  private final UnreadFiles unreadFiles = new UnreadFiles();
 
-  OverlayTree(Path root, AbsentTree absent) throws IOException {
+  OverlayTree(Path root, AbsentTree absent, HiddenFiles hiddenFiles, Consumer<String> reportError)
+      throws IOException {
     this.root = root;
     this.absent = absent;
+    this.hiddenFiles = hiddenFiles;
+    this.reportError = reportError;
     rootStatus = Objects.requireNonNull(FileStatus.readStatus(root));
   }
 
   /** Returns the path in the working copy, whether or not it exists. */
   Path getRealPath(String path) throws ErrnoException {
-    if (path.indexOf('\uFFFD') >= 0) {
-      throw new ErrnoException(ErrnoException.EILSEQ);
-    } else if (PathKeys.isWithin(path, PathKeys.METADATA_DIRECTORY)) {
+    if (PathKeys.isWithin(path, PathKeys.METADATA_DIRECTORY)) {
       throw new ErrnoException(ErrnoException.ENOENT);
+    } else if (PathKeys.getName(path).getBytes(StandardCharsets.UTF_8).length
+        > CopyNames.MAX_NAME_BYTES) {
+      throw new ErrnoException(ErrnoException.ENAMETOOLONG);
     }
     return root.resolve(path);
   }
 
+  /** The kernel asks by path for {@code fstat} too, so an open file has precedence. */
   FileStatus getStatus(String path) throws IOException {
-    FileStatus current = isHidden(path) ? null : findStatus(path);
-    FileStatus open =
-        isHidden(path) || (current != null && Stat.S_ISREG.test(current.mode()))
-            ? openFiles.findStatus(path)
-            : null;
-    FileStatus status = open != null ? open : current;
+    hiddenFiles.endSystemCall();
+    FileStatus open = openFiles.findStatus(path);
+    FileStatus real = HiddenFiles.isHidden(path) ? null : findRealStatus(path);
+    if (open != null && (real == null || real.isFile())) {
+      if (real != null && real.inode() != open.inode() && !real.hasSizeAndTimeOf(open)) {
+        unreadFiles.addFile(real);
+      }
+      return open;
+    }
+    FileStatus status = real != null || HiddenFiles.isHidden(path) ? real : findAbsentStatus(path);
     if (status == null) {
       throw new ErrnoException(ErrnoException.ENOENT);
     }
-    return status;
+    return status.withDirectoryConstants(rootStatus);
   }
 
   /** Fails without the daemon, because a partial listing would look like deleted files. */
@@ -100,30 +120,62 @@ final class OverlayTree {
   /** Returns the path in the working copy, after its download if it is absent. */
   Path fetchPath(String path) throws IOException {
     if (!isReal(path)) {
+      Lookup lookup = absent.lookUpPath(path);
+      AbsentEntry entry = lookup.entry();
+      if (entry == null && !isReal(path)) {
+        throw new ErrnoException(ErrnoException.ENOENT);
+      }
       absent.fetchPath(path);
+      FileStatus real = findRealStatus(path);
+      if (real != null
+          && !(entry != null
+              && lookup.isEvicted()
+              && real.hasSizeAndTimeOf(FileStatus.ofAbsentEntry(entry, rootStatus)))) {
+        unreadFiles.addFile(real);
+      }
     }
     return getRealPath(path);
   }
 
   /** Returns the path in the working copy, at which an entry can then be created. */
   Path fetchParent(String path) throws IOException {
+    if (PathKeys.getName(path).indexOf('\uFFFD') >= 0 && findStatus(path) == null) {
+      // jfuse decodes every invalid byte to this character.
+      throw new ErrnoException(ErrnoException.EILSEQ);
+    }
     fetchPath(PathKeys.getParent(path));
     return getRealPath(path);
   }
 
-  static boolean isTruncating(int flags) {
-    return (flags & O_TRUNC) != 0;
-  }
-
   /** A truncated file is not fetched, so its save conflicts with the version that nobody saw. */
   int openFile(String path, int flags) throws IOException {
-    return isTruncating(flags) && !isReal(path)
+    return (flags & O_TRUNC) != 0 && !isReal(path)
         ? createFile(path, flags | O_CREAT, getStatus(path).mode() & 0777)
         : openDescriptor(path, fetchPath(path), flags, 0);
   }
 
   int createFile(String path, int flags, int mode) throws IOException {
     return openDescriptor(path, fetchParent(path), flags, mode);
+  }
+
+  void recordRead(int descriptor) {
+    unreadFiles.recordRead(openFiles.getInode(descriptor));
+  }
+
+  void truncateFile(String path, long size) throws IOException {
+    int descriptor = openFile(path, O_WRONLY);
+    try {
+      truncateDescriptor(path, descriptor, size);
+    } finally {
+      closeDescriptor(descriptor);
+    }
+  }
+
+  void truncateDescriptor(String path, int descriptor, long size) throws IOException {
+    if (size == 0) {
+      protectUnreadVersion(path);
+    }
+    callLibc("ftruncate", descriptor, size);
   }
 
   void closeDescriptor(int descriptor) throws IOException {
@@ -133,10 +185,14 @@ final class OverlayTree {
 
   /** An absent file is fetched first, because a device deletes only the versions that it has. */
   void deleteFile(String path) throws IOException {
-    if (!isHidden(path)) {
-      callLibc("unlink", fetchPath(path));
-      absent.clearCache();
+    if (HiddenFiles.isHidden(path)) {
+      hiddenFiles.deleteFile(path);
+      return;
     }
+    Path file = fetchPath(path);
+    protectUnreadVersion(path);
+    callLibc("unlink", file);
+    absent.clearCache();
   }
 
   void deleteDirectory(String path) throws IOException {
@@ -149,27 +205,78 @@ final class OverlayTree {
   void renamePath(String source, String target, int flags) throws IOException {
     if ((flags & ~RENAME_NOREPLACE) != 0) {
       throw new ErrnoException(ErrnoException.EINVAL);
-    } else if (isHidden(target)) {
-      deleteFile(source);
-      openFiles.followRename(source, target);
+    } else if (HiddenFiles.isHidden(target)) {
+      hideOpenFile(source, target);
       return;
     }
+    hiddenFiles.restoreTarget(getRealPath(target));
     boolean isDirectory = getStatus(source).isDirectory();
     if (isDirectory) {
       requireNoUnlistedEntry(target);
-      if (!absent.isSynced(target)) {
-        // A move to the trash is a delete, and absent files cannot follow it.
-        fetchTree(source);
+      fetchUnmovableTree(source, target);
+    }
+    Path targetFile = fetchParent(target);
+    Path sourceFile = fetchPath(source);
+    if (hasOtherVersion(source)) {
+      // A save may begin by renaming the document to a backup.
+      absent.markUnseen(source);
+    }
+    protectUnreadVersion(target);
+    callLibc("renameat2", AT_FDCWD, sourceFile, AT_FDCWD, targetFile, flags);
+    openFiles.followRename(source, target);
+    absent.clearCache();
+    if (isDirectory) {
+      awaitRename(source, target);
+    }
+  }
+
+  /** Deletes only the version that is open. A later one stays, since no application has seen it. */
+  private void hideOpenFile(String path, String hiddenPath) throws IOException {
+    FileStatus open = openFiles.findStatus(path);
+    FileStatus current = findStatus(path);
+    if (current != null && (open == null || isReal(path) || open.hasSizeAndTimeOf(current))) {
+      Path file = fetchPath(path);
+      if (hasOtherVersion(path)) {
+        unreadFiles.addFile(current);
+      } else {
+        protectUnreadVersion(path);
+        hiddenFiles.hideFile(file, hiddenPath);
       }
     }
-    callLibc("renameat2", AT_FDCWD, fetchPath(source), AT_FDCWD, fetchParent(target), flags);
-    openFiles.followRename(source, target);
-    try {
-      if (isDirectory) {
-        absent.awaitRename(source);
+    openFiles.followRename(path, hiddenPath);
+    absent.clearCache();
+  }
+
+  /** Call before a change that may be part of a save over the real file at {@code path}. */
+  private void protectUnreadVersion(String path) throws IOException {
+    FileStatus real = findRealStatus(path);
+    if (real != null && (unreadFiles.containsFile(real) || hasOtherVersion(path))) {
+      absent.markUnseen(path);
+    }
+  }
+
+  private boolean hasOtherVersion(String path) throws IOException {
+    FileStatus real = findRealStatus(path);
+    return real != null && openFiles.hasOtherVersion(path, getRealPath(path), real);
+  }
+
+  /**
+   * Absent entries follow only a rename that the daemon captures as one: to a synced name that is
+   * not in use. A move to the trash is a delete.
+   */
+  private void fetchUnmovableTree(String source, String target) throws IOException {
+    RenameCheck check = absent.checkRename(source, target);
+    if (!check.hasAbsentEntries()
+        || (check.canFollow() && findStatus(target) == null && absent.awaitRemoval(target))) {
+      return;
+    }
+    for (int passCount = 0; absent.checkRename(source, target).hasAbsentEntries(); passCount++) {
+      if (passCount == MAX_FETCH_PASS_COUNT) {
+        throw new IOException(
+            "its files do not stay on this device; pin it before the move to '%s'"
+                .formatted(target));
       }
-    } finally {
-      absent.clearCache();
+      fetchTree(source);
     }
   }
 
@@ -181,15 +288,52 @@ final class OverlayTree {
     }
   }
 
+  /**
+   * Keeps later changes of either name from being captured with this rename. It has taken effect,
+   * so it cannot fail any more, and the daemon lists {@code target} only once that is complete.
+   */
+  private void awaitRename(String source, String target) {
+    try {
+      if (absent.awaitRemoval(source)) {
+        absent.listNames(target);
+      }
+    } catch (IOException error) {
+      reportError.accept("/%s: %s".formatted(target, Errors.describeError(error)));
+    } finally {
+      absent.clearCache();
+    }
+  }
+
+  /** The readers of {@code path} see a save in place, as they do in any file system. */
   private int openDescriptor(String path, Path file, int flags, int mode) throws IOException {
-    FileStatus real = FileStatus.readStatus(file, LinkOption.NOFOLLOW_LINKS);
+    FileStatus real = findRealStatus(path);
     long inode = real == null ? 0 : real.inode();
-    if (new Deadline(CLOSE_TIMEOUT).pollUntil(() -> !openFiles.hasOtherVersion(path, inode))) {
-      int descriptor = callLibc("open", file, (flags & FORWARDED_FLAGS) | O_CLOEXEC, mode);
-      if (openFiles.tryAddDescriptor(path, descriptor)) {
+    boolean isTruncating = (flags & O_TRUNC) != 0;
+    boolean redirectsReaders =
+        isTruncating || (!openFiles.canOpen(path, inode, false) && !hasOtherVersion(path));
+    if (new Deadline(CLOSE_TIMEOUT)
+        .pollUntil(() -> openFiles.canOpen(path, inode, redirectsReaders))) {
+      if (isTruncating) {
+        protectUnreadVersion(path);
+      }
+      int descriptor =
+          callLibc("open", file, (flags & FORWARDED_FLAGS) | OpenFiles.O_CLOEXEC, mode);
+      boolean isRegistered = false;
+      try {
+        // An install may have replaced the file since its comparison.
+        boolean isCompared =
+            isTruncating || real == null || FileStatus.readDescriptor(descriptor).inode() == inode;
+        isRegistered =
+            openFiles.tryAddDescriptor(
+                path, descriptor, (flags & ACCESS_MODE_MASK) != 0, redirectsReaders && isCompared);
+      } finally {
+        if (!isRegistered) {
+          callLibc("close", descriptor);
+        }
+      }
+      if (isRegistered) {
         return descriptor;
       }
-      callLibc("close", descriptor);
     }
     throw new ErrnoException(ErrnoException.EBUSY);
   }
@@ -203,14 +347,18 @@ final class OverlayTree {
   }
 
   private @Nullable FileStatus findStatus(String path) throws IOException {
-    Path file = getRealPath(path);
-    FileStatus real = FileStatus.readStatus(file, LinkOption.NOFOLLOW_LINKS);
-    AbsentEntry entry = real != null ? null : absent.findEntry(path);
-    if (entry != null) {
-      return FileStatus.ofAbsentEntry(entry, rootStatus);
-    }
+    FileStatus real = findRealStatus(path);
+    return real != null ? real : findAbsentStatus(path);
+  }
+
+  private @Nullable FileStatus findRealStatus(String path) throws IOException {
+    return FileStatus.readStatus(getRealPath(path), LinkOption.NOFOLLOW_LINKS);
+  }
+
+  private @Nullable FileStatus findAbsentStatus(String path) throws IOException {
+    AbsentEntry entry = absent.findEntry(path);
     // A download may have ended before the daemon's answer.
-    return real != null ? real : FileStatus.readStatus(file, LinkOption.NOFOLLOW_LINKS);
+    return entry != null ? FileStatus.ofAbsentEntry(entry, rootStatus) : findRealStatus(path);
   }
 
   private SortedSet<String> listRealNames(String directory) throws IOException {
@@ -221,9 +369,5 @@ final class OverlayTree {
     } catch (NoSuchFileException _) {
       return new TreeSet<>();
     }
-  }
-
-  private static boolean isHidden(String path) {
-    return HIDDEN_NAME.matcher(PathKeys.getName(path)).matches();
   }
 }

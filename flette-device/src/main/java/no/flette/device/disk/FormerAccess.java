@@ -67,7 +67,7 @@ public final class FormerAccess {
    * Gives {@code entryPath}, which is new at {@code diskPath}, the rights of that path's template.
    * Returns false if it has none.
    */
-  boolean tryApplyTemplate(
+  public boolean tryApplyTemplate(
       String entryPath, String diskPath, FileStat.Type type, Permissions permissions)
       throws IOException {
     if (!hasTemplates()) {

@@ -1,7 +1,5 @@
 package no.flette.device.engine;
 
-import static no.flette.core.SmallLists.hasMatch;
-
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
@@ -355,24 +353,9 @@ public final class FolderEngine {
     return table.findTask(path);
   }
 
-  /**
-   * Returns {@code entry}, where a scan has found a file, with the row that an eviction has
-   * removed. Its user has seen that version, and an application may still have had it loaded.
-   */
-  public Entry restoreEvictedRow(Entry entry) {
-    if (entry.local() != null || context.filterLoader().getResidentPaths() == null) {
-      return entry;
-    }
-    LocalFile evicted = index.getOnDemandTable().takeEvictedFile(entry.path());
-    if (evicted == null
-        || hasChange(entry.path())
-        || hasMatch(
-            evicted.listNodes(),
-            node -> entry.view().findNode(node) == null || !index.listLocalPaths(node).isEmpty())) {
-      return entry;
-    }
-    index.setLocal(entry.path(), evicted.withPresence(LocalFile.Presence.OUT_OF_SCOPE));
-    return index.getEntry(entry.path());
+  /** See {@link EvictedRows#restoreRow}. */
+  public Entry restoreEvictedRow(Entry entry, @Nullable String diskName) {
+    return new EvictedRows(context).restoreRow(entry, diskName, hasChange(entry.path()));
   }
 
   public boolean hasChange(String path) {

@@ -1,15 +1,25 @@
 package no.flette.device.ondemand;
 
 import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import no.flette.core.CopyNames;
 import no.flette.core.Item;
+import no.flette.core.PathKeys;
 import no.flette.core.PathView;
 import no.flette.core.Permissions;
+import no.flette.core.Projection;
+import no.flette.core.Sibling;
 import no.flette.core.Version;
 import no.flette.device.filter.PathFilter;
+import no.flette.device.index.FolderIndex;
 import no.flette.device.index.rows.Entry;
+import no.flette.device.index.rows.LocalFile;
 import no.flette.device.work.FolderContext;
 import org.jspecify.annotations.Nullable;
 
@@ -34,67 +44,156 @@ public final class AbsentEntries {
    * The state of one path.
    *
    * @param hasRow whether the device has yet to capture a removal of the path from the disk
-   * @param isSynced whether a directory at the path is selected and not ignored
+   * @param isEvicted whether {@code entry} has the content that an eviction removed
    */
-  public record Lookup(@Nullable AbsentEntry entry, boolean hasRow, boolean isSynced) {}
+  public record Lookup(@Nullable AbsentEntry entry, boolean hasRow, boolean isEvicted) {}
 
   /** Some children of a directory. {@code nextCursor} is null on the last page. */
   public record Listing(List<AbsentEntry> entries, @Nullable String nextCursor) {}
 
-  private final FolderContext context;
-  private final Evictions evictions;
+  /**
+   * What the rename of a directory means for its absent entries.
+   *
+   * @param canFollow whether the device can move all of them to synced paths without a download
+   */
+  public record RenameCheck(boolean hasAbsentEntries, boolean canFollow) {}
 
-  AbsentEntries(FolderContext context, Evictions evictions) {
+  private final FolderContext context;
+  private final FolderIndex index;
+  private final Evictions evictions;
+  private final StableDirectories stableDirectories;
+
+  AbsentEntries(FolderContext context, Evictions evictions, StableDirectories stableDirectories) {
     this.context = context;
+    this.index = context.index();
     this.evictions = evictions;
+    this.stableDirectories = stableDirectories;
   }
 
   public CompletableFuture<Lookup> findEntry(String path) {
-    return awaitProjection(path)
-        .thenApply(_ -> {
-          Entry entry = context.index().getEntry(path);
-          return new Lookup(
-              isAbsent(entry) ? describeEntry(entry) : null,
-              hasRow(entry),
-              context.filter().classifyPath(path, true) == PathFilter.Verdict.SYNCED);
-        });
+    return stableDirectories.readWhenStable(PathKeys.getParent(path), path, () -> lookUpPath(path));
   }
 
   /** Returns the absent children that follow {@code cursor}, which is empty for the first page. */
   public CompletableFuture<Listing> listChildren(String directory, String cursor) {
-    return awaitProjection(directory)
-        .thenApply(_ -> {
-          List<Entry> children = context.index().listChildren(directory, cursor, PAGE_ROW_COUNT);
+    return stableDirectories.readWhenStable(
+        directory,
+        directory,
+        () -> {
+          List<Entry> children = index.listChildren(directory, cursor, PAGE_ROW_COUNT);
           return new Listing(
-              children.stream().filter(this::isAbsent).map(AbsentEntries::describeEntry).toList(),
+              children.stream().flatMap(child -> listAbsent(child).stream()).toList(),
               children.size() < PAGE_ROW_COUNT ? null : children.getLast().path());
         });
   }
 
-  private CompletableFuture<Void> awaitProjection(String path) {
-    return context.index().isProjecting(path)
-        ? context.index().awaitProjection()
-        : CompletableFuture.completedFuture(null);
+  public CompletableFuture<RenameCheck> checkRename(String source, String target) {
+    boolean[] hasAbsentEntries = {false};
+    boolean[] canFollow = {
+      context.writeAccess().isGranted()
+          && context.filter().getProblem().isEmpty()
+          && !index.getMetadata().isRebuilding()
+    };
+    return stableDirectories
+        .readWhenStable(source, source, () -> new Subtrees(context.getScheduler(), index))
+        .thenCompose(subtrees ->
+            subtrees.visitLiveEntries(
+                source,
+                entry -> {
+                  if (!entry.path().equals(source) && !listAbsent(entry).isEmpty()) {
+                    String path = PathKeys.replacePrefix(entry.path(), source, target);
+                    hasAbsentEntries[0] = true;
+                    canFollow[0] &= isSynced(path, entry) && PathKeys.findProblem(path).isEmpty();
+                  }
+                }))
+        .thenApply(_ -> new RenameCheck(hasAbsentEntries[0], canFollow[0]));
   }
 
-  private boolean isAbsent(Entry entry) {
-    return entry.isLive()
-        && !hasRow(entry)
-        && context.filter().classifyPath(entry.path(), entry.showsDirectory())
-            == PathFilter.Verdict.SYNCED;
+  /** Returns the path whose download installs {@code path}, which may be a conflict copy's. */
+  String getOwnerPath(String path) {
+    String name = PathKeys.getName(path);
+    if (!CopyNames.hasMarker(name) || index.getEntry(path).isLive()) {
+      return path;
+    }
+    // A long name is shortened in its copies, so only the siblings show the owner.
+    String directory = PathKeys.getParent(path);
+    Entry likely = index.getEntry(PathKeys.joinPath(directory, CopyNames.removeMarker(name)));
+    return (likely.isConflict() ? List.of(likely) : index.listChildren(directory))
+        .stream()
+            .filter(entry -> getAbsentCopies(entry).containsKey(path))
+            .map(Entry::path)
+            .findFirst()
+            .orElse(path);
+  }
+
+  private Lookup lookUpPath(String path) {
+    Entry entry = index.getEntry(path);
+    AbsentEntry absent =
+        listAbsent(index.getEntry(getOwnerPath(path))).stream()
+            .filter(candidate -> candidate.path().equals(path))
+            .findFirst()
+            .orElse(null);
+    LocalFile evicted = absent == null ? null : index.getOnDemandTable().findEvictedFile(entry);
+    return new Lookup(
+        absent,
+        hasRow(entry),
+        evicted != null
+            && !entry.showsDirectory()
+            && evicted.snapshot().hasContentOf(getMainVersion(entry).item()));
+  }
+
+  private List<AbsentEntry> listAbsent(Entry entry) {
+    if (!entry.isLive() || !isSynced(entry.path(), entry)) {
+      return List.of();
+    }
+    List<AbsentEntry> entries = new ArrayList<>(1);
+    if (!hasRow(entry)) {
+      entries.add(
+          entry.showsDirectory()
+              ? describeDirectory(
+                  entry.path(), new PathView(entry.view().listDirectories()).getPermissions())
+              : describeVersion(entry.path(), getMainVersion(entry)));
+    }
+    getAbsentCopies(entry).forEach((path, version) -> entries.add(describeVersion(path, version)));
+    return entries;
+  }
+
+  /** Returns the versions of the conflict copies that are not installed, by their paths. */
+  private Map<String, Version> getAbsentCopies(Entry entry) {
+    if (!entry.isConflict()) {
+      return Map.of();
+    }
+    Map<String, Version> versionsByPath = new LinkedHashMap<>();
+    for (Sibling copy : projectEntry(entry).copies()) {
+      if (!index.getShownDots(entry.path()).containsDot(copy.version().dot())) {
+        versionsByPath.put(CopyNames.getConflictPath(entry.path(), copy.version()), copy.version());
+      }
+    }
+    return versionsByPath;
+  }
+
+  private Version getMainVersion(Entry entry) {
+    return Objects.requireNonNull(projectEntry(entry).main()).version();
+  }
+
+  private Projection projectEntry(Entry entry) {
+    return Projection.projectVersions(
+        entry.getLive(), context.deviceName(), entry.childCount() > 0);
+  }
+
+  private boolean isSynced(String path, Entry entry) {
+    return context.filter().classifyPath(path, entry.showsDirectory()) == PathFilter.Verdict.SYNCED;
   }
 
   private boolean hasRow(Entry entry) {
     return entry.getMain() != null && !evictions.isRunning(entry.path());
   }
 
-  private static AbsentEntry describeEntry(Entry entry) {
-    String path = entry.path();
-    if (entry.showsDirectory()) {
-      Permissions permissions = new PathView(entry.view().listDirectories()).getPermissions();
-      return new AbsentEntry(path, true, null, 0, 0, permissions);
-    }
-    Version version = entry.getLive().getFirst();
+  private static AbsentEntry describeDirectory(String path, Permissions permissions) {
+    return new AbsentEntry(path, true, null, 0, 0, permissions);
+  }
+
+  private static AbsentEntry describeVersion(String path, Version version) {
     return switch (version.item()) {
       case Item.File file ->
           new AbsentEntry(
@@ -107,8 +206,7 @@ public final class AbsentEntries {
               link.target().getBytes(StandardCharsets.UTF_8).length,
               TimeUnit.MILLISECONDS.toNanos(version.timeMillis()),
               Permissions.DEFAULT);
-      case Item.Directory directory ->
-          new AbsentEntry(path, true, null, 0, 0, directory.permissions());
+      case Item.Directory directory -> describeDirectory(path, directory.permissions());
     };
   }
 }

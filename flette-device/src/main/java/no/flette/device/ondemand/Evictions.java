@@ -1,6 +1,7 @@
 package no.flette.device.ondemand;
 
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
@@ -34,6 +35,9 @@ final class Evictions {
   private final ResidentPaths residentPaths;
   private final Supplier<CompletableFuture<Void>> flushEvents;
   private final Set<String> runningPaths = new LinkedHashSet<>();
+
+  /** The running paths whose editor has an earlier version, so that their rows are no base. */
+  private final Set<String> unreadPaths = new HashSet<>();
 
   Evictions(
       FolderContext context,
@@ -69,17 +73,21 @@ final class Evictions {
 
   /** Reports that {@code path} has lost the row {@code file}. */
   void observeRemoval(String path, LocalFile file) {
-    if (runningPaths.contains(path) && file.snapshot().isFile() && file.isPublished()) {
+    if (runningPaths.contains(path)
+        && !unreadPaths.contains(path)
+        && file.snapshot().isFile()
+        && file.isPublished()) {
       context
           .index()
           .getOnDemandTable()
-          .putEvictedFile(path, file, context.environment().clock().getWallMillis());
+          .putEvictedFile(file, context.environment().clock().getWallMillis());
     }
   }
 
   /** Ends the attempt at {@code path}, if one is running. */
   void endEviction(String path) {
     if (runningPaths.remove(path)) {
+      unreadPaths.remove(path);
       residentPaths.setEvicted(path, false);
       if (context.index().getEntry(path).local() != null) {
         // Only a read makes a later absence a delete again.
@@ -109,6 +117,9 @@ final class Evictions {
 
   private void startEviction(String path) {
     runningPaths.add(path);
+    if (engine.getLoadedDocuments().hasUnreadVersion(path)) {
+      unreadPaths.add(path);
+    }
     residentPaths.setEvicted(path, true);
     LocalFile file = Objects.requireNonNull(context.index().getEntry(path).local());
     context.index().setLocal(path, context.filter().markIfOutOfScope(path, file));

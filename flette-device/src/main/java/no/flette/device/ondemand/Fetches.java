@@ -103,8 +103,10 @@ final class Fetches {
   }
 
   private boolean isCurrent(Entry entry) {
-    return entry.isLocalDirectory()
-        || engine.hasChange(entry.path())
+    if (entry.isLocalDirectory()) {
+      return !entry.isConflict() || !entry.copyPaths().isEmpty() || !canDownload.getAsBoolean();
+    }
+    return engine.hasChange(entry.path())
         || context.index().getShownDots(entry.path()).containsAll(entry.view().getVersionDots());
   }
 

@@ -16,6 +16,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import no.flette.core.PathKeys;
+import no.flette.device.documents.UnseenVersions;
 import no.flette.device.engine.FolderEngine;
 import no.flette.device.filter.PathFilter;
 import no.flette.device.filter.PinnedPaths;
@@ -76,6 +77,7 @@ public final class OnDemandFiles {
 
   public void startTracking() {
     index.addLocalObserver(this::observeRow);
+    index.addLocalObserver(getUnseenVersions()::observeRow);
     cache.requestPass();
     long oldestMillis =
         context.environment().clock().getWallMillis() - EVICTED_BASE_LIFETIME.toMillis();
@@ -87,10 +89,11 @@ public final class OnDemandFiles {
   }
 
   /**
-   * Completes when the working copy has the file {@code path} with all its versions, or the
-   * directory without its entries. The caller may cancel it.
+   * Completes when the working copy has the file {@code requestedPath} with all its versions, or
+   * the directory without its entries. The caller may cancel it.
    */
-  public CompletableFuture<Void> fetchPath(String path) {
+  public CompletableFuture<Void> fetchPath(String requestedPath) {
+    String path = getAbsentEntries().getOwnerPath(requestedPath);
     for (String ancestor = path; !ancestor.isEmpty(); ancestor = PathKeys.getParent(ancestor)) {
       evictions.endEviction(ancestor);
     }
@@ -133,7 +136,11 @@ public final class OnDemandFiles {
   }
 
   public AbsentEntries getAbsentEntries() {
-    return new AbsentEntries(context, evictions);
+    return new AbsentEntries(context, evictions, new StableDirectories(context, engine));
+  }
+
+  public UnseenVersions getUnseenVersions() {
+    return new UnseenVersions(index);
   }
 
   public List<String> listPins() {
@@ -240,7 +247,7 @@ public final class OnDemandFiles {
     String path = after.path();
     if (after.local() != null) {
       if (before.local() == null) {
-        var _ = index.getOnDemandTable().takeEvictedFile(path);
+        var _ = index.getOnDemandTable().takeEvictedFile(after);
       }
       // An action stores its rows before the projection has its operations.
       context.getScheduler().executeDeferred(() -> pins.refreshPin(path));

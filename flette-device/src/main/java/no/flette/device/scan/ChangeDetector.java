@@ -211,7 +211,7 @@ public final class ChangeDetector {
       return;
     }
     if (local == null) {
-      Entry restored = isDirectory ? entry : engine.restoreEvictedRow(entry);
+      Entry restored = isDirectory ? entry : engine.restoreEvictedRow(entry, child.diskName());
       if (restored.local() != null) {
         comparePresent(restored, child, isRecursive, eventLane, request);
         return;

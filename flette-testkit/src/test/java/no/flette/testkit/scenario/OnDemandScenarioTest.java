@@ -8,8 +8,6 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
-import java.util.concurrent.CompletableFuture;
-import no.flette.device.DeviceConfig;
 import no.flette.device.history.HistoryApi;
 import no.flette.device.ondemand.OnDemandFiles;
 import no.flette.platform.Futures;
@@ -23,13 +21,9 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Beta fetches its files on demand. */
-class OnDemandScenarioTest extends BaseHistoryScenarioTest {
+class OnDemandScenarioTest extends BaseOnDemandScenarioTest {
   private static final Map<String, String> FILES =
       Map.of("top.txt", "top", "d/a.dwg", "a", "d/b.dwg", "b", "d/e/c.dwg", "c");
-
-  private interface Command<T> {
-    CompletableFuture<T> start(OnDemandFiles files) throws IOException;
-  }
 
   @BeforeEach
   void joinOnDemand() throws IOException {
@@ -399,23 +393,5 @@ class OnDemandScenarioTest extends BaseHistoryScenarioTest {
     device.getDisk().renamePath("d", "t");
     device.getDisk().renamePath("x", "d");
     device.getDisk().renamePath("t", "x");
-  }
-
-  private void restartWithCache(long cacheBytes) throws IOException {
-    beta.getNode().crashNode();
-    beta.setConfig(
-        DeviceConfig.DEFAULT.withCacheBytes(Map.of(SimulatedCluster.FOLDER, cacheBytes)));
-    beta.startProcess();
-    syncAfterDelay();
-  }
-
-  private void fetchPath(String path) throws IOException {
-    runCommand(files -> files.fetchPath(path));
-  }
-
-  private <T> T runCommand(Command<T> command) throws IOException {
-    return beta.awaitResult(() ->
-        Futures.startOperation(
-            () -> command.start(beta.getProgram().getOnDemandFiles(SimulatedCluster.FOLDER))));
   }
 }

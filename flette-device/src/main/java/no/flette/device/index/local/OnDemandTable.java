@@ -3,8 +3,10 @@ package no.flette.device.index.local;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import no.flette.core.FileId;
 import no.flette.core.PathView;
+import no.flette.device.index.rows.Entry;
 import no.flette.device.index.rows.LocalFile;
 import no.flette.device.index.rows.LocalFileRows;
 import no.flette.device.index.rows.RowCodec;
@@ -49,27 +51,74 @@ public record OnDemandTable(KeyValueStore store, Transactions transactions) {
     transactions.markDirty();
   }
 
-  public void putEvictedFile(String path, LocalFile file, long timeMillis) {
-    RowWriter row = new RowWriter(path);
+  /** Stores the row of an evicted file under its node's home path, which no rename changes. */
+  public void putEvictedFile(LocalFile file, long timeMillis) {
+    String homePath = file.listNodes().getFirst().homePath();
+    RowWriter row = new RowWriter(homePath);
     row.writeLong(timeMillis);
     LocalFileRows.writeLocal(row, file, PathView.EMPTY);
-    store.putValue(Table.EVICTED_FILES.getKey(path), row.toBytes());
+    store.putValue(Table.EVICTED_FILES.getKey(homePath), row.toBytes());
     transactions.markDirty();
   }
 
-  /** Removes and returns the row that the file at {@code path} had at its eviction. */
-  public @Nullable LocalFile takeEvictedFile(String path) {
-    byte[] value = store.getValue(Table.EVICTED_FILES.getKey(path));
-    if (value == null) {
+  /** Returns the row that the file of {@code entry} had at its eviction. */
+  public @Nullable LocalFile findEvictedFile(Entry entry) {
+    String keyPath = findEvictedKey(entry);
+    return keyPath == null ? null : readEvictedFile(keyPath);
+  }
+
+  /** Like {@link #findEvictedFile}, and removes that row. */
+  public @Nullable LocalFile takeEvictedFile(Entry entry) {
+    String keyPath = findEvictedKey(entry);
+    if (keyPath == null) {
       return null;
     }
-    store.deleteKey(Table.EVICTED_FILES.getKey(path));
+    LocalFile file = readEvictedFile(keyPath);
+    store.deleteKey(Table.EVICTED_FILES.getKey(keyPath));
     transactions.markDirty();
-    return RowCodec.parseRow(() -> {
-      RowReader row = new RowReader(value, path);
-      var _ = row.readLong();
-      return Objects.requireNonNull(LocalFileRows.readLocal(row, PathView.EMPTY));
-    });
+    return file;
+  }
+
+  /** Earlier releases have stored the row under the path of the eviction. */
+  private @Nullable String findEvictedKey(Entry entry) {
+    return Stream.concat(
+            entry.view().nodes().stream().map(node -> node.getId().homePath()),
+            Stream.of(entry.path()))
+        .distinct()
+        .filter(keyPath -> {
+          LocalFile file = readEvictedFile(keyPath);
+          return file != null
+              && file.listNodes().stream().allMatch(node -> entry.view().findNode(node) != null);
+        })
+        .findFirst()
+        .orElse(null);
+  }
+
+  private @Nullable LocalFile readEvictedFile(String keyPath) {
+    byte[] value = store.getValue(Table.EVICTED_FILES.getKey(keyPath));
+    return value == null
+        ? null
+        : RowCodec.parseRow(() -> {
+          RowReader row = new RowReader(value, keyPath);
+          var _ = row.readLong();
+          return Objects.requireNonNull(LocalFileRows.readLocal(row, PathView.EMPTY));
+        });
+  }
+
+  public void putUnseenPath(String path) {
+    store.putValue(Table.UNSEEN_PATHS.getKey(path), new byte[0]);
+    transactions.markDirty();
+  }
+
+  /** Removes the mark of {@code path}, and returns whether it had one. */
+  public boolean takeUnseenPath(String path) {
+    byte[] key = Table.UNSEEN_PATHS.getKey(path);
+    if (store.getValue(key) == null) {
+      return false;
+    }
+    store.deleteKey(key);
+    transactions.markDirty();
+    return true;
   }
 
   /** Forgets the files that were evicted before {@code oldestMillis}. */

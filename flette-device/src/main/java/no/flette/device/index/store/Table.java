@@ -69,6 +69,7 @@ public enum Table {
   IGNORE_STATE('W', Role.PERMANENT),
   PINS('V', Role.PERMANENT),
   EVICTED_FILES('v'),
+  UNSEEN_PATHS('!'),
   UNMATCHED_RECORDS('U'),
   PREVIOUS_INDEX('J'),
   WITHHELD_FILES('j'),

@@ -1,0 +1,95 @@
+package no.flette.testkit.scenario;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.util.List;
+import java.util.Map;
+import no.flette.device.ondemand.AbsentEntries.AbsentEntry;
+import no.flette.device.ondemand.AbsentEntries.RenameCheck;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** What beta's daemon tells a mount. */
+class AbsentEntriesScenarioTest extends BaseOnDemandScenarioTest {
+  @BeforeEach
+  void joinOnDemand() throws IOException {
+    restartWithCache(1000);
+    writeFiles(alpha, Map.of("d/a.dwg", "a", "d/e/b.dwg", "b"));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"r, r/a.dwg", "r/e, r/e/b.dwg"})
+  void listingWaitsForTheCaptureOfARename(String directory, String path) throws IOException {
+    fetchPath("d");
+    beta.getDisk().renamePath("d", "r");
+
+    assertThat(listEntries(directory)).extracting(AbsentEntry::path).contains(path);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 240})
+  void conflictCopyIsListedAndFetchedUnderItsName(int nameLength) throws IOException {
+    String path = "c/" + "n".repeat(nameLength) + ".dwg";
+    writeAndSync(alpha, path, "base");
+    alpha.writeText(path, "short");
+    gamma.writeText(path, "the longer one");
+    syncAfterDelay();
+
+    List<AbsentEntry> entries = listEntries("c");
+
+    assertThat(entries).hasSize(2);
+    for (AbsentEntry entry : entries.reversed()) {
+      fetchPath(entry.path());
+      assertThat(beta.readText(entry.path())).hasSize((int) entry.size());
+    }
+    assertThat(listEntries("c")).isEmpty();
+  }
+
+  @Test
+  void fileWithTheNameOfADirectoryIsListedAsItsCopy() throws IOException {
+    alpha.writeText("c/x", "file");
+    gamma.writeText("c/x/y", "child");
+    syncAfterDelay();
+
+    List<AbsentEntry> entries = listEntries("c");
+    assertThat(entries).extracting(AbsentEntry::isDirectory).containsExactly(true, false);
+    fetchPath(entries.getLast().path());
+
+    assertThat(beta.readText(entries.getLast().path())).isEqualTo("file");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"r/*, false", "r/e/*.dwg, false", "r/, false", "r/*.bak, true"})
+  void absentFilesFollowARenameOnlyToSyncedPaths(String rule, boolean canFollow)
+      throws IOException {
+    writeAndSync(alpha, ".fletteignore", rule + "\n");
+
+    RenameCheck check = runCommand(files -> files.getAbsentEntries().checkRename("d", "r"));
+
+    assertThat(check).isEqualTo(new RenameCheck(true, canFollow));
+  }
+
+  @Test
+  void listingFailsUntilTheLogIsMerged() throws IOException {
+    setPaused(beta, true);
+    runFor(1);
+    beta.wipeIndexAndJournal();
+    beta.startProcess();
+    setPaused(beta, true);
+    runFor(5);
+    assertThatThrownBy(() -> listEntries("")).hasMessageContaining("until its log has been read");
+
+    setPaused(beta, false);
+    syncAfterDelay();
+    assertThat(listEntries("")).extracting(AbsentEntry::path).containsExactly("d");
+  }
+
+  private List<AbsentEntry> listEntries(String directory) throws IOException {
+    return runCommand(files -> files.getAbsentEntries().listChildren(directory, "")).entries();
+  }
+}

@@ -1,0 +1,119 @@
+package no.flette.testkit.scenario;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import no.flette.core.Permissions;
+import no.flette.platform.fs.FileHandle;
+import no.flette.platform.fs.FileSystem;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Beta saves a document whose version it has evicted, or has only downloaded. */
+class EvictedSaveScenarioTest extends BaseOnDemandScenarioTest {
+  private static final String PATH = "d/facade.psd";
+
+  @BeforeEach
+  void loadDocument() throws IOException {
+    restartWithCache(1000);
+    writeAndSync(alpha, PATH, "loaded");
+    fetchPath(PATH);
+    try (FileHandle file = beta.getDisk().openFile(PATH, FileSystem.OpenMode.READ)) {
+      file.readBytes(0, new byte[1], 0, 1);
+    }
+    runFor(5);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"d/facade.psd, true", "d, false", "d, true"})
+  void evictedUnreadVersionConflicts(String freedPath, boolean isRestarted) throws IOException {
+    writeAndSync(alpha, PATH, "unread");
+    assertThat(runCommand(files -> files.freePath(freedPath)).fileCount()).isOne();
+    if (isRestarted) {
+      restartWithCache(1000);
+    }
+    writeAndSync(beta, PATH, "saved");
+
+    assertConflictEverywhere(PATH, "saved", "unread");
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {Permissions.OWNER_ONLY, Permissions.EXECUTABLE})
+  void saveKeepsTheModeOfTheEvictedFile(int bits) throws IOException {
+    alpha.getDisk().setPermissions(PATH, Permissions.of(bits));
+    syncAfterDelay();
+    runCommand(files -> files.freePath(""));
+    writeAndSync(beta, PATH, "saved");
+
+    assertEverywhere(Map.of(PATH, "saved"));
+    assertPermissions(PATH, bits);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"d, r, r/facade.psd", "d/facade.psd, north.psd, north.psd"})
+  void evictedBaseFollowsARename(String source, String target, String path) throws IOException {
+    runCommand(files -> files.freePath(PATH));
+    alpha.getDisk().renamePath(source, target);
+    syncAfterDelay();
+    alpha.getDisk().setPermissions(path, Permissions.of(Permissions.OWNER_ONLY));
+    syncAfterDelay();
+    writeAndSync(beta, path, "saved");
+
+    assertEverywhere(Map.of(path, "saved"));
+    assertPermissions(path, Permissions.OWNER_ONLY);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"d, r, r/facade.psd", "d/facade.psd, north.psd, north.psd"})
+  void editAfterTheRenameOfAnEvictedFileConflicts(String source, String target, String path)
+      throws IOException {
+    runCommand(files -> files.freePath(PATH));
+    alpha.getDisk().renamePath(source, target);
+    syncAfterDelay();
+    writeAndSync(alpha, path, "unread");
+    writeAndSync(beta, path, "saved");
+
+    assertConflictEverywhere(path, "saved", "unread");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void saveOverAnUnseenVersionConflicts(boolean isStopped) throws IOException {
+    runCommand(files -> files.getUnseenVersions().markPath(PATH));
+    if (isStopped) {
+      beta.getNode().crashNode();
+    }
+    beta.getDisk().deleteFile(PATH);
+    beta.writeText(PATH, "saved");
+    if (isStopped) {
+      beta.startProcess();
+    }
+    syncAfterDelay();
+
+    assertConflictEverywhere(PATH, "saved", "loaded");
+  }
+
+  @Test
+  void markOfAnUnseenVersionEndsWithItsDelete() throws IOException {
+    runCommand(files -> files.getUnseenVersions().markPath(PATH));
+    beta.getDisk().deleteFile(PATH);
+    syncAfterDelay();
+    assertEverywhere(Map.of());
+    writeAndSync(beta, PATH, "first");
+    writeAndSync(beta, PATH, "second");
+
+    assertEverywhere(Map.of(PATH, "second"));
+  }
+
+  private void assertPermissions(String path, int bits) {
+    assertThat(List.of(alpha, beta))
+        .extracting(device -> Objects.requireNonNull(device.listEntries().get(path)).permissions())
+        .containsOnly(Permissions.of(bits));
+  }
+}
