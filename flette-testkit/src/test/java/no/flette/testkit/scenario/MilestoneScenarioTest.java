@@ -11,6 +11,8 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Predicate;
+import no.flette.core.DotSet;
 import no.flette.core.Hash;
 import no.flette.device.history.BackupRestore;
 import no.flette.device.history.HistoryApi;
@@ -240,6 +242,47 @@ class MilestoneScenarioTest extends BaseMilestoneScenarioTest {
     alpha.getDisk().writeFile("set/plan", createRandomBytes(FILE_BYTES, 2));
     cluster.awaitSynced();
     saveFile();
+    archiveFolder("permit", _ -> true);
+
+    changeMembership(edit -> edit.purgeFolder(getFolderId()));
+    runFor(10);
+    cluster.getServers().forEach(server -> server.getNode().wipeStores());
+    cluster.startServers();
+    runFor(COLLECTION_SECONDS);
+
+    assertThatThrownBy(() -> createMilestone(alpha, "", "later", YEAR))
+        .hasMessageContaining("is archived");
+    assertThat(sumShareBytes()).isLessThan(FILE_BYTES * 11L / 3);
+    assertReadableFromThreeHolders();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void backupRestoresItWithoutAServer(boolean isArchived) throws IOException {
+    saveAndCollect(YEAR);
+    if (isArchived) {
+      archiveFolder("archive", _ -> true);
+    }
+
+    assertThat(runBackup().addedByteCount()).isGreaterThan(FILE_BYTES);
+    assertThat(runBackup()).isEqualTo(new BackupWriter.Report(0, List.of(), List.of()));
+
+    cluster.getServers().forEach(server -> server.getNode().wipeDisks());
+    HistoryApi.Output output =
+        new HistoryApi.Output(gamma.getNode().getFileSystem(OUTPUT_DISK), "set");
+    gamma.awaitResult(() ->
+        BackupRestore.startRestore(
+                gamma.getEnvironment(),
+                loadBackup(),
+                "set",
+                new HistoryApi.MilestoneName("permit"),
+                output)
+            .awaitCompletion());
+    assertThat(gamma.getNode().getDisk(OUTPUT_DISK).readFile("set/plan")).isEqualTo(CONTENT);
+  }
+
+  /** Returns the administrator's client. */
+  private GridClient archiveFolder(String name, Predicate<DotSet> isIncluded) throws IOException {
     changeMembership(edit -> {
       edit.addAdministrator();
       edit.archiveFolder(getFolderId(), 1);
@@ -260,43 +303,8 @@ class MilestoneScenarioTest extends BaseMilestoneScenarioTest {
     beta.awaitResult(() ->
         client
             .openMilestones(getFolderId())
-            .createMilestone("permit", new FileScope(""), _ -> true, YEAR));
-    changeMembership(edit -> edit.purgeFolder(getFolderId()));
-    runFor(10);
-    cluster.getServers().forEach(server -> server.getNode().wipeStores());
-    cluster.startServers();
-    runFor(COLLECTION_SECONDS);
-
-    assertThatThrownBy(() -> createMilestone(alpha, "", "later", YEAR))
-        .hasMessageContaining("is archived");
-    assertThat(sumShareBytes()).isLessThan(FILE_BYTES * 11L / 3);
-    assertReadableFromThreeHolders();
-  }
-
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void backupRestoresItWithoutAServer(boolean isArchived) throws IOException {
-    saveAndCollect(YEAR);
-    if (isArchived) {
-      changeMembership(edit -> edit.archiveFolder(getFolderId(), 1));
-      runFor(2);
-    }
-
-    assertThat(runBackup().addedByteCount()).isGreaterThan(FILE_BYTES);
-    assertThat(runBackup()).isEqualTo(new BackupWriter.Report(0, List.of(), List.of()));
-
-    cluster.getServers().forEach(server -> server.getNode().wipeDisks());
-    HistoryApi.Output output =
-        new HistoryApi.Output(gamma.getNode().getFileSystem(OUTPUT_DISK), "set");
-    gamma.awaitResult(() ->
-        BackupRestore.startRestore(
-                gamma.getEnvironment(),
-                loadBackup(),
-                "set",
-                new HistoryApi.MilestoneName("permit"),
-                output)
-            .awaitCompletion());
-    assertThat(gamma.getNode().getDisk(OUTPUT_DISK).readFile("set/plan")).isEqualTo(CONTENT);
+            .createMilestone(name, new FileScope(""), isIncluded, YEAR));
+    return client;
   }
 
   private BackupCatalog loadBackup() throws IOException {
