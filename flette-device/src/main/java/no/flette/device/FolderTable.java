@@ -190,7 +190,10 @@ final class FolderTable {
     }
     if (retiredNames.contains(name) && !accessByName.containsKey(name)) {
       return Optional.of(
-          listMilestoneFolders().contains(name)
+          milestoneFolders.stream()
+                  .anyMatch(folder ->
+                      folder.name().equals(name)
+                          && membership.getMembership().isArchived(folder.id()))
               ? "folder '%s' is archived; 'flette folder leave --delete-archived' frees its space here"
                   .formatted(name)
               : "folder '%s' is retired; 'flette folder leave' stops syncing it and keeps the files"

@@ -18,11 +18,6 @@ abstract class AdminChangeCommand extends AdminSessionCommand {
 
   abstract void editGrid(GridEditor editor, AdminSession session) throws IOException;
 
-  /** Returns whether the command ends access, which 10 servers without it would still give. */
-  boolean isEndingAccess() {
-    return false;
-  }
-
   /** Returns whether the change is sent to any number of servers, but fails without most. */
   boolean needsConfirmation() {
     return false;
@@ -65,7 +60,7 @@ abstract class AdminChangeCommand extends AdminSessionCommand {
     }
     reportPublication(session);
     MembershipExchange.Result result = session.getLastExchange();
-    if (isEndingAccess() && !(result.hasQuorum() && result.hasMajority())) {
+    if (editor.isEndingAccess() && !(result.hasQuorum() && result.hasMajority())) {
       reportIncompleteChange(
           "%d servers were not reached, and the device may keep its access there; repeat this command until it succeeds"
               .formatted(result.failures().size()));

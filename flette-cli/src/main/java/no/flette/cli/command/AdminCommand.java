@@ -99,7 +99,7 @@ final class AdminCommand {
     @Mixin JsonOption json = new JsonOption();
 
     @Override
-    void runInSession(AdminSession session) {
+    void runInSession(AdminSession session) throws IOException {
       warnIfDisconnected(session);
       MembershipListing listing = MembershipListing.createListing(session);
       printResult(json, listing, listing.formatLines());
@@ -152,11 +152,6 @@ final class AdminCommand {
     @Override
     void editGrid(GridEditor editor, AdminSession session) throws IOException {
       editor.revokeDevices(deviceNames);
-    }
-
-    @Override
-    boolean isEndingAccess() {
-      return true;
     }
   }
 }

@@ -3,9 +3,12 @@ package no.flette.cli.command;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import no.flette.cli.cluster.ClusterSpec;
+import no.flette.cli.setup.AdminHome;
 import no.flette.cli.setup.AdminSession;
 import no.flette.cli.setup.GridEditor;
+import no.flette.cli.setup.VerifiedArchive;
 import no.flette.grid.milestone.Milestone;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -85,11 +88,6 @@ final class AdminFolderCommands {
     void editGrid(GridEditor editor, AdminSession session) throws IOException {
       editor.unshareFolder(folderName, deviceNames, session::mayHaveUnseenGrant);
     }
-
-    @Override
-    boolean isEndingAccess() {
-      return true;
-    }
   }
 
   @Command(
@@ -135,15 +133,23 @@ final class AdminFolderCommands {
       name = "purge-folder",
       description = {
         "Delete a folder's files and history from the servers. This cannot be undone.",
-        "The folder must have been retired or archived for a day. Its milestones stay."
+        "The folder must have been retired or archived for a day. Its milestones stay.",
+        "An archived folder's archive is first read completely."
       })
   static final class PurgeFolder extends FolderChange {
     @Option(names = "--force", description = "Purge a folder that was retired less than a day ago.")
     boolean isForced;
 
+    private Optional<VerifiedArchive> archive = Optional.empty();
+
+    @Override
+    void prepareSession(AdminHome home) throws IOException {
+      archive = VerifiedArchive.verifyForPurge(home, folderName, isForced);
+    }
+
     @Override
     void editGrid(GridEditor editor, AdminSession session) throws IOException {
-      editor.purgeFolder(folderName, isForced, session::readRetirementAge);
+      editor.purgeFolder(folderName, isForced, session::readRetirementAge, archive);
     }
   }
 

@@ -10,9 +10,14 @@ import no.flette.grid.rpc.MembershipExchange;
 abstract class AdminSessionCommand extends HomeCommand {
   abstract void runInSession(AdminSession session) throws IOException;
 
+  /** Runs before the session, which locks {@code home} against other commands. */
+  void prepareSession(AdminHome home) throws IOException {}
+
   @Override
   final void runCommand() throws IOException {
-    try (AdminSession session = new AdminSession(new AdminHome(getHome()))) {
+    AdminHome home = new AdminHome(getHome());
+    prepareSession(home);
+    try (AdminSession session = new AdminSession(home)) {
       try {
         runInSession(session);
       } finally {

@@ -6,6 +6,7 @@ import java.time.ZoneId;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.LongConsumer;
+import java.util.function.Predicate;
 import no.flette.cli.home.Sizes;
 import no.flette.cli.home.Times;
 import no.flette.cli.setup.BackupRunner;
@@ -17,6 +18,8 @@ import no.flette.grid.backup.BackupMilestones;
 import no.flette.grid.backup.BackupVerifier;
 import no.flette.grid.backup.BackupWriter;
 import no.flette.grid.trust.FolderAccess;
+import no.flette.grid.trust.FolderInfo;
+import no.flette.grid.trust.Identity;
 import no.flette.grid.trust.Membership;
 import no.flette.platform.Errors;
 import picocli.CommandLine.Command;
@@ -49,20 +52,12 @@ final class BackupCommand {
         List<FolderAccess> folders = BackupRunner.listFolders(connection);
         BackupRunner.saveMembership(connection, getHome());
         Membership membership = connection.getMembership();
-        long folderCount =
-            membership.listFolders().stream()
-                .filter(folder ->
-                    !membership.isRetired(folder.id()) || membership.isArchived(folder.id()))
-                .count();
-        if (folders.size() < folderCount) {
-          printWarning(
-              "only %d of the grid's %d folders are shared with this device"
-                  .formatted(folders.size(), folderCount));
-        }
+        warnOfOmittedFolders(membership, connection.getIdentity());
         List<String> failedNames = new ArrayList<>();
         try (BackupRunner runner = new BackupRunner(connection, directory)) {
-          runner.registerFolders(folders);
-          for (FolderAccess folder : folders) {
+          List<FolderAccess> storedFolders = runner.selectStoredFolders(folders);
+          runner.registerFolders(storedFolders);
+          for (FolderAccess folder : storedFolders) {
             if (!copyFolder(runner, folder)) {
               failedNames.add(folder.name());
             }
@@ -71,6 +66,26 @@ final class BackupCommand {
         if (!failedNames.isEmpty()) {
           throw new IOException(
               "the backup of %s is incomplete; the next run continues it".formatted(failedNames));
+        }
+      }
+    }
+
+    private void warnOfOmittedFolders(Membership membership, Identity identity) {
+      List<FolderAccess> folders = membership.listFoldersWithArchives(identity);
+      Predicate<FolderId> isKept = id -> !membership.isRetired(id) || membership.isArchived(id);
+      long sharedCount = folders.stream().map(FolderAccess::id).filter(isKept).count();
+      long folderCount =
+          membership.listFolders().stream().map(FolderInfo::id).filter(isKept).count();
+      if (sharedCount < folderCount) {
+        printWarning(
+            "only %d of the grid's %d folders are shared with this device"
+                .formatted(sharedCount, folderCount));
+      }
+      for (String name : membership.listRetiredNames(identity)) {
+        if (folders.stream().noneMatch(folder -> folder.name().equals(name))) {
+          printWarning(
+              name
+                  + ": the folder is retired, so its changes since the previous run cannot be copied");
         }
       }
     }

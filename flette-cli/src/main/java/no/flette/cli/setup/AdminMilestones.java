@@ -41,6 +41,11 @@ public final class AdminMilestones {
     return connection.runOperation(() -> milestones.listMilestones(target.path()));
   }
 
+  /** Returns whether the closed folder has an archive that has not expired and is not released. */
+  boolean hasArchive(String folderName) throws IOException {
+    return connection.runOperation(openFolder(folderName)::findArchive).isPresent();
+  }
+
   /** Releases the milestone with the name or ID {@code selector}, or cancels its release. */
   public Milestone setReleased(FolderPath target, String selector, boolean isReleased)
       throws IOException {
@@ -73,7 +78,12 @@ public final class AdminMilestones {
               + "; nothing was changed");
     }
     GridEditor editor = session.createEditor(false);
-    editor.archiveFolder(folderName, System.currentTimeMillis());
+    // The archive's time is on the grid's clock, and must not precede that of the retirement.
+    GridClient connected = connectClient();
+    FolderId folderId = editor.getAnyFolder(folderName).id();
+    long offsetMillis =
+        connection.runOperation(() -> connected.openSearch(folderId).getClockOffsetMillis());
+    editor.archiveFolder(folderName, System.currentTimeMillis() + offsetMillis);
     session.publishMembership(editor.getMembership());
     try {
       requireServers("devices may still write");
@@ -102,10 +112,14 @@ public final class AdminMilestones {
 
   private FolderMilestones openFolder(String folderName) throws IOException {
     FolderId folderId = session.createEditor(false).getAnyFolder(folderName).id();
+    GridClient connected = connectClient();
+    return connection.runOperation(() -> completedFuture(connected.openMilestones(folderId)));
+  }
+
+  private GridClient connectClient() throws IOException {
     if (client == null) {
       client = connection.connectClient(session.getAdministrator(), session.getLastExchange());
     }
-    GridClient connected = client;
-    return connection.runOperation(() -> completedFuture(connected.openMilestones(folderId)));
+    return client;
   }
 }

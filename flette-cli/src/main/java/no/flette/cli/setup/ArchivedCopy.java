@@ -1,28 +1,23 @@
 package no.flette.cli.setup;
 
-import static java.util.concurrent.CompletableFuture.completedFuture;
-
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
 import no.flette.cli.home.Home;
-import no.flette.core.Version;
 import no.flette.device.filter.PathFilter;
 import no.flette.device.filter.Selection;
 import no.flette.grid.FolderId;
+import no.flette.grid.backup.ArchiveVerifier;
 import no.flette.grid.client.GridClient;
-import no.flette.grid.milestone.FolderMilestones;
-import no.flette.grid.milestone.Milestone;
-import no.flette.grid.milestone.MilestoneReader;
 import no.flette.grid.rpc.MembershipExchange;
-import no.flette.grid.trust.Checkpoints;
 import no.flette.grid.trust.Membership;
+import no.flette.platform.Errors;
 import no.flette.platform.fs.FileSystem;
 
-/** The working copy of an archived folder, compared with its newest archive. Needs no daemon. */
+/** The working copy of an archived folder, compared with its archive. Needs no daemon. */
 record ArchivedCopy(JoinComparison comparison) {
 
-  /** Fails unless the folder has an archive that is readable and not released. Changes nothing. */
+  /** Fails unless the archive can restore each file that may equal a local one. Changes nothing. */
   static ArchivedCopy compareWithArchive(Home home, String folderName, FileSystem root)
       throws IOException {
     try (GridConnection connection = new GridConnection(home)) {
@@ -36,39 +31,23 @@ record ArchivedCopy(JoinComparison comparison) {
               .orElseThrow(
                   () -> new IOException("folder '%s' is not archived".formatted(folderName)))
               .id();
-      GridClient client = connection.connectClient(/* administrator= */ null, exchange);
-      Milestone archive =
-          connection
-              .runOperation(() -> client.openMilestones(folderId).listMilestones(""))
-              .milestones()
-              .reversed()
-              .stream()
-              .filter(milestone ->
-                  milestone.device().equals(Checkpoints.ADMINISTRATOR_NAME)
-                      && milestone.releaseMillis() == null
-                      && milestone.expiryMillis() > System.currentTimeMillis())
-              .findFirst()
-              .orElseThrow(() ->
-                  new IOException(
-                      "the archive of folder '%s' is not saved, has expired or is released"
-                          .formatted(folderName)));
-      FolderMilestones.Match match =
-          connection.runOperation(
-              () -> client.openMilestones(folderId).findMilestone("", archive.id()));
-      MilestoneReader reader =
-          connection.runOperation(() ->
-              completedFuture(
-                  client
-                      .openMilestones(folderId)
-                      .openReader(match, MilestoneReader.Query.ofSubtree(""))));
       JoinComparison comparison = new JoinComparison(root, new Selection(List.of(), List.of()));
       comparison.addTree("", PathFilter.parseIgnoreFiles(List.of(), root.getRootPath()));
-      Map<String, List<Version>> batch;
-      do {
-        batch = connection.runOperation(reader::readBatch);
-        batch.forEach((path, versions) ->
-            versions.forEach(version -> comparison.addLiveVersion(path, version)));
-      } while (!batch.isEmpty());
+      try {
+        // Servers that are no majority may not know that the archive is released.
+        if (!exchange.hasMajority()) {
+          throw new IOException(GridConnection.describeFailure(exchange));
+        }
+        GridClient client = connection.connectClient(/* administrator= */ null, exchange);
+        connection.runOperation(() ->
+            new ArchiveVerifier(connection.createEnvironment().scheduler(), client, folderId)
+                .verifyVersions(comparison::addLiveVersion));
+      } catch (IOException error) {
+        throw new IOException(
+            "folder '%s' was not left, and no file was deleted: %s"
+                .formatted(folderName, Errors.describeError(error)),
+            error);
+      }
       return new ArchivedCopy(comparison);
     }
   }

@@ -6,6 +6,7 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -14,6 +15,7 @@ import no.flette.cli.home.HomeLock;
 import no.flette.grid.backup.BackupCatalog;
 import no.flette.grid.backup.BackupWriter;
 import no.flette.grid.client.GridClient;
+import no.flette.grid.milestone.FolderMilestones;
 import no.flette.grid.rpc.MembershipExchange;
 import no.flette.grid.trust.FolderAccess;
 import no.flette.platform.fs.FileSystem;
@@ -65,6 +67,23 @@ public final class BackupRunner implements Closeable {
     if (HomeLock.findDaemon(home).isEmpty()) {
       NodeInitializer.mergeMembership(home, connection.getMembership());
     }
+  }
+
+  /** Omits the purged folders of which the grid has no milestone. */
+  public List<FolderAccess> selectStoredFolders(List<FolderAccess> folders) throws IOException {
+    List<FolderAccess> stored = new ArrayList<>();
+    for (FolderAccess folder : folders) {
+      if (!connection.getMembership().isPurged(folder.id()) || mayHaveMilestone(folder)) {
+        stored.add(folder);
+      }
+    }
+    return stored;
+  }
+
+  private boolean mayHaveMilestone(FolderAccess folder) throws IOException {
+    FolderMilestones.Listing listing =
+        connection.runOperation(() -> client.openMilestones(folder.id()).listMilestones(""));
+    return listing.isPartial() || !listing.milestones().isEmpty();
   }
 
   /** Makes {@code backup verify} expect {@code folders}, even if the run is interrupted. */

@@ -54,6 +54,7 @@ public final class GridEditor {
   private Membership membership;
   private boolean isPurgeAllowed = true;
   private boolean needsMajority;
+  private boolean isEndingAccess;
 
   public GridEditor(Administrator administrator, Membership membership) {
     this.administrator = administrator;
@@ -72,6 +73,11 @@ public final class GridEditor {
   /** Returns whether the changes are safe only on the newest membership. */
   public boolean needsMajority() {
     return needsMajority;
+  }
+
+  /** Returns whether the changes end an access, which 10 servers without them would still give. */
+  public boolean isEndingAccess() {
+    return isEndingAccess;
   }
 
   /**
@@ -254,6 +260,7 @@ public final class GridEditor {
     } else if (!isRetired && membership.isRetired(folderId)) {
       edit.cancelRetirement(folderId);
     }
+    isEndingAccess |= isRetired;
     applyEdit(edit);
     messages.add("folder '%s' is %s".formatted(folderName, isRetired ? "retired" : "in use"));
     if (isRetired && !membership.isPurged(folderId)) {
@@ -281,27 +288,40 @@ public final class GridEditor {
     applyEdit(edit);
   }
 
-  /** Fails within a day of the folder's retirement, unless {@code isForced}. */
-  public void purgeFolder(String folderName, boolean isForced, RetirementAges ages)
+  /**
+   * Fails within a day of the folder's retirement, unless {@code isForced}, and for an archived
+   * folder without {@code archive}.
+   */
+  public void purgeFolder(
+      String folderName, boolean isForced, RetirementAges ages, Optional<VerifiedArchive> archive)
       throws IOException {
     MembershipEdit edit = administrator.startEdit(membership);
     FolderId folderId = getAnyFolder(folderName).id();
     if (!membership.isPurged(folderId)) {
-      Duration remaining =
-          isForced || !membership.isRetired(folderId)
-              ? Duration.ZERO
-              : PURGE_DELAY.minus(ages.readAge(folderId));
-      if (remaining.isPositive()) {
+      if (!isForced && membership.isRetired(folderId)) {
+        requirePurgeDelay(folderName, ages.readAge(folderId));
+      }
+      if (membership.isArchived(folderId)
+          && archive.filter(verified -> verified.isValidIn(membership, folderId)).isEmpty()) {
         throw new IOException(
-            "most servers have known for less than a day that folder '%s' is retired, or did not answer; repeat this in %d hours, or add --force"
-                .formatted(folderName, remaining.plusHours(1).minusMillis(1).toHours()));
+            "folder '%s' is not purged, because its archive is not verified: too few servers answered, or it has changed meanwhile; repeat this command"
+                .formatted(folderName));
       }
       edit.purgeFolder(folderId);
     }
     applyEdit(edit);
     messages.add(
-        "folder '%s' is purged; the servers delete its files and history, except for milestones"
+        "folder '%s' is purged; the servers delete its files and history, except for milestones, which its devices can read"
             .formatted(folderName));
+  }
+
+  static void requirePurgeDelay(String folderName, Duration retirementAge) throws IOException {
+    Duration remaining = PURGE_DELAY.minus(retirementAge);
+    if (remaining.isPositive()) {
+      throw new IOException(
+          "most servers have known for less than a day that folder '%s' is retired, or did not answer; repeat this in %d hours, or add --force"
+              .formatted(folderName, remaining.plusHours(1).minusMillis(1).toHours()));
+    }
   }
 
   public void rotateKey(String folderName) throws IOException {
@@ -313,30 +333,44 @@ public final class GridEditor {
 
   public void shareFolder(String folderName, List<String> deviceNames, boolean canWrite)
       throws IOException {
+    FolderAccess folder = getAnyFolder(folderName);
+    if (!membership.hasReadableMilestones(folder.id())) {
+      throw new IOException("folder '" + folderName + "' is retired");
+    }
+    grantAccess(folder, deviceNames, canWrite);
+  }
+
+  private void grantAccess(FolderAccess folder, List<String> deviceNames, boolean canWrite)
+      throws IOException {
     MembershipEdit edit = administrator.startEdit(membership);
-    FolderId folderId = getSharableFolder(folderName).id();
     GrantFact.Access access = canWrite ? GrantFact.Access.READ_WRITE : GrantFact.Access.READ_ONLY;
     for (String name : resolveDeviceNames(deviceNames)) {
-      if (!membership.canReadMilestones(name, folderId)
-          || membership.getLastGrant(name, folderId) != access) {
-        edit.grantAccess(name, folderId, canWrite);
+      if (membership.findDevice(name).orElseThrow().isRevoked()
+          || membership.getLastGrant(name, folder.id()) != access) {
+        edit.grantAccess(name, folder.id(), canWrite);
       }
+      isEndingAccess |= !canWrite && membership.wasWriter(name, folder.id());
       messages.add(
-          "folder '%s' is shared with device '%s', %s"
-              .formatted(folderName, name, canWrite ? "read-write" : "read-only"));
+          "folder '%s' is shared with device '%s', %s%s"
+              .formatted(
+                  folder.name(),
+                  name,
+                  canWrite ? "read-write" : "read-only",
+                  membership.hasReadableMilestones(folder.id())
+                      ? ""
+                      : ", once it is no longer retired"));
     }
     applyEdit(edit);
   }
 
-  /** Copies the grants of {@code modelName}, which may be revoked, except for retired folders. */
+  /** Copies the grants of {@code modelName}, which may be revoked. */
   public void copyGrants(String modelName, List<String> deviceNames) throws IOException {
     String model = membership.resolveDeviceName(modelName);
     int messageCount = messages.size();
     for (FolderAccess folder : administrator.listFolders(membership)) {
       GrantFact.Access access = membership.getLastGrant(model, folder.id());
-      if (access != GrantFact.Access.NONE
-          && (!membership.isRetired(folder.id()) || membership.isArchived(folder.id()))) {
-        shareFolder(folder.name(), deviceNames, access == GrantFact.Access.READ_WRITE);
+      if (access != GrantFact.Access.NONE) {
+        grantAccess(folder, deviceNames, access == GrantFact.Access.READ_WRITE);
       }
     }
     if (messages.size() == messageCount) {
@@ -344,20 +378,23 @@ public final class GridEditor {
     }
   }
 
-  /** Also signs for a device without a grant here, if {@code mayHaveUnseenGrant} holds for it. */
+  /**
+   * Also ends a grant that a revocation or a retirement suspends. Signs for a device without a
+   * grant here, if {@code mayHaveUnseenGrant} holds for it.
+   */
   public void unshareFolder(
       String folderName, List<String> deviceNames, BiPredicate<String, FolderId> mayHaveUnseenGrant)
       throws IOException {
     MembershipEdit edit = administrator.startEdit(membership);
-    FolderId folderId = getSharableFolder(folderName).id();
+    FolderId folderId = getAnyFolder(folderName).id();
     for (String name : resolveDeviceNames(deviceNames)) {
-      if (membership.canReadMilestones(name, folderId)
-          || (mayHaveUnseenGrant.test(name, folderId)
-              && !membership.findDevice(name).orElseThrow().isRevoked())) {
+      if (membership.getLastGrant(name, folderId) != GrantFact.Access.NONE
+          || mayHaveUnseenGrant.test(name, folderId)) {
         edit.revokeAccess(name, folderId);
       }
       messages.add("folder '%s' is not shared with device '%s'".formatted(folderName, name));
     }
+    isEndingAccess = true;
     applyUrgentEdit(edit);
   }
 
@@ -367,6 +404,7 @@ public final class GridEditor {
       edit.revokeDevice(name);
       messages.add("device '%s' is revoked, and its folders have new keys".formatted(name));
     }
+    isEndingAccess = true;
     applyUrgentEdit(edit);
   }
 
@@ -451,11 +489,6 @@ public final class GridEditor {
       result.add(membership.resolveDeviceName(name));
     }
     return result;
-  }
-
-  private FolderAccess getSharableFolder(String name) throws IOException {
-    FolderAccess folder = getAnyFolder(name);
-    return membership.isArchived(folder.id()) ? folder : getFolder(name);
   }
 
   private FolderAccess getFolder(String name) throws IOException {

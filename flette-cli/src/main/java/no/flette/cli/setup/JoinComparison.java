@@ -111,7 +111,8 @@ public final class JoinComparison {
     }
   }
 
-  void addLiveVersion(String path, Version version) {
+  /** Returns whether a file may have the content of {@code version}. */
+  boolean addLiveVersion(String path, Version version) {
     matchedIncludes.addAll(selection.listMatchedIncludes(path));
     for (String livePath = path; !livePath.isEmpty(); livePath = PathKeys.getParent(livePath)) {
       Candidate candidate = candidatesByPath.get(livePath);
@@ -122,7 +123,7 @@ public final class JoinComparison {
     if (directoryPaths.contains(path) && !(version.item() instanceof Item.Directory)) {
       decidedPaths.put(path, Verdict.CONFLICT);
     }
-    addVersion(path, version, Verdict.SAME);
+    return addVersion(path, version, Verdict.SAME);
   }
 
   /** Call for every retained change, before {@link #addFormerVersion}. */
@@ -206,16 +207,20 @@ public final class JoinComparison {
         && stat.modifiedNanos() == candidate.stat.modifiedNanos();
   }
 
-  private void addVersion(String path, Version version, Verdict verdict) {
-    addMatch(path, version, verdict);
+  private boolean addVersion(String path, Version version, Verdict verdict) {
+    boolean hasMatch = addMatch(path, version, verdict);
     if (copyDirectories.contains(PathKeys.getParent(path))) {
-      LocalFile.Copy.listCopies(path, version)
-          .forEach((copyPath, copy) ->
-              addMatch(copyPath, version, copy.isIncoming() ? Verdict.OUTDATED : verdict));
+      for (Map.Entry<String, LocalFile.Copy> copy :
+          LocalFile.Copy.listCopies(path, version).entrySet()) {
+        hasMatch |=
+            addMatch(
+                copy.getKey(), version, copy.getValue().isIncoming() ? Verdict.OUTDATED : verdict);
+      }
     }
+    return hasMatch;
   }
 
-  private void addMatch(String path, Version version, Verdict verdict) {
+  private boolean addMatch(String path, Version version, Verdict verdict) {
     Candidate candidate = candidatesByPath.get(path);
     if (candidate != null
         && candidate.stat.type() == Snapshot.getType(version.item())
@@ -225,7 +230,9 @@ public final class JoinComparison {
           Snapshot.getHash(version.item()),
           verdict,
           (first, second) -> first == Verdict.SAME ? first : second);
+      return true;
     }
+    return false;
   }
 
   private Verdict decideVerdict(String path, Candidate candidate, long historyStartMillis) {

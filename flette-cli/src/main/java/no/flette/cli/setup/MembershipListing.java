@@ -1,5 +1,6 @@
 package no.flette.cli.setup;
 
+import java.io.IOException;
 import java.time.Duration;
 import java.time.ZoneId;
 import java.util.ArrayList;
@@ -38,7 +39,11 @@ public record MembershipListing(
     }
   }
 
-  /** A folder with the names of its read-write and its read-only devices. */
+  /**
+   * A folder with the names of its read-write and its read-only devices.
+   *
+   * @param hasArchive whether an archived folder's archive is kept; null if no server was reached
+   */
   public record Folder(
       String name,
       String id,
@@ -47,13 +52,23 @@ public record MembershipListing(
       @Nullable Long retiredMillis,
       boolean isPurged,
       boolean isArchived,
+      @Nullable Boolean hasArchive,
       int keyEpoch,
       List<String> readWrite,
       List<String> readOnly) {}
 
-  public static MembershipListing createListing(AdminSession session) {
+  public static MembershipListing createListing(AdminSession session) throws IOException {
     Membership membership = session.getMembership();
     List<ServerInfo> reached = session.getLastExchange().reachedServers();
+    AdminMilestones milestones = reached.isEmpty() ? null : session.openMilestones();
+    List<Folder> folders = new ArrayList<>();
+    for (FolderAccess folder : session.getAdministrator().listFolders(membership)) {
+      Boolean hasArchive =
+          (milestones != null && session.getPublishedMembership().isArchived(folder.id()))
+              ? milestones.hasArchive(folder.name())
+              : null;
+      folders.add(describeFolder(membership, folder, hasArchive));
+    }
     return new MembershipListing(
         reached.size(),
         membership.listServers().stream()
@@ -68,9 +83,7 @@ public record MembershipListing(
         membership.listDevices().stream()
             .map(device -> new Device(device.name(), device.isRevoked()))
             .toList(),
-        session.getAdministrator().listFolders(membership).stream()
-            .map(folder -> describeFolder(membership, folder))
-            .toList());
+        folders);
   }
 
   public List<String> formatLines() {
@@ -98,12 +111,15 @@ public record MembershipListing(
                   folder.keyEpoch()));
       if (folder.retiredMillis() != null) {
         lines.add(
-            "  %s at %s, %s"
+            "  %s at %s, %s%s"
                 .formatted(
                     folder.isArchived() ? "archived" : "retired",
                     Times.formatTime(folder.retiredMillis(), ZoneId.systemDefault()),
-                    folder.isPurged() ? "purged" : "not purged"));
-        if (!folder.isArchived()) {
+                    folder.isPurged() ? "purged" : "not purged",
+                    Boolean.FALSE.equals(folder.hasArchive())
+                        ? "; it has no archive: that was not saved, has expired or is released"
+                        : ""));
+        if (!folder.isArchived() && !folder.isPurged()) {
           continue;
         }
       }
@@ -116,7 +132,8 @@ public record MembershipListing(
     return lines;
   }
 
-  private static Folder describeFolder(Membership membership, FolderAccess folder) {
+  private static Folder describeFolder(
+      Membership membership, FolderAccess folder, @Nullable Boolean hasArchive) {
     List<String> readers =
         membership.listDevices().stream()
             .map(DeviceInfo::name)
@@ -134,6 +151,7 @@ public record MembershipListing(
         membership.isRetired(folder.id()) ? membership.getRetirementMillis(folder.id()) : null,
         membership.isPurged(folder.id()),
         membership.isArchived(folder.id()),
+        hasArchive,
         folder.keys().getCurrentEpoch(),
         readers.stream().filter(isWriter).toList(),
         readers.stream().filter(isWriter.negate()).toList());

@@ -15,6 +15,8 @@ import no.flette.grid.trust.Membership;
 import no.flette.grid.trust.MembershipEdit;
 import no.flette.platform.net.Address;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class GridEditorTest {
   private final SplittableRandom random = new SplittableRandom(1);
@@ -72,6 +74,65 @@ class GridEditorTest {
         .containsExactlyInAnyOrder("writable true", "readable false");
     assertThatThrownBy(() -> editor.copyGrants("Laptop", List.of("replacement")))
         .hasMessageContainingAll("no device is named 'Laptop'", "'laptop'");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"false,false", "false,true", "true,false", "true,true"})
+  void replacementGetsExactlyTheGrantsThatWereNotEnded(boolean isRetired, boolean isUnshared)
+      throws IOException {
+    GridEditor editor = createSharedFolder();
+    editor.setRetired("payroll", isRetired, 1);
+    editor.revokeDevices(List.of("laptop"));
+    if (isUnshared) {
+      editor.unshareFolder("payroll", List.of("laptop"), (_, _) -> false);
+    }
+
+    editor.copyGrants("laptop", List.of("replacement"));
+    editor.setRetired("payroll", false, 2);
+
+    assertThat(editor.getMembership().canRead("replacement", editor.getAnyFolder("payroll").id()))
+        .isEqualTo(!isUnshared);
+  }
+
+  @Test
+  void offlineUnshareAppliesToADeviceThatWasRevokedMeanwhile() throws IOException {
+    GridEditor offline = createSharedFolder();
+    Membership base = offline.getMembership();
+    offline.unshareFolder("payroll", List.of("laptop"), (_, _) -> false);
+    GridEditor editor = new GridEditor(administrator, revokeLaptop(base));
+
+    editor.rebaseStatement(offline.getMembership().listStatements().getLast(), 1, base);
+    editor.copyGrants("laptop", List.of("replacement"));
+
+    assertThat(editor.listMessages()).containsExactly("no folder is shared with device 'laptop'");
+  }
+
+  @Test
+  void everyEndOfWriteAccessMustReachAllButNineServers() throws IOException {
+    Membership base = createSharedFolder().getMembership();
+    GridEditor restriction = new GridEditor(administrator, base);
+    restriction.shareFolder("payroll", List.of("replacement"), false);
+    assertThat(restriction.isEndingAccess()).isFalse();
+    restriction.shareFolder("payroll", List.of("laptop"), false);
+    GridEditor repetition = new GridEditor(administrator, restriction.getMembership());
+    repetition.shareFolder("payroll", List.of("laptop"), false);
+    GridEditor retirement = new GridEditor(administrator, base);
+    retirement.setRetired("payroll", true, 1);
+
+    assertThat(List.of(restriction, repetition, retirement)).allMatch(GridEditor::isEndingAccess);
+  }
+
+  private GridEditor createSharedFolder() throws IOException {
+    GridEditor editor = new GridEditor(administrator, administrator.createMembership());
+    for (String name : List.of("laptop", "replacement")) {
+      editor.approveRequests(
+          List.of(
+              new EnrollmentRequest.ForDevice(
+                  name, Identity.generateIdentity(random).getPublicIdentity())));
+    }
+    editor.createFolders(List.of("payroll"), Duration.ofDays(30));
+    editor.shareFolder("payroll", List.of("laptop"), true);
+    return editor;
   }
 
   private Membership revokeLaptop(Membership membership) throws IOException {

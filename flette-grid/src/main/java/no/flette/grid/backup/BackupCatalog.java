@@ -86,6 +86,7 @@ public final class BackupCatalog {
   private int nextVolumeNumber;
   private long chunkCount;
   private boolean isRegistered;
+  private boolean isFolderPurged;
 
   private BackupCatalog(FileSystem directory, FolderId folderId, FolderKeys keys) {
     this.directory = directory;
@@ -133,6 +134,11 @@ public final class BackupCatalog {
   /** Returns the folder's name at the last run, or its ID if no run has finished. */
   public String getFolderName() {
     return folderName;
+  }
+
+  /** Returns whether a run found the folder purged, so that it had only milestones to copy. */
+  boolean isFolderPurged() {
+    return isFolderPurged;
   }
 
   /** Returns whether the backup has volumes, but the keys open none of them. */
@@ -271,6 +277,7 @@ public final class BackupCatalog {
         .map(VOLUME_NAME::matcher)
         .filter(Matcher::matches)
         .map(matcher -> Integer.parseInt(matcher.group(1)))
+        .distinct()
         .sorted()
         .toList();
   }
@@ -356,6 +363,7 @@ public final class BackupCatalog {
       DotSet vector = WireTypes.fromProto(run.getVector());
       runs.add(new Run(run.getTimeMillis(), vector, run.getIsPartial(), bases.size()));
       folderName = run.getFolderName();
+      isFolderPurged |= run.getIsPurged();
       repairedVolumes.addAll(run.getRepairedVolumesList());
     }
   }

@@ -47,7 +47,7 @@ public final class BackupVerifier {
     this.catalog = catalog;
     this.chunks = new BackupChunks(scheduler, catalog);
     this.reader = chunks.createReader();
-    this.walk = new ContentWalk(scheduler, catalog, reader, BackupVerifier::failChunks);
+    this.walk = new ContentWalk(scheduler, catalog::hasChunk, reader, BackupVerifier::failChunks);
   }
 
   /** {@code onProgress} receives the bytes that have been read so far. */
@@ -147,7 +147,7 @@ public final class BackupVerifier {
     if (catalog.hasUnknownEntries() && !catalog.isUnreadable()) {
       problems.addProblem("a volume and its summary are both lost, so its entries are unknown");
     }
-    if (endMillis == null && !hasArchive()) {
+    if (endMillis == null && !hasArchive() && !catalog.isFolderPurged()) {
       problems.addProblem("no run is complete");
     }
     String repairOutcome =

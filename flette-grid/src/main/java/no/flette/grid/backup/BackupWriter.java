@@ -7,9 +7,7 @@ import java.io.IOException;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Comparator;
-import java.util.HashMap;
 import java.util.HashSet;
-import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -36,6 +34,7 @@ import no.flette.grid.pool.ServerPool;
 import no.flette.grid.pool.TransferOrder;
 import no.flette.grid.proto.BackupCommits;
 import no.flette.grid.proto.BackupRun;
+import no.flette.grid.trust.Membership;
 import no.flette.platform.AsyncLoop;
 import no.flette.platform.Environment;
 import no.flette.platform.Futures;
@@ -134,6 +133,7 @@ public final class BackupWriter {
             .setTimeMillis(attempt.startMillis)
             .setVector(WireTypes.toProto(collectStoredDots()))
             .setIsPartial(attempt.isPartial)
+            .setIsPurged(milestones.getMembership().isPurged(catalog.folderId))
             .addAllRepairedVolumes(problems.isEmpty() ? catalog.damageByVolume.keySet() : Set.of())
             .build();
     return volumes
@@ -162,17 +162,8 @@ public final class BackupWriter {
   }
 
   private CompletableFuture<Map<Hash, IOException>> copyChunks(List<ChunkRead> reads) {
-    Map<Hash, IOException> errorsByHash = new HashMap<>();
-    Iterator<CompletableFuture<byte[]>> results = readAndStore(reads).iterator();
-    List<CompletableFuture<Void>> copies = new ArrayList<>();
-    for (ChunkRead read : reads) {
-      copies.add(
-          Futures.recoverFromFailure(
-              results.next(), error -> errorsByHash.put(read.chunk().hash(), error)));
-    }
-    return Futures.awaitAll(copies)
-        .thenCompose(_ -> volumes.checkWrites())
-        .thenApply(_ -> errorsByHash);
+    return ContentWalk.collectErrors(reads, readAndStore(reads))
+        .thenCompose(errorsByHash -> volumes.checkWrites().thenApply(_ -> errorsByHash));
   }
 
   /** One pass over the grid's history. It skips what earlier attempts have completed. */
@@ -184,7 +175,7 @@ public final class BackupWriter {
     private final ContentWalk walk =
         new ContentWalk(
             scheduler,
-            catalog,
+            catalog::hasChunk,
             new HistoryReader(scheduler, BackupWriter.this::readAndStore),
             BackupWriter.this::copyChunks);
     private final List<SignedCommit> listedCommits = new ArrayList<>();
@@ -200,9 +191,9 @@ public final class BackupWriter {
           .thenApply(_ -> this);
     }
 
-    /** The servers let no device read the log of an archived folder. */
+    /** The servers let no device read the log of an archived or purged folder. */
     private CompletableFuture<Void> copyLog() {
-      if (milestones.isFolderArchived()) {
+      if (milestones.getMembership().isRetired(catalog.folderId)) {
         isPartial = true;
         return completedFuture(null);
       }
@@ -215,6 +206,7 @@ public final class BackupWriter {
     private CompletableFuture<Void> copyMilestones() {
       return milestones
           .listStored(problems::addProblem)
+          .thenApply(this::checkArchiveExists)
           .thenCompose(listed ->
               AsyncLoop.runForEach(
                   scheduler,
@@ -223,6 +215,24 @@ public final class BackupWriter {
                       .toList(),
                   1,
                   this::copyMilestone));
+    }
+
+    /** Only an archive has the last changes of a closed folder. Returns {@code listed}. */
+    private List<StoredMilestone> checkArchiveExists(List<StoredMilestone> listed) {
+      Membership membership = milestones.getMembership();
+      if (membership.isRetired(catalog.folderId)
+          && !membership.isPurged(catalog.folderId)
+          && Stream.concat(
+                  listed.stream().map(stored -> stored.parsed().checkpoint()),
+                  catalog.milestonesById.values().stream()
+                      .map(BackupCatalog.MilestoneCopy::pages)
+                      .filter(BackupCatalog.Base::isComplete)
+                      .map(BackupCatalog.Base::checkpoint))
+              .noneMatch(membership::isCurrentArchive)) {
+        problems.addProblem(
+            "the folder is closed but has no archive, so its last changes cannot be copied; the administrator must run 'flette admin archive-folder'");
+      }
+      return listed;
     }
 
     private CompletableFuture<Void> copyMilestone(StoredMilestone stored) {

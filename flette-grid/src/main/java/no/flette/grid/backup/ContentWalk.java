@@ -9,6 +9,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import no.flette.core.ChunkRef;
@@ -33,8 +34,8 @@ import no.flette.platform.Futures;
 import no.flette.platform.Scheduler;
 
 /**
- * Finds the file chunks that segments or a checkpoint refer to and that the catalog lacks. A part
- * that fails is reported, and does not stop the others.
+ * Finds the file chunks that segments or a checkpoint refer to and that are not stored. A part that
+ * fails is reported, and does not stop the others.
  */
 final class ContentWalk {
   private static final int CONCURRENT_MANIFEST_COUNT = 8;
@@ -46,7 +47,7 @@ final class ContentWalk {
    */
   private static final int MAX_GROUP_MEBIBYTES = 16 << 10;
 
-  /** Handles the chunks that the catalog lacks. */
+  /** Handles the chunks that are not stored. */
   interface MissingChunkHandler {
     /** Returns the failures by plaintext hash. A failure of the future itself ends the walk. */
     CompletableFuture<Map<Hash, IOException>> handleChunks(List<ChunkRead> reads);
@@ -60,17 +61,17 @@ final class ContentWalk {
   private record FileVersion(DotSet dots, String path, Version version, Content content) {}
 
   private final Scheduler scheduler;
-  private final BackupCatalog catalog;
+  private final Predicate<Hash> isStored;
   private final HistoryReader reader;
   private final MissingChunkHandler handler;
 
   ContentWalk(
       Scheduler scheduler,
-      BackupCatalog catalog,
+      Predicate<Hash> isStored,
       HistoryReader reader,
       MissingChunkHandler handler) {
     this.scheduler = scheduler;
-    this.catalog = catalog;
+    this.isStored = isStored;
     this.reader = reader;
     this.handler = handler;
   }
@@ -96,6 +97,26 @@ final class ContentWalk {
         IntStream.range(0, checkpoint.entryPages().size()).boxed().toList(),
         1,
         pageIndex -> walkPage(checkpoint, pageIndex, listener));
+  }
+
+  CompletableFuture<Void> walkVersions(
+      List<Map.Entry<String, Version>> versions, ProblemListener listener) {
+    List<FileVersion> files = new ArrayList<>();
+    versions.forEach(entry -> addVersion(DotSet.EMPTY, entry.getKey(), entry.getValue(), files));
+    return walkFiles(files, listener);
+  }
+
+  /** Returns the failures among {@code results}, which has one future for each of {@code reads}. */
+  static CompletableFuture<Map<Hash, IOException>> collectErrors(
+      List<ChunkRead> reads, List<CompletableFuture<byte[]>> results) {
+    Map<Hash, IOException> errorsByHash = new HashMap<>();
+    List<CompletableFuture<Void>> outcomes = new ArrayList<>();
+    for (int index = 0; index < reads.size(); index++) {
+      Hash hash = reads.get(index).chunk().hash();
+      outcomes.add(
+          Futures.recoverFromFailure(results.get(index), error -> errorsByHash.put(hash, error)));
+    }
+    return Futures.awaitAll(outcomes).thenApply(_ -> errorsByHash);
   }
 
   static String describeProblem(String part, IOException error) {
@@ -127,8 +148,15 @@ final class ContentWalk {
 
   private static void addFile(DotSet dots, LiveRecord record, List<FileVersion> files) {
     Version version = record.findVersion();
-    if (version != null && version.item() instanceof Item.File file) {
-      files.add(new FileVersion(dots, record.chain().getPath(), version, file.content()));
+    if (version != null) {
+      addVersion(dots, record.chain().getPath(), version, files);
+    }
+  }
+
+  private static void addVersion(
+      DotSet dots, String path, Version version, List<FileVersion> files) {
+    if (version.item() instanceof Item.File file) {
+      files.add(new FileVersion(dots, path, version, file.content()));
     }
   }
 
@@ -156,7 +184,7 @@ final class ContentWalk {
                         .thenAccept(chunks -> {
                           chunkLists.add(Map.entry(file, chunks));
                           HistoryReader.listReads(chunks, file.version().holders()).stream()
-                              .filter(read -> !catalog.hasChunk(read.chunk().hash()))
+                              .filter(read -> !isStored.test(read.chunk().hash()))
                               .forEach(read -> missingByHash.put(read.chunk().hash(), read));
                         }),
                     error -> reportFile(file, error, listener)))

@@ -6,9 +6,11 @@ import static java.util.concurrent.CompletableFuture.failedFuture;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
@@ -99,8 +101,29 @@ public final class FolderMilestones {
         });
   }
 
-  public boolean isFolderArchived() {
-    return context.permissions().getMembership().isArchived(context.permissions().getFolderId());
+  public Membership getMembership() {
+    return context.permissions().getMembership();
+  }
+
+  /**
+   * Returns the archive of the closed folder that is kept longest. It is empty if none was saved,
+   * or if each has expired or is released.
+   */
+  public CompletableFuture<Optional<Match>> findArchive() {
+    return search
+        .getClockOffsetMillis()
+        .thenCompose(offsetMillis ->
+            collectReports()
+                .thenCompose(reports -> listMatches(reports, ""))
+                .thenApply(matches -> {
+                  long wallMillis =
+                      context.pool().getEnvironment().clock().getWallMillis() + offsetMillis;
+                  return matches.stream()
+                      .filter(match -> getMembership().isCurrentArchive(match.signed()))
+                      .filter(match -> match.description().releaseMillis() == null)
+                      .filter(match -> match.description().expiryMillis() > wallMillis)
+                      .max(Comparator.comparingLong(match -> match.description().expiryMillis()));
+                }));
   }
 
   /** Returns the only milestone of {@link #listMilestones} with the name or ID {@code selector}. */

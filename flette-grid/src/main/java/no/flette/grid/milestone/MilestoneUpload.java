@@ -36,7 +36,6 @@ import no.flette.grid.format.ParsedCheckpoint;
 import no.flette.grid.format.SignedCheckpoint;
 import no.flette.grid.history.FileScope;
 import no.flette.grid.history.LogSearch;
-import no.flette.grid.history.PointInTime;
 import no.flette.grid.proto.MilestoneLabel;
 import no.flette.grid.trust.Checkpoints;
 import no.flette.platform.AsyncLoop;
@@ -52,9 +51,6 @@ import no.flette.platform.Lane;
 final class MilestoneUpload {
   private static final Duration DRAFT_KEEP_DURATION = Duration.ofDays(1);
   private static final int MAX_DRAFT_COUNT = 4;
-
-  /** A larger subtree is read in windows of home paths, each of which reads the log again. */
-  private static final int WINDOW_PATH_COUNT = 150_000;
 
   /** The records of an entry have the dots 1, 2, ... of this replica. */
   private static final long REPLICA_ID = 1;
@@ -86,7 +82,7 @@ final class MilestoneUpload {
 
   CompletableFuture<StoredMilestone> startUpload(LogSearch search, FileScope scope) {
     label.setPath(scope.getRoot());
-    return uploadWindows(search, scope, "")
+    return StateWindows.visitWindows(search, scope, this::uploadWindow)
         .thenCompose(_ -> Futures.startOperation(this::uploadLabel))
         .thenCompose(header ->
             signMilestone(header, /* isVerified= */ false)
@@ -95,27 +91,12 @@ final class MilestoneUpload {
                 .thenCompose(_ -> publishMilestone(header, /* isVerified= */ true)));
   }
 
-  private CompletableFuture<Void> uploadWindows(
-      LogSearch search, FileScope scope, String firstPath) {
-    return PointInTime.readPage(search, scope, Long.MAX_VALUE, null, firstPath, WINDOW_PATH_COUNT)
-        .thenCompose(window -> {
-          if (!window.problems().isEmpty()) {
-            return failedFuture(
-                new IOException(
-                    "the folder cannot be read completely: "
-                        + String.join("; ", window.problems())));
-          }
-          String nextPath = window.nextPath();
-          return environment
-              .scheduler()
-              .offloadWork(Lane.BULK, () -> sortPaths(window.versionsByPath()))
-              .thenCompose(
-                  paths -> AsyncLoop.repeatStep(environment.scheduler(), () -> uploadPack(paths)))
-              .thenCompose(_ ->
-                  nextPath == null
-                      ? completedFuture(null)
-                      : uploadWindows(search, scope, nextPath));
-        });
+  private CompletableFuture<Void> uploadWindow(NavigableMap<String, List<Version>> versionsByPath) {
+    return environment
+        .scheduler()
+        .offloadWork(Lane.BULK, () -> sortPaths(versionsByPath))
+        .thenCompose(
+            paths -> AsyncLoop.repeatStep(environment.scheduler(), () -> uploadPack(paths)));
   }
 
   /**

@@ -31,6 +31,7 @@ final class FactIndex {
   static final class FolderFacts {
     @Nullable FolderFact folder;
     RetirementFact retirement = RetirementFact.getDefaultInstance();
+    boolean hasEarlierArchiving;
     final Map<String, GrantFact> grants = new TreeMap<>();
     final Map<String, KeyFact> newestKeys = new HashMap<>();
     final Set<String> pastWriters = new HashSet<>();
@@ -128,6 +129,9 @@ final class FactIndex {
   private void applyRetirement(RetirementFact retirement) {
     FolderFacts facts = ensureFolder(retirement.getFolderId());
     if (!facts.retirement.getIsPurged()) {
+      facts.hasEarlierArchiving |=
+          facts.retirement.getIsArchived()
+              && facts.retirement.getTimeMillis() != retirement.getTimeMillis();
       facts.retirement = retirement;
     }
   }

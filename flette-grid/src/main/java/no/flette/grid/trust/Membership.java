@@ -21,6 +21,7 @@ import no.flette.core.Hash;
 import no.flette.core.ServerSet;
 import no.flette.grid.FolderId;
 import no.flette.grid.format.Envelope;
+import no.flette.grid.format.SignedCheckpoint;
 import no.flette.grid.placement.Sites;
 import no.flette.grid.proto.Fact;
 import no.flette.grid.proto.FolderFact;
@@ -278,9 +279,9 @@ public final class Membership {
     return listGrantedFolders(identity, id -> !isRetired(id));
   }
 
-  /** Like {@link #listFolders(Identity)}, and includes the archived folders. */
+  /** Like {@link #listFolders(Identity)}, and includes the archived and the purged folders. */
   public List<FolderAccess> listFoldersWithArchives(Identity identity) {
-    return listGrantedFolders(identity, id -> !isRetired(id) || isArchived(id));
+    return listGrantedFolders(identity, this::hasReadableMilestones);
   }
 
   /** Returns the names of the retired folders that were shared with the device {@code identity}. */
@@ -343,9 +344,23 @@ public final class Membership {
     return facts == null ? Map.of() : Collections.unmodifiableMap(facts.releaseMillisByMilestone);
   }
 
+  /** A retirement suspends the reading of milestones only while it can be cancelled. */
+  public boolean hasReadableMilestones(FolderId folder) {
+    return !isRetired(folder) || isArchived(folder) || isPurged(folder);
+  }
+
+  /** Returns whether the administrator saved {@code milestone} since its folder was last closed. */
+  public boolean isCurrentArchive(SignedCheckpoint milestone) {
+    FolderFacts facts = index.folders.get(milestone.folder().value());
+    return facts != null
+        && facts.retirement.getIsArchived()
+        && milestone.device().equals(Checkpoints.ADMINISTRATOR_NAME)
+        && (!facts.hasEarlierArchiving
+            || milestone.timeMillis() >= facts.retirement.getTimeMillis());
+  }
+
   public boolean canReadMilestones(String device, FolderId folder) {
-    return (!isRetired(folder) || isArchived(folder))
-        && index.getAccess(device, folder.value()) != Access.NONE;
+    return hasReadableMilestones(folder) && index.getAccess(device, folder.value()) != Access.NONE;
   }
 
   public boolean canRead(String device, FolderId folder) {

@@ -255,9 +255,12 @@ public final class MembershipEdit {
     addGrant(device, folderId, canWrite ? Access.READ_WRITE : Access.READ_ONLY);
   }
 
-  /** Ends a device's access to a folder, also by a concurrent grant, and rotates its key. */
+  /**
+   * Ends a device's access to a folder, also by a concurrent grant, and rotates its key. The device
+   * may be revoked, because a replacement can still inherit its grants.
+   */
   public void revokeAccess(String name, FolderId folder) throws IOException {
-    addGrant(getDevice(name), getFolderFact(folder).getFolderId(), Access.NONE);
+    addGrant(getAnyDevice(name), getFolderFact(folder).getFolderId(), Access.NONE);
     addEpoch(folder.value());
   }
 
@@ -441,11 +444,14 @@ public final class MembershipEdit {
     return Objects.requireNonNull(index.servers.get(server.fingerprint())).toBuilder();
   }
 
+  private DeviceInfo getAnyDevice(String name) throws IOException {
+    return index
+        .findDevice(Names.toNfc(name))
+        .orElseThrow(() -> new IOException("no device is named '" + name + "'"));
+  }
+
   private DeviceInfo getDevice(String name) throws IOException {
-    DeviceInfo device =
-        index
-            .findDevice(Names.toNfc(name))
-            .orElseThrow(() -> new IOException("no device is named '" + name + "'"));
+    DeviceInfo device = getAnyDevice(name);
     if (device.isRevoked()) {
       throw new IOException("device '" + name + "' is revoked");
     }

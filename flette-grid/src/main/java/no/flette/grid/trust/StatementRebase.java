@@ -112,7 +112,7 @@ public final class StatementRebase {
     FolderId folder = new FolderId(getFolder(fact.getFolderId()).getFolderId());
     String device = fact.getDevice();
     if (fact.getAccess() == Access.NONE) {
-      if (isMember(device)) {
+      if (isEnrolled(device)) {
         edit.revokeAccess(device, folder);
       }
       return;
@@ -155,7 +155,11 @@ public final class StatementRebase {
 
   /** Returns whether the key that the signer knew as {@code device} is enrolled and not revoked. */
   private boolean isMember(String device) {
-    return current.findDevice(device).filter(info -> !info.isRevoked()).isPresent()
+    return isEnrolled(device) && !current.revokedDevices.contains(device);
+  }
+
+  private boolean isEnrolled(String device) {
+    return current.findDevice(device).isPresent()
         && findIdentity(current, device).equals(findIdentity(seen, device));
   }
 

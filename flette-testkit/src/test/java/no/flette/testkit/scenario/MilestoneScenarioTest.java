@@ -16,6 +16,7 @@ import no.flette.core.DotSet;
 import no.flette.core.Hash;
 import no.flette.device.history.BackupRestore;
 import no.flette.device.history.HistoryApi;
+import no.flette.grid.backup.ArchiveVerifier;
 import no.flette.grid.backup.BackupCatalog;
 import no.flette.grid.backup.BackupWriter;
 import no.flette.grid.client.GridClient;
@@ -279,6 +280,18 @@ class MilestoneScenarioTest extends BaseMilestoneScenarioTest {
                 output)
             .awaitCompletion());
     assertThat(gamma.getNode().getDisk(OUTPUT_DISK).readFile("set/plan")).isEqualTo(CONTENT);
+  }
+
+  @Test
+  void archiveWithoutALateSaveFailsItsVerification() throws IOException {
+    saveFile();
+    GridClient client = archiveFolder("archive", _ -> false);
+
+    assertThatThrownBy(() ->
+            beta.awaitResult(() ->
+                new ArchiveVerifier(beta.getEnvironment().scheduler(), client, getFolderId())
+                    .verifyWholeFolder()))
+        .hasMessageContaining("has changes that its archive");
   }
 
   /** Returns the administrator's client. */
