@@ -129,14 +129,8 @@ final class CaptureBuffer {
       Chain chain, Change change, DotSet base, DotSet predecessors, @Nullable String sourcePath) {
     long sequence = firstSequence + operations.size();
     operations.add(
-        new NodeOperation(
-            sequence,
-            wallMillis,
-            chain.truncateToLimits(),
-            change,
-            base,
-            predecessors,
-            sourcePath));
+        new NodeOperation(sequence, wallMillis, chain, change, base, predecessors, sourcePath)
+            .toEncodable());
     return operations.getLast();
   }
 

@@ -1,7 +1,9 @@
 package no.flette.core;
 
 import java.util.Comparator;
+import java.util.LinkedHashMap;
 import java.util.Objects;
+import java.util.SequencedMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -67,11 +69,41 @@ public record Chain(@Nullable Chain parent, Link link) {
         named);
   }
 
+  /** Returns the nearest chain that a record can have. Its own link stays the same. */
+  Chain toEncodable() {
+    return truncateToLimits().replaceRepeatedNodes();
+  }
+
+  /**
+   * Gives each node one link. A working copy has a directory at two paths until its rename is
+   * installed, and its user can move one of them below the other. The outer one then becomes an
+   * implied directory of the same name and permissions, so the path stays the same.
+   */
+  private Chain replaceRepeatedNodes() {
+    SequencedMap<FileId, Link> linksByNode = new LinkedHashMap<>();
+    boolean hasRepeatedNode = false;
+    for (Chain chain = this; chain != null; chain = chain.parent) {
+      Link outer = chain.link;
+      for (Link inner; (inner = linksByNode.putIfAbsent(outer.node(), outer)) != null; ) {
+        outer = outer.deriveSubstitute(inner);
+        hasRepeatedNode = true;
+      }
+    }
+    if (!hasRepeatedNode) {
+      return this;
+    }
+    Chain result = null;
+    for (Link member : linksByNode.reversed().values()) {
+      result = new Chain(result, member);
+    }
+    return Objects.requireNonNull(result);
+  }
+
   /**
    * Omits the outermost ancestors until the path is within the limits, which merged renames can
    * exceed. The node's position depends only on its parent, unless its ancestors are all implied.
    */
-  public Chain truncateToLimits() {
+  private Chain truncateToLimits() {
     Chain chain = this;
     while (chain.parent != null && PathKeys.findProblem(chain.getPath()).isPresent()) {
       chain = new Chain(chain.parent.removeRoot(), link);

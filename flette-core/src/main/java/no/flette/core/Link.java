@@ -1,5 +1,6 @@
 package no.flette.core;
 
+import java.nio.charset.StandardCharsets;
 import java.util.Comparator;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -69,6 +70,18 @@ public record Link(
   /** Returns the link below another parent. It loses to any concurrent rename. */
   Link applyDisplacement() {
     return new Link(node, name, moveCount + 1, moveId, modes, sources);
+  }
+
+  /**
+   * Returns the link of another node with this name and these permissions. All operations of one
+   * rename derive the same node.
+   *
+   * @param inner the link of the same node further down the chain
+   */
+  Link deriveSubstitute(Link inner) {
+    String seed = node.nonce().replicaId() + "/" + moveId + "/" + inner.moveId;
+    long nonce = Hash.computeHash(seed.getBytes(StandardCharsets.UTF_8)).word0();
+    return new Link(FileId.ofGeneratedHome(node.homePath(), nonce), name, 0, 0, modes);
   }
 
   @Override

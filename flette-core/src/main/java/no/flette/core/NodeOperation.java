@@ -56,6 +56,19 @@ public record NodeOperation(
         sourcePath);
   }
 
+  /**
+   * Returns this operation with a chain and a source path that the log format accepts. Merged
+   * renames can exceed the limits of a path, and a partly installed one can repeat a node.
+   */
+  public NodeOperation toEncodable() {
+    String source = sourcePath;
+    while (source != null && source.contains("/") && PathKeys.findProblem(source).isPresent()) {
+      source = source.substring(source.indexOf('/') + 1);
+    }
+    return new NodeOperation(
+        sequence, timeMillis, chain.toEncodable(), change, base, predecessors, source);
+  }
+
   public NodeOperation withTime(long newTimeMillis) {
     return new NodeOperation(
         sequence, newTimeMillis, chain, change, base, predecessors, sourcePath);

@@ -31,13 +31,7 @@ final class FollowUps {
     long sequence = firstSequence + operations.size();
     DotSet predecessors = change instanceof Change.Remove ? base : DotSet.EMPTY;
     operations.add(
-        new NodeOperation(
-            sequence,
-            timeMillis,
-            chain.truncateToLimits(),
-            change,
-            base,
-            predecessors,
-            sourcePath));
+        new NodeOperation(sequence, timeMillis, chain, change, base, predecessors, sourcePath)
+            .toEncodable());
   }
 }

@@ -1,11 +1,13 @@
 package no.flette.device.queue;
 
 import java.io.IOException;
+import java.nio.file.FileSystemException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.IdentityHashMap;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.UnaryOperator;
 import no.flette.core.LiveRecord;
@@ -17,6 +19,8 @@ import no.flette.device.index.FolderIndex;
 import no.flette.device.work.FolderContext;
 import no.flette.device.work.SaveTrace;
 import no.flette.grid.content.Upload;
+import no.flette.grid.format.FormatException;
+import no.flette.grid.format.SegmentCodec;
 import no.flette.grid.log.FolderLog;
 import no.flette.platform.Lane;
 import no.flette.platform.Scheduler;
@@ -50,6 +54,9 @@ final class SegmentLane {
 
   /** Whether the last segment has left units behind, which a linger would only delay. */
   private boolean hasBacklog;
+
+  /** Set once a segment could not be encoded. From then on each unit is checked before its seal. */
+  private boolean checksUnits;
 
   SegmentLane(
       FolderContext context,
@@ -88,7 +95,8 @@ final class SegmentLane {
     startLinger();
     List<Unit> taken = units.takeSegment();
     taken.forEach(unit -> unit.state = Unit.State.SEALING);
-    List<Unit> sealed = taken.stream().filter(listener::confirmUnit).toList();
+    List<Unit> sealed =
+        taken.stream().filter(unit -> listener.confirmUnit(unit) && checkUnit(unit)).toList();
     hasBacklog = !units.isEmpty();
     if (sealed.isEmpty()) {
       finishSegment();
@@ -101,11 +109,7 @@ final class SegmentLane {
     Set<Upload> seenUploads = Collections.newSetFromMap(new IdentityHashMap<>());
     for (Unit unit : sealed) {
       for (QueueEntry entry : unit.entries) {
-        records.add(
-            RecordSealer.sealOperation(
-                index,
-                resolveOperation.apply(entry.getOperation()),
-                chooseTime(entry, wallMillis)));
+        records.add(sealEntry(entry, wallMillis));
         if (entry.upload != null && seenUploads.add(entry.upload)) {
           uploads.add(entry.upload);
         }
@@ -119,9 +123,34 @@ final class SegmentLane {
           finishSegment();
         },
         error -> {
+          checksUnits |= error instanceof FormatException;
           sealed.forEach(unit -> listener.onFailed(unit, error));
           finishSegment();
         });
+  }
+
+  private LogRecord sealEntry(QueueEntry entry, long wallMillis) {
+    return RecordSealer.sealOperation(
+        index, resolveOperation.apply(entry.getOperation()), chooseTime(entry, wallMillis));
+  }
+
+  /** Returns false, and reports {@code unit} as failed, if it would invalidate its segment. */
+  private boolean checkUnit(Unit unit) {
+    if (!checksUnits) {
+      return true;
+    }
+    long wallMillis = context.environment().clock().getWallMillis();
+    Optional<String> problem =
+        SegmentCodec.findProblem(
+            unit.entries.stream().map(entry -> sealEntry(entry, wallMillis)).toList());
+    problem.ifPresent(reason ->
+        listener.onFailed(
+            unit,
+            new FileSystemException(
+                unit.entries.getFirst().getPath(),
+                null,
+                "the log format cannot store this change: " + reason)));
+    return problem.isEmpty();
   }
 
   private void finishSegment() {

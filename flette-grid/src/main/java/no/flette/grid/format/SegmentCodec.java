@@ -4,6 +4,8 @@ import static no.flette.grid.format.FormatException.checkRange;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
 import no.flette.core.ChunkRef;
 import no.flette.core.Dot;
 import no.flette.core.DotSet;
@@ -58,6 +60,16 @@ public final class SegmentCodec {
           "segment " + segment.firstDot() + " is invalid: " + e.getMessage(), e);
     }
     return bytes;
+  }
+
+  /** Returns why no segment can have {@code records}, if none can. */
+  public static Optional<String> findProblem(List<LogRecord> records) {
+    try {
+      var _ = encodeSegment(new Segment(new Dot(1, 1), DotSet.EMPTY, records));
+      return Optional.empty();
+    } catch (IllegalArgumentException e) {
+      return Optional.ofNullable(Objects.requireNonNullElse(e.getCause(), e).getMessage());
+    }
   }
 
   public static Parsed parseSegment(byte[] bytes) throws FormatException {

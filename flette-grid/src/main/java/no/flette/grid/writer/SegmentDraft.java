@@ -80,8 +80,7 @@ record SegmentDraft(
         chooseBase(
             segment.context(), isForReclamation ? selectForReclamation(bases) : bases, builder);
     List<ChunkRef> body =
-        builder.appendSplit(
-            ChunkSalts.insertSalts(SegmentCodec.encodeSegment(segment, base), random));
+        builder.appendSplit(ChunkSalts.insertSalts(encodeBody(segment, base), random));
     Pack bodyPack = builder.buildPack();
 
     List<PackRange> ranges = new ArrayList<>(List.of(bodyPack.getRange()));
@@ -142,5 +141,13 @@ record SegmentDraft(
       }
     }
     return new BaseVector(builder.appendSplit(BaseVector.encodeDots(context)), context);
+  }
+
+  private static byte[] encodeBody(Segment segment, BaseVector base) throws FormatException {
+    try {
+      return SegmentCodec.encodeSegment(segment, base);
+    } catch (IllegalArgumentException e) {
+      throw new FormatException("the segment cannot be encoded: " + e.getMessage(), e);
+    }
   }
 }

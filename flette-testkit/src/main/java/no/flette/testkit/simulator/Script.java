@@ -18,6 +18,7 @@ enum Script {
 
   LOSE_RANDOM_ROWS(20),
   INTERRUPT_DOWNLOAD_ON_SLOW_DOWNLINK(3),
+  MOVE_DURING_INSTALL(40),
   NONE(0);
 
   private final int runsPerThousand;

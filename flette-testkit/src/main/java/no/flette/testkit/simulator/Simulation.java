@@ -143,6 +143,7 @@ public final class Simulation {
     switch (scenario.script()) {
       case NONE -> {}
       case RACES -> new RaceRunner(context, phase, faults).runRaces();
+      case MOVE_DURING_INSTALL -> new DirectoryMoveScript(context, phase).moveDuringInstall();
       case REMOVE_ROOT -> deletes.removeRoot();
       case DELETE_WITHOUT_WRITE_ACCESS -> deletes.deleteWithoutWriteAccess();
       case RENAME_WITH_INVALID_RULES -> deletes.renameWhileIgnoreFileIsInvalid();

@@ -50,7 +50,7 @@ public final class QueueRows {
             VersionRows.readDots(row),
             row.readOptional(RowReader::readText));
     return new QueuedOperation(
-        operation,
+        operation.toEncodable(), // Earlier releases could store a chain that repeats a node.
         sequence - row.readNumber(),
         row.readNumber() == 1 ? Lane.BULK : Lane.INTERACTIVE,
         row.readList(RowReader::readNumber),
