@@ -77,6 +77,7 @@ final class FolderStatusReporter {
                 filterLoader.findDownloadProblem(),
                 filterLoader.findSelectionProblem().filter(_ -> isLogMerged),
                 engine.findWriteProblem(),
+                engine.findQueueLimitProblem(),
                 spoolProblem.filter(_ -> !isWritable),
                 detector.getPoller().getWatchProblem(),
                 detector.getSideFileState().findWorksharingWarning(),

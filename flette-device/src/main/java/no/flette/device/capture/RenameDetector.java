@@ -662,7 +662,7 @@ public final class RenameDetector {
     if (!busyTasks.isEmpty() && rename.busyPollCount++ >= MAX_TRANSFER_POLL_COUNT) {
       interruptTransfers.accept(busyTasks);
     }
-    if (rowMover.isBusy() || !busyTasks.isEmpty()) {
+    if (rowMover.isBusy(rename.isDirectory) || !busyTasks.isEmpty()) {
       context.getScheduler().scheduleTask(BUSY_POLL_INTERVAL, () -> awaitIdlePaths(rename, action));
     } else {
       action.run();

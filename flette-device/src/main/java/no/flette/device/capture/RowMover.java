@@ -108,8 +108,9 @@ public final class RowMover {
     this.sweep = sweep;
   }
 
-  boolean isBusy() {
-    return isBusy;
+  /** Returns whether {@link #moveRows} must wait for another move, or for room in the queue. */
+  boolean isBusy(boolean isDirectory) {
+    return isBusy || (isDirectory && queue.isFull());
   }
 
   LoadedDocuments getLoadedDocuments() {

@@ -100,6 +100,10 @@ public final class EngineStatus {
         .or(() -> queueStatus.findLastFailure().filter(_ -> getQueuedCount() > 0));
   }
 
+  public Optional<String> findQueueLimitProblem() {
+    return queueStatus.findLimitProblem();
+  }
+
   /** Returns why a queued save has no copy in the spool. */
   public Optional<String> findSpoolProblem() {
     return queue.getSpool().findProblem();

@@ -61,6 +61,7 @@ final class EntryStore {
   private final Spool spool;
   private final SealedDots sealedDots = new SealedDots();
   private final SharedBudget.Account unsentBytes;
+  private final SharedBudget.Account operations;
   private SequencedMap<Long, QueueEntry> entriesBySequence = new LinkedHashMap<>();
   private Map<FileId, List<QueueEntry>> entriesByNode = new HashMap<>();
   private long nextSequence;
@@ -73,6 +74,7 @@ final class EntryStore {
     this.rowReader = table::readOperation;
     this.spool = spool;
     this.unsentBytes = context.budgets().unsentBytes().openAccount();
+    this.operations = context.budgets().operations().openAccount();
     this.sequenceLimit = table.getSequenceLimit();
     this.nextSequence = Math.max(1, sequenceLimit);
   }
@@ -105,6 +107,16 @@ final class EntryStore {
 
   List<QueueEntry> listEntries(FileId node) {
     return entriesByNode.getOrDefault(node, List.of());
+  }
+
+  /** A folder that can write is never full, since its queue may wait for an uncaptured change. */
+  boolean isFull() {
+    return operations.isExhausted() && context.log().findWriteProblem().isPresent();
+  }
+
+  /** Leaves the budget to the other folders. */
+  void releaseBudget() {
+    operations.setUsage(0);
   }
 
   int getNodeCount() {
@@ -142,6 +154,7 @@ final class EntryStore {
     QueueEntry entry = new QueueEntry(unit, row, node, rowReader);
     unit.entries.add(entry);
     entriesBySequence.put(entry.getSequence(), entry);
+    operations.addUsage(1);
     entriesByNode.computeIfAbsent(entry.getNode(), _ -> new ArrayList<>(1)).add(entry);
     reserveSequence(entry.getSequence());
     addReferences(entry);
@@ -417,6 +430,7 @@ final class EntryStore {
     entry.isRemoved = true;
     entry.unit.entries.remove(entry);
     entriesBySequence.remove(entry.getSequence());
+    operations.setUsage(entriesBySequence.size());
     table.removeOperation(entry.getSequence());
     entriesByNode.computeIfPresent(
         entry.getNode(),

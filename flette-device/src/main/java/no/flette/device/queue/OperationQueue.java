@@ -92,6 +92,12 @@ public final class OperationQueue {
   /** Call when the folder closes. */
   public void close() {
     scheduler.close();
+    store.releaseBudget();
+  }
+
+  /** Returns whether the rename of a directory, with an operation per file, must wait. */
+  public boolean isFull() {
+    return store.isFull();
   }
 
   /** Returns the sequence number of the next action's first operation. */

@@ -47,6 +47,14 @@ public final class QueueStatus {
     return scheduler.findLastFailure();
   }
 
+  public Optional<String> findLimitProblem() {
+    return store.isFull()
+        ? Optional.of(
+            "the queue is full; a further rename of a directory, and the changes below it, stay in"
+                + " the working copy until the folder can be written")
+        : Optional.empty();
+  }
+
   public Activity getActivity() {
     RecentSaves recentSaves = scheduler.getOutbox().getRecentSaves();
     Set<String> listedPaths = new HashSet<>();

@@ -7,6 +7,7 @@ import no.flette.core.SharedBudget;
  * in the working copy or the index. journal/footprint.md has the measurements.
  *
  * @param changes local changes; a scan defers files at the limit, which fits a renamed import tree
+ * @param operations the queued operations; at the limit, the rename of a directory waits
  * @param scheduledUnits the oldest units of the operation queue, whose rows are in memory
  * @param tasks paths that await installation, which also fit that rename; a sweep of the index
  *     finds the others later
@@ -17,6 +18,7 @@ import no.flette.core.SharedBudget;
  */
 public record QueueBudgets(
     SharedBudget changes,
+    SharedBudget operations,
     SharedBudget scheduledUnits,
     SharedBudget tasks,
     SharedBudget bulkJobs,
@@ -32,6 +34,7 @@ public record QueueBudgets(
   public static QueueBudgets createWithChangeLimit(int changeLimit) {
     return new QueueBudgets(
         new SharedBudget(changeLimit, Math.min(changeLimit, 4096)),
+        new SharedBudget(10L * changeLimit, Math.min(changeLimit, 4096)),
         new SharedBudget(Math.min(changeLimit, 65_536), Math.min(changeLimit, 4096)),
         new SharedBudget(120_000, 4096),
         new SharedBudget(16_384, 1024),

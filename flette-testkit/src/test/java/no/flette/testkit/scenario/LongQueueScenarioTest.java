@@ -11,13 +11,17 @@ import javax.management.ObjectName;
 import no.flette.device.DeviceConfig;
 import no.flette.device.filter.LocklessTypes;
 import no.flette.device.index.rows.QueuedOperation;
+import no.flette.testkit.ExpectedFailure;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A queue that is longer than the limit of its scheduled units. */
 class LongQueueScenarioTest extends BaseScenarioTest {
   private static final int UNIT_LIMIT = 40;
+  private static final String ENTRY_CLASS_NAME = "no.flette.device.queue.QueueEntry";
+  private static final int OPERATION_LIMIT = 10 * UNIT_LIMIT;
   private static final int FILE_COUNT = 300;
   private static final int RENAME_COUNT = 4;
 
@@ -34,7 +38,8 @@ class LongQueueScenarioTest extends BaseScenarioTest {
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void offlineRenamesKeepFewRowsInMemoryAndArePublished(boolean restarts) throws Exception {
-    long initialRowCount = countRowsInMemory();
+    long initialRowCount = countInstances(QueuedOperation.class.getName());
+    long initialEntryCount = countInstances(ENTRY_CLASS_NAME);
     setPaused(beta, true);
     Map<String, String> expected = new HashMap<>();
     String directory = "name" + RENAME_COUNT;
@@ -55,8 +60,12 @@ class LongQueueScenarioTest extends BaseScenarioTest {
     }
 
     assertThat(beta.getFolderStatus().queuedCount()).isGreaterThan(FILE_COUNT);
+    assertThat(beta.getFolderStatus().problems()).anyMatch(text -> text.contains("queue is full"));
+    assertThat(countInstances(ENTRY_CLASS_NAME) - initialEntryCount)
+        .isLessThan((restarts ? 2L : 1L) * (OPERATION_LIMIT + FILE_COUNT));
     // The simulator can still refer to the previous process.
-    assertThat(countRowsInMemory() - initialRowCount).isLessThan(3L * UNIT_LIMIT);
+    assertThat(countInstances(QueuedOperation.class.getName()) - initialRowCount)
+        .isLessThan(3L * UNIT_LIMIT);
 
     setPaused(beta, false);
     cluster.awaitSynced();
@@ -68,8 +77,27 @@ class LongQueueScenarioTest extends BaseScenarioTest {
     assertEverywhere(expected);
   }
 
+  @Test
+  @ExpectedFailure(messagePart = "entries in memory")
+  void offlineDeletesStopAtTheOperationLimit() throws Exception {
+    for (int fileIndex = FILE_COUNT; fileIndex < 2 * OPERATION_LIMIT; fileIndex++) {
+      alpha.writeText("name0/" + fileIndex, "text " + fileIndex);
+    }
+    syncAfterDelay();
+    long initialEntryCount = countInstances(ENTRY_CLASS_NAME);
+    setPaused(beta, true);
+    for (int fileIndex = 0; fileIndex < 2 * OPERATION_LIMIT; fileIndex++) {
+      beta.getDisk().deleteFile("name0/" + fileIndex);
+    }
+    runFor(120);
+
+    assertThat(countInstances(ENTRY_CLASS_NAME) - initialEntryCount)
+        .as("entries in memory")
+        .isLessThan(OPERATION_LIMIT + UNIT_LIMIT);
+  }
+
   /** The histogram counts only reachable objects. */
-  private static long countRowsInMemory() throws JMException {
+  private static long countInstances(String className) throws JMException {
     String histogram =
         (String)
             ManagementFactory.getPlatformMBeanServer()
@@ -80,7 +108,7 @@ class LongQueueScenarioTest extends BaseScenarioTest {
                     new String[] {String[].class.getName()});
     return histogram
         .lines()
-        .filter(line -> line.endsWith(" " + QueuedOperation.class.getName()))
+        .filter(line -> line.endsWith(" " + className))
         .mapToLong(line -> Long.parseLong(line.strip().split(" +", -1)[1]))
         .sum();
   }
