@@ -25,6 +25,7 @@ import no.flette.device.index.merged.IndexMetadata;
 import no.flette.device.index.rows.SpooledFile;
 import no.flette.device.journal.RecoveryJournal;
 import no.flette.device.journal.StoredJournal;
+import no.flette.device.recovery.EmptiedRootCheck;
 import no.flette.device.recovery.LegacyLogs;
 import no.flette.device.recovery.MarkerRotation;
 import no.flette.device.recovery.PreviousState;
@@ -131,6 +132,7 @@ final class FolderOpener {
   /** The journal must have the marker's next name before the rename, like the index. */
   private CompletableFuture<WorkingCopy> resumeIndex(RootEvidence evidence) {
     return importLegacyRecords()
+        .thenCompose(_ -> new EmptiedRootCheck(scheduler, root, folder.name(), index).checkRoot())
         .thenCompose(_ -> journal.resumeMirroring())
         .thenCompose(
             _ -> rotateMarker(evidence, true, createMarkerName(evidence), listDelayedPaths()))

@@ -51,6 +51,7 @@ public final class IndexReplay {
         metadata.toBuilder()
             .setIsRejected(metadata.getIsRejected() || isIncomplete)
             .setReplayMillis(wallMillis)
+            .setIsReplayUnchecked(true)
             .build()
             .toByteArray());
     store.commitWrites();

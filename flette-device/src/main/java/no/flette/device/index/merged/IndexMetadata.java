@@ -45,6 +45,7 @@ public final class IndexMetadata {
   private long replayMillis;
   private long commitCount;
   private boolean isRejected;
+  private boolean isReplayUnchecked;
   private boolean hasLaterRecords;
   private long bootMillis;
   private long uptimeMillis;
@@ -64,6 +65,7 @@ public final class IndexMetadata {
       commitCount = metadata.getCommitCount();
       replayMillis = metadata.getReplayMillis();
       isRejected = metadata.getIsRejected();
+      isReplayUnchecked = metadata.getIsReplayUnchecked();
       hasLaterRecords = metadata.getHasLaterRecords();
       isRebuilding = metadata.getIsRebuilding();
       isHashing = metadata.getIsHashing();
@@ -149,6 +151,16 @@ public final class IndexMetadata {
 
   public void markLaterRecords() {
     hasLaterRecords = true;
+    transactions.markDirty();
+  }
+
+  /** Returns whether the root is yet to be compared with the replayed recovery journal. */
+  public boolean isReplayUnchecked() {
+    return isReplayUnchecked;
+  }
+
+  public void finishReplayCheck() {
+    isReplayUnchecked = false;
     transactions.markDirty();
   }
 
@@ -277,6 +289,7 @@ public final class IndexMetadata {
   public void resetValues() {
     counts.clear();
     isRejected = false;
+    isReplayUnchecked = false;
     hasLaterRecords = false;
     rootIdentity = null;
     markerBirthNanos = 0;
@@ -308,6 +321,7 @@ public final class IndexMetadata {
             .setReplayMillis(replayMillis)
             .setCommitCount(commitCount)
             .setIsRejected(isRejected)
+            .setIsReplayUnchecked(isReplayUnchecked)
             .setHasLaterRecords(hasLaterRecords)
             .setBootMillis(bootMillis)
             .setUptimeMillis(uptimeMillis)

@@ -1,0 +1,59 @@
+package no.flette.testkit.scenario;
+
+import java.io.IOException;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** The user of {@code gamma} removes its index together with files of its working copy. */
+class EmptiedRootScenarioTest extends BaseSpoolScenarioTest {
+  @ParameterizedTest
+  @CsvSource({"2,false", "150,false", "150,true"})
+  void emptiedRootIsDownloadedAgain(int fileCount, boolean keepsOneFile) throws IOException {
+    Map<String, String> files = writeTree(fileCount);
+    setPaused(gamma, true);
+    saveTexts(gamma, "d/0", List.of("queued"));
+    files.put("d/0", "queued");
+    gamma.getNode().wipeStores();
+    gamma.getDisk().deleteRecursively("d");
+    if (!keepsOneFile) {
+      gamma.getDisk().deleteFile("top");
+    }
+    gamma.startProcess();
+    syncAfterDelay();
+    assertEverywhere(files);
+
+    gamma.getDisk().deleteFile("top");
+    files.remove("top");
+    assertEverywhere(files);
+  }
+
+  @Test
+  void renameOfEverythingIsPublished() throws IOException {
+    Map<String, String> files = writeTree(150);
+    gamma.getNode().wipeStores();
+    gamma.getDisk().renamePath("d", "e");
+    gamma.getDisk().deleteFile("top");
+    gamma.startProcess();
+    syncAfterDelay();
+    files.remove("top");
+    assertEverywhere(
+        files.entrySet().stream()
+            .collect(
+                Collectors.toMap(file -> file.getKey().replace("d/", "e/"), Map.Entry::getValue)));
+  }
+
+  private Map<String, String> writeTree(int fileCount) throws IOException {
+    Map<String, String> files = new TreeMap<>(Map.of("top", "top", ".hidden", "hidden"));
+    for (int index = 0; index < fileCount; index++) {
+      files.put("d/" + index, "text " + index);
+    }
+    writeFiles(alpha, files);
+    runFor(SETTLE_SECONDS);
+    return files;
+  }
+}

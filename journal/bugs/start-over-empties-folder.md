@@ -1,0 +1,15 @@
+# Starting over emptied the folder on every device
+
+**Found by.** An independent tester (a model), on real processes.
+
+**Symptom.** With the daemon stopped, `rm -r state Projects/*` deleted all 300 files everywhere.
+
+**Cause.** The hidden `.flette` survives the pattern. Its journal was replayed, and the first scan took each absent file for a delete.
+
+**Fix.** After a replay, `EmptiedRootCheck` counts the entries on disk. If none of several remains, or over half and over 100 are gone, the rows are marked like unselected ones, whose absence is no delete. A flag in the metadata repeats the check after a crash. Counts are used because a rename keeps them.
+
+**Failed attempts and wrong guesses.** A rebuild instead of the replay was rejected without a prototype: it loses the queued renames and deletes.
+
+**Cost.** After a lost index only: one pass over the index, and a listing of the tree up to all but 100 entries; not measured. A user who really deletes most of a folder while its index is missing must delete it again. One optional metadata field.
+
+**Tests.** `EmptiedRootScenarioTest`; `start_over_empties_folder.py`.
