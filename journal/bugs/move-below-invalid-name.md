@@ -10,6 +10,6 @@ Linux its subdirectories have no watch.
 **Fix.** The probe reads the latest change time of all directories in the blocked tree, by their undecoded names.
 
 **Cost.** A listing of every directory in the blocked tree, every 10 s and before deletes. The first fix stopped after 50,000 entries,
-which it read one by one; the types in the listing now skip the files. A move below a directory that the daemon could never list is still a delete.
+which it read one by one; the types in the listing now skip the files. A directory that the daemon could never list has [its own rule](move-below-unlistable-directory.md).
 
 **Test.** `LinuxFileSystemTest.treeChangeTimeShowsAMoveBelowInvalidNames`, `treeChangeTimeShowsAMoveIntoALargeTree` and `move_published_as_delete.py`.

@@ -21,11 +21,13 @@ import no.flette.platform.Lane;
 import no.flette.platform.Scheduler;
 import no.flette.platform.fs.DirectoryEntry;
 import no.flette.platform.fs.FileStat;
+import no.flette.platform.fs.FileSystem;
 
 /**
  * Tracks when each path that the scanner cannot read or sync appeared or changed. A file that
  * vanished then may have been moved there, so its delete waits until the path is readable or gone.
- * Other deletes do not wait (I12). See journal/unintended-deletes.md.
+ * Other deletes do not wait (I12), unless the path hides its changes. See
+ * journal/unintended-deletes.md.
  *
  * <p>A change opens a period, which closes once the scans have found every earlier removal.
  */
@@ -173,7 +175,8 @@ public final class BlockedTargets {
   }
 
   private void recordChange(BlockedEntry entry, long changeNanos) {
-    long unchangedMillis = Math.max(probeMillis, entry.periods().getLast().endMillis());
+    long observedMillis = entry.changeNanos() == FileSystem.UNKNOWN_CHANGE_NANOS ? 0 : probeMillis;
+    long unchangedMillis = Math.max(observedMillis, entry.periods().getLast().endMillis());
     putEntry(entry.openPeriod(changeNanos, Math.min(unchangedMillis, getWallMillis())));
     scheduleClosing();
   }

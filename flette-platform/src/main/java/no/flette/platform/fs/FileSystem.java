@@ -23,6 +23,9 @@ import org.jspecify.annotations.Nullable;
  * NoSuchFileException} and existing targets throw {@link FileAlreadyExistsException}.
  */
 public interface FileSystem {
+  /** A result of {@link #readTreeChangeNanos}: the tree may have changed at any time. */
+  long UNKNOWN_CHANGE_NANOS = Long.MAX_VALUE;
+
   /**
    * A crash in a rename between two spellings of one name can leave the source with this suffix.
    */
@@ -60,7 +63,9 @@ public interface FileSystem {
   /**
    * Returns the latest change time of the directories at and below the child of {@code directory}
    * that is listed as {@code listedName}, even if names are invalid. Lists each of those
-   * directories. Returns 0 where the {@link Watcher} reports changes in such a tree by itself.
+   * directories. Returns 0 where the {@link Watcher} reports changes in such a tree by itself, and
+   * {@link #UNKNOWN_CHANGE_NANOS} if the tree may have directories that can be reached but not
+   * listed.
    */
   default long readTreeChangeNanos(String directory, String listedName) throws IOException {
     return 0;

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.nio.file.AccessDeniedException;
 import java.util.ArrayDeque;
 import java.util.Deque;
 
@@ -29,10 +30,18 @@ final class LinuxTreeTimes {
           changeNanos = Math.max(changeNanos, entry.changeNanos());
           try (Descriptor directory = parent.openDescendant(path, Descriptor.LIST_FLAGS)) {
             directory.readDirectoryNames().forEach(name -> pendingPaths.add(joinPath(path, name)));
+          } catch (AccessDeniedException _) {
+            // A link count of 2 excludes subdirectories. The lookup fails without search
+            // permission.
+            if (entry.linkCount() != 2
+                && Statx.readEntry(parent.number(), joinPath(path, new byte[] {'.'}), parent.path())
+                    != null) {
+              return FileSystem.UNKNOWN_CHANGE_NANOS;
+            }
           }
         }
       } catch (IOException _) {
-        // An unreadable directory hides only its own descendants.
+        // No rename by this user reaches below a directory that it cannot search.
       }
     }
     return changeNanos;

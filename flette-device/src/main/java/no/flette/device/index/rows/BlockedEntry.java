@@ -4,11 +4,13 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import no.flette.device.index.store.Table;
+import no.flette.platform.fs.FileSystem;
 
 /**
  * A path that the listing of {@code directory} shows as blocked.
  *
- * @param changeNanos its change time at the last probe; 0 if unknown
+ * @param changeNanos its change time at the last probe; 0 before the first one. With {@link
+ *     FileSystem#UNKNOWN_CHANGE_NANOS} it covers every time.
  * @param periods when the files that it may have received were found absent; not empty, oldest
  *     first
  */
@@ -28,8 +30,10 @@ public record BlockedEntry(String directory, String path, long changeNanos, List
   }
 
   public boolean coversTime(long wallMillis) {
-    return periods.stream()
-        .anyMatch(period -> period.startMillis() <= wallMillis && wallMillis <= period.endMillis());
+    return changeNanos == FileSystem.UNKNOWN_CHANGE_NANOS
+        || periods.stream()
+            .anyMatch(
+                period -> period.startMillis() <= wallMillis && wallMillis <= period.endMillis());
   }
 
   /** Starts a period unless one is open. Beyond the limit, the oldest two become one. */
