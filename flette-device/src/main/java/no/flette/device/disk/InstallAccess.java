@@ -143,8 +143,8 @@ public final class InstallAccess {
   }
 
   /**
-   * Passes on the local restrictions of an entry that was renamed over another, and a chmod of the
-   * source that is not captured yet. If both entries have one, only owner-only satisfies both.
+   * Passes on the local restrictions of an entry whose rename has made a new node, and a chmod of
+   * the source that is not captured yet. If both entries have one, only owner-only satisfies both.
    */
   private boolean tryInheritFromSource(
       String entryPath, String diskPath, @Nullable LocalFile previous, LocalFile next)
@@ -156,12 +156,12 @@ public final class InstallAccess {
           || getShownPermissions(source.file()).isOwnerOnly()) {
         continue;
       }
-      if (stat.permissions().isOwnerOnly()
-          || (previous != null && fileSystem.hasRestrictedAccess(source.diskPath()))) {
+      if (stat.permissions().isOwnerOnly() || fileSystem.hasRestrictedAccess(source.diskPath())) {
         Permissions permissions =
             previous == null ? getShownPermissions(next) : keepRestrictions(next, previous);
         boolean isOwnerOnly =
-            stat.permissions().isOwnerOnly() || fileSystem.hasRestrictedAccess(diskPath);
+            stat.permissions().isOwnerOnly()
+                || (previous != null && fileSystem.hasRestrictedAccess(diskPath));
         fileSystem.inheritAccess(
             entryPath,
             source.diskPath(),

@@ -1,10 +1,10 @@
 package no.flette.device.install;
 
 import java.util.Collections;
-import java.util.LinkedHashMap;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
-import java.util.SequencedMap;
 import no.flette.core.FileId;
 import no.flette.core.PathKeys;
 import no.flette.device.disk.InstallAccess;
@@ -22,11 +22,10 @@ import org.jspecify.annotations.Nullable;
  * another directory, before its new path shows it. An empty private directory has them meanwhile.
  */
 final class ReplacedDirectories {
-  private static final int MAX_DIRECTORY_COUNT = 4096;
 
   private final FolderContext context;
   private final FolderIndex index;
-  private final SequencedMap<FileId, InstallAccess.Predecessor> modelsById = new LinkedHashMap<>();
+  private final Map<FileId, InstallAccess.Predecessor> modelsById = new HashMap<>();
 
   ReplacedDirectories(FolderContext context) {
     this.context = context;
@@ -62,9 +61,7 @@ final class ReplacedDirectories {
             ? earlier.diskPath()
             : context.privateArea().allocatePath(PathKeys.getParent(intent.stagedPath()));
     modelsById.put(node.id(), new InstallAccess.Predecessor(modelPath, previous));
-    if (modelsById.size() > MAX_DIRECTORY_COUNT) {
-      context.discardFiles(List.of(modelsById.pollFirstEntry().getValue().diskPath()));
-    }
+
     return modelPath;
   }
 
