@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.NotDirectoryException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -27,6 +28,7 @@ import no.flette.device.work.ScanQueue;
 import no.flette.grid.history.LogSearch;
 import no.flette.platform.Lane;
 import no.flette.platform.Scheduler;
+import no.flette.platform.fs.FileStat;
 
 /** Finds the paths that ended ignore rules have uncovered, and forgets those that are deleted. */
 final class UncoveredPaths {
@@ -44,6 +46,11 @@ final class UncoveredPaths {
   private static final int MAX_POLLED_PATH_COUNT = 1024;
   private static final List<Generations.Kind> DELAYED_KINDS =
       List.of(Generations.Kind.PUBLICATION, Generations.Kind.INSTALLATION);
+
+  /**
+   * The {@code temporaryFiles} beside the absent {@code paths} may be their files during a save.
+   */
+  private record Absence(Set<String> paths, List<FileStat> temporaryFiles) {}
 
   private final FolderContext context;
   private final FilterLoader loader;
@@ -73,6 +80,7 @@ final class UncoveredPaths {
     loader.setUnreadHistoryListener(this::startSearch);
     startSearch();
     loader.setEndedRulesListener(this::startScan);
+    loader.setWithheldEntryListener(this::startPolling);
     startScan();
     isPolling = true;
     context.getScheduler().observeFuture(firstScan, _ -> schedulePoll("", List.of()));
@@ -162,10 +170,14 @@ final class UncoveredPaths {
               isScanning = false;
               startScan();
               DELAYED_KINDS.forEach(kind -> generations.removeWork(kind, Generations.OLDEST));
-              if (!isPolling) {
-                schedulePoll("", List.of());
-              }
+              startPolling();
             });
+  }
+
+  private void startPolling() {
+    if (!isPolling) {
+      schedulePoll("", List.of());
+    }
   }
 
   private void schedulePoll(String afterPath, List<String> absentPaths) {
@@ -193,26 +205,40 @@ final class UncoveredPaths {
         .getScheduler()
         .observeFuture(
             context.getScheduler().offloadWork(Lane.BULK, () -> findAbsentPaths(pathsByDirectory)),
-            absent -> {
-              loader.releasePaths(absentPaths.stream().filter(absent::contains).toList());
+            absence -> {
+              Set<String> absent = new HashSet<>(absence.paths());
+              absence
+                  .temporaryFiles()
+                  .forEach(stat -> absent.remove(loader.findWithheldPath(stat)));
+              loader.forgetAbsentPaths(absentPaths.stream().filter(absent::contains).toList());
               schedulePoll(cursor, page.stream().filter(absent::contains).toList());
             },
             _ -> schedulePoll(cursor, List.of()));
   }
 
   /** Blocking. Uses listings, because the names on disk need not be in NFC. */
-  private Set<String> findAbsentPaths(Map<String, List<String>> pathsByDirectory)
-      throws IOException {
-    Set<String> absentPaths = new HashSet<>();
+  private Absence findAbsentPaths(Map<String, List<String>> pathsByDirectory) throws IOException {
+    Absence absence = new Absence(new HashSet<>(), new ArrayList<>());
     context.workingCopy().verifyRoot();
     for (Map.Entry<String, List<String>> directory : pathsByDirectory.entrySet()) {
       Set<String> names = listNames(directory.getKey());
-      directory.getValue().stream()
-          .filter(path -> !names.contains(PathKeys.getName(path)))
-          .forEach(absentPaths::add);
+      List<String> absentPaths =
+          directory.getValue().stream()
+              .filter(path -> !names.contains(PathKeys.getName(path)))
+              .toList();
+      absence.paths().addAll(absentPaths);
+      for (String name : absentPaths.isEmpty() ? Set.<String>of() : names) {
+        FileStat stat =
+            PathFilter.DEFAULT.isIgnoredByDefault(name, false)
+                ? context.getFileSystem().statPath(PathKeys.joinPath(directory.getKey(), name))
+                : null;
+        if (stat != null) {
+          absence.temporaryFiles().add(stat);
+        }
+      }
     }
     context.workingCopy().verifyRoot();
-    return absentPaths;
+    return absence;
   }
 
   private Set<String> listNames(String diskDirectory) throws IOException {

@@ -2,11 +2,12 @@ package no.flette.device.filter;
 
 import java.util.ArrayList;
 import java.util.Collections;
-import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.NavigableSet;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
@@ -21,7 +22,11 @@ import no.flette.core.LogRecord;
 import no.flette.core.PathKeys;
 import no.flette.device.index.FolderIndex;
 import no.flette.device.index.local.IgnoreTable;
+import no.flette.device.index.local.IgnoreTable.Identity;
+import no.flette.device.index.rows.Entry;
+import no.flette.device.index.rows.LocalFile;
 import no.flette.platform.fs.FileStat;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps ignored files on their device if their rule ends without an edit that uncovers them. The
@@ -29,14 +34,15 @@ import no.flette.platform.fs.FileStat;
  * then withheld: they count as ignored until their user releases them.
  */
 final class EndedRules {
-  private static final int PAGE_SIZE = 1024;
 
   private enum State {
     CURRENT(0),
     /** The ignore file was deleted, or replaced by an older one. */
     LOST(1),
     /** Replaced by an edit, whose author may not know of files that a rename has left behind. */
-    EDITED(2);
+    EDITED(2),
+    /** Lost and scanned. It still covers the entries that leave a withheld directory. */
+    SCANNED(3);
 
     /** Part of the index's format. */
     final int code;
@@ -49,14 +55,6 @@ final class EndedRules {
   /** One version of the ignore file, with the modification time that every device shows for it. */
   record Source(IgnoreFile file, long modifiedNanos) {}
 
-  /** What a rename preserves. Without a generation, only the time tells a reused inode. */
-  private record Identity(long inode, long generation, long modifiedNanos) {
-    static Identity of(FileStat stat) {
-      return new Identity(
-          stat.inode(), stat.generation(), stat.generation() == 0 ? stat.modifiedNanos() : 0);
-    }
-  }
-
   private record Ended(IgnoreFile file, State state) {}
 
   private final FolderIndex index;
@@ -64,6 +62,7 @@ final class EndedRules {
 
   private final NavigableMap<String, Boolean> isDirectoryByPath;
   private final List<Ended> ended = new ArrayList<>();
+  private final Set<IgnoreFile> scannedFiles = new LinkedHashSet<>();
   private List<Source> sources = new ArrayList<>();
 
   /** The modification times of the versions of the ignore file in its last conflict. */
@@ -78,8 +77,10 @@ final class EndedRules {
    */
   private boolean hasLostVersion;
 
-  /** The withheld paths by the identity that the last scan found there. */
-  private final Map<Identity, String> pathsByIdentity = new HashMap<>();
+  /**
+   * The last withheld path of each entry. It outlasts an absence, after which the entry may return.
+   */
+  private final Map<Identity, String> pathsByIdentity;
 
   /** How many of {@code ended} precede the running scan. */
   private int scannedCount;
@@ -89,10 +90,13 @@ final class EndedRules {
     this.index = index;
     this.table = index.getIgnoreTable();
     this.isDirectoryByPath = new TreeMap<>(table.listPaths());
+    this.pathsByIdentity = table.listIdentities();
     for (IgnoreTable.StoredRules stored : table.listRules()) {
       IgnoreFile file = IgnoreFile.ofPatterns(stored.patterns());
       if (stored.state() == State.CURRENT.code) {
         sources.add(new Source(file, stored.modifiedNanos()));
+      } else if (stored.state() == State.SCANNED.code) {
+        scannedFiles.add(file);
       } else {
         ended.add(new Ended(file, stored.state() == State.EDITED.code ? State.EDITED : State.LOST));
       }
@@ -160,6 +164,16 @@ final class EndedRules {
     return lineage != null && (lineage.keptSave() != null || lineage.originalDot() != null);
   }
 
+  /**
+   * Sees that the ignore file has left the disk. The version that follows need not have seen its
+   * rules.
+   */
+  void observeRemoval() {
+    if (!sources.isEmpty()) {
+      setLostVersion(true);
+    }
+  }
+
   /** Reports that the sources are only what the disk shows, and that no live version differs. */
   void markCurrent() {
     setLostVersion(false);
@@ -197,7 +211,8 @@ final class EndedRules {
             || current.stream()
                 .noneMatch(source -> isEditOf(source.modifiedNanos(), previous.modifiedNanos()))) {
           ended.add(new Ended(previous.file(), State.LOST));
-        } else if (hasLeftoverDirectory()) {
+        } else if (current.stream()
+            .noneMatch(source -> source.file().coversAllOf(previous.file()))) {
           ended.add(new Ended(previous.file(), State.EDITED));
         }
       }
@@ -205,7 +220,7 @@ final class EndedRules {
     sources = current;
     storeRules();
     PathFilter filter = createCurrentFilter();
-    removePaths(
+    releasePaths(
         isDirectoryByPath.entrySet().stream()
             .filter(path -> filter.isIgnoredExplicitly(path.getKey(), path.getValue()))
             .map(Map.Entry::getKey)
@@ -232,7 +247,11 @@ final class EndedRules {
   }
 
   void endScan() {
-    ended.subList(0, scannedCount).clear();
+    List<Ended> scanned = ended.subList(0, scannedCount);
+    if (isDirectoryByPath.containsValue(true)) {
+      scannedFiles.addAll(listFiles(scanned, State.LOST));
+    }
+    scanned.clear();
     scannedCount = 0;
     storeRules();
   }
@@ -240,17 +259,46 @@ final class EndedRules {
   /** Withholds the ignored and unpublished {@code path} if only ended rules cover it. */
   void observeIgnoredPath(String path, FileStat stat) {
     withholdIfUncovered(path, stat.type() == FileStat.Type.DIRECTORY);
+    recordIdentity(path, stat);
+  }
+
+  private void recordIdentity(String path, FileStat stat) {
     if (isDirectoryByPath.containsKey(path) && stat.inode() != 0) {
-      pathsByIdentity.put(Identity.of(stat), path);
+      putIdentity(Identity.of(stat), path);
     }
   }
 
-  /** Withholds the new {@code path} if it is a withheld entry under another name. */
+  private void putIdentity(Identity identity, String path) {
+    if (!path.equals(pathsByIdentity.put(identity, path))) {
+      table.putIdentity(identity, path);
+    }
+  }
+
+  /** Returns the path at which the entry with {@code stat} was last withheld, if any. */
+  @Nullable String findWithheldPath(FileStat stat) {
+    return pathsByIdentity.get(Identity.of(stat));
+  }
+
+  /** Returns whether {@link #tryFollowEntry} can succeed. */
+  boolean hasWithheldEntries() {
+    return !pathsByIdentity.isEmpty() || !scannedFiles.isEmpty();
+  }
+
+  /**
+   * Withholds the new {@code path} if it is a withheld entry under another name, or may be one from
+   * a withheld directory.
+   */
   boolean tryFollowEntry(String path, FileStat stat) {
-    String formerPath = pathsByIdentity.isEmpty() ? null : pathsByIdentity.get(Identity.of(stat));
-    boolean isWithheld = formerPath != null && isDirectoryByPath.containsKey(formerPath);
+    boolean isDirectory = stat.type() == FileStat.Type.DIRECTORY;
+    boolean isWithheld =
+        findWithheldPath(stat) != null
+            || (!scannedFiles.isEmpty()
+                && !index.getEntry(path).isLive()
+                && isIgnored(
+                    PathFilter.ofIgnoreFiles(List.copyOf(scannedFiles)), path, isDirectory));
     if (isWithheld) {
-      putPath(path, stat.type() == FileStat.Type.DIRECTORY);
+      putPath(path, isDirectory);
+      recordIdentity(path, stat);
     }
     return isWithheld;
   }
@@ -261,12 +309,15 @@ final class EndedRules {
         || isIgnored(createCurrentFilter(), path, isDirectory)) {
       return;
     }
-    List<IgnoreFile> lostFiles =
-        ended.stream().filter(rules -> rules.state() == State.LOST).map(Ended::file).toList();
-    if (isIgnored(PathFilter.ofIgnoreFiles(lostFiles), path, isDirectory)
-        || isLeftBehind(path, isDirectory)) {
+    if (isIgnored(PathFilter.ofIgnoreFiles(listFiles(ended, State.LOST)), path, isDirectory)
+        || isLeftBehind(path, isDirectory)
+        || hasMovedRule(path, isDirectory)) {
       putPath(path, isDirectory);
     }
+  }
+
+  private static List<IgnoreFile> listFiles(List<Ended> versions, State state) {
+    return versions.stream().filter(rules -> rules.state() == state).map(Ended::file).toList();
   }
 
   /** Gives the withheld paths below {@code directory} new names. Returns whether there are any. */
@@ -276,13 +327,19 @@ final class EndedRules {
         new TreeMap<>(isDirectoryByPath.subMap(directory + '/', directory + '0'));
     removePaths(List.copyOf(moved.keySet()));
     moved.forEach((path, isDirectory) -> putPath(mapPath.apply(path), isDirectory));
+    if (!moved.isEmpty()) {
+      listIdentities(moved.keySet())
+          .forEach(identity ->
+              putIdentity(
+                  identity, mapPath.apply(Objects.requireNonNull(pathsByIdentity.get(identity)))));
+    }
     return !moved.isEmpty();
   }
 
   /** Replaces the withheld {@code path} by those {@code parts} that no current rule covers. */
   void replacePath(String path, Map<String, Boolean> parts) {
     if (isDirectoryByPath.containsKey(path) && !parts.containsKey(path)) {
-      removePaths(List.of(path));
+      releasePaths(List.of(path));
       PathFilter filter = createCurrentFilter();
       parts.forEach((part, isDirectory) -> {
         if (!isIgnored(filter, part, isDirectory)) {
@@ -292,15 +349,39 @@ final class EndedRules {
     }
   }
 
-  void removePaths(List<String> paths) {
+  /** Stops withholding the entries at {@code paths}, also under later names. */
+  void releasePaths(List<String> paths) {
+    for (Identity identity : listIdentities(Set.copyOf(paths))) {
+      pathsByIdentity.remove(identity);
+      table.removeIdentity(identity);
+    }
+    forgetAbsentPaths(paths);
+  }
+
+  /** Stops withholding {@code paths}, but not the entries that were there. */
+  void forgetAbsentPaths(List<String> paths) {
+    removePaths(paths);
+    if (!scannedFiles.isEmpty() && !isDirectoryByPath.containsValue(true)) {
+      scannedFiles.clear();
+      storeRules();
+    }
+  }
+
+  private List<Identity> listIdentities(Set<String> paths) {
+    return pathsByIdentity.entrySet().stream()
+        .filter(entry -> paths.contains(entry.getValue()))
+        .map(Map.Entry::getKey)
+        .toList();
+  }
+
+  private void removePaths(List<String> paths) {
     for (String path : paths) {
       isDirectoryByPath.remove(path);
       table.removePath(path);
     }
-    pathsByIdentity.values().removeIf(path -> !isDirectoryByPath.containsKey(path));
   }
 
-  private void putPath(String path, boolean isDirectory) {
+  void putPath(String path, boolean isDirectory) {
     isDirectoryByPath.put(path, isDirectory);
     table.putPath(path, isDirectory);
   }
@@ -312,28 +393,49 @@ final class EndedRules {
             && conflictTimesNanos.contains(previousNanos));
   }
 
-  /** Returns whether a renamed directory may have left ignored entries at its old path. */
-  private boolean hasLeftoverDirectory() {
-    List<String> paths = List.of("");
-    do {
-      paths = index.getMoves().leftoverDirectories().listPaths(paths.getLast(), PAGE_SIZE);
-      if (paths.stream().anyMatch(index::isLocalDirectory)) {
+  /**
+   * Returns whether an edit has begun to cover the end of {@code path} below another directory. It
+   * then follows a move, however and whenever that reaches this device.
+   */
+  private boolean hasMovedRule(String path, boolean isDirectory) {
+    List<IgnoreFile> editedFiles = listFiles(ended, State.EDITED);
+    PathFilter previous = PathFilter.ofIgnoreFiles(editedFiles);
+    PathFilter current = createCurrentFilter();
+    List<String> directories =
+        sources.stream()
+            .flatMap(source -> source.file().streamNamedDirectories())
+            .distinct()
+            .filter(directory -> !isIgnored(current, directory, true))
+            .toList();
+    for (String ancestor = path; !ancestor.isEmpty(); ) {
+      ancestor = PathKeys.getParent(ancestor);
+      String suffix = path.substring(ancestor.isEmpty() ? 0 : ancestor.length() + 1);
+      if (directories.stream()
+          .map(directory -> PathKeys.joinPath(directory, suffix))
+          .anyMatch(moved ->
+              isIgnored(current, moved, isDirectory) && !isIgnored(previous, moved, isDirectory))) {
         return true;
       }
-    } while (!paths.isEmpty());
+    }
     return false;
   }
 
-  /** A directory whose name is in use again counts only if a rule has followed its rename. */
+  /**
+   * Returns whether a directory above {@code path} was renamed or deleted. One whose name is in use
+   * again counts only if a rule has followed its rename.
+   */
   private boolean isLeftBehind(String path, boolean isDirectory) {
     for (String ancestor = PathKeys.getParent(path);
         !ancestor.isEmpty();
         ancestor = PathKeys.getParent(ancestor)) {
       FileId id = index.getMoves().leftoverDirectories().findNode(ancestor);
       Chain renamed = id == null ? null : index.findChain(id);
-      if (renamed != null
-          && (!index.getEntry(ancestor).hasLiveDirectory()
-              || isIgnored(
+      Entry entry = index.getEntry(ancestor);
+      LocalFile row = entry.local();
+      boolean wasPublished = id != null || (row != null && !row.isUnpublished());
+      if ((wasPublished && !entry.hasLiveDirectory())
+          || (renamed != null
+              && isIgnored(
                   createCurrentFilter(),
                   PathKeys.replacePrefix(path, ancestor, renamed.getPath()),
                   isDirectory))) {
@@ -362,7 +464,11 @@ final class EndedRules {
                 sources.stream()
                     .map(source ->
                         formatRules(source.file(), State.CURRENT, source.modifiedNanos())),
-                Stream.concat(ended.stream(), lostSources)
+                Stream.of(
+                        ended.stream(),
+                        lostSources,
+                        scannedFiles.stream().map(file -> new Ended(file, State.SCANNED)))
+                    .flatMap(versions -> versions)
                     .map(rules -> formatRules(rules.file(), rules.state(), 0)))
             .toList());
   }

@@ -68,6 +68,7 @@ public final class FilterLoader {
 
   private Consumer<Boolean> onChange = _ -> {};
   private Runnable onRulesEnded = () -> {};
+  private Runnable onEntryWithheld = () -> {};
   private Runnable onUnreadHistory = () -> {};
 
   /** The previous run may have ended before its search. */
@@ -82,6 +83,9 @@ public final class FilterLoader {
   private List<IgnoreFile> diskFiles = List.of();
 
   private long diskModifiedNanos;
+
+  /** Whether the last complete read found neither the file nor its row. */
+  private boolean isDiskFileAbsent;
 
   /** The versions that {@code diskFiles} show or replace. */
   private DotSet diskBase = DotSet.EMPTY;
@@ -148,6 +152,11 @@ public final class FilterLoader {
     onRulesEnded = listener;
   }
 
+  /** {@code listener} runs when a path is withheld outside the scan of ended rules. */
+  public void setWithheldEntryListener(Runnable listener) {
+    onEntryWithheld = listener;
+  }
+
   /** Returns whether ended rules await a scan of the folder, and if so takes that as begun. */
   public boolean beginScan() {
     return endedRules.beginScan();
@@ -166,11 +175,12 @@ public final class FilterLoader {
 
   /** Reports an entry that the index lacks, before it is classified. */
   public void observeNewPath(String path, FileStat stat) {
-    if (!getWithheldPaths().isEmpty()
+    if (endedRules.hasWithheldEntries()
         && filter.classifyPath(path, stat.type() == FileStat.Type.DIRECTORY)
             != PathFilter.Verdict.IGNORED
         && endedRules.tryFollowEntry(path, stat)) {
       reloadRules();
+      onEntryWithheld.run();
     }
   }
 
@@ -181,9 +191,31 @@ public final class FilterLoader {
 
   public void releasePaths(List<String> paths) {
     if (!paths.isEmpty()) {
-      endedRules.removePaths(paths);
+      endedRules.releasePaths(paths);
       reloadRules();
     }
+  }
+
+  /** Withholds the unpublished entry at {@code path}, unless it is ignored already. */
+  public void withholdPath(String path, boolean isDirectory) {
+    if (filter.classifyPath(path, isDirectory) != PathFilter.Verdict.IGNORED) {
+      endedRules.putPath(path, isDirectory);
+      reloadRules();
+      onEntryWithheld.run();
+    }
+  }
+
+  /** Stops withholding the absent {@code paths}. An entry that returns is withheld again. */
+  public void forgetAbsentPaths(List<String> paths) {
+    if (!paths.isEmpty()) {
+      endedRules.forgetAbsentPaths(paths);
+      reloadRules();
+    }
+  }
+
+  /** Returns the path at which the entry with {@code stat} was last withheld, if any. */
+  public @Nullable String findWithheldPath(FileStat stat) {
+    return endedRules.findWithheldPath(stat);
   }
 
   /**
@@ -304,6 +336,7 @@ public final class FilterLoader {
   public void reloadRules() {
     loadedEntry = index.getEntry(IGNORE_FILE_PATH);
     if (readDiskFile()) {
+      isDiskFileAbsent = diskFiles.isEmpty();
       LocalFile main = loadedEntry.getMain();
       // During a swap, the disk may already have the next version.
       boolean isSwapping =
@@ -470,6 +503,9 @@ public final class FilterLoader {
         // Until the delete is indexed, the absence may be a step of a save.
         if (loadedEntry.local() != null) {
           return false;
+        }
+        if (!isDiskFileAbsent) {
+          endedRules.observeRemoval();
         }
         diskFiles = List.of();
       } else if (stat.size() > IgnoreFile.MAX_BYTES) {

@@ -3,7 +3,9 @@ package no.flette.device.filter;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import no.flette.core.IgnoreRules;
 import no.flette.core.IgnoreRules.Tier;
 import no.flette.core.PathKeys;
@@ -67,6 +69,19 @@ record IgnoreFile(List<Rule> rules, @Nullable String problem, boolean isUnreadab
 
   List<String> formatPatterns() {
     return rules.stream().map(rule -> (rule.isNegation() ? "!" : "+") + rule.pattern()).toList();
+  }
+
+  /** Returns true only if these rules ignore every path that {@code other} ignores. */
+  boolean coversAllOf(IgnoreFile other) {
+    return rules.stream().noneMatch(Rule::isNegation) && Set.copyOf(rules).containsAll(other.rules);
+  }
+
+  /** Returns the root, and each prefix of a pattern that ends before a separator. */
+  Stream<String> streamNamedDirectories() {
+    return rules.stream()
+        .map(rule -> rule.pattern().replaceAll("^/|/$", ""))
+        .flatMap(pattern -> Stream.iterate(pattern, path -> !path.isEmpty(), PathKeys::getParent))
+        .map(PathKeys::getParent);
   }
 
   static IgnoreFile ofProblem(String problem) {

@@ -6,6 +6,7 @@ import static no.flette.core.SmallLists.mapList;
 
 import java.util.List;
 import java.util.stream.Stream;
+import no.flette.core.Chain;
 import no.flette.core.Change;
 import no.flette.core.Item;
 import no.flette.device.filter.PathFilter;
@@ -13,6 +14,7 @@ import no.flette.device.work.FolderContext;
 
 /** Applies the present ignore rules and selection to the new nodes that were captured earlier. */
 final class CreationFilter {
+
   private final FolderContext context;
   private final EntryStore store;
   private final UnitScheduler scheduler;
@@ -58,22 +60,43 @@ final class CreationFilter {
       // Only until its seal is the absence of such a file a delete.
       states.deferUnit(unit, null);
       return false;
-    } else if (filter.equals(unit.checkedFilter)) {
-      return true;
     }
-    List<QueueEntry> ignored = filterList(creations, entry -> isIgnored(filter, entry));
-    if (ignored.isEmpty()) {
-      unit.checkedFilter = filter;
-    } else {
+    if (!filter.hasOnlyDefaults()) {
+      creations.forEach(this::withholdIfMovedUnderRule);
+    }
+    List<QueueEntry> ignored = filterList(creations, entry -> isIgnored(context, entry));
+    if (!ignored.isEmpty()) {
       scheduler.withdrawAutomatically(
-          ignored.stream().flatMap(entry -> includeOverwrites(store, entry)).toList());
+          ignored.stream().flatMap(entry -> includeOverwrites(store, entry)).distinct().toList());
     }
     return ignored.isEmpty();
   }
 
-  static boolean isIgnored(PathFilter filter, QueueEntry entry) {
+  /** Returns whether a rule covers the path of the capture, or one that the entry has now. */
+  static boolean isIgnored(FolderContext context, QueueEntry entry) {
+    PathFilter filter = context.filter();
+    return isIgnoredAt(filter, entry, entry.getPath())
+        || (!filter.hasOnlyDefaults()
+            && hasMatch(
+                context.index().listLocalPaths(entry.getNode()),
+                path -> isIgnoredAt(filter, entry, path)));
+  }
+
+  /**
+   * A merged rename can give a new entry an ignored path, to which the installer does not move it.
+   */
+  private void withholdIfMovedUnderRule(QueueEntry entry) {
+    Chain chain = context.index().findChain(entry.getNode());
+    if (chain != null && isIgnoredAt(context.filter(), entry, chain.getPath())) {
+      for (String path : context.index().listLocalPaths(entry.getNode())) {
+        context.filterLoader().withholdPath(path, context.index().isLocalDirectory(path));
+      }
+    }
+  }
+
+  private static boolean isIgnoredAt(PathFilter filter, QueueEntry entry, String path) {
     return filter.classifyPath(
-            entry.getPath(), Operations.findItem(entry.getOperation()) instanceof Item.Directory)
+            path, Operations.findItem(entry.getOperation()) instanceof Item.Directory)
         == PathFilter.Verdict.IGNORED;
   }
 
@@ -88,7 +111,29 @@ final class CreationFilter {
             later ->
                 later.change() instanceof Change.Remove
                     || (later.sourcePath() != null && !Operations.isGuardedKeep(later)));
-    return save.unit.entries.stream()
-        .filter(entry -> entry.equals(save) || (!isVacated && entry.isOverwrittenBy(save)));
+    return Stream.concat(
+        save.unit.entries.stream()
+            .filter(entry -> entry.equals(save) || (!isVacated && entry.isOverwrittenBy(save))),
+        streamFormerNames(store, save));
+  }
+
+  /**
+   * A new extension makes a new node, so the content of {@code save} may be queued under other
+   * names.
+   */
+  private static Stream<QueueEntry> streamFormerNames(EntryStore store, QueueEntry save) {
+    return save.streamActionDeletes()
+        .filter(delete -> !delete.isOverwrittenBy(save))
+        .flatMap(delete -> store.listEntries(delete.getNode()).stream().limit(1))
+        .filter(first ->
+            first.isUnsealed()
+                && first.unit.isIdle()
+                && Operations.isCreation(first.getOperation())
+                && first.getSequence() < save.getSequence())
+        .flatMap(first ->
+            Stream.concat(
+                store.listEntries(first.getNode()).stream()
+                    .filter(entry -> entry.unit.isIdle() || entry.unit.equals(save.unit)),
+                streamFormerNames(store, first)));
   }
 }

@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongFunction;
+import java.util.stream.Stream;
 import no.flette.core.Change;
 import no.flette.core.Content;
 import no.flette.core.Dot;
@@ -160,6 +161,22 @@ final class QueueEntry {
   boolean isReplaced() {
     Dot dot = getOperation().getProvisionalDot();
     return referrers.stream().anyMatch(later -> later.getOperation().base().containsDot(dot));
+  }
+
+  /** Returns the deletes of other nodes that belong to the action of this SAVE or KEEP. */
+  Stream<QueueEntry> streamActionDeletes() {
+    if (Operations.findItem(getOperation()) == null || Operations.isGuardedKeep(getOperation())) {
+      return Stream.empty();
+    }
+    Stream<QueueEntry> later =
+        unit.dependents.stream()
+            .flatMap(dependent -> dependent.entries.stream())
+            .filter(entry -> entry.getRow().dependencies().contains(getSequence()));
+    return Stream.concat(unit.entries.stream(), later)
+        .filter(entry ->
+            entry.getOperation().change() instanceof Change.Remove remove
+                && !remove.isResolution()
+                && !entry.getNode().equals(getNode()));
   }
 
   /** Returns whether this is the REMOVE of a file whose name the file of {@code save} has taken. */

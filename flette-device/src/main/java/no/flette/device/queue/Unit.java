@@ -2,7 +2,6 @@ package no.flette.device.queue;
 
 import java.util.ArrayList;
 import java.util.List;
-import no.flette.device.filter.PathFilter;
 import no.flette.device.work.Generations;
 import no.flette.grid.history.LegacyHistory;
 import no.flette.platform.Lane;
@@ -58,9 +57,6 @@ final class Unit {
   @Nullable Long guardWaitStartNanos;
 
   Scheduler.@Nullable Timer timer;
-
-  /** The ignore rules that are known to cover none of its new nodes. */
-  @Nullable PathFilter checkedFilter;
 
   /** Set once {@link LegacyRaces} has read the old records of its nodes. */
   @Nullable LegacyHistory legacyHistory;

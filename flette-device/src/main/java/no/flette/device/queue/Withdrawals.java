@@ -2,8 +2,10 @@ package no.flette.device.queue;
 
 import static no.flette.core.SmallLists.mapList;
 
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Deque;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -167,7 +169,7 @@ public final class Withdrawals {
               .filter(entry ->
                   !isShared(entry.getNode())
                       && !isDisplaced(entry)
-                      && CreationFilter.isIgnored(filter, entry))
+                      && CreationFilter.isIgnored(context, entry))
               .flatMap(entry -> CreationFilter.includeOverwrites(store, entry)));
     }
   }
@@ -179,6 +181,9 @@ public final class Withdrawals {
   void examinePredecessors(Unit unit) {
     for (QueueEntry entry : unit.entries) {
       List<QueueEntry> entries = store.listEntries(entry.getNode());
+      if (entries.size() > 1 && !context.writeAccess().isContinuousSince(unit.generation)) {
+        context.getScheduler().execute(() -> withdrawVacatedOverwrites(entry.getNode()));
+      }
       if (entries.size() > 1 && entries.getLast().equals(entry)) {
         Unit oldest = entries.getFirst().unit;
         QueueEntry previous = entries.get(entries.size() - 2);
@@ -195,6 +200,32 @@ public final class Withdrawals {
             });
       }
     }
+  }
+
+  /**
+   * Without write access, a file that is removed or moves on does not delete the ones that it has
+   * overwritten.
+   */
+  private void withdrawVacatedOverwrites(FileId node) {
+    Set<QueueEntry> deletes = new LinkedHashSet<>();
+    Deque<FileId> nodes = new ArrayDeque<>(List.of(node));
+    while (!nodes.isEmpty()) {
+      for (QueueEntry entry : store.listEntries(nodes.remove())) {
+        entry
+            .streamActionDeletes()
+            .filter(delete -> delete.getPath().equals(entry.getPath()) && isVacant(delete))
+            .filter(deletes::add)
+            .forEach(delete -> nodes.add(delete.getNode()));
+      }
+    }
+    withdrawIdle(
+        deletes.stream()
+            .filter(delete -> isShared(delete.getNode()))
+            .flatMap(delete -> streamSeenEntries(delete.getNode(), DotSet.EMPTY)));
+  }
+
+  private boolean isVacant(QueueEntry entry) {
+    return context.index().getEntry(getCurrentPath(entry)).local() == null;
   }
 
   private static boolean isOverwritten(QueueEntry previous, QueueEntry next) {
@@ -236,11 +267,12 @@ public final class Withdrawals {
     return entry.getOperation().change() instanceof Change.Remove remove
         && !remove.isResolution()
         && isShared(entry.getNode())
-        && entry.unit.entries.stream()
-            .noneMatch(other ->
-                other.getOperation().change() instanceof Change.Keep
-                    || (Operations.isFileSave(other.getOperation())
-                        && other.getPath().equals(entry.getPath())));
+        && (isVacant(entry)
+            || entry.unit.entries.stream()
+                .noneMatch(other ->
+                    other.getOperation().change() instanceof Change.Keep
+                        || (Operations.isFileSave(other.getOperation())
+                            && other.getPath().equals(entry.getPath()))));
   }
 
   private boolean isWithin(QueueEntry entry, String root) {

@@ -1,6 +1,9 @@
 package no.flette.device.index.local;
 
+import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -11,12 +14,14 @@ import no.flette.device.index.store.RowWriter;
 import no.flette.device.index.store.Table;
 import no.flette.device.index.store.Transactions;
 import no.flette.grid.format.FormatException;
+import no.flette.platform.fs.FileStat;
 import no.flette.platform.store.KeyValueStore;
 
 /** The ignore rules that were last in force, and the paths that are withheld since theirs ended. */
 public final class IgnoreTable {
   private static final byte[] RULES_KEY = Table.IGNORE_STATE.getKey("rules");
   private static final String PATH_PREFIX = "/";
+  private static final String IDENTITY_PREFIX = "#";
 
   /**
    * The rules of one version of the ignore file.
@@ -25,6 +30,14 @@ public final class IgnoreTable {
    * @param patterns in order of precedence, each after a '!' if it is a negation and else a '+'
    */
   public record StoredRules(int state, long modifiedNanos, List<String> patterns) {}
+
+  /** What a rename preserves. Without a generation, only the time tells a reused inode. */
+  public record Identity(long inode, long generation, long modifiedNanos) {
+    public static Identity of(FileStat stat) {
+      return new Identity(
+          stat.inode(), stat.generation(), stat.generation() == 0 ? stat.modifiedNanos() : 0);
+    }
+  }
 
   private final KeyValueStore store;
   private final Transactions transactions;
@@ -85,6 +98,29 @@ public final class IgnoreTable {
     transactions.markDirty();
   }
 
+  /** Returns the last withheld path of each entry that no user has released. */
+  public Map<Identity, String> listIdentities() {
+    Map<Identity, String> pathsByIdentity = new LinkedHashMap<>();
+    byte[] firstKey = Table.IGNORE_STATE.getKey(IDENTITY_PREFIX);
+    for (KeyValueStore.Row row : store.scanRows(firstKey, getPathKey(""), Integer.MAX_VALUE)) {
+      ByteBuffer key = ByteBuffer.wrap(row.key()).position(firstKey.length);
+      pathsByIdentity.put(
+          new Identity(key.getLong(), key.getLong(), key.getLong()),
+          Table.readText(row.value(), 0));
+    }
+    return pathsByIdentity;
+  }
+
+  public void putIdentity(Identity identity, String path) {
+    store.putValue(getIdentityKey(identity), path.getBytes(StandardCharsets.UTF_8));
+    transactions.markDirty();
+  }
+
+  public void removeIdentity(Identity identity) {
+    store.deleteKey(getIdentityKey(identity));
+    transactions.markDirty();
+  }
+
   public boolean isEmpty() {
     return store
         .scanRows(Table.IGNORE_STATE.getStartKey(), Table.IGNORE_STATE.getEndKey(), 1)
@@ -107,6 +143,16 @@ public final class IgnoreTable {
       rows.add(new KeyValueStore.Row(key, reader.readBytes()));
     }
     return rows;
+  }
+
+  private static byte[] getIdentityKey(Identity identity) {
+    byte[] prefix = Table.IGNORE_STATE.getKey(IDENTITY_PREFIX);
+    return ByteBuffer.allocate(prefix.length + 3 * Long.BYTES)
+        .put(prefix)
+        .putLong(identity.inode())
+        .putLong(identity.generation())
+        .putLong(identity.modifiedNanos())
+        .array();
   }
 
   private static byte[] getPathKey(String path) {

@@ -1,0 +1,177 @@
+package no.flette.testkit.scenario;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.util.List;
+import java.util.Map;
+import no.flette.simulation.SimulatedDisk;
+import no.flette.testkit.simulator.SimulatedCluster;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/**
+ * The ignored files of {@code beta} stay there until a user who saw their rule ends it for them.
+ */
+class WithheldEntryScenarioTest extends BaseSpoolScenarioTest {
+  private static final String IGNORE_FILE = ".fletteignore";
+  private static final String SECRET = "salaries";
+
+  @ParameterizedTest
+  @ValueSource(strings = {"replace", "nest", "delete", "exchange", "ruleFirst"})
+  void ruleThatFollowsAMoveWithholdsTheFilesLeftBehind(String move) throws IOException {
+    writeFiles(alpha, Map.of(IGNORE_FILE, "Office/Private/\n", "Office/a", "a", "Admin/b", "b"));
+    writeAndSync(beta, "Office/Private/salaries.ods", SECRET);
+    runFor(SETTLE_SECONDS);
+    SimulatedDisk disk = alpha.getDisk();
+    switch (move) {
+      case "replace" -> {
+        disk.deleteRecursively("Admin");
+        disk.renamePath("Office", "Admin");
+      }
+      case "nest" -> {
+        disk.renamePath("Office", "tmp");
+        disk.createDirectory("Office");
+        disk.renamePath("tmp", "Office/2026");
+      }
+      case "delete" -> disk.deleteRecursively("Office");
+      case "exchange" -> {
+        disk.renamePath("Office", "tmp");
+        disk.renamePath("Admin", "Office");
+        disk.renamePath("tmp", "Admin");
+      }
+      default -> {}
+    }
+    syncAfterDelay();
+    writeAndSync(
+        alpha,
+        IGNORE_FILE,
+        switch (move) {
+          case "nest" -> "Office/2026/Private/\n";
+          case "delete" -> "*.bak\n";
+          default -> "Admin/Private/\n";
+        });
+    assertPrivate();
+  }
+
+  @Test
+  void narrowedRulePublishes() throws IOException {
+    writeFiles(alpha, Map.of(IGNORE_FILE, "*.bak\n", "Office/a", "a", "Admin/b", "b"));
+    writeAndSync(beta, "Office/plan.bak", "backup");
+    writeAndSync(alpha, IGNORE_FILE, "Admin/*.bak\n");
+    syncAfterDelay();
+    assertThat(alpha.readAllTexts()).containsEntry("Office/plan.bak", "backup");
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "Payroll,Staff,true",
+    "Payroll.ods,Staff.ods,true",
+    "Payroll/2026,Payroll 2026,false",
+    "Payroll/2026,Payroll 2026,true"
+  })
+  void renamedEntryStaysWithheld(String source, String target, boolean isStopped)
+      throws IOException {
+    withholdFiles();
+    if (isStopped) {
+      beta.getNode().crashNode();
+    }
+    beta.getDisk().renamePath(source, target);
+    if (isStopped) {
+      beta.startProcess();
+    }
+    assertPrivate();
+    assertThat(beta.getProgram().listWithheldPaths(SimulatedCluster.FOLDER)).contains(target);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"save.tmp", ".flette/outside"})
+  void entryThatReturnsStaysWithheld(String temporaryPath) throws IOException {
+    withholdFiles();
+    beta.getDisk().deleteRecursively("Payroll");
+    beta.getDisk().renamePath("Payroll.ods", temporaryPath);
+    runFor(60);
+    beta.getDisk().renamePath(temporaryPath, "Payroll.ods");
+    assertPrivate();
+  }
+
+  @Test
+  void slowSaveStaysWithheld() throws IOException {
+    withholdFiles();
+    beta.getDisk().deleteRecursively("Payroll");
+    beta.getDisk().renamePath("Payroll.ods", "save.tmp");
+    runFor(60);
+    beta.writeText("Payroll.ods", SECRET);
+    beta.getDisk().deleteFile("save.tmp");
+    assertPrivate();
+  }
+
+  @Test
+  void releaseEndsTheLostRule() throws IOException {
+    withholdFiles();
+    beta.awaitResult(() -> beta.getProgram().releaseWithheldFiles(SimulatedCluster.FOLDER, true));
+    beta.writeText("Payroll 2027.ods", "new");
+    assertEverywhere(
+        Map.of("Payroll/2026/march.ods", SECRET, "Payroll.ods", SECRET, "Payroll 2027.ods", "new"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void ruleThatWasNeverPublishedWithholdsItsFiles(boolean isDiscarded) throws IOException {
+    writeAndSync(alpha, IGNORE_FILE, "*.bak\n");
+    changeMembership(edit -> edit.grantAccess(beta.getDeviceName(), getFolderId(), false));
+    runFor(SETTLE_SECONDS);
+    saveTexts(beta, IGNORE_FILE, List.of("*.bak\nNotes/\n"));
+    saveTexts(beta, "Notes/private.txt", List.of(SECRET));
+    saveTexts(alpha, IGNORE_FILE, List.of("*.bak\n*.skb\n"));
+    if (isDiscarded) {
+      beta.awaitResult(() -> beta.getProgram().discardChanges(SimulatedCluster.FOLDER, ""));
+    } else {
+      beta.getDisk().deleteFile(IGNORE_FILE);
+    }
+    runFor(30);
+    changeMembership(edit -> edit.grantAccess(beta.getDeviceName(), getFolderId(), true));
+    assertPrivate();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"New,Payroll", "New/a.txt,New/Payroll", "New/a.txt,New/Payroll.ods"})
+  void ruleStopsANewFileThatWasRenamed(String source, String target) throws IOException {
+    setPaused(beta, true);
+    saveTexts(beta, "New/a.txt", List.of(SECRET));
+    beta.getDisk().renamePath(source, target);
+    runFor(SETTLE_SECONDS);
+    saveTexts(beta, IGNORE_FILE, List.of("Payroll*\n"));
+    setPaused(beta, false);
+    assertPrivate();
+  }
+
+  @Test
+  void ruleStopsANewFileInADirectoryThatAColleagueRenamed() throws IOException {
+    writeAndSync(alpha, "Office/a", "a");
+    setPaused(beta, true);
+    alpha.getDisk().renamePath("Office", "Admin");
+    runFor(SETTLE_SECONDS);
+    saveTexts(alpha, IGNORE_FILE, List.of("Admin/Payroll/\n"));
+    saveTexts(beta, "Office/Payroll/salaries.ods", List.of(SECRET));
+    setPaused(beta, false);
+    assertPrivate();
+  }
+
+  private void withholdFiles() throws IOException {
+    writeAndSync(alpha, IGNORE_FILE, "Payroll*\n");
+    writeFiles(beta, Map.of("Payroll/2026/march.ods", SECRET, "Payroll.ods", SECRET));
+    alpha.getDisk().deleteFile(IGNORE_FILE);
+    syncAfterDelay();
+    assertThat(beta.getProgram().listWithheldPaths(SimulatedCluster.FOLDER))
+        .containsExactly("Payroll", "Payroll.ods");
+  }
+
+  private void assertPrivate() throws IOException {
+    syncAfterDelay();
+    assertThat(readHistoryTexts("")).doesNotContain(SECRET);
+    assertThat(beta.readAllTexts()).containsValue(SECRET);
+  }
+}
