@@ -457,6 +457,46 @@ test("a directory is restored to a time that is typed in", async () => {
   assert.equal(readFile("d001", "Skole/Anbud.pdf"), "tender");
 });
 
+test("a confirmed restore leaves what has changed since its preview", async () => {
+  ["a", "b", "c"].forEach((name) => writeFile("d001", `Forslag/${name}.dwg`, "approved"));
+  const localTime = await markLocalTime();
+  runOnDevice("d001", "milestone", "create", `${FOLDER}/Forslag`, "Godkjent", "--keep", "1y");
+  const openTimeDialog = async () => {
+    await openTab("Files");
+    await clickLink(FOLDER);
+    await clickLink("Forslag");
+    await page.getByRole("heading", { name: "Forslag" }).waitFor();
+    await page.getByText("Restore to an earlier time").click();
+    await page.getByLabel("Time").fill(localTime);
+    await page.getByLabel("Also revert changed files").check();
+    await page.getByRole("button", { name: "Restore directory" }).click();
+  };
+  const openMilestoneDialog = async () => {
+    await openTab("Milestones");
+    await clickLink("Godkjent");
+    await page.getByRole("button", { name: "Restore all" }).click();
+  };
+  for (const openDialog of [openTimeDialog, openMilestoneDialog]) {
+    ["b", "c"].forEach((name) => writeFile("d001", `Forslag/${name}.dwg`, "approved"));
+    writeFile("d001", "Forslag/a.dwg", "overwritten");
+    syncDevices();
+    await openDialog();
+    const button = page.getByRole("button", { name: "Restore 1 item" });
+    await button.waitFor();
+    writeFile("d001", "Forslag/b.dwg", "later work");
+    fs.rmSync(getPath("d001", "Forslag/c.dwg"));
+    syncDevices();
+    await button.click();
+    await page.getByText("Forslag/b.dwg: it has changed since the preview").waitFor();
+    await page.getByRole("button", { name: "Close" }).last().click();
+    assert.equal(readFile("d000", "Forslag/a.dwg"), "approved");
+    assert.equal(readFile("d000", "Forslag/b.dwg"), "later work");
+    assert.ok(!fs.existsSync(getPath("d000", "Forslag/c.dwg")));
+    syncDevices();
+  }
+  await openTab("Files");
+});
+
 test("a mass delete is undone, and a large directory is listed in pages", async () => {
   const names = Array.from({ length: 150 }, (_, index) => `Foto/${100 + index}.jpg`);
   names.forEach((name) => writeFile("d000", name, name));
@@ -823,6 +863,47 @@ test("one device is undone after a preview, and a colleague's work stays", async
   assert.equal(readFile("d001", "Bad/A101.dwg"), "plan");
   assert.equal(readFile("d001", "Bad/A102.dwg"), "good");
   assert.ok(!fs.existsSync(getPath("d001", "Bad/ransom.txt")));
+});
+
+/** Opens the preview of the undo of d001. @param {string} since */
+async function previewDeviceUndo(since) {
+  syncDevices();
+  await openTab("Files");
+  await clickLink(FOLDER);
+  await clickLink("Activity here");
+  await filterActivity({ Since: since, Device: "d001", Directory: "" });
+  await page.getByRole("button", { name: "Undo this device" }).click();
+  await page.getByRole("dialog").waitFor();
+}
+
+test("a confirmed undo leaves what the device has done since its preview", async () => {
+  ["a", "b"].forEach((name) => writeFile("d000", `Angre/${name}.dwg`, "approved"));
+  const since = await markLocalTime();
+  writeFile("d001", "Angre/a.dwg", "scrambled");
+  await previewDeviceUndo(since);
+  ["b", "c"].forEach((name) => writeFile("d001", `Angre/${name}.dwg`, "later work"));
+  syncDevices();
+  await page.getByRole("button", { name: "Undo 1 change" }).click();
+  await page.getByText("Undid 1 change of d001").waitFor();
+  await page.getByRole("button", { name: "Close" }).last().click();
+  assert.equal(readFile("d000", "Angre/a.dwg"), "approved");
+  ["b", "c"].forEach((name) => assert.equal(readFile("d000", `Angre/${name}.dwg`), "later work"));
+});
+
+test("an undo's preview offers to resolve a conflict, and skips an open document", async () => {
+  ["a", "b"].forEach((name) => writeFile("d000", `Delt/${name}.dwg`, "approved"));
+  const since = await markLocalTime();
+  writeFile("d001", "Delt/b.dwg", "scrambled");
+  createConflicts("Delt/a.dwg");
+  writeFile("d000", "Delt/b.dwl", "lock");
+  await previewDeviceUndo(since);
+  await page.getByRole("row", { name: "Delt/b.dwg Skipped: the file is open" }).waitFor();
+  await page.getByRole("button", { name: "Undo 1 change" }).click();
+  await page.getByText("Undid 1 change of d001").waitFor();
+  await page.getByRole("button", { name: "Close" }).last().click();
+  fs.rmSync(getPath("d000", "Delt/b.dwl"));
+  syncDevices();
+  assert.equal(readFile("d001", "Delt/a.dwg"), "d000");
 });
 
 test("a replaced version is downloaded as an attachment, and a link is not followed", async () => {

@@ -25,7 +25,7 @@ const MAX_LISTED_SKIP_COUNT = 5;
 /**
  * @param {string} folder
  * @param {string} path
- * @param {Record<string, string>} source the parameters that select a version or a time
+ * @param {Record<string, string>} source the parameters that select a version, a time or a preview
  */
 export async function runRestore(folder, path, source, route = "restore") {
   const status = await awaitRestore(`Restoring ${formatPath(folder, path)}`, route, {
@@ -80,7 +80,7 @@ export async function previewRestore(folder, path, source) {
           `Restore ${formatCount(plan.restored_count, "item")}`,
           () => {
             dialog.close();
-            return runRestore(folder, path, source);
+            return runRestore(folder, path, { preview: plan.id });
           },
           { className: "primary" },
         ),

@@ -74,6 +74,13 @@ public final class HistoryRoutes {
   }
 
   private RestoreStatus startRestore(ApiRequest request) throws IOException {
+    Optional<String> previewId = request.findParameter("preview");
+    if (previewId.isPresent()) {
+      requireNoDryRun(request);
+      String folder = request.getParameter("folder");
+      return loop.runOperation(
+          () -> getOnlineHistory(folder).confirmRestore(previewId.get()).getStatus());
+    }
     if (request.findParameter("milestone").isPresent()) {
       return startMilestoneRestore(request);
     }

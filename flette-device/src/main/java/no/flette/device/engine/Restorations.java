@@ -145,6 +145,9 @@ public final class Restorations {
         && entry.view().getPermissions().equals(version.item().permissions())) {
       return CompletableFuture.completedFuture(false);
     }
+    if (isDirectory) {
+      return CompletableFuture.failedFuture(new IOException(entry.path() + " is now a file"));
+    }
     return isDryRun ? CompletableFuture.completedFuture(mayReplace) : fetchAndRetry(entry.path());
   }
 
@@ -309,7 +312,8 @@ public final class Restorations {
   private void requireAllowed(Entry entry, Operation.Target target, boolean mayReplace)
       throws IOException {
     LocalFile local = entry.local();
-    if (local != null && (!mayReplace || local.isDirectory() || local.copy() != null)) {
+    if (local != null
+        && (!mayReplace || local.isDirectory() || target.isDirectory() || local.copy() != null)) {
       throw new IOException(
           "%s is now %s"
               .formatted(

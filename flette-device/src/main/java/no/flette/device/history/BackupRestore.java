@@ -52,7 +52,7 @@ public final class BackupRestore {
       run.addWarning("the backup ends at " + Instant.ofEpochMilli(search.getEndMillis()));
     }
     BackupRestore restore = new BackupRestore(search, path, time, run);
-    run.finishAfter(destination.requireAbsent().thenCompose(_ -> restore.restorePages("")));
+    run.finishAfter(destination.requireAbsent().thenCompose(_ -> restore.restoreTree()));
     return run;
   }
 
@@ -88,16 +88,22 @@ public final class BackupRestore {
   }
 
   /** Reads the whole folder, since only an index knows which files have moved to {@code path}. */
-  private CompletableFuture<Void> restorePages(String firstPath) {
-    return PointInTime.readPage(
-            search, scope, time.timeMillis(), null, firstPath, FolderHistory.MAX_PAGE_PATH_COUNT)
-        .thenCompose(page -> {
-          page.versionsByPath().keySet().removeIf(other -> !PathKeys.isWithin(other, path));
-          String nextPath = page.nextPath();
-          return run.checkView(page.problems(), time)
-              .thenCompose(_ -> run.restorePaths(page.versionsByPath()))
-              .thenCompose(
-                  _ -> nextPath == null ? run.checkNotEmpty(path, time) : restorePages(nextPath));
-        });
+  private CompletableFuture<Void> restoreTree() {
+    return new PagedRestore(
+            run,
+            time,
+            firstPath ->
+                PointInTime.readPage(
+                    search,
+                    scope,
+                    time.timeMillis(),
+                    null,
+                    firstPath,
+                    FolderHistory.MAX_PAGE_PATH_COUNT),
+            versionsByPath -> {
+              versionsByPath.keySet().removeIf(other -> !PathKeys.isWithin(other, path));
+              return versionsByPath;
+            })
+        .restoreTree(path);
   }
 }

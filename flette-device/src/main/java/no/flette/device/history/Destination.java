@@ -3,7 +3,6 @@ package no.flette.device.history;
 import java.io.IOException;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import no.flette.core.FileId;
 import no.flette.core.Version;
 import no.flette.device.index.rows.Entry;
 import no.flette.platform.Lane;
@@ -26,16 +25,20 @@ interface Destination {
   /** Fails if another file has the name of the former {@code versions} of {@code current}. */
   default void checkIdentity(Entry current, List<Version> versions) throws IOException {}
 
-  /** Fails if a rename since the request has taken the file of {@code version} elsewhere. */
-  default void checkLocation(String path, Version version) throws IOException {}
+  /**
+   * Fails if {@code versions} cannot return to {@code path}, as after a change since the request.
+   */
+  default void checkPath(String path, List<Version> versions) throws IOException {}
 
-  /** Returns whether the paths that did not exist at the restored time are deleted. */
-  default boolean removesNewPaths() {
-    return false;
+  /** Returns null unless the paths that did not exist at the restored time are deleted. */
+  default @Nullable MovedFileGuard findMovedFileGuard() {
+    return null;
   }
 
-  /** Protects the file {@code id} from that, since it does not get its {@code formerPath} back. */
-  default void keepFile(FileId id, String formerPath) {}
+  /** Returns {@code version} of {@code path} with the restriction that its entry has got since. */
+  default Version applyRestriction(String path, Version version) {
+    return version;
+  }
 
   /** Returns the last version of the deleted directory at {@code path}, if that was owner-only. */
   default @Nullable Version findRestrictedDirectory(String path) {

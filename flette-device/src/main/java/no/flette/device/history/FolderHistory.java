@@ -6,10 +6,12 @@ import static java.util.concurrent.CompletableFuture.failedFuture;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.HexFormat;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.NavigableMap;
+import java.util.Objects;
 import java.util.Optional;
+import java.util.SequencedMap;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
@@ -30,6 +32,8 @@ import no.flette.grid.history.LogSearch;
 import no.flette.grid.history.PathChange;
 import no.flette.grid.history.PointInTime;
 import no.flette.grid.history.RecentChanges;
+import no.flette.platform.Errors;
+import no.flette.platform.Futures;
 import no.flette.platform.Scheduler;
 import org.bouncycastle.asn1.x509.Time;
 import org.jspecify.annotations.Nullable;
@@ -48,6 +52,9 @@ public final class FolderHistory implements HistoryApi {
 
   private static final int MAX_RUNNING_QUERY_COUNT = 8;
 
+  private static final int MAX_PREVIEW_COUNT = 8;
+
+  private final SequencedMap<String, RestorePreview> previewsById = new LinkedHashMap<>();
   private final FolderContext context;
   private final String folderName;
   private final Supplier<Optional<String>> findWriteProblem;
@@ -141,12 +148,27 @@ public final class FolderHistory implements HistoryApi {
   @Override
   public Restore startRestore(String argument, Source source, @Nullable Output output)
       throws IOException {
-    Optional<DeleteGroup> notice =
-        source instanceof Time time && time.isMissingOnly()
-            ? massDeletes.findNotice(time.timeMillis())
-            : Optional.empty();
-    return startRun(
-        argument, source, output, notice.map(group -> group.selectDeletes(Set.of())).orElse(null));
+    return startRun(argument, source, output, findUndoneBurst(source), null);
+  }
+
+  @Override
+  public Restore confirmRestore(String previewId) throws IOException {
+    RestorePreview preview = previewsById.get(previewId);
+    if (preview == null) {
+      throw new IOException(
+          "preview '%s' is unknown or has expired; preview the restore again".formatted(previewId));
+    }
+    Source source = preview.getSource();
+    return startRun(preview.getPath(), source, null, findUndoneBurst(source), preview);
+  }
+
+  private PointInTime.@Nullable DeleteBurst findUndoneBurst(Source source) {
+    return source instanceof Time time && time.isMissingOnly()
+        ? massDeletes
+            .findNotice(time.timeMillis())
+            .map(group -> group.selectDeletes(Set.of()))
+            .orElse(null)
+        : null;
   }
 
   @Override
@@ -161,7 +183,8 @@ public final class FolderHistory implements HistoryApi {
         group.directory(),
         new Time(restoreTimeMillis, true, false),
         null,
-        group.selectDeletes(omittedNames));
+        group.selectDeletes(omittedNames),
+        null);
   }
 
   @Override
@@ -173,7 +196,8 @@ public final class FolderHistory implements HistoryApi {
       String argument,
       Source source,
       @Nullable Output output,
-      PointInTime.@Nullable DeleteBurst undoneBurst)
+      PointInTime.@Nullable DeleteBurst undoneBurst,
+      @Nullable RestorePreview confirmedPreview)
       throws IOException {
     String path = resolvePath(argument);
     if (output == null) {
@@ -185,10 +209,11 @@ public final class FolderHistory implements HistoryApi {
     if (output != null) {
       source.requireOutputSupport();
     }
-    RestoreGuard guard = new RestoreGuard(context, remover != null);
+    RestoreGuard guard = new RestoreGuard(context, path, remover != null);
+    RestorePreview preview = isDryRun ? new RestorePreview(path, source) : confirmedPreview;
     WorkingCopyDestination workingCopy =
-        new WorkingCopyDestination(
-            context, isDryRun ? restorations.createDryRun() : restorations, guard);
+        new WorkingCopyDestination(context, restorations, guard, isDryRun, preview);
+
     CompletableFuture<Void> isReady;
     RestoreRun run;
 
@@ -196,6 +221,7 @@ public final class FolderHistory implements HistoryApi {
       run = runs.addRun(workingCopy, source, remover == null ? _ -> {} : remover::keepPath);
       isReady =
           awaitWorkingCopy(run, dot != null || context.index().getEntry(path).hasLiveFile())
+              .thenCompose(_ -> guard.readSnapshot())
               .thenCompose(_ -> guard.readDeletedAncestors(search, path));
     } else {
       OutputDestination outputDestination =
@@ -209,14 +235,7 @@ public final class FolderHistory implements HistoryApi {
                 ? movedFiles
                     .addDeletedFiles(search, scope)
                     .thenCompose(_ -> restoreVersion(run, guard, scope, dot))
-                : restoreTime(
-                    run,
-                    guard,
-                    scope,
-                    (Time) source,
-                    undoneBurst,
-                    output == null && remover == null,
-                    "");
+                : restoreTime(run, guard, scope, (Time) source, undoneBurst, output == null);
     run.finishAfter(
         isReady
             .thenCompose(_ ->
@@ -226,7 +245,12 @@ public final class FolderHistory implements HistoryApi {
             .thenCompose(_ ->
                 remover == null
                     ? completedFuture(null)
-                    : removeNewPaths(run, remover, workingCopy)));
+                    : removeNewPaths(run, guard, remover, workingCopy))
+            .thenRun(() -> {
+              if (isDryRun) {
+                addPreview(run.getStatus().id(), Objects.requireNonNull(preview));
+              }
+            }));
     if (output == null && !isDryRun && source instanceof Time time) {
       context
           .getScheduler()
@@ -297,13 +321,50 @@ public final class FolderHistory implements HistoryApi {
         Long.parseLong(id.substring(separatorIndex + 1)));
   }
 
+  private void addPreview(String id, RestorePreview preview) {
+    preview.finishChanges();
+    previewsById.put(id, preview);
+    if (previewsById.size() > MAX_PREVIEW_COUNT) {
+      previewsById.pollFirstEntry();
+    }
+  }
+
   private CompletableFuture<Void> removeNewPaths(
-      RestoreRun run, NewPathRemover remover, WorkingCopyDestination workingCopy) {
+      RestoreRun run,
+      RestoreGuard guard,
+      NewPathRemover remover,
+      WorkingCopyDestination workingCopy) {
     Function<String, CompletableFuture<Void>> removePath =
         path -> run.countRemoval(path, workingCopy.removePath(path));
+    Function<MovedFileGuard.DisplacedVersion, CompletableFuture<Void>> writeBack =
+        displaced ->
+            FolderContext.recoverFromFailure(
+                workingCopy
+                    .writeBack(displaced)
+                    .thenAccept(path -> {
+                      remover.keepPath(path);
+                      run.addWarning(
+                          "'%s' is now '%s', because '%s' was skipped"
+                              .formatted(displaced.path(), path, displaced.formerPath()));
+                    }),
+                error ->
+                    run.addWarning(
+                        "version %s of '%s' is only in the history: %s"
+                            .formatted(
+                                displaced.version().dot(),
+                                displaced.path(),
+                                Errors.describeError(error))));
     return run.restoreDeferredPaths(
-            directory -> remover.removeTree(directory, removePath),
+            directory -> {
+              guard.addRemovedTree(directory);
+              return remover.removeTree(directory, removePath);
+            },
             () -> awaitSyncedWithin(DIRECTORY_SYNC_TIMEOUT))
+        .thenCompose(_ ->
+            Futures.awaitAll(
+                Objects.requireNonNull(guard.findMovedFileGuard()).listLostVersions().stream()
+                    .map(writeBack)
+                    .toList()))
         .thenCompose(_ -> remover.removePaths(removePath));
   }
 
@@ -328,7 +389,45 @@ public final class FolderHistory implements HistoryApi {
                 parent -> !parent.isEmpty() && !context.index().getEntry(parent).isLive(),
                 PathKeys::getParent)
             .toList();
-    return milestones.restorePaths(run, source, path, deletedAncestors);
+    return milestones.restorePaths(
+        run,
+        source,
+        path,
+        deletedAncestors,
+        milestone -> {
+          for (String ancestor : deletedAncestors) {
+            if (!PathKeys.isWithin(ancestor, milestone.path())
+                && guard.restrictIfUnknown(ancestor)) {
+              run.addWarning(
+                  "the permissions of the deleted directory '%s' have expired, so it is restored as owner-only"
+                      .formatted(ancestor));
+            }
+          }
+          if (!source.removesNewPaths()) {
+            return completedFuture(null);
+          }
+          return PathKeys.isWithin(path, milestone.path())
+              ? movedFiles
+                  .createScope(path)
+                  .thenCompose(scope -> readFormerPaths(guard, scope, milestone.timeMillis(), ""))
+              : failedFuture(
+                  new IOException(
+                      "the milestone has only '%s', so new paths can be removed only there"
+                          .formatted(milestone.path())));
+        });
+  }
+
+  /** A milestone names no nodes, so only the history tells which files have moved since. */
+  private CompletableFuture<Void> readFormerPaths(
+      RestoreGuard guard, FileScope scope, long timeMillis, String firstPath) {
+    return PointInTime.readPage(search, scope, timeMillis, null, firstPath, MAX_PAGE_PATH_COUNT)
+        .thenCompose(page -> {
+          guard.addMilestonePage(page);
+          String nextPath = page.nextPath();
+          return nextPath == null
+              ? completedFuture(null)
+              : readFormerPaths(guard, scope, timeMillis, nextPath);
+        });
   }
 
   /** A delete that is still on its way would otherwise count as a path that needs no restore. */
@@ -395,8 +494,7 @@ public final class FolderHistory implements HistoryApi {
           if (version.item() instanceof Item.Directory) {
             run.addWarning("a directory's version has no files; restore to a time to get them");
           }
-          NavigableMap<String, List<Version>> former =
-              new TreeMap<>(Map.of(path, List.of(version)));
+
           boolean isAtRoot = scope.isAtRoot(change);
           FileId id = change.getNode();
           FileLifetimes lifetimes = new FileLifetimes(tree, change.getRank());
@@ -410,7 +508,14 @@ public final class FolderHistory implements HistoryApi {
               isAtRoot
                       || lifetimes.findCurrentPath(change).equals(path)
                       || tree.resolveChain(change.record().chain()).equals(path)
-                  ? run.restorePaths(former)
+                  ? run.restorePaths(
+                      new TreeMap<>(
+                          Map.of(
+                              path,
+                              List.of(
+                                  tree.isOwnerOnly(id) || lifetimes.isOwnerOnly(id)
+                                      ? RestoreGuard.restrictVersion(version)
+                                      : version))))
                   : failedFuture(
                       new IOException(
                           "'%s' has no retained version %s; that belongs to '%s'"
@@ -424,36 +529,39 @@ public final class FolderHistory implements HistoryApi {
       FileScope scope,
       Time time,
       PointInTime.@Nullable DeleteBurst undoneBurst,
-      boolean followsMoves,
-      String firstPath) {
+      boolean isWorkingCopy) {
     String path = scope.getRoot();
-    FileLifetimes lifetimes = followsMoves ? new FileLifetimes(tree, time.timeMillis()) : null;
+    // Each page adds the changes of all pages, and adding one again has no effect.
+    FileLifetimes lifetimes =
+        !isWorkingCopy
+            ? null
+            : guard.removesNewPaths()
+                ? FileLifetimes.ofModes(tree)
+                : new FileLifetimes(tree, time.timeMillis());
     guard.setLifetimes(lifetimes);
-    return PointInTime.readPage(
-            search,
-            scope,
-            time.timeMillis(),
-            undoneBurst,
-            lifetimes,
-            firstPath,
-            MAX_PAGE_PATH_COUNT)
-        .thenCompose(page -> {
-          String nextPath = page.nextPath();
-          page.outsidePathsByFile().forEach(guard::keepFile);
-          return run.checkView(page.problems(), time)
-              .thenCompose(_ ->
-                  run.restorePaths(
-                      lifetimes == null
-                          ? page.versionsByPath()
-                          : movedFiles.mapRestorePaths(
-                              page.versionsByPath(), path, lifetimes, run)))
-              .thenCompose(_ -> {
-                if (nextPath != null) {
-                  return restoreTime(run, guard, scope, time, undoneBurst, followsMoves, nextPath);
-                }
-                return run.checkNotEmpty(path, time);
-              });
-        });
+    Function<String, CompletableFuture<PointInTime.Page>> readPage =
+        firstPath ->
+            PointInTime.readPage(
+                    search,
+                    scope,
+                    time.timeMillis(),
+                    undoneBurst,
+                    lifetimes,
+                    firstPath,
+                    MAX_PAGE_PATH_COUNT)
+                .thenApply(page -> {
+                  page.outsidePathsByFile().forEach(guard::keepFile);
+                  return page;
+                });
+    return new PagedRestore(
+            run,
+            time,
+            readPage,
+            versionsByPath ->
+                lifetimes == null || guard.removesNewPaths()
+                    ? versionsByPath
+                    : movedFiles.mapRestorePaths(versionsByPath, path, lifetimes, run))
+        .restoreTree(path);
   }
 
   private History describeHistory(

@@ -208,6 +208,11 @@ public interface HistoryApi {
   /** Starts a restore into the working copy or, if it is not null, into {@code output}. */
   Restore startRestore(String path, Source source, @Nullable Output output) throws IOException;
 
+  /**
+   * Starts the restore of the dry run {@code previewId}. It skips each change that was not listed.
+   */
+  Restore confirmRestore(String previewId) throws IOException;
+
   /** Returns a running or recent restore. */
   Restore getRestore(String id) throws IOException;
 

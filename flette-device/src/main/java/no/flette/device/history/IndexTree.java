@@ -7,6 +7,7 @@ import no.flette.core.Chain;
 import no.flette.core.FileId;
 import no.flette.core.LegacyRecords;
 import no.flette.core.LiveRecord;
+import no.flette.core.NodeView;
 import no.flette.core.PathKeys;
 import no.flette.core.Version;
 import no.flette.device.index.FolderIndex;
@@ -33,6 +34,12 @@ record IndexTree(FolderIndex index) implements CurrentTree {
         .filter(node -> !node.state().isDirectory())
         .map(StoredNode::id)
         .toList();
+  }
+
+  boolean isOwnerOnly(FileId id) {
+    StoredNode node = findShownNode(id);
+    NodeView view = node == null ? null : index.getEntry(node.path()).view().findNode(node.id());
+    return view != null && view.link().modes().getPermissions().isOwnerOnly();
   }
 
   /** Returns the node that a record names {@code id}, unless no path shows it. */

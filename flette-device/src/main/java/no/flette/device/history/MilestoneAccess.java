@@ -9,12 +9,14 @@ import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import no.flette.core.Item;
 import no.flette.core.PathKeys;
 import no.flette.core.Version;
 import no.flette.grid.client.GridClient;
 import no.flette.grid.content.FolderContent;
 import no.flette.grid.milestone.FolderMilestones;
+import no.flette.grid.milestone.Milestone;
 import no.flette.grid.milestone.MilestoneReader;
 import no.flette.grid.trust.FolderAccess;
 import no.flette.platform.AsyncLoop;
@@ -55,7 +57,10 @@ public final class MilestoneAccess {
 
   /** Lists the files at or below {@code path}. The first page follows the empty path. */
   public CompletableFuture<FilePage> listFiles(String path, String selector, String afterPath) {
-    return openReader(selector, new MilestoneReader.Query(path, List.of(), afterPath), false)
+    return openReader(
+            selector,
+            new MilestoneReader.Query(path, List.of(), afterPath),
+            _ -> completedFuture(null))
         .thenCompose(MilestoneAccess::readFilePage);
   }
 
@@ -87,7 +92,10 @@ public final class MilestoneAccess {
     OutputDestination destination = new OutputDestination(environment, content, path, output);
     RestoreRun run = runs.addRun(destination, source, _ -> {});
     run.finishAfter(
-        destination.requireAbsent().thenCompose(_ -> restorePaths(run, source, path, List.of())));
+        destination
+            .requireAbsent()
+            .thenCompose(
+                _ -> restorePaths(run, source, path, List.of(), _ -> completedFuture(null))));
     return run;
   }
 
@@ -100,13 +108,17 @@ public final class MilestoneAccess {
     return runs;
   }
 
-  /** Passes the subtree at {@code path}, and the directories {@code ancestors}, to {@code run}. */
+  /**
+   * Passes the subtree at {@code path}, and the directories {@code ancestors}, to {@code run}, once
+   * {@code prepare} has accepted the milestone.
+   */
   CompletableFuture<Void> restorePaths(
-      RestoreRun run, HistoryApi.MilestoneName source, String path, List<String> ancestors) {
-    return openReader(
-            source.selector(),
-            new MilestoneReader.Query(path, ancestors, ""),
-            source.removesNewPaths())
+      RestoreRun run,
+      HistoryApi.MilestoneName source,
+      String path,
+      List<String> ancestors,
+      Function<Milestone, CompletableFuture<Void>> prepare) {
+    return openReader(source.selector(), new MilestoneReader.Query(path, ancestors, ""), prepare)
         .thenCompose(reader -> restoreBatches(environment.scheduler(), run, reader, path));
   }
 
@@ -134,17 +146,16 @@ public final class MilestoneAccess {
   }
 
   private CompletableFuture<MilestoneReader> openReader(
-      String selector, MilestoneReader.Query query, boolean needsWholeSubtree) {
+      String selector,
+      MilestoneReader.Query query,
+      Function<Milestone, CompletableFuture<Void>> prepare) {
     return milestones
         .findMilestone(query.root(), selector)
-        .thenCompose(match -> {
-          String root = match.description().path();
-          return needsWholeSubtree && !PathKeys.isWithin(query.root(), root)
-              ? failedFuture(
-                  new IOException(
-                      "the milestone has only '%s', so new paths can be removed only there"
-                          .formatted(root)))
-              : Futures.startOperation(() -> completedFuture(milestones.openReader(match, query)));
-        });
+        .thenCompose(match ->
+            prepare
+                .apply(match.description())
+                .thenCompose(_ ->
+                    Futures.startOperation(
+                        () -> completedFuture(milestones.openReader(match, query)))));
   }
 }

@@ -13,6 +13,7 @@ import java.util.function.Function;
 import java.util.stream.LongStream;
 import no.flette.core.Hash;
 import no.flette.core.PathKeys;
+import no.flette.device.index.FolderIndex;
 import no.flette.device.index.rows.Entry;
 import no.flette.device.work.FolderContext;
 import no.flette.platform.AsyncLoop;
@@ -70,10 +71,8 @@ final class NewPathRemover {
 
   private CompletableFuture<Boolean> removeFilesOfPage(
       long[] sortedHashes, Function<String, CompletableFuture<Void>> removePath) {
-    List<Entry> entries =
-        root.isEmpty()
-            ? context.index().listEntriesAfter(lastPath, PAGE_ENTRY_COUNT)
-            : context.index().listDescendants(root, lastPath, PAGE_ENTRY_COUNT);
+    List<Entry> entries = listPage(context.index(), root, lastPath);
+
     List<CompletableFuture<Void>> removals = new ArrayList<>();
     for (Entry entry : entries) {
       lastPath = entry.path();
@@ -89,6 +88,13 @@ final class NewPathRemover {
       }
     }
     return Futures.awaitAll(removals).thenApply(_ -> !entries.isEmpty());
+  }
+
+  /** Returns the next entries below {@code root}, and none at the end. */
+  static List<Entry> listPage(FolderIndex index, String root, String lastPath) {
+    return root.isEmpty()
+        ? index.listEntriesAfter(lastPath, PAGE_ENTRY_COUNT)
+        : index.listDescendants(root, lastPath, PAGE_ENTRY_COUNT);
   }
 
   static long hashPath(String path) {

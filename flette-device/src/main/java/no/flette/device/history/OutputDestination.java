@@ -56,6 +56,9 @@ final class OutputDestination implements Destination {
   private final FileSystem fileSystem;
   private final Set<String> changedDirectories = new LinkedHashSet<>();
 
+  /** Without an exclusive rename, as on exFAT, a name is checked and then taken in two steps. */
+  private final Object nameLock = new Object();
+
   /** Maps the folder path {@code root} to {@code output}. */
   OutputDestination(
       Environment environment, FolderContent content, String root, HistoryApi.Output output) {
@@ -98,7 +101,7 @@ final class OutputDestination implements Destination {
   public CompletableFuture<Boolean> createDirectory(
       String path, @Nullable Version version, Lane lane) {
     changedDirectories.add(PathKeys.getParent(path));
-    return runOnWorker(
+    return createName(
             lane,
             () -> {
               fileSystem.createDirectory(path);
@@ -114,7 +117,7 @@ final class OutputDestination implements Destination {
     String directory = PathKeys.getParent(step.path());
     changedDirectories.add(directory);
     if (step.version().item() instanceof Item.Symlink(String target)) {
-      return runOnWorker(lane, () -> fileSystem.createSymlink(step.path(), target))
+      return createName(lane, () -> fileSystem.createSymlink(step.path(), target))
           .thenApply(_ -> true);
     }
     // The extension is ignored by default, in case the output is in a synced folder.
@@ -126,8 +129,7 @@ final class OutputDestination implements Destination {
     (size > Content.MAX_CHUNK_BYTES ? largeDownloads : smallDownloads).addValue(download, size);
     return download
         .result()
-        .thenCompose(
-            _ -> runOnWorker(lane, () -> fileSystem.renamePath(temporaryPath, step.path())))
+        .thenCompose(_ -> createName(lane, () -> fileSystem.renamePath(temporaryPath, step.path())))
         .thenApply(_ -> true)
         .exceptionallyCompose(error ->
             runOnWorker(lane, () -> FileOperations.deleteIfExists(fileSystem, temporaryPath))
@@ -223,6 +225,16 @@ final class OutputDestination implements Destination {
 
   private static void setAttributes(Download download, FileHandle file) throws IOException {
     file.setAttributes(download.getItem().modifiedNanos(), download.getItem().permissions());
+  }
+
+  private CompletableFuture<Void> createName(Lane lane, Workers.Action action) {
+    return runOnWorker(
+        lane,
+        () -> {
+          synchronized (nameLock) {
+            action.run();
+          }
+        });
   }
 
   private CompletableFuture<Void> runOnWorker(Lane lane, Workers.Action action) {

@@ -5,6 +5,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -12,8 +13,10 @@ import java.util.concurrent.TimeUnit;
 import no.flette.core.DotSet;
 import no.flette.core.FileId;
 import no.flette.core.Hash;
+import no.flette.core.Item;
 import no.flette.core.LiveRecord;
 import no.flette.core.PathKeys;
+import no.flette.core.Permissions;
 import no.flette.core.Version;
 import no.flette.device.index.rows.Entry;
 import no.flette.device.index.rows.LocalFile;
@@ -22,6 +25,7 @@ import no.flette.device.work.FolderContext;
 import no.flette.grid.history.FileLifetimes;
 import no.flette.grid.history.FileScope;
 import no.flette.grid.history.LogSearch;
+import no.flette.grid.history.PointInTime;
 import no.flette.platform.fs.FileStat;
 import org.jspecify.annotations.Nullable;
 
@@ -36,12 +40,20 @@ final class RestoreGuard {
   private final Set<String> fetchedPaths = new HashSet<>();
 
   private final FolderContext context;
-  private final boolean removesNewPaths;
+  private final @Nullable MovedFileGuard movedFiles;
+  private final TreeSnapshot snapshot;
+  private final IndexTree tree;
   private final DotSet requestKnowledge;
   private final long requestMillis;
 
-  /** The files that existed at the restored time and that the restore writes nowhere. */
-  private final Map<FileId, String> formerPathsByKeptFile = new HashMap<>();
+  /** The new directories that this restore removes, because a file needs their name. */
+  private final Set<String> removedTrees = new HashSet<>();
+
+  /** The paths of a milestone whose entries have become owner-only under another name. */
+  private final Set<String> restrictedPaths = new HashSet<>();
+
+  /** The deleted directories above a milestone's root whose permissions are unknown. */
+  private final Set<String> unknownAncestors = new HashSet<>();
 
   private final FileLifetimes ancestors;
   private @Nullable FileLifetimes lifetimes;
@@ -49,16 +61,64 @@ final class RestoreGuard {
   private boolean ignoresIdentities;
 
   /** Create it when the restore is requested. */
-  RestoreGuard(FolderContext context, boolean removesNewPaths) {
+  RestoreGuard(FolderContext context, String root, boolean removesNewPaths) {
     this.context = context;
-    this.removesNewPaths = removesNewPaths;
-    ancestors = new FileLifetimes(new IndexTree(context.index()), Long.MAX_VALUE);
+    tree = new IndexTree(context.index());
+    movedFiles = removesNewPaths ? new MovedFileGuard(tree) : null;
+    snapshot = new TreeSnapshot(context, root);
+    ancestors = new FileLifetimes(tree, Long.MAX_VALUE);
     requestKnowledge = context.index().getKnowledge();
     requestMillis = context.environment().clock().getWallMillis();
   }
 
   boolean removesNewPaths() {
-    return removesNewPaths;
+    return movedFiles != null;
+  }
+
+  @Nullable MovedFileGuard findMovedFileGuard() {
+    return movedFiles;
+  }
+
+  /** Records the tree that the restore may change. Call before the history is read. */
+  CompletableFuture<Void> readSnapshot() {
+    return snapshot.readIndex();
+  }
+
+  void addRemovedTree(String directory) {
+    removedTrees.add(directory);
+  }
+
+  /** Adds where the history has the nodes at the time of a milestone. */
+  void addMilestonePage(PointInTime.Page page) {
+    Objects.requireNonNull(movedFiles).addMilestonePage(page);
+    page.versionsByPath()
+        .forEach((path, versions) -> {
+          if (versions.stream().anyMatch(version -> tree.isOwnerOnly(version.node()))) {
+            restrictedPaths.add(path);
+          }
+        });
+  }
+
+  /** Makes {@code directory} owner-only, and returns true, unless the history has its modes. */
+  boolean restrictIfUnknown(String directory) {
+    return ancestors.findDirectoryVersion(directory).isEmpty() && unknownAncestors.add(directory);
+  }
+
+  /** Only a chmod lifts a restriction, also that of an entry which has moved or is deleted. */
+  Version applyRestriction(String path, Version version) {
+    FileId node = version.node();
+    boolean isOwnerOnly =
+        restrictedPaths.contains(path)
+            || (!ignoresIdentities
+                && (tree.isOwnerOnly(node) || (lifetimes != null && lifetimes.isOwnerOnly(node))));
+    return isOwnerOnly ? restrictVersion(version) : version;
+  }
+
+  static Version restrictVersion(Version version) {
+    return version.item() instanceof Item.Symlink
+        ? version
+        : version.withPermissions(
+            Permissions.of(version.item().permissions().bits() | Permissions.OWNER_ONLY));
   }
 
   /** Sets what the log says about the deleted files that are restored next. */
@@ -92,6 +152,10 @@ final class RestoreGuard {
 
   /** Returns the last version of the deleted directory at {@code path}, if that was owner-only. */
   @Nullable Version findRestrictedDirectory(String path) {
+    if (unknownAncestors.contains(path)) {
+      return PointInTime.createRestrictedDirectory(
+          FileId.ofLegacyDirectory(path), context.deviceName());
+    }
     return ancestors
         .findDirectoryVersion(path)
         .or(() -> lifetimes == null ? Optional.empty() : lifetimes.findDirectoryVersion(path))
@@ -101,17 +165,45 @@ final class RestoreGuard {
 
   /** Protects the file {@code id}, which does not get its {@code formerPath} back. */
   void keepFile(FileId id, String formerPath) {
-    if (removesNewPaths) {
-      formerPathsByKeptFile.put(id, formerPath);
+    if (movedFiles != null) {
+      movedFiles.keepFile(id, formerPath);
     }
+  }
+
+  /** Fails if {@code versions} cannot return to the path of {@code entry}. */
+  void checkPath(Entry entry, List<Version> versions) throws IOException {
+    for (Version version : versions) {
+      checkLocation(entry.path(), version);
+    }
+    checkNotDeleted(entry.path());
+    if (removesNewPaths() && entry.isConflict() && hasNewConflictVersion(entry, versions)) {
+      throw new IOException("the path has a conflict; resolve it first");
+    }
+  }
+
+  /** Fails if {@code path} had an entry when the restore began, and has none now. */
+  void checkNotDeleted(String path) throws IOException {
+    if (snapshot.containsPath(path)
+        && !removedTrees.contains(path)
+        && !context.index().getEntry(path).isLive()) {
+      throw new IOException("it was deleted or renamed after the restore was requested");
+    }
+  }
+
+  private static boolean hasNewConflictVersion(Entry entry, List<Version> versions) {
+    return entry.getLive().stream()
+        .filter(live -> !(live.item() instanceof Item.Directory))
+        .anyMatch(live -> versions.stream().noneMatch(live::hasContentOf));
   }
 
   /** Fails unless {@code version} may replace the file of {@code entry}, if that differs. */
   void checkReplacement(Entry entry, Version version) throws IOException {
     recordIfAbsent(entry);
     if (hasOtherContent(entry, List.of(version))) {
-      checkRemoval(entry);
-      if (!removesNewPaths && !(isVersionChosen && wasCreatedAgain(entry, version))) {
+      checkUnchanged(entry);
+      if (movedFiles != null) {
+        movedFiles.checkDisplacement(entry, false);
+      } else if (!(isVersionChosen && wasCreatedAgain(entry, version))) {
         checkIdentity(entry, List.of(version));
       }
     }
@@ -119,8 +211,10 @@ final class RestoreGuard {
 
   /** Fails if the file of {@code version} has moved since the request, and not to {@code path}. */
   void checkLocation(String path, Version version) throws IOException {
-    StoredNode node = new IndexTree(context.index()).findShownNode(version.node());
-    if (node == null || node.path().equals(path)) {
+    StoredNode node = tree.findShownNode(version.node());
+    if (node == null
+        || node.path().equals(path)
+        || (movedFiles != null && movedFiles.isDisplaced(node.path()))) {
       return;
     }
     List<LiveRecord> records =
@@ -159,20 +253,18 @@ final class RestoreGuard {
   /** Fails unless the file of {@code entry} was shown at the request, and is not protected. */
   void checkRemoval(Entry entry) throws IOException {
     recordIfAbsent(entry);
+    checkUnchanged(entry);
+    if (movedFiles != null && entry.hasLiveFile()) {
+      movedFiles.checkDisplacement(entry, true);
+    }
+  }
+
+  private void checkUnchanged(Entry entry) throws IOException {
     LocalFile main = entry.getMain();
-    if (main == null || main.isDirectory()) {
-      return;
-    }
-    if (hasChangedSinceRequest(entry.path(), main)) {
+    if (main != null && !main.isDirectory() && hasChangedSinceRequest(entry.path(), main)) {
       throw new IOException("the file changed after the restore was requested");
-    }
-    for (Version live : entry.getLive()) {
-      String formerPath = formerPathsByKeptFile.get(live.node());
-      if (formerPath != null) {
-        throw new IOException(
-            "the file was '%s' at that time, which this restore does not write"
-                .formatted(formerPath));
-      }
+    } else if (entry.isLive() && snapshot.hasNewNode(entry)) {
+      throw new IOException("it was created or moved here after the restore was requested");
     }
   }
 
@@ -181,7 +273,7 @@ final class RestoreGuard {
    * renamed.
    */
   private boolean wasCreatedAgain(Entry entry, Version version) {
-    return new IndexTree(context.index()).findPath(version.node()) == null
+    return tree.findPath(version.node()) == null
         && entry.view().listFiles().stream().allMatch(node -> node.link().moveCount() == 0);
   }
 

@@ -11,6 +11,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
@@ -23,12 +24,14 @@ import no.flette.core.Item;
 import no.flette.core.PathKeys;
 import no.flette.core.Projection;
 import no.flette.core.Sibling;
+import no.flette.core.SmallLists;
 import no.flette.core.Version;
 import no.flette.device.history.HistoryApi.RestoreStatus;
 import no.flette.device.history.HistoryApi.SkippedPath;
 import no.flette.device.index.rows.Entry;
 import no.flette.grid.content.ContentUnavailableException;
 import no.flette.grid.pool.ServerPool;
+import no.flette.platform.AsyncLoop;
 import no.flette.platform.Errors;
 import no.flette.platform.Futures;
 import no.flette.platform.Lane;
@@ -72,6 +75,12 @@ final class RestoreRun implements HistoryApi.Restore {
   /** The former files whose names are those of new directories, which the restore removes. */
   private final NavigableMap<String, List<Version>> deferredVersionsByPath = new TreeMap<>();
 
+  /** The writes that may replace a moved file, whose former path can be on any page. */
+  private final NavigableMap<String, List<Version>> overwritesByPath = new TreeMap<>();
+
+  private final @Nullable MovedFileGuard movedFiles;
+  private boolean defersWrites = true;
+
   /** Set once a download has used all its retries, so that a large restore waits only once. */
   private boolean hasUnavailableContent;
 
@@ -95,6 +104,7 @@ final class RestoreRun implements HistoryApi.Restore {
     this.scheduler = scheduler;
     this.deviceName = deviceName;
     this.destination = destination;
+    this.movedFiles = destination.findMovedFileGuard();
     this.isMissingOnly = source.isMissingOnly();
     this.isDryRun = source.isDryRun();
     this.targetListener = targetListener;
@@ -149,11 +159,18 @@ final class RestoreRun implements HistoryApi.Restore {
             .sorted()
             .toArray();
     pagePathHashes = LongStream.builder();
-    remaining = versionsByPath;
+    if (movedFiles != null) {
+      versionsByPath.forEach(movedFiles::addPendingPath);
+    }
     versionsByPath.keySet().stream()
         .filter(CopyNames::hasMarker)
         .forEach(path -> markedPaths.add(destination.getEntry(path).path()));
     totalCount += versionsByPath.size();
+    return startPaths(versionsByPath);
+  }
+
+  private CompletableFuture<Void> startPaths(NavigableMap<String, List<Version>> versionsByPath) {
+    remaining = versionsByPath;
     pageDone = new CompletableFuture<>();
     scheduleSlice();
     return pageDone;
@@ -255,12 +272,61 @@ final class RestoreRun implements HistoryApi.Restore {
   CompletableFuture<Void> restoreDeferredPaths(
       Function<String, CompletableFuture<Void>> removeTree,
       Supplier<CompletableFuture<?>> awaitSynced) {
-    totalCount -= deferredVersionsByPath.size();
-    return deferredVersionsByPath.isEmpty()
-        ? completedFuture(null)
-        : Futures.awaitAll(deferredVersionsByPath.keySet().stream().map(removeTree).toList())
-            .thenCompose(_ -> awaitSynced.get())
-            .thenCompose(_ -> restorePaths(new TreeMap<>(deferredVersionsByPath)));
+    defersWrites = false;
+    MovedFileGuard guard = Objects.requireNonNull(movedFiles);
+    WriteOrder order =
+        new WriteOrder(
+            overwritesByPath.keySet(), path -> guard.findPendingPath(destination.getEntry(path)));
+    return AsyncLoop.repeatStep(scheduler, () -> writeBatch(order.pollBatch()))
+        .thenCompose(_ ->
+            deferredVersionsByPath.isEmpty()
+                ? completedFuture(null)
+                : Futures.awaitAll(
+                        deferredVersionsByPath.keySet().stream()
+                            .filter(path -> !directoriesByPath.containsKey(path))
+                            .map(removeTree)
+                            .toList())
+                    .thenCompose(_ -> awaitSynced.get())
+                    .thenCompose(_ -> startPaths(deferredVersionsByPath)));
+  }
+
+  private CompletableFuture<Boolean> writeBatch(List<String> paths) {
+    NavigableMap<String, List<Version>> batch = new TreeMap<>();
+    paths.forEach(path -> batch.put(path, Objects.requireNonNull(overwritesByPath.remove(path))));
+    return paths.isEmpty() ? completedFuture(false) : startPaths(batch).thenApply(_ -> true);
+  }
+
+  /** Returns true if {@code versions} are written by {@link #restoreDeferredPaths} instead. */
+  private boolean deferPath(String path, List<Version> versions) {
+    if (movedFiles == null
+        || !defersWrites
+        || isNameTaken(path)
+        || hasRemainingDescendant(path)
+        || versions.stream().anyMatch(version -> version.item() instanceof Item.Directory)) {
+      return false;
+    }
+    Entry entry = destination.getEntry(path);
+    boolean isDirectory = entry.isDirectoryOnceFetched();
+    if (!isDirectory
+        && !(movedFiles.mayDisplaceFile(entry, versions) && canDeferOverwrite(entry))) {
+      return false;
+    }
+    Map<String, List<Version>> deferred = isDirectory ? deferredVersionsByPath : overwritesByPath;
+    // The nodes of a conflict can be on several pages.
+    totalCount -= deferred.containsKey(path) ? 1 : 0;
+    deferred.merge(path, versions, SmallLists::concatLists);
+    return true;
+  }
+
+  /** Beyond a page's worth of memory, only a file with evidence of a move waits. */
+  private boolean canDeferOverwrite(Entry entry) {
+    return overwritesByPath.size() < FolderHistory.MAX_PAGE_PATH_COUNT
+        || Objects.requireNonNull(movedFiles).findPendingPath(entry) != null
+        || entry.getLive().stream().anyMatch(live -> MovedFileGuard.hasMoved(entry, live));
+  }
+
+  private boolean isNameTaken(String path) {
+    return Arrays.binarySearch(earlierPathHashes, NewPathRemover.hashPath(path)) >= 0;
   }
 
   private boolean hasRemainingDescendant(String path) {
@@ -269,25 +335,21 @@ final class RestoreRun implements HistoryApi.Restore {
   }
 
   private void startPath(String path, List<Version> versions) {
-    if (destination.removesNewPaths()
-        && destination.getEntry(path).isDirectoryOnceFetched()
-        && !hasRemainingDescendant(path)
-        && versions.stream().noneMatch(version -> version.item() instanceof Item.Directory)
-        && deferredVersionsByPath.putIfAbsent(path, versions) == null) {
-
+    if (deferPath(path, versions)) {
       return;
     }
     runningCount++;
     scheduler.observeFuture(
-        restorePath(path, versions),
+        restorePath(
+            path,
+            SmallLists.mapList(versions, version -> destination.applyRestriction(path, version))),
         isChanged -> {
           countPath(path, isChanged, false);
-          finishPath();
+          finishPath(path, versions, true);
         },
         error -> {
-          versions.forEach(version -> destination.keepFile(version.node(), path));
           skipPath(path, error);
-          finishPath();
+          finishPath(path, versions, false);
         });
   }
 
@@ -310,7 +372,10 @@ final class RestoreRun implements HistoryApi.Restore {
     }
   }
 
-  private void finishPath() {
+  private void finishPath(String path, List<Version> versions, boolean isWritten) {
+    if (movedFiles != null) {
+      movedFiles.finishPath(path, versions, isWritten);
+    }
     runningCount--;
     scheduleSlice();
   }
@@ -318,16 +383,13 @@ final class RestoreRun implements HistoryApi.Restore {
   private CompletableFuture<Boolean> restorePath(String path, List<Version> versions) {
     targetListener.accept(path);
     try {
-      for (Version version : versions) {
-        destination.checkLocation(path, version);
-      }
+      destination.checkPath(path, versions);
     } catch (IOException error) {
       return CompletableFuture.failedFuture(error);
     }
     Entry current = destination.getEntry(path);
-    long pathHash = NewPathRemover.hashPath(path);
-    pagePathHashes.add(pathHash);
-    boolean isNameTaken = Arrays.binarySearch(earlierPathHashes, pathHash) >= 0;
+    pagePathHashes.add(NewPathRemover.hashPath(path));
+    boolean isNameTaken = isNameTaken(path);
     // As beside a directory, each version then gets the name of a conflict copy.
     Projection former =
         Projection.projectVersions(

@@ -1,9 +1,16 @@
 package no.flette.device.history;
 
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.CompletableFuture.failedFuture;
+
 import java.io.IOException;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
-import no.flette.core.FileId;
+import java.util.function.Function;
+import no.flette.core.CopyNames;
+import no.flette.core.Item;
+import no.flette.core.PathKeys;
 import no.flette.core.Version;
 import no.flette.device.engine.Restorations;
 import no.flette.device.index.rows.Entry;
@@ -19,11 +26,21 @@ final class WorkingCopyDestination implements Destination {
   private final FolderContext context;
   private final Restorations restorations;
   private final RestoreGuard guard;
+  private final boolean isDryRun;
+  private final @Nullable RestorePreview preview;
 
-  WorkingCopyDestination(FolderContext context, Restorations restorations, RestoreGuard guard) {
+  /** A dry run adds its changes to {@code preview}. Another run makes only those that it has. */
+  WorkingCopyDestination(
+      FolderContext context,
+      Restorations restorations,
+      RestoreGuard guard,
+      boolean isDryRun,
+      @Nullable RestorePreview preview) {
     this.guard = guard;
     this.context = context;
-    this.restorations = restorations;
+    this.restorations = isDryRun ? restorations.createDryRun() : restorations;
+    this.isDryRun = isDryRun;
+    this.preview = preview;
   }
 
   @Override
@@ -40,7 +57,16 @@ final class WorkingCopyDestination implements Destination {
   public CompletableFuture<Boolean> createDirectory(
       String path, @Nullable Version version, Lane lane) {
     return BusyRetry.runAttempts(
-        context, () -> restorations.restorePath(path, version, guard.removesNewPaths(), lane));
+        context,
+        () -> {
+          guard.checkNotDeleted(path);
+          Function<Restorations, CompletableFuture<Boolean>> change =
+              target -> target.restorePath(path, version, guard.removesNewPaths(), lane);
+          // An existing directory is at most downloaded or restricted.
+          return getEntry(path).showsDirectory()
+              ? change.apply(restorations)
+              : applyChange(path, new Item.Directory(), change);
+        });
   }
 
   @Override
@@ -49,10 +75,14 @@ final class WorkingCopyDestination implements Destination {
         context,
         () -> {
           guard.checkLocation(step.path(), step.version());
+          guard.checkNotDeleted(step.path());
           if (step.mayReplace()) {
             guard.checkReplacement(getEntry(step.path()), step.version());
           }
-          return restorations.restorePath(step.path(), step.version(), step.mayReplace(), lane);
+          return applyChange(
+              step.path(),
+              step.version().item(),
+              target -> target.restorePath(step.path(), step.version(), step.mayReplace(), lane));
         });
   }
 
@@ -62,18 +92,18 @@ final class WorkingCopyDestination implements Destination {
   }
 
   @Override
-  public void checkLocation(String path, Version version) throws IOException {
-    guard.checkLocation(path, version);
+  public void checkPath(String path, List<Version> versions) throws IOException {
+    guard.checkPath(getEntry(path), versions);
   }
 
   @Override
-  public boolean removesNewPaths() {
-    return guard.removesNewPaths();
+  public @Nullable MovedFileGuard findMovedFileGuard() {
+    return guard.findMovedFileGuard();
   }
 
   @Override
-  public void keepFile(FileId id, String formerPath) {
-    guard.keepFile(id, formerPath);
+  public Version applyRestriction(String path, Version version) {
+    return guard.applyRestriction(path, version);
   }
 
   @Override
@@ -86,7 +116,43 @@ final class WorkingCopyDestination implements Destination {
         context,
         () -> {
           guard.checkRemoval(getEntry(path));
-          return restorations.removePath(path, Lane.BULK);
+          return applyChange(path, null, target -> target.removePath(path, Lane.BULK));
+        });
+  }
+
+  /** Writes a version that the restore has replaced as a new file, and returns its path. */
+  CompletableFuture<String> writeBack(MovedFileGuard.DisplacedVersion displaced) {
+    String parent =
+        PathKeys.findAncestor(
+            PathKeys.getParent(displaced.path()), path -> getEntry(path).isLocalDirectory());
+    String path =
+        CopyNames.getConflictPath(
+            PathKeys.joinPath(
+                Objects.requireNonNullElse(parent, ""), PathKeys.getName(displaced.path())),
+            displaced.version());
+    return BusyRetry.runAttempts(
+            context, () -> restorations.restorePath(path, displaced.version(), false, Lane.BULK))
+        .thenApply(_ -> path);
+  }
+
+  /**
+   * Runs {@code change}, which puts {@code item} at {@code path} or, if that is null, removes it.
+   */
+  private CompletableFuture<Boolean> applyChange(
+      String path, @Nullable Item item, Function<Restorations, CompletableFuture<Boolean>> change) {
+    Entry entry = getEntry(path);
+    if (preview == null || (!isDryRun && preview.containsChange(entry, item))) {
+      return change.apply(restorations);
+    }
+    return change
+        .apply(isDryRun ? restorations : restorations.createDryRun())
+        .thenCompose(isChanged -> {
+          if (isChanged && !isDryRun) {
+            return failedFuture(new IOException("it has changed since the preview"));
+          } else if (isChanged) {
+            preview.addChange(entry, item);
+          }
+          return completedFuture(isChanged);
         });
   }
 

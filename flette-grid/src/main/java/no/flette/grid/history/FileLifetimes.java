@@ -47,6 +47,7 @@ public final class FileLifetimes {
 
   private final CurrentTree tree;
   private final long restoredMillis;
+  private final boolean hasOnlyModes;
   private final Map<String, Set<FormerSave>> formerSavesByHome = new HashMap<>();
   private final Map<FileId, Creation> creationsByFile = new HashMap<>();
   private final Map<FileId, Action> creatingActions = new HashMap<>();
@@ -67,8 +68,18 @@ public final class FileLifetimes {
 
   /** Creates an empty record for a restore of what existed at {@code restoredMillis}. */
   public FileLifetimes(CurrentTree tree, long restoredMillis) {
+    this(tree, restoredMillis, false);
+  }
+
+  private FileLifetimes(CurrentTree tree, long restoredMillis, boolean hasOnlyModes) {
     this.tree = tree;
     this.restoredMillis = restoredMillis;
+    this.hasOnlyModes = hasOnlyModes;
+  }
+
+  /** Returns a record that needs memory only for {@link #isOwnerOnly}, and follows no file. */
+  public static FileLifetimes ofModes(CurrentTree tree) {
+    return new FileLifetimes(tree, Long.MAX_VALUE, true);
   }
 
   /** Adds the retained changes of {@code scope}. */
@@ -92,7 +103,7 @@ public final class FileLifetimes {
     for (int index = 0; index < records.size(); index++) {
       PathChange change = PathChange.ofRecord(committed, index);
       addChange(change);
-      if (isCreation(change) && !records.get(index).predecessors().isEmpty()) {
+      if (!hasOnlyModes && isCreation(change) && !records.get(index).predecessors().isEmpty()) {
         restoredDotsByFile.put(change.getNode(), records.get(index).predecessors());
       }
     }
@@ -104,6 +115,11 @@ public final class FileLifetimes {
         .map(newestVersionsByDirectory::get)
         .map(
             version -> version.withPermissions(getDirectoryModes(version.node()).getPermissions()));
+  }
+
+  /** Returns whether the last change of the owner-only flag of {@code id} has set it. */
+  public boolean isOwnerOnly(FileId id) {
+    return modesByNode.getOrDefault(id, ModeCounts.ZERO).getPermissions().isOwnerOnly();
   }
 
   /** The later records of a directory of log format 2 have the ID of its path. */
@@ -268,6 +284,13 @@ public final class FileLifetimes {
 
   private void addChange(PathChange change) {
     FileId id = change.getNode();
+    ModeCounts modes = change.record().chain().link().modes();
+    if (modes.ownerOnlyCount() > 0) {
+      modesByNode.merge(id, modes, ModeCounts::mergeCounts);
+    }
+    if (hasOnlyModes) {
+      return;
+    }
     Change kind = change.record().change();
     Version version = change.record().findVersion();
     if (change.isDelete()) {
@@ -297,10 +320,6 @@ public final class FileLifetimes {
             .computeIfAbsent(id.homePath(), _ -> new HashSet<>())
             .add(new FormerSave(id, version.rank(), file));
       }
-    }
-    ModeCounts modes = change.record().chain().link().modes();
-    if (modes.ownerOnlyCount() > 0) {
-      modesByNode.merge(id, modes, ModeCounts::mergeCounts);
     }
   }
 

@@ -23,13 +23,17 @@ import no.flette.core.CommittedSegment;
 import no.flette.core.Dot;
 import no.flette.core.DotSet;
 import no.flette.core.FileId;
+import no.flette.core.Item;
 import no.flette.core.LegacyRecords;
 import no.flette.core.LiveRecord;
 import no.flette.core.LogRecord;
 import no.flette.core.NodeState;
 import no.flette.core.PathKeys;
+import no.flette.core.PathView;
+import no.flette.core.Permissions;
 import no.flette.core.RecordId;
 import no.flette.core.SegmentMerge;
+import no.flette.core.ServerSet;
 import no.flette.core.TreeProjection;
 import no.flette.core.Version;
 import org.jspecify.annotations.Nullable;
@@ -425,11 +429,44 @@ public final class PointInTime implements LogSearch.Visitor {
         }
       }
     }
+    addRestrictedDirectories(tree, formerRoot, versionsByPath);
     List<String> problems = new ArrayList<>(history.listProblems());
     if (timeMillis < baseTimeMillis && !isBurstRetained()) {
       problems.addFirst(history.describeExpiry());
     }
     return new Page(versionsByPath, outsidePathsByFile, nextPath, problems);
+  }
+
+  /** A directory that only its descendants imply has permissions, but no version to carry them. */
+  private void addRestrictedDirectories(
+      TreeProjection tree, String formerRoot, NavigableMap<String, List<Version>> versionsByPath) {
+    for (String formerPath : tree.listPaths()) {
+      if (!PathKeys.isWithin(formerPath, formerRoot)
+          || tree.listNodes(formerPath).stream()
+              .noneMatch(node -> node.link().modes().getPermissions().isOwnerOnly())) {
+        continue;
+      }
+      String path = PathKeys.replacePrefix(formerPath, formerRoot, scope.getRoot());
+      PathView directory = tree.getView(formerPath, DotSet.EMPTY).selectDirectories();
+      Map.Entry<String, List<Version>> descendant = versionsByPath.ceilingEntry(path + "/");
+      if (directory.getPermissions().isOwnerOnly()
+          && directory.listVersions().stream().allMatch(version -> version.dot().isProvisional())
+          && descendant != null
+          && PathKeys.isWithin(descendant.getKey(), path)) {
+        versionsByPath
+            .computeIfAbsent(path, _ -> new ArrayList<>(1))
+            .add(
+                createRestrictedDirectory(
+                    directory.nodes().getFirst().getId(),
+                    descendant.getValue().getFirst().author()));
+      }
+    }
+  }
+
+  /** Returns an owner-only version for {@code directory}, which no record has. */
+  public static Version createRestrictedDirectory(FileId directory, String author) {
+    Item item = new Item.Directory(Permissions.of(Permissions.OWNER_ONLY));
+    return new Version(new Dot(1, 1), author, 0, 0, item, ServerSet.EMPTY, directory, 0);
   }
 
   private String findFormerRoot(TreeProjection tree) {

@@ -1,0 +1,212 @@
+package no.flette.device.history;
+
+import java.io.IOException;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Stream;
+import no.flette.core.FileId;
+import no.flette.core.Hash;
+import no.flette.core.Item;
+import no.flette.core.NodeView;
+import no.flette.core.PathKeys;
+import no.flette.core.Version;
+import no.flette.device.index.rows.Entry;
+import no.flette.device.index.rows.LocalFile;
+import no.flette.grid.history.PointInTime;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Keeps a restore that removes new paths from losing a file that existed under another name. Such a
+ * file is recognized by its node or, as after a change of the extension, by its content.
+ */
+final class MovedFileGuard {
+  /** A version that was replaced at {@code path} before its former path was written. */
+  record DisplacedVersion(String path, Version version, String formerPath) {}
+
+  private final IndexTree tree;
+  private final Map<FileId, String> formerPathsByNode = new HashMap<>();
+  private final Map<Hash, String> formerPathsByHash = new HashMap<>();
+
+  /** The former paths that lack their content, and whose writes have not ended. */
+  private final Set<String> pendingPaths = new HashSet<>();
+
+  private final Set<String> unwrittenPaths = new HashSet<>();
+  private final Map<String, DisplacedVersion> displacedByPath = new LinkedHashMap<>();
+
+  /** These two are filled only for a milestone, whose versions name no node. */
+  private final Set<String> writtenPaths = new HashSet<>();
+
+  private final Set<Hash> writtenHashes = new HashSet<>();
+  private boolean isMilestone;
+  private boolean hasCompleteHistory = true;
+
+  MovedFileGuard(IndexTree tree) {
+    this.tree = tree;
+  }
+
+  /** Adds where the history has the nodes at the time of a milestone. Call before any write. */
+  void addMilestonePage(PointInTime.Page page) {
+    isMilestone = true;
+    hasCompleteHistory &= page.problems().isEmpty();
+    page.outsidePathsByFile().forEach(this::keepFile);
+    page.versionsByPath()
+        .forEach((formerPath, versions) -> {
+          for (Version version : versions) {
+            String path = tree.findPath(version.node());
+            if (path != null
+                && !(path.equals(formerPath) && path.equals(version.node().homePath()))) {
+              formerPathsByNode.put(version.node(), formerPath);
+            }
+          }
+        });
+  }
+
+  /** Protects the file {@code id}, which does not get its {@code formerPath} back. */
+  void keepFile(FileId id, String formerPath) {
+    formerPathsByNode.put(id, formerPath);
+    unwrittenPaths.add(formerPath);
+  }
+
+  /** Records that {@code versions} are about to be written to {@code formerPath}. */
+  void addPendingPath(String formerPath, List<Version> versions) {
+    List<Version> live = tree.listVersions(formerPath);
+    for (Version version : versions) {
+      if (!(version.item() instanceof Item.Directory)
+          && live.stream().noneMatch(version::hasContentOf)) {
+        pendingPaths.add(formerPath);
+        findHash(version).ifPresent(hash -> formerPathsByHash.put(hash, formerPath));
+        String path = tree.findPath(version.node());
+        if (path != null && !path.equals(formerPath)) {
+          formerPathsByNode.put(version.node(), formerPath);
+        }
+      }
+    }
+  }
+
+  /** Records that the write of {@code versions} to {@code formerPath} has ended. */
+  void finishPath(String formerPath, List<Version> versions, boolean isWritten) {
+    boolean wasPending = pendingPaths.remove(formerPath);
+    if (!isWritten) {
+      versions.forEach(version -> keepFile(version.node(), formerPath));
+    } else if (wasPending) {
+      for (Version version : versions) {
+        formerPathsByNode.remove(version.node());
+        findHash(version).ifPresent(formerPathsByHash::remove);
+        if (isMilestone) {
+          writtenPaths.add(formerPath);
+          findHash(version).ifPresent(writtenHashes::add);
+        }
+      }
+    }
+  }
+
+  /** Returns whether a write of {@code versions} to {@code entry} may replace a moved file. */
+  boolean mayDisplaceFile(Entry entry, List<Version> versions) {
+    return entry.getLive().stream()
+        .filter(live ->
+            !(live.item() instanceof Item.Directory)
+                && versions.stream().noneMatch(live::hasContentOf))
+        .anyMatch(live ->
+            versions.stream().noneMatch(version -> version.node().equals(live.node()))
+                || findFormerPath(entry, live, pendingPaths) != null);
+  }
+
+  /** Returns the former path of a file of {@code entry}, if that is yet to be written. */
+  @Nullable String findPendingPath(Entry entry) {
+    return entry.getLive().stream()
+        .flatMap(live -> Stream.ofNullable(findFormerPath(entry, live, pendingPaths)))
+        .findFirst()
+        .orElse(null);
+  }
+
+  /** Fails if a file of {@code entry} has, or may have, a former path that is not written. */
+  void checkDisplacement(Entry entry, boolean isRemoval) throws IOException {
+    for (Version live : entry.getLive()) {
+      String formerPath = findFormerPath(entry, live, unwrittenPaths);
+      if (formerPath != null) {
+        throw new IOException(
+            "the file was '%s' at that time, which this restore does not write"
+                .formatted(formerPath));
+      } else if (isMilestone && hasUnknownFormerPath(entry, live, isRemoval)) {
+        throw new IOException(
+            "the file was created as '%s', and the history does not show where the milestone has it"
+                .formatted(live.node().homePath()));
+      }
+    }
+    for (Version live : entry.getLive()) {
+      String formerPath = findFormerPath(entry, live, pendingPaths);
+      if (formerPath != null) {
+        displacedByPath.put(entry.path(), new DisplacedVersion(entry.path(), live, formerPath));
+      }
+    }
+  }
+
+  /**
+   * Returns whether this restore writes {@code path} as a save of a node that belongs elsewhere.
+   */
+  boolean isDisplaced(String path) {
+    return displacedByPath.containsKey(path);
+  }
+
+  /** Returns the versions that were replaced, and whose former paths have failed after that. */
+  List<DisplacedVersion> listLostVersions() {
+    return displacedByPath.values().stream()
+        .filter(displaced -> unwrittenPaths.contains(displaced.formerPath()))
+        .filter(displaced -> {
+          LocalFile local = tree.index().getEntry(displaced.path()).local();
+          return local == null || !local.snapshot().hasContentOf(displaced.version().item());
+        })
+        .toList();
+  }
+
+  static boolean hasMoved(Entry entry, Version live) {
+    FileId node = live.node();
+    return isRenamed(entry, live)
+        || (node.hasGeneratedHome()
+            ? !PathKeys.getParent(node.homePath()).equals(PathKeys.getParent(entry.path()))
+            : !node.homePath().equals(entry.path()));
+  }
+
+  private static boolean isRenamed(Entry entry, Version live) {
+    NodeView node = entry.view().findNode(live.node());
+    return node != null && node.link().moveCount() > 0;
+  }
+
+  private boolean hasUnknownFormerPath(Entry entry, Version live, boolean isRemoval) {
+    // The time of a move can precede a milestone that lacks it.
+    boolean isUnexplained =
+        hasCompleteHistory
+            ? isRemoval && entry.path().equals(formerPathsByNode.get(live.node()))
+            : isRemoval || isRenamed(entry, live);
+    return isUnexplained
+        && hasMoved(entry, live)
+        && !live.node().homePath().equals(entry.path())
+        && !writtenPaths.contains(live.node().homePath())
+        && !pendingPaths.contains(live.node().homePath())
+        && findHash(live)
+            .filter(hash -> writtenHashes.contains(hash) || formerPathsByHash.containsKey(hash))
+            .isEmpty();
+  }
+
+  private @Nullable String findFormerPath(Entry entry, Version live, Set<String> candidates) {
+    return Stream.of(
+            formerPathsByNode.get(live.node()),
+            findHash(live).map(formerPathsByHash::get).orElse(null),
+            hasCompleteHistory ? null : live.node().homePath())
+        .filter(path -> path != null && !path.equals(entry.path()) && candidates.contains(path))
+        .findFirst()
+        .orElse(null);
+  }
+
+  /** Empty files are alike without being related. */
+  private static Optional<Hash> findHash(Version version) {
+    return version.item() instanceof Item.File file && file.getFileSize() > 0
+        ? Optional.of(file.content().hash())
+        : Optional.empty();
+  }
+}

@@ -1,0 +1,74 @@
+package no.flette.device.history;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import java.util.Arrays;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.LongStream;
+import no.flette.core.NodeView;
+import no.flette.device.index.rows.Entry;
+import no.flette.device.work.FolderContext;
+import no.flette.platform.AsyncLoop;
+import no.flette.platform.Lane;
+import no.flette.platform.Scheduler;
+
+/** The live paths at and below a root, with their nodes, when a restore begins. Stores hashes. */
+final class TreeSnapshot {
+
+  private final FolderContext context;
+  private final String root;
+  private final LongStream.Builder hashes = LongStream.builder();
+  private long[] sortedHashes = {};
+  private String lastPath = "";
+
+  TreeSnapshot(FolderContext context, String root) {
+    this.context = context;
+    this.root = root;
+  }
+
+  /** Call once, before the first write. */
+  CompletableFuture<Void> readIndex() {
+    Scheduler scheduler = context.getScheduler();
+    if (!root.isEmpty()) {
+      addEntry(context.index().getEntry(root));
+    }
+    return AsyncLoop.repeatStep(scheduler, () -> completedFuture(readPage()))
+        .thenCompose(
+            _ -> scheduler.offloadWork(Lane.INTERACTIVE, () -> hashes.build().sorted().toArray()))
+        .thenAccept(sorted -> sortedHashes = sorted);
+  }
+
+  boolean containsPath(String path) {
+    return containsKey(path);
+  }
+
+  /** Returns whether {@code entry} shows a node that was elsewhere, or did not exist. */
+  boolean hasNewNode(Entry entry) {
+    return entry.view().nodes().stream().anyMatch(node -> !containsKey(toKey(entry, node)));
+  }
+
+  private boolean containsKey(String key) {
+    return Arrays.binarySearch(sortedHashes, NewPathRemover.hashPath(key)) >= 0;
+  }
+
+  private boolean readPage() {
+    List<Entry> entries = NewPathRemover.listPage(context.index(), root, lastPath);
+    for (Entry entry : entries) {
+      addEntry(entry);
+      lastPath = entry.path();
+    }
+    return !entries.isEmpty();
+  }
+
+  private void addEntry(Entry entry) {
+    if (entry.isLive()) {
+      hashes.add(NewPathRemover.hashPath(entry.path()));
+      entry.view().nodes().forEach(node -> hashes.add(NewPathRemover.hashPath(toKey(entry, node))));
+    }
+  }
+
+  private static String toKey(Entry entry, NodeView node) {
+    return entry.path() + "\0" + node.getId();
+  }
+}

@@ -1,0 +1,25 @@
+# `--remove-new` lost files that had moved
+
+**Found by** an independent tester (a model): `remove_new_overwrites_moved_file_after_skip.py`, `large_restore_overwrites_moved_file.py`,
+`milestone_remove_new_deletes_moved_file.py`, `remove_new_deletes_directory_renamed_meanwhile.py`, `remove_new_leaves_later_conflict.py` and `remove_new_reports_unrestored_directory.py`.
+
+**Symptom.** A file that existed at the restored time ended under no name. A later conflict, or a file in place of a directory, stayed with exit code 0.
+
+**Cause.** A moved file was protected only after the write of its former path had failed, which could be after its own path was overwritten. The restore took its own
+write for a user's rename. A milestone names no nodes, so nothing was protected. The removal went by path, whatever had come there meanwhile.
+
+**Fix.**
+- `MovedFileGuard` relates present files to former paths, by node or content. A write that may replace such a file waits for all pages, and `WriteOrder` then puts it after that path.
+- One member of a cycle has to go first. If its former path then fails, the replaced version is written back under the name of a conflict copy.
+- For a milestone, the history of its time supplies the nodes. If that has expired, a moved file stays unless its content or its first path was restored.
+- `TreeSnapshot` has the nodes at the start. Any other node is neither replaced nor removed, and a path that has vanished since is not written.
+- A path with a later conflict, or a file where a directory was, is skipped.
+
+**Rejected on paper.** Breaking a cycle with a temporary copy: it downloads and publishes each file of an exchanged directory twice.
+
+**Remainder.** A crash inside a cycle leaves one content only in the history until the restore is repeated. Beyond 150,000 waiting writes, a file that never moved waits only
+for former paths of the pages read so far.
+
+**Cost.** Each restore scans the index below its root once, and keeps 16 bytes per path. `--milestone --remove-new` also reads the history. Not measured.
+
+**Tests.** `RestorePlanScenarioTest`: `#movedFileSurvives*`, `#fileFromOutsideTheRootStays`, `#ownWriteIsNoRename*`, `#directoryThatIsRenamedMeanwhile*`, `#pathThatCannot*`.
