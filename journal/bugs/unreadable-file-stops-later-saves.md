@@ -8,6 +8,9 @@ restart. `status` showed nothing queued or blocked, only a download that never e
 **Cause.** `SwapExecutor.examineDisplaced` hashes the old file after the swap. Its `IOException` makes the outcome `UNKNOWN`, and `SwapSteps.recordResults`
 repeats that forever, without a log line or a blockage. The path stays in `SWAPPING`, so its changes are not captured.
 
-**Fix.** Open.
+**Fix.** If the read fails, the file's inode, size and time identify it, as they did before the swap. A file that differs in these, or whose row was racy,
+may be a save, so its swap is still retried without a blockage. That needs a bad sector in a save that races with the install.
 
-**Tests.** `unreadable_file_stops_later_saves.py`.
+**Cost.** None.
+
+**Tests.** `BadSectorScenarioTest`, `unreadable_file_stops_later_saves.py`.

@@ -8,6 +8,11 @@ for one start.
 **Cause.** `DiscardedFiles` names each directory by the local wall clock, and `startExpiry` compares that name with the wall clock at each start and every 4
 hours. It uses neither the offset of `GridClock` nor the time that has elapsed.
 
-**Fix.** Open.
+**Fix.** The daemon counts the hours that it has run since it first saw each directory, in `.flette/discarded-ages-v1`, and reads no wall clock. The servers' time
+was rejected, because a discard can be offline. Advancing the age by at most a day per start was rejected, because a clock that is reset at each boot would still shorten it.
 
-**Tests.** `wrong_clock_deletes_discarded_files.py`.
+`MaintenanceCommandTest` expected a directory with an old name to be deleted at a start, which is the bug. It now expects it to stay, and `DiscardedFilesTest` checks the expiry.
+
+**Cost.** A laptop that runs 8 hours a day keeps the files for 90 days. One small write per hour while any exist. Earlier releases ignore the new file.
+
+**Tests.** `DiscardedFilesTest`, `wrong_clock_deletes_discarded_files.py`.

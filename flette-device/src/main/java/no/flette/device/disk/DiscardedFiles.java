@@ -1,10 +1,12 @@
 package no.flette.device.disk;
 
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.List;
-import java.util.regex.Matcher;
+import java.util.Map;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import no.flette.core.PathKeys;
 import no.flette.platform.Environment;
 import no.flette.platform.Errors;
@@ -25,8 +27,10 @@ public final class DiscardedFiles {
 
   private static final String AUTOMATIC_SUFFIX = "-automatic";
   private static final Pattern DIRECTORY_NAME =
-      Pattern.compile("([0-9]{13})(" + AUTOMATIC_SUFFIX + ")?");
-  private static final Duration EXPIRY_INTERVAL = Duration.ofHours(4);
+      Pattern.compile("[0-9]{13}(" + AUTOMATIC_SUFFIX + ")?");
+  private static final String AGES_PATH = ROOT + "-ages-v1";
+  private static final Pattern AGE_LINE = Pattern.compile("(?m)^(\\S+) ([0-9]{1,9})$");
+  private static final Duration AGE_INTERVAL = Duration.ofHours(1);
 
   private DiscardedFiles() {}
 
@@ -93,31 +97,56 @@ public final class DiscardedFiles {
     return PathKeys.joinPath(directory, PathKeys.getName(privatePath));
   }
 
-  /** Deletes the expired backups now and periodically. Call on the event loop. */
+  /**
+   * Deletes each backup once the daemon has run for {@link #RETENTION} since, because a wrong wall
+   * clock must not destroy it. Call on the event loop.
+   */
   public static void startExpiry(Environment environment, FileSystem fileSystem) {
     Scheduler scheduler = environment.scheduler();
-    long oldestMillis = environment.clock().getWallMillis() - RETENTION.toMillis();
-    scheduler.observeFuture(
-        Workers.runAction(
-            scheduler, Lane.BULK, () -> deleteBackupsBefore(fileSystem, oldestMillis)),
-        _ -> {},
-        error ->
-            LoggerFactory.getLogger(DiscardedFiles.class)
-                .warn("cannot delete expired files in {}: {}", ROOT, Errors.describeError(error)));
-    scheduler.scheduleTask(EXPIRY_INTERVAL, () -> startExpiry(environment, fileSystem));
+    scheduler.scheduleTask(
+        AGE_INTERVAL,
+        () -> {
+          scheduler.observeFuture(
+              Workers.runAction(scheduler, Lane.BULK, () -> advanceAges(fileSystem)),
+              _ -> {},
+              error ->
+                  LoggerFactory.getLogger(DiscardedFiles.class)
+                      .warn(
+                          "cannot expire the files in {}: {}", ROOT, Errors.describeError(error)));
+          startExpiry(environment, fileSystem);
+        });
   }
 
-  private static void deleteBackupsBefore(FileSystem fileSystem, long oldestMillis)
-      throws IOException {
-    if (fileSystem.statPath(ROOT) == null) {
-      return;
-    }
-    for (String name : fileSystem.listNames(ROOT)) {
-      Matcher matcher = DIRECTORY_NAME.matcher(name);
-      if (matcher.matches() && Long.parseLong(matcher.group(1)) < oldestMillis) {
-        deleteTree(fileSystem, PathKeys.joinPath(ROOT, name));
+  /** A backup that the stored list lacks has the age 0. */
+  private static void advanceAges(FileSystem fileSystem) throws IOException {
+    Map<String, Integer> storedAges = readAges(fileSystem);
+    StringBuilder lines = new StringBuilder();
+    for (String name :
+        fileSystem.statPath(ROOT) == null ? List.<String>of() : fileSystem.listNames(ROOT)) {
+      if (DIRECTORY_NAME.matcher(name).matches()) {
+        int hourCount = storedAges.getOrDefault(name, -1) + 1;
+        if (hourCount >= RETENTION.dividedBy(AGE_INTERVAL)) {
+          deleteTree(fileSystem, PathKeys.joinPath(ROOT, name));
+        }
+        lines.append(name).append(' ').append(hourCount).append('\n');
       }
     }
+    if (!lines.isEmpty() || !storedAges.isEmpty()) {
+      FileOperations.writeAtomically(
+          fileSystem, AGES_PATH, lines.toString().getBytes(StandardCharsets.UTF_8));
+    }
+  }
+
+  private static Map<String, Integer> readAges(FileSystem fileSystem) throws IOException {
+    return fileSystem.statPath(AGES_PATH) == null
+        ? Map.of()
+        : AGE_LINE
+            .matcher(
+                new String(FileOperations.readAll(fileSystem, AGES_PATH), StandardCharsets.UTF_8))
+            .results()
+            .collect(
+                Collectors.toMap(
+                    line -> line.group(1), line -> Integer.valueOf(line.group(2)), Math::min));
   }
 
   private static void deleteTree(FileSystem fileSystem, String path) throws IOException {

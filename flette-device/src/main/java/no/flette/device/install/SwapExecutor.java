@@ -357,7 +357,7 @@ public final class SwapExecutor {
       throw new IOException(intent.diskPath() + " was opened for writing during its replacement");
     }
     if (stat.type() == FileStat.Type.SYMLINK || stat.type() == FileStat.Type.FILE) {
-      Snapshot snapshot = workingCopy.takeRacySnapshot(path);
+      Snapshot snapshot = readDisplaced(intent, path, stat);
       return snapshot == null
           ? null
           : new Displaced(path, snapshot, writers == WriterState.UNKNOWN);
@@ -368,6 +368,20 @@ public final class SwapExecutor {
         path, PathKeys.joinPath(directory, "recovered-" + PathKeys.getName(intent.stagedPath())));
     directoriesToSync.add(directory);
     return null;
+  }
+
+  /** The {@code stat} identifies a file with a bad sector, which no later attempt could read. */
+  private @Nullable Snapshot readDisplaced(Intent intent, String path, FileStat stat)
+      throws IOException {
+    try {
+      return workingCopy.takeRacySnapshot(path);
+    } catch (IOException e) {
+      Snapshot expected = Objects.requireNonNull(intent.previous()).snapshot();
+      if (expected.isRacy() || !expected.matchesStatExceptChangeTime(stat)) {
+        throw e;
+      }
+      return new Snapshot(stat, expected.hash(), false);
+    }
   }
 
   private void addDirectoriesToSync(Intent intent) {

@@ -79,11 +79,17 @@ public final class RecoveryJournal {
         .offloadWork(
             Lane.INTERACTIVE,
             () -> {
-              JournalReader reader = JournalReader.openJournal(root);
-              if (reader != null) {
-                lastRows.applyChanges(reader.readLastMetadata());
+              try {
+                JournalReader reader = JournalReader.openJournal(root);
+                if (reader != null) {
+                  lastRows.applyChanges(reader.readLastMetadata());
+                }
+                return Optional.ofNullable(reader).filter(JournalReader::isAppendable);
+              } catch (IOException e) {
+                LoggerFactory.getLogger(RecoveryJournal.class)
+                    .warn("folder {}: rewriting {}: {}", folderName, PATH, Errors.describeError(e));
+                return Optional.<JournalReader>empty();
               }
-              return Optional.ofNullable(reader).filter(JournalReader::isAppendable);
             })
         .thenCompose(reader -> {
           if (reader.isEmpty() || !index.hasSameState(lastRows)) {

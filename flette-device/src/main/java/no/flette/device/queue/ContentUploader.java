@@ -287,7 +287,8 @@ final class ContentUploader {
           Collections.addAll(pathsToSync, read.diskPath, PathKeys.getParent(read.diskPath));
         }
         case DiskState.Unreadable(String reason, boolean isReadError) when isReadError ->
-            read.job.result.completeExceptionally(new FileSystemException(null, null, reason));
+            read.job.result.completeExceptionally(
+                new FileSystemException(read.diskPath, null, reason));
         case DiskState.Unsettled _ ->
             read.job.result.completeExceptionally(new FileChangedException(read.diskPath));
         case DiskState.Absent _ when read.spooled == null && mayAwaitRename(entry) ->

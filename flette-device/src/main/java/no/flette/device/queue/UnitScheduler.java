@@ -27,6 +27,7 @@ import no.flette.core.FileId;
 import no.flette.core.LiveRecord;
 import no.flette.device.filter.PathFilter;
 import no.flette.device.index.rows.OutboxCommit;
+import no.flette.device.index.rows.SpooledFile;
 import no.flette.device.transfer.FileChangedException;
 import no.flette.device.transfer.TransferSlots;
 import no.flette.device.work.Backoff;
@@ -374,9 +375,10 @@ final class UnitScheduler implements SegmentLane.Listener, Outbox.Listener {
     unit.isGridFull = GridErrors.isDiskFull(error);
     states.deferUnit(unit, Backoff.getDelay(unit.failureCount++));
     List<QueueEntry> obstructing =
-        unit.isGridFull
-            ? unit.entries.stream().filter(this::obstructsReclamation).toList()
-            : List.of();
+        unit.entries.stream()
+            .filter(entry ->
+                unit.isGridFull ? obstructsReclamation(entry) : hasUnreadableCopy(entry, error))
+            .toList();
     if (!obstructing.isEmpty()) {
       withdrawAutomatically(obstructing);
     } else if (error instanceof FileSystemException && unit.failureCount >= BLOCKED_FAILURE_COUNT) {
@@ -398,6 +400,15 @@ final class UnitScheduler implements SegmentLane.Listener, Outbox.Listener {
   public CompletableFuture<Void> onLost(OutboxCommit commit, DotSet dots) {
     return new LostSegment(context, store, spool, backups, this)
         .requeueOperations(commit, listEntries(commit), dots);
+  }
+
+  /** A bad sector in the spool must not hold back the file in the working copy. */
+  private static boolean hasUnreadableCopy(QueueEntry entry, IOException error) {
+    SpooledFile copy = entry.getRow().spooled();
+    return entry.unit.failureCount >= BLOCKED_FAILURE_COUNT
+        && copy != null
+        && error instanceof FileSystemException failure
+        && copy.spoolPath().equals(failure.getFile());
   }
 
   /** A save that full servers refuse must not hold back its delete or a much smaller successor. */

@@ -97,6 +97,11 @@ final class SqliteDatabase implements AutoCloseable {
 
   /** Returns whether {@code error} shows that the file or its schema is corrupt. */
   static boolean isCorruption(SQLException error) {
+    // SQLite reports the EIO of a bad sector with this extended code.
+    if (error instanceof SQLiteException extended
+        && extended.getResultCode() == SQLiteErrorCode.SQLITE_IOERR_CORRUPTFS) {
+      return true;
+    }
     // The statements are constant, so SQLITE_ERROR means a missing table or column.
     return Stream.of(
             SQLiteErrorCode.SQLITE_CORRUPT,

@@ -68,8 +68,12 @@ record SqliteFactory(Path directory, boolean isCompacting, long maxVerifiedOpenB
       throws IOException {
     List<ByteBuffer> logs = new ArrayList<>();
     for (String suffix : StoreLog.SUFFIXES) {
-      if (Files.exists(getPath(name, suffix))) {
-        logs.add(ByteBuffer.wrap(Files.readAllBytes(getPath(name, suffix))));
+      String fileName = getPath(name, suffix).getFileName().toString();
+      try {
+        logs.add(
+            ByteBuffer.wrap(StoreFiles.readIfExists(FileSystems.openRoot(directory), fileName)));
+      } catch (StoreDamagedException _) {
+        // The other files can still have rows.
       }
     }
     NavigableMap<byte[], byte[]> rows = new TreeMap<>(Arrays::compareUnsigned);

@@ -26,8 +26,7 @@ final class SyncWatermark {
   SyncWatermark(FileSystem files, String storeName, boolean isRequired) throws IOException {
     this.files = files;
     this.name = storeName + SUFFIX;
-    byte[] content =
-        files.statPath(name) == null ? new byte[0] : FileOperations.readAll(files, name);
+    byte[] content = StoreFiles.readIfExists(files, name);
     commitNumber = content.length < Long.BYTES ? 0 : ByteBuffer.wrap(content).getLong();
     if (!Arrays.equals(content, encodeNumber(commitNumber))) {
       if (isRequired) {

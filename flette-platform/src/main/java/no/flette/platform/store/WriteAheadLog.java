@@ -27,8 +27,7 @@ final class WriteAheadLog implements Closeable {
   }
 
   ByteBuffer readAll() throws IOException {
-    byte[] content = new byte[Math.toIntExact(size)];
-    return ByteBuffer.wrap(content, 0, file.readBytes(0, content, 0, content.length));
+    return ByteBuffer.wrap(StoreFiles.readContent(file));
   }
 
   void appendRecord(ByteBuffer record) throws IOException {
