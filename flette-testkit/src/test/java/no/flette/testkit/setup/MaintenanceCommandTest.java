@@ -128,14 +128,14 @@ class MaintenanceCommandTest extends SharedGridTest {
     assertThat(grid.runCommand(OWNER, "history", folder + "/plan.txt")).doesNotContain(GUEST);
 
     Path backups = guestRoot.resolve(".flette/discarded");
-    Path expired =
+    Path misdated =
         backups.resolve(Long.toString(Instant.now().minus(Duration.ofDays(31)).toEpochMilli()));
-    writeFile(expired, "site/old.txt", "old");
-    Files.createSymbolicLink(expired.resolve("link"), guestRoot);
+    writeFile(misdated, "site/old.txt", "old");
     grid.killDaemon(GUEST);
     grid.startDaemon(GUEST, "device");
     grid.waitForLog(GUEST, "device syncing");
-    assertThat(new Deadline(ManualGrid.TIMEOUT).pollUntil(() -> Files.notExists(expired))).isTrue();
+    grid.syncDevices(GUEST);
+    assertThat(misdated.resolve("site/old.txt")).hasContent("old");
     assertThat(backups).isDirectoryRecursivelyContaining("glob:**/plan.txt");
     assertThat(guestRoot.resolve("plan.txt")).hasContent("first");
   }
