@@ -5,7 +5,6 @@ import static no.flette.device.work.Generations.Kind.INSTALLATION;
 import static no.flette.device.work.Generations.Kind.PUBLICATION;
 import static no.flette.platform.Futures.composeCancellable;
 
-import java.io.IOException;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
@@ -16,7 +15,6 @@ import no.flette.device.index.rows.PathSet;
 import no.flette.device.scan.ChangeMonitor;
 import no.flette.device.work.BlockedPath;
 import no.flette.device.work.FolderContext;
-import no.flette.grid.placement.Placement;
 import no.flette.platform.Futures;
 
 /** The waits until a running folder is acknowledged or in sync. The caller may cancel each. */
@@ -43,17 +41,7 @@ record FolderWaits(
   /** Fails if the servers that a barrier omits could acknowledge a save. */
   CompletableFuture<Void> requireCompleteBarrier() {
     return composeCancellable(
-        composeCancellable(recovered.copy(), _ -> context.log().awaitBarrier()),
-        _ -> requireFewServers(context.log().listUnansweredServers()));
-  }
-
-  private CompletableFuture<Void> requireFewServers(List<Integer> unansweredNumbers) {
-    return unansweredNumbers.size() < Placement.HOLDER_COUNT
-        ? CompletableFuture.completedFuture(null)
-        : CompletableFuture.failedFuture(
-            new IOException(
-                "folder '%s' has everything from the reachable servers, but servers %s are written off and may hold further saves; reconnect them, or have the administrator remove them"
-                    .formatted(context.folderName(), unansweredNumbers)));
+        recovered.copy(), _ -> context.log().awaitCompleteBarrier(context.folderName()));
   }
 
   /** Fails if versions are missing because the disk is full. */

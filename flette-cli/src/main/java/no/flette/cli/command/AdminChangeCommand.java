@@ -60,7 +60,7 @@ abstract class AdminChangeCommand extends AdminSessionCommand {
     }
     reportPublication(session);
     MembershipExchange.Result result = session.getLastExchange();
-    if (editor.isEndingAccess() && !(result.hasQuorum() && result.hasMajority())) {
+    if (editor.isEndingAccess() && (!result.hasMajority() || session.mayOthersAcknowledge())) {
       reportIncompleteChange(
           "%d servers were not reached, and the device may keep its access there; repeat this command until it succeeds"
               .formatted(result.failures().size()));

@@ -60,6 +60,9 @@ final class GridText {
     if (!report.unreachableServers().numbers().isEmpty()) {
       lines.add("Unreachable servers: " + report.unreachableServers().numbers());
     }
+    if (report.mayMissSegments()) {
+      lines.add("They may have the only shares of versions that no reachable server knows of.");
+    }
     report
         .dependentCountsBySite()
         .forEach((site, count) ->

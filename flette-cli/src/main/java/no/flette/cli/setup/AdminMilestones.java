@@ -100,7 +100,7 @@ public final class AdminMilestones {
 
   private void requireServers(String consequence) throws IOException {
     MembershipExchange.Result exchange = session.getLastExchange();
-    if (!exchange.hasMajority() || !exchange.hasQuorum()) {
+    if (!exchange.hasMajority() || session.mayOthersAcknowledge()) {
       throw new IOException(
           GridConnection.describeFailure(
                   "only %d servers were reached".formatted(exchange.reachedServers().size()),

@@ -125,6 +125,16 @@ public final class AdminSession implements Closeable {
     return connection.runInspection(GridInspector::readContacts);
   }
 
+  /** Returns whether the servers that were not reached, with removed ones, may accept a save. */
+  public boolean mayOthersAcknowledge() throws IOException {
+    List<Integer> numbers =
+        lastExchange.failures().keySet().stream().map(ServerInfo::number).toList();
+    return !lastExchange.hasQuorum()
+        || (!numbers.isEmpty()
+            && !membership.listRemovedNumbers().isEmpty()
+            && connection.runInspection(GridInspector::readUnreadRemovals).mayHideCommit(numbers));
+  }
+
   public Duration readRetirementAge(FolderId folderId) throws IOException {
     return connection.runInspection(inspector -> inspector.readRetirementAge(folderId));
   }

@@ -59,7 +59,7 @@ public record MilestoneCapture(
                               .formatted(blocked.path(), blocked.reason())));
                 }
               }
-              return context.log().awaitBarrier();
+              return context.log().awaitCompleteBarrier(context.folderName());
             });
     return Futures.composeCancellable(barrier, _ -> context.index().awaitProjection());
   }

@@ -246,6 +246,11 @@ public final class BackupWriter {
     }
 
     @Override
+    public boolean needsWrittenOffServers() {
+      return true;
+    }
+
+    @Override
     public boolean needsSegment(DotSet dots) {
       return !skippedDots.containsAll(dots) && requestedCount++ < settings.maxListedCommitCount();
     }

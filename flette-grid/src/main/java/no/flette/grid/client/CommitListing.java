@@ -20,6 +20,7 @@ import no.flette.grid.FolderId;
 import no.flette.grid.format.FormatException;
 import no.flette.grid.format.WireTypes;
 import no.flette.grid.placement.QuorumRule;
+import no.flette.grid.placement.UnreadRemovals;
 import no.flette.grid.pool.AttemptGroup;
 import no.flette.grid.pool.AttemptGroup.Attempt;
 import no.flette.grid.pool.Direction;
@@ -67,6 +68,7 @@ final class CommitListing {
 
   private final FolderId folderId;
   private final FindCommits query;
+  private final boolean needsWrittenOffServers;
   private final Runnable onProgress;
   private final AttemptGroup attempts;
   private final QuorumRule quorumRule;
@@ -74,8 +76,15 @@ final class CommitListing {
   private final NavigableMap<Dot, Match> matches = new TreeMap<>(SERVER_ORDER);
   private final BitSet answeredNumbers = new BitSet();
   private final Map<Integer, ServerSet> completeAnswers = new TreeMap<>();
+  private UnreadRemovals removals = UnreadRemovals.NONE;
 
-  CommitListing(ServerPool pool, FolderId folderId, FindCommits query, Runnable onProgress) {
+  CommitListing(
+      ServerPool pool,
+      FolderId folderId,
+      FindCommits query,
+      boolean needsWrittenOffServers,
+      Runnable onProgress) {
+    this.needsWrittenOffServers = needsWrittenOffServers;
     this.folderId = folderId;
     this.query = query;
     this.onProgress = onProgress;
@@ -128,14 +137,29 @@ final class CommitListing {
 
   List<String> listProblems() {
     int serverCount = quorumRule.servers().numbers().size();
-    return quorumRule.hasQuorum(completeAnswers)
+    if (!quorumRule.hasQuorum(completeAnswers)) {
+      return List.of(
+          "%d of %d servers searched their whole log; a complete view requires %d"
+              .formatted(
+                  completeAnswers.size(), serverCount, QuorumRule.getSufficientCount(serverCount)));
+    }
+    return isSufficient(completeAnswers)
         ? List.of()
         : List.of(
-            "%d of %d servers searched their whole log; a complete view requires %d"
-                .formatted(
-                    completeAnswers.size(),
-                    serverCount,
-                    QuorumRule.getSufficientCount(serverCount)));
+            "servers %s did not search their log, and may hold further saves"
+                .formatted(listOthers(completeAnswers)));
+  }
+
+  private boolean isSufficient(Map<Integer, ServerSet> answers) {
+    return !removals.mayHideCommit(listOthers(answers))
+        ? quorumRule.hasQuorum(answers)
+        : !needsWrittenOffServers && quorumRule.areOthersWrittenOff(answers);
+  }
+
+  private List<Integer> listOthers(Map<Integer, ServerSet> answers) {
+    return quorumRule.servers().numbers().stream()
+        .filter(number -> !answers.containsKey(number))
+        .toList();
   }
 
   void close() {
@@ -197,6 +221,7 @@ final class CommitListing {
       match.holderNumbers().set(number, page.getIsPinned(index));
     }
     source.writtenOff = WireTypes.toServerSet(response.getWrittenOffServers());
+    removals = removals.mergeReport(response.getUnreadRemovalCountsMap());
     answeredNumbers.set(number);
     source.bufferedCount += count;
     source.isRecovering |= page.getIsRecovering();
@@ -231,7 +256,7 @@ final class CommitListing {
         expectedAnswers.put(number, source.writtenOff);
       }
     });
-    if (quorumRule.hasQuorum(expectedAnswers)) {
+    if (isSufficient(expectedAnswers) || quorumRule.areOthersWrittenOff(expectedAnswers)) {
       sources.values().removeAll(overdue);
       onProgress.run();
     }

@@ -65,7 +65,13 @@ final class SegmentSearch implements SegmentLoader.Listener {
     this.scheduler = pool.getEnvironment().scheduler();
     this.permissions = permissions;
     this.visitor = visitor;
-    this.listing = new CommitListing(pool, permissions.getFolderId(), query, this::advanceSearch);
+    this.listing =
+        new CommitListing(
+            pool,
+            permissions.getFolderId(),
+            query,
+            visitor.needsWrittenOffServers(),
+            this::advanceSearch);
     this.loader = new SegmentLoader(scheduler, transfer, this);
   }
 

@@ -24,6 +24,11 @@ public interface LogSearch {
       return "";
     }
 
+    /** Returns whether it is a problem if written-off servers may hold further segments. */
+    default boolean needsWrittenOffServers() {
+      return false;
+    }
+
     /** Returns whether the segment with {@code dots} must be read. */
     boolean needsSegment(DotSet dots);
 

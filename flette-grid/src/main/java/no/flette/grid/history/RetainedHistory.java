@@ -175,6 +175,11 @@ final class RetainedHistory {
     }
 
     @Override
+    public boolean needsWrittenOffServers() {
+      return true;
+    }
+
+    @Override
     public boolean isCancelled() {
       return visitor.isCancelled();
     }

@@ -1,20 +1,25 @@
 package no.flette.grid.inspect;
 
 import com.google.protobuf.ByteString;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Iterator;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Gatherers;
-import java.util.stream.IntStream;
 import no.flette.core.ChunkRef;
 import no.flette.core.Dot;
+import no.flette.core.DotSet;
 import no.flette.core.PackRange;
+import no.flette.core.ServerSet;
 import no.flette.grid.FolderId;
+import no.flette.grid.coding.ReedSolomon;
 import no.flette.grid.format.PackRanges;
 import no.flette.grid.format.ParsedCheckpoint;
 import no.flette.grid.format.SignedCommit;
@@ -22,17 +27,19 @@ import no.flette.grid.format.WireTypes;
 import no.flette.grid.inspect.InspectionLinks.Answer;
 import no.flette.grid.inspect.SegmentListing.ListedSegment;
 import no.flette.grid.placement.Placement;
+import no.flette.grid.placement.Sites;
 import no.flette.grid.proto.CheckSegments;
 import no.flette.grid.proto.Request;
 import no.flette.grid.proto.SegmentKey;
+import no.flette.grid.trust.Membership;
 import no.flette.platform.AsyncLoop;
 import no.flette.platform.Futures;
 import no.flette.platform.Scheduler;
 
 /**
  * Finds the draining servers that can be removed: for each commit and each range of a checkpoint
- * that such a server holds, 10 servers that are not draining confirm their shares. A request that
- * fails confirms nothing.
+ * that such a server holds, 10 servers that are not draining confirm their shares, and 3 of them
+ * are outside each site, if the grid has as many. A request that fails confirms nothing.
  *
  * <p>The commits of a folder are checked before its checkpoints, because a server drops a commit
  * only in favor of a base.
@@ -43,21 +50,41 @@ final class DrainCheck {
   /** Bounds the repetitions for a checkpoint that a new base supersedes during its check. */
   private static final int MAX_CHECKPOINT_PASS_COUNT = 4;
 
+  /** At least {@code minCount} of {@code servers} must confirm what one of {@code bound} holds. */
+  private record Requirement(List<Integer> servers, int minCount, List<Integer> bound) {}
+
   private final Scheduler scheduler;
   private final InspectionLinks links;
   private final List<Integer> activeServers;
+  private final List<Requirement> requirements = new ArrayList<>();
   // The draining servers for which all evidence so far is positive.
   private final Set<Integer> candidates;
 
   DrainCheck(
       Scheduler scheduler,
       InspectionLinks links,
+      Membership membership,
       List<Integer> drainingServers,
       List<Integer> activeServers) {
     this.scheduler = scheduler;
     this.links = links;
     this.activeServers = activeServers;
     this.candidates = new TreeSet<>(drainingServers);
+    requirements.add(new Requirement(activeServers, Placement.HOLDER_COUNT, drainingServers));
+    for (ServerSet site : membership.groupServersBySite().values()) {
+      Predicate<Integer> isOutside = number -> !site.numbers().contains(number);
+      long outsideCount =
+          membership.listServers().stream()
+              .filter(server -> !server.isDraining() && isOutside.test(server.number()))
+              .count();
+      if (site.numbers().size() > Sites.MAX_HOLDER_COUNT) {
+        requirements.add(
+            new Requirement(
+                activeServers.stream().filter(isOutside).toList(),
+                (int) Math.min(ReedSolomon.FRAGMENT_COUNT, outsideCount),
+                drainingServers.stream().filter(isOutside).toList()));
+      }
+    }
   }
 
   /**
@@ -130,22 +157,38 @@ final class DrainCheck {
     return links
         .sendToEach(activeServers, _ -> request)
         .thenCompose(answers -> {
-          List<ListedSegment> unconfirmed =
-              IntStream.range(0, segments.size())
-                  .filter(index ->
-                      countConfirmations(answers, index, segments.get(index).commit())
-                          < Placement.HOLDER_COUNT)
-                  .mapToObj(segments::get)
-                  .toList();
-          return unconfirmed.isEmpty()
+          Map<DotSet, List<Integer>> blockedByDots = new LinkedHashMap<>();
+          for (int index = 0; index < segments.size(); index++) {
+            ListedSegment segment = segments.get(index);
+            for (Requirement requirement : requirements) {
+              if (countConfirmations(selectAnswers(answers, requirement), index, segment.commit())
+                  < requirement.minCount()) {
+                blockedByDots
+                    .computeIfAbsent(segment.commit().getDots(), _ -> new ArrayList<>())
+                    .addAll(
+                        requirement.bound().stream().filter(segment.holders()::contains).toList());
+              }
+            }
+          }
+          return blockedByDots.isEmpty()
               ? CompletableFuture.<Void>completedFuture(null)
               : bases
                   .refreshBases()
                   .thenRun(() ->
-                      unconfirmed.stream()
-                          .filter(segment -> !bases.coversDots(segment.commit().getDots()))
-                          .forEach(segment -> candidates.removeAll(segment.holders())));
+                      blockedByDots.forEach((dots, blocked) -> {
+                        if (!bases.coversDots(dots)) {
+                          blocked.forEach(candidates::remove);
+                        }
+                      }));
         });
+  }
+
+  /** {@code answers} are those of all active servers. */
+  private List<Answer> selectAnswers(List<Answer> answers, Requirement requirement) {
+    return requirement.servers().stream()
+        .map(number -> answers.get(activeServers.indexOf(number)))
+        .filter(answer -> !answer.isFailure())
+        .toList();
   }
 
   private CompletableFuture<Void> checkCheckpoints(BaseListing bases, int passCount) {
@@ -217,25 +260,42 @@ final class DrainCheck {
   private CompletableFuture<Void> checkRanges(
       FolderId folderId, List<PackRange> ranges, Set<Integer> blockedServers) {
     List<PackRange> coalesced = PackRanges.coalesceRanges(ranges);
-    List<Integer> drainingServers = List.copyOf(candidates);
     return ContentPresence.checkRanges(links, activeServers, folderId, coalesced)
-        .thenApply(answers ->
-            ContentPresence.findRareRanges(
-                coalesced,
-                answers.stream().filter(answer -> !answer.isFailure()).toList(),
-                Placement.HOLDER_COUNT))
-        .thenCompose(unconfirmed ->
-            unconfirmed.isEmpty()
-                ? CompletableFuture.completedFuture(null)
-                : ContentPresence.checkRanges(links, drainingServers, folderId, unconfirmed)
-                    .thenAccept(answers -> {
-                      for (int index = 0; index < answers.size(); index++) {
-                        if (!ContentPresence.listHeldRanges(unconfirmed, answers.get(index))
-                            .isEmpty()) {
-                          blockedServers.add(drainingServers.get(index));
-                        }
-                      }
-                    }));
+        .thenCompose(answers ->
+            checkEach(
+                requirements,
+                requirement ->
+                    blockHolders(
+                        folderId,
+                        requirement.minCount() == 0
+                            ? List.of()
+                            : ContentPresence.findRareRanges(
+                                coalesced,
+                                selectAnswers(answers, requirement),
+                                requirement.minCount()),
+                        requirement.bound().stream().filter(candidates::contains).toList(),
+                        blockedServers)));
+  }
+
+  /**
+   * Adds those of {@code servers} that hold some of {@code unconfirmed} to {@code blockedServers}.
+   */
+  private CompletableFuture<Void> blockHolders(
+      FolderId folderId,
+      List<PackRange> unconfirmed,
+      List<Integer> servers,
+      Set<Integer> blockedServers) {
+    if (unconfirmed.isEmpty()) {
+      return CompletableFuture.completedFuture(null);
+    }
+    return ContentPresence.checkRanges(links, servers, folderId, unconfirmed)
+        .thenAccept(answers -> {
+          for (int index = 0; index < answers.size(); index++) {
+            if (!ContentPresence.listHeldRanges(unconfirmed, answers.get(index)).isEmpty()) {
+              blockedServers.add(servers.get(index));
+            }
+          }
+        });
   }
 
   private static long countConfirmations(List<Answer> answers, int index, SignedCommit commit) {

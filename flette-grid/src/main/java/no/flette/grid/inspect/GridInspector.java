@@ -23,6 +23,7 @@ import no.flette.grid.format.FormatException;
 import no.flette.grid.format.WireTypes;
 import no.flette.grid.inspect.GridStatus.State;
 import no.flette.grid.inspect.InspectionLinks.Answer;
+import no.flette.grid.placement.UnreadRemovals;
 import no.flette.grid.proto.DeviceContact;
 import no.flette.grid.proto.GetStatus;
 import no.flette.grid.proto.ListDevices;
@@ -79,19 +80,22 @@ public final class GridInspector {
           Map<Integer, SpaceReport> reports = new TreeMap<>();
           return links
               .sendToEach(servers.stream().map(ServerInfo::number).toList(), _ -> request)
-              .thenApply(answers -> {
+              .thenCompose(answers -> {
                 for (int index = 0; index < servers.size(); index++) {
                   reports.put(
                       servers.get(index).number(),
                       answers.get(index).response().getStatus().getSpace());
                 }
-                return describeServers(servers, answers);
-              })
-              .thenCompose(described ->
-                  findDrainedServers(links, described)
-                      .thenApply(drained ->
-                          GridStatus.summarizeServers(
-                              described, reports, membership.getMembership(), drained)));
+                List<GridStatus.Server> described = describeServers(servers, answers);
+                return findDrainedServers(links, described)
+                    .thenApply(drained ->
+                        GridStatus.summarizeServers(
+                            described,
+                            reports,
+                            membership.getMembership(),
+                            InspectionLinks.mergeRemovals(answers),
+                            drained));
+              });
         });
   }
 
@@ -102,6 +106,10 @@ public final class GridInspector {
   public CompletableFuture<Duration> readRetirementAge(FolderId folderId) {
     return readMajorityValue(status -> status.getRetirementAgeMillisOrDefault(folderId.value(), 0))
         .thenApply(Duration::ofMillis);
+  }
+
+  public CompletableFuture<UnreadRemovals> readUnreadRemovals() {
+    return runInspection(STATUS_ATTEMPT_COUNT, InspectionLinks::readUnreadRemovals);
   }
 
   /** Returns whether most servers have applied the delayed reduction of the folder's retention. */
@@ -154,7 +162,7 @@ public final class GridInspector {
         links -> {
           Membership current = membership.getMembership();
           List<FolderId> folderIds = listReadableFolders();
-          int skippedCount = listStoredFolders().size() - folderIds.size();
+          int skippedCount = countSkippedFolders();
           return new Verification(
                   environment.scheduler(),
                   links,
@@ -169,7 +177,7 @@ public final class GridInspector {
   /** A device that may not read every folder lacks the evidence, and finds none. */
   private CompletableFuture<Set<Integer>> findDrainedServers(
       InspectionLinks links, List<GridStatus.Server> servers) {
-    if (!listStoredFolders().equals(listReadableFolders())) {
+    if (countSkippedFolders() > 0) {
       return CompletableFuture.completedFuture(Set.of());
     }
     List<Integer> drainingServers = new ArrayList<>();
@@ -182,8 +190,21 @@ public final class GridInspector {
         activeServers.add(server.number());
       }
     }
-    return new DrainCheck(environment.scheduler(), links, drainingServers, activeServers)
+    return new DrainCheck(
+            environment.scheduler(),
+            links,
+            membership.getMembership(),
+            drainingServers,
+            activeServers)
         .findDrainedServers(listMilestoneFolders(), membership.getMembership()::isPurged);
+  }
+
+  /** A purged folder counts too, because it may have milestones. */
+  private int countSkippedFolders() {
+    Membership current = membership.getMembership();
+    return current.listFolders().size()
+        - listReadableFolders().size()
+        - (int) listMilestoneFolders().stream().filter(current::isPurged).count();
   }
 
   private List<FolderId> listStoredFolders() {

@@ -7,6 +7,7 @@ import java.util.TreeMap;
 import no.flette.core.ServerSet;
 import no.flette.grid.placement.FillLevels;
 import no.flette.grid.placement.Placement;
+import no.flette.grid.placement.UnreadRemovals;
 import no.flette.grid.proto.SpaceReport;
 import no.flette.grid.trust.Membership;
 import no.flette.grid.trust.ServerStatements;
@@ -109,12 +110,18 @@ public record GridStatus(int minShareCount, List<Server> servers, Rebalancing re
       List<Server> servers,
       Map<Integer, SpaceReport> reports,
       Membership membership,
+      UnreadRemovals removals,
       Set<Integer> drainedNumbers) {
     List<Server> reachable =
         servers.stream().filter(server -> server.state() != State.UNREACHABLE).toList();
     long incompleteCount = reachable.stream().filter(Server::mayLackShares).count();
-    // Substitutes cannot know of a version whose holders are all unreachable.
-    boolean mayMissVersions = servers.size() - reachable.size() >= Placement.HOLDER_COUNT;
+    // Substitutes cannot know of a version whose holders are all unreachable or removed.
+    boolean mayMissVersions =
+        removals.mayHideCommit(
+            servers.stream()
+                .filter(server -> !reachable.contains(server))
+                .map(Server::number)
+                .toList());
     long unreplacedCount =
         servers.stream()
             .filter(server -> server.state() == State.UNREACHABLE)
@@ -145,7 +152,7 @@ public record GridStatus(int minShareCount, List<Server> servers, Rebalancing re
                 .map(Server::number)
                 .toList());
     return new GridStatus(
-        (int) Math.max(0, holderCount - incompleteCount),
+        mayMissVersions ? 0 : (int) Math.max(0, holderCount - incompleteCount),
         servers.stream()
             .map(server -> drainedNumbers.contains(server.number()) ? markDrained(server) : server)
             .toList(),

@@ -12,6 +12,8 @@ import java.util.function.IntFunction;
 import no.flette.grid.FolderId;
 import no.flette.grid.format.SignedCheckpoint;
 import no.flette.grid.milestone.MilestoneReports;
+import no.flette.grid.placement.UnreadRemovals;
+import no.flette.grid.proto.GetStatus;
 import no.flette.grid.proto.Request;
 import no.flette.grid.proto.Response;
 import no.flette.grid.rpc.RpcChannel;
@@ -89,6 +91,20 @@ final class InspectionLinks implements ServerLink.Listener {
   CompletableFuture<Response> sendRequest(int server, Request.Builder request) {
     return sendToEach(List.of(server), _ -> request)
         .thenApply(answers -> answers.getFirst().response());
+  }
+
+  CompletableFuture<UnreadRemovals> readUnreadRemovals() {
+    return sendToEach(
+            listNumbers(), _ -> Request.newBuilder().setGetStatus(GetStatus.getDefaultInstance()))
+        .thenApply(InspectionLinks::mergeRemovals);
+  }
+
+  static UnreadRemovals mergeRemovals(List<Answer> statusAnswers) {
+    UnreadRemovals removals = UnreadRemovals.NONE;
+    for (Answer answer : statusAnswers) {
+      removals = removals.mergeReport(answer.response().getUnreadRemovalCountsMap());
+    }
+    return removals;
   }
 
   ReferenceReader createReferenceReader(FolderId folderId) {

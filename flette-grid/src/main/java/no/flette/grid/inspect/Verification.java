@@ -30,6 +30,7 @@ import no.flette.grid.inspect.SegmentListing.ListedSegment;
 import no.flette.grid.inspect.SegmentVerifier.Findings;
 import no.flette.grid.milestone.MilestoneReports;
 import no.flette.grid.placement.Placement;
+import no.flette.grid.placement.UnreadRemovals;
 import no.flette.platform.Futures;
 import no.flette.platform.Scheduler;
 
@@ -54,6 +55,7 @@ final class Verification {
   private final Set<Integer> unreachableServers = new TreeSet<>();
   private final List<VerifyReport.Problem> problems = new ArrayList<>();
   private final CompletableFuture<VerifyReport> result = new CompletableFuture<>();
+  private UnreadRemovals removals = UnreadRemovals.NONE;
   private long segmentCount;
   private int checkpointCount;
   private long problemCount;
@@ -78,7 +80,10 @@ final class Verification {
 
   CompletableFuture<VerifyReport> startVerification(List<FolderId> milestoneFolderIds) {
     scheduler.observeFuture(
-        runInSequence(milestoneFolderIds, this::verifyMilestones),
+        links
+            .readUnreadRemovals()
+            .thenAccept(counts -> removals = counts)
+            .thenCompose(_ -> runInSequence(milestoneFolderIds, this::verifyMilestones)),
         _ -> verifyNextFolder(),
         result::completeExceptionally);
     return result;
@@ -130,6 +135,7 @@ final class Verification {
           result::completeExceptionally);
       return;
     }
+    boolean mayMissSegments = removals.mayHideCommit(unreachableServers);
     result.complete(
         new VerifyReport(
             folderIds.size(),
@@ -137,9 +143,10 @@ final class Verification {
             segmentCount,
             checkpointCount,
             verifier.getShareBytes(),
-            minShareCount,
+            mayMissSegments ? 0 : minShareCount,
             dependentCountsBySite,
             toServerSet(unreachableServers),
+            mayMissSegments,
             problemCount,
             List.copyOf(problems)));
   }

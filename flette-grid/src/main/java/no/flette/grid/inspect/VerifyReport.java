@@ -4,16 +4,17 @@ import java.util.List;
 import java.util.Map;
 import no.flette.core.ServerSet;
 import no.flette.grid.FolderId;
-import no.flette.grid.placement.Placement;
 
 /**
  * The result of reading every share of every retained segment and base checkpoint.
  *
  * @param skippedFolderCount the folders that the inspecting device may not read
  * @param shareBytes the bytes read from all servers together
- * @param minShareCount the fewest intact servers of any segment; 10 if there is no segment
+ * @param minShareCount the fewest intact servers of any segment; 10 if there is no segment, and 0
+ *     if one may be missed
  * @param dependentCountsBySite for each site, the segments and checkpoint parts that have fewer
  *     than 3 intact shares outside it, if there are any
+ * @param mayMissSegments whether all holders of a segment may be unreachable or removed
  * @param problems the first {@link #MAX_LISTED_PROBLEM_COUNT} of {@code problemCount}
  */
 public record VerifyReport(
@@ -25,6 +26,7 @@ public record VerifyReport(
     int minShareCount,
     Map<String, Long> dependentCountsBySite,
     ServerSet unreachableServers,
+    boolean mayMissSegments,
     long problemCount,
     List<Problem> problems) {
   public static final int MAX_LISTED_PROBLEM_COUNT = 1000;
@@ -46,11 +48,8 @@ public record VerifyReport(
       ServerSet incompleteServers,
       ServerSet inconsistentServers) {}
 
-  /**
-   * Returns whether every segment is intact. With 10 servers unreachable that is unknown, since a
-   * segment may be on those alone.
-   */
+  /** Returns whether every segment is known to be intact. */
   public boolean isClean() {
-    return problemCount == 0 && unreachableServers.numbers().size() < Placement.HOLDER_COUNT;
+    return problemCount == 0 && !mayMissSegments;
   }
 }

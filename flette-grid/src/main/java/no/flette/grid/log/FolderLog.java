@@ -1,6 +1,7 @@
 package no.flette.grid.log;
 
 import com.google.protobuf.ByteString;
+import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
@@ -13,6 +14,7 @@ import no.flette.core.ServerSet;
 import no.flette.grid.checkpoint.CheckpointReader;
 import no.flette.grid.checkpoint.CheckpointSource;
 import no.flette.grid.content.Upload;
+import no.flette.platform.Futures;
 import no.flette.platform.Lane;
 
 /**
@@ -109,11 +111,26 @@ public interface FolderLog {
 
   /**
    * Returns the written-off servers that the last barrier omitted and that are still unreachable,
-   * if they are enough to acknowledge a save.
+   * if they and the removed servers may be all holders of a save.
    */
   List<Integer> listOmittedServers();
 
-  /** Returns the servers without which the last barrier completed, whether reachable or not. */
+  /** Like {@link #awaitBarrier}, but fails if written-off servers may hold further saves. */
+  default CompletableFuture<Void> awaitCompleteBarrier(String folderName) {
+    return Futures.composeCancellable(
+        awaitBarrier(),
+        _ -> {
+          List<Integer> numbers = listUnansweredServers();
+          return numbers.isEmpty()
+              ? CompletableFuture.completedFuture(null)
+              : CompletableFuture.failedFuture(
+                  new IOException(
+                      "folder '%s' has everything from the reachable servers, but servers %s are written off and may hold further saves; reconnect them, or have the administrator remove them"
+                          .formatted(folderName, numbers)));
+        });
+  }
+
+  /** Like {@link #listOmittedServers}, but includes the servers that are reachable now. */
   List<Integer> listUnansweredServers();
 
   /**

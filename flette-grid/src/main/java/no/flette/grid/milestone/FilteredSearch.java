@@ -40,6 +40,11 @@ record FilteredSearch(LogSearch search, Predicate<DotSet> isIncluded) implements
         path,
         new LogSearch.Visitor() {
           @Override
+          public boolean needsWrittenOffServers() {
+            return true;
+          }
+
+          @Override
           public boolean needsSegment(DotSet dots) {
             return isIncluded.test(dots) && visitor.needsSegment(dots);
           }

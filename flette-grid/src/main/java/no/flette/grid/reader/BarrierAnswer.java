@@ -1,5 +1,6 @@
 package no.flette.grid.reader;
 
+import java.util.Map;
 import no.flette.core.ServerSet;
 
 /**
@@ -9,4 +10,5 @@ import no.flette.core.ServerSet;
  * @param serverCount the size of the grid for the quorum, including removed servers whose commits
  *     may have no substitute yet
  */
-record BarrierAnswer(ServerSet writtenOff, int serverCount) {}
+record BarrierAnswer(
+    ServerSet writtenOff, int serverCount, Map<Integer, Integer> unreadRemovalCounts) {}

@@ -12,8 +12,8 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import no.flette.core.ServerSet;
 import no.flette.grid.checkpoint.CheckpointCatalog;
-import no.flette.grid.placement.Placement;
 import no.flette.grid.placement.QuorumRule;
+import no.flette.grid.placement.UnreadRemovals;
 import no.flette.grid.pool.GridServer;
 import no.flette.grid.pool.ServerPool;
 import no.flette.grid.reader.FeedSet.Feed;
@@ -27,6 +27,21 @@ import no.flette.platform.Scheduler;
 public final class Barriers {
   private static final int MAX_WAITING_COUNT = 256;
   private static final Duration WRITE_OFF_POLL_INTERVAL = Duration.ofSeconds(5);
+
+  /** The servers without which a barrier completes. Those that are removed later still count. */
+  private record Omission(List<GridServer> servers, UnreadRemovals removals) {
+    /** Returns the members that are not {@code excluded}, or none if they can hide no commit. */
+    List<Integer> listPossibleHolders(List<GridServer> excluded) {
+      List<GridServer> remaining =
+          servers.stream().filter(server -> !excluded.contains(server)).toList();
+      return removals.mayHideCommit(remaining.stream().map(GridServer::getNumber).toList())
+          ? remaining.stream()
+              .filter(server -> !server.isClosed())
+              .map(GridServer::getNumber)
+              .toList()
+          : List.of();
+    }
+  }
 
   private final class Round {
     private final CompletableFuture<Void> result = new CompletableFuture<>();
@@ -52,12 +67,32 @@ public final class Barriers {
       return !answers.isEmpty()
           && (isPartial
               ? answersByServer.keySet().containsAll(pool.listReachableServers())
-              : pool.getQuorumRule().hasBarrierQuorum(answers, serverCount));
+              : pool.getQuorumRule().hasBarrierQuorum(answers, serverCount)
+                  && (!mayMissCommit() || pool.getQuorumRule().areOthersWrittenOff(answers)));
+    }
+
+    private Omission getOmission() {
+      UnreadRemovals removals = UnreadRemovals.NONE;
+      for (BarrierAnswer answer : answersByServer.values()) {
+        removals = removals.mergeReport(answer.unreadRemovalCounts());
+      }
+      return new Omission(
+          pool.getQuorumRule().servers().numbers().stream()
+              .map(pool::getServer)
+              .filter(server -> !answersByServer.containsKey(server))
+              .toList(),
+          removals);
+    }
+
+    private boolean mayMissCommit() {
+      return !getOmission().listPossibleHolders(List.of()).isEmpty();
     }
 
     private boolean awaitsSubstitutes() {
       return answersByServer.values().stream()
-          .anyMatch(answer -> answer.serverCount() > pool.getServerCount());
+          .anyMatch(answer ->
+              answer.serverCount() > pool.getServerCount()
+                  || !answer.unreadRemovalCounts().isEmpty());
     }
 
     /**
@@ -76,10 +111,7 @@ public final class Barriers {
       if (hasEnoughAnswers()) {
         rounds.remove(this);
         if (!isPartial) {
-          omittedNumbers =
-              pool.getQuorumRule().servers().numbers().stream()
-                  .filter(number -> !answersByServer.containsKey(pool.getServer(number)))
-                  .toList();
+          omission = getOmission();
         }
         inbox.completeWhenMerged(catalog.getCoveredDots(), isPartial, result);
         return;
@@ -117,7 +149,7 @@ public final class Barriers {
   private final CheckpointCatalog catalog;
   private final RetryTimer retryTimer;
   private final List<Round> rounds = new ArrayList<>();
-  private List<Integer> omittedNumbers = List.of();
+  private Omission omission = new Omission(List.of(), UnreadRemovals.NONE);
 
   public Barriers(ServerPool pool, FeedSet feeds, SegmentInbox inbox, CheckpointCatalog catalog) {
     this.catalog = catalog;
@@ -144,16 +176,12 @@ public final class Barriers {
 
   /** Implements {@code FolderLog.listUnansweredServers}. */
   public List<Integer> listUnansweredServers() {
-    return omittedNumbers.stream()
-        .filter(pool.getQuorumRule().servers().numbers()::contains)
-        .toList();
+    return omission.listPossibleHolders(List.of());
   }
 
   /** Implements {@code FolderLog.listOmittedServers}. */
   public List<Integer> listOmittedServers() {
-    List<Integer> numbers = new ArrayList<>(listUnansweredServers());
-    numbers.removeAll(pool.listReachableServers().stream().map(GridServer::getNumber).toList());
-    return numbers.size() >= Placement.HOLDER_COUNT ? numbers : List.of();
+    return omission.listPossibleHolders(pool.listReachableServers());
   }
 
   /** Asks the feeds that a waiting barrier has not asked yet. */

@@ -84,7 +84,11 @@ public final class FeedSet {
             try {
               ServerSet writtenOff = WireTypes.toServerSet(response.getWrittenOffServers());
               return awaitAnnouncements()
-                  .thenApply(_ -> new BarrierAnswer(writtenOff, response.getBarrierServerCount()));
+                  .thenApply(_ ->
+                      new BarrierAnswer(
+                          writtenOff,
+                          response.getBarrierServerCount(),
+                          response.getUnreadRemovalCountsMap()));
             } catch (FormatException e) {
               return CompletableFuture.failedFuture(e);
             }

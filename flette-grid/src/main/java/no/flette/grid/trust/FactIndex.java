@@ -52,6 +52,7 @@ final class FactIndex {
    */
   final Map<String, List<PublicIdentity>> devices = new TreeMap<>();
 
+  final List<Integer> removedNumbers = new ArrayList<>();
   final Map<Fingerprint, String> deviceNames = new HashMap<>();
   final Set<Fingerprint> administratorKeys = new HashSet<>();
   final Set<String> revokedDevices = new HashSet<>();
@@ -59,12 +60,7 @@ final class FactIndex {
 
   void applyFact(Fact fact) {
     switch (fact.getBodyCase()) {
-      case SERVER ->
-          servers.merge(
-              PublicIdentity.decodeFingerprint(fact.getServer().getFingerprint()),
-              fact.getServer(),
-              (previous, next) ->
-                  previous.getState() == ServerFact.State.REMOVED ? previous : next);
+      case SERVER -> applyServer(fact.getServer());
       case DEVICE -> applyDevice(fact.getDevice());
       case REVOKED_DEVICE -> revokedDevices.add(fact.getRevokedDevice());
       case FOLDER -> ensureFolder(fact.getFolder().getFolderId()).folder = fact.getFolder();
@@ -118,6 +114,17 @@ final class FactIndex {
 
   FolderFacts ensureFolder(long folderId) {
     return folders.computeIfAbsent(folderId, _ -> new FolderFacts());
+  }
+
+  private void applyServer(ServerFact fact) {
+    Fingerprint fingerprint = PublicIdentity.decodeFingerprint(fact.getFingerprint());
+    ServerFact previous = servers.get(fingerprint);
+    if (previous == null || previous.getState() != ServerFact.State.REMOVED) {
+      servers.put(fingerprint, fact);
+      if (fact.getState() == ServerFact.State.REMOVED) {
+        removedNumbers.add(fact.getNumber());
+      }
+    }
   }
 
   private void applyDevice(DeviceFact fact) {

@@ -194,6 +194,11 @@ public final class Membership {
     return servers;
   }
 
+  /** Returns the number of each removed or replaced server, in the order of the removals. */
+  public List<Integer> listRemovedNumbers() {
+    return Collections.unmodifiableList(index.removedNumbers);
+  }
+
   /** Returns the servers of each named site, ordered by its name. */
   public Map<String, ServerSet> groupServersBySite() {
     return servers.stream()

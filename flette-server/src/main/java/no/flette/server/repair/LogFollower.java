@@ -84,6 +84,12 @@ final class LogFollower {
     this.recovery = recovery;
     this.peer = peer;
     this.state = progress.getPeerCursor(peer);
+    if (!state.hasReadRemovalCount()) {
+      saveState(
+          state.toBuilder()
+              .setReadRemovalCount(Math.max(0, countRemovals() - listRemovedServers().size()))
+              .build());
+    }
   }
 
   void markBehind() {
@@ -123,6 +129,19 @@ final class LogFollower {
         .toList();
   }
 
+  /**
+   * Returns the servers that were removed while the peer was a member, and since its log was read.
+   */
+  List<Integer> listUnreadRemovals() {
+    List<Integer> numbers = peers.getMembership().listRemovedNumbers();
+    int firstIndex = Math.max(state.getReadRemovalCount(), numbers.lastIndexOf(peer) + 1);
+    return numbers.subList(Math.min(firstIndex, numbers.size()), numbers.size());
+  }
+
+  private int countRemovals() {
+    return peers.getMembership().listRemovedNumbers().size();
+  }
+
   /** Starts the next step, if there is one and none is running. */
   void resumeFollowing() {
     if (isRunning || !peers.isReachable(peer)) {
@@ -130,6 +149,7 @@ final class LogFollower {
     }
     Availability availability = peers.getAvailability();
     applyAvailability(availability);
+    isBehind |= !state.hasRescanCursor() && state.getReadRemovalCount() != countRemovals();
     if (isBehind || state.hasRescanCursor()) {
       isRunning = true;
       boolean isRescan = !isBehind;
@@ -201,11 +221,12 @@ final class LogFollower {
             .setAvailableServers(state.getAvailableServers())
             .setFullServers(state.getFullServers())
             .setSiteIds(state.getSiteIds());
+    int removalCount = countRemovals();
     scheduler.observeFuture(
         peers
             .sendRequest(peer, Request.newBuilder().setReadLog(request))
             .thenCompose(response -> importPage(response.getLogPage(), availability)),
-        imported -> finishPage(isRescan, imported, availability),
+        imported -> finishPage(isRescan, imported, availability, removalCount),
         this::retryLater);
   }
 
@@ -247,12 +268,16 @@ final class LogFollower {
         });
   }
 
-  private void finishPage(boolean isRescan, ImportedPage imported, Availability availability) {
+  private void finishPage(
+      boolean isRescan, ImportedPage imported, Availability availability, int removalCount) {
     lacksSpace = lacksSpace && isListing();
     LogPage page = imported.page();
     PeerCursorRow.Builder next = state.toBuilder();
     if (!isRescan) {
       next.setCursor(page.getCursor()).setWasIntact(state.getWasIntact() || page.getIsIntact());
+      if (page.getIsComplete() && !state.hasRescanCursor()) {
+        next.setReadRemovalCount(removalCount);
+      }
     } else if (page.getIsComplete()) {
       next.clearRescanCursor().clearHasSkippedHistory().clearScannedServers();
     } else {

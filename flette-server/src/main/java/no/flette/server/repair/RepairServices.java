@@ -15,6 +15,7 @@ import no.flette.grid.format.SignedCommit;
 import no.flette.grid.format.WireTypes;
 import no.flette.grid.placement.HolderSet;
 import no.flette.grid.placement.Placement;
+import no.flette.grid.placement.UnreadRemovals;
 import no.flette.grid.proto.Assignments;
 import no.flette.grid.proto.DiskState;
 import no.flette.grid.proto.SegmentKey;
@@ -173,6 +174,19 @@ public final class RepairServices {
             : 0);
   }
 
+  /** Returns the counts of {@link UnreadRemovals}. A drained server's own log was read. */
+  public Map<Integer, Integer> countUnreadRemovals() {
+    Map<Integer, Integer> counts = new TreeMap<>();
+    for (int peer : peers.listNumbers()) {
+      getFollower(peer).listUnreadRemovals().stream()
+          .filter(number ->
+              peers.getMembership().findServer(number).isPresent()
+                  || !getFollower(number).isPeerReplaced())
+          .forEach(_ -> counts.merge(peer, 1, Integer::sum));
+    }
+    return counts;
+  }
+
   /** Returns the peers that this server has never seen with a completed recovery. */
   public List<Integer> listNewServers() {
     return peers.listNumbers().stream().filter(peer -> !getFollower(peer).wasIntact()).toList();
@@ -254,9 +268,12 @@ public final class RepairServices {
             .filter(task -> !store.getCheckpoints().isPageKeyAboveBase(task.key()))
             .count();
     // Until its groups are pinned, nothing shows what a server lacks of a base that it did not
-    // follow.
+    // follow, or whose commits it may have dropped.
     long baseCount =
-        listUnpinnedBases().stream().filter(base -> !checkpointLog.wasPromoted(base)).count();
+        listUnpinnedBases().stream()
+            .filter(base ->
+                !checkpointLog.wasPromoted(base) || store.getGroups().findProgress(base) != null)
+            .count();
     int extentCount =
         damageRepairer.countRepairs(MAX_REPORTED_REPAIR_COUNT)
             + store.getVerifier().countChangedVolumes();
@@ -400,7 +417,8 @@ public final class RepairServices {
     }
     recovery.checkCompletion();
     failureMonitor.requestCheck();
-    followers.values().forEach(LogFollower::resumeFollowing);
+    peers.listNumbers().forEach(peer -> getFollower(peer).resumeFollowing());
+    segmentRepairer.recountMoves();
     handlePinChange();
     damageSweep.requestPass();
     peerListeners.forEach(Runnable::run);

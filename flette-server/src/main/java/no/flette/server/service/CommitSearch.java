@@ -71,6 +71,7 @@ final class CommitSearch {
       result.complete(
           Response.newBuilder()
               .setCommitMatches(page)
+              .putAllUnreadRemovalCounts(context.repairServices().countUnreadRemovals())
               .setWrittenOffServers(context.repairServices().encodeWriteOffs())
               .build());
     } else {

@@ -175,7 +175,11 @@ final class InventoryService {
   CompletableFuture<Response> getStatus() {
     return context
         .readStatus()
-        .thenApply(status -> Response.newBuilder().setStatus(status).build());
+        .thenApply(status ->
+            Response.newBuilder()
+                .setStatus(status)
+                .putAllUnreadRemovalCounts(context.repairServices().countUnreadRemovals())
+                .build());
   }
 
   private long resolveSequence(LogCursor cursor) {

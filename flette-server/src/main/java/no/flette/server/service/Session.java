@@ -278,6 +278,7 @@ public final class Session implements RpcChannel.Handler {
           Response.newBuilder()
               .setWrittenOffServers(context.repairServices().encodeWriteOffs())
               .setBarrierServerCount(context.repairServices().countBarrierServers())
+              .putAllUnreadRemovalCounts(context.repairServices().countUnreadRemovals())
               .build();
       return subscription == null
           ? RpcChannel.refuseRequest(

@@ -7,6 +7,8 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import no.flette.grid.trust.Identity;
+import no.flette.platform.net.Address;
 import no.flette.server.config.ServerConfig;
 import no.flette.testkit.simulator.SimulatedCluster;
 import no.flette.testkit.simulator.SimulatedDevice;
@@ -15,6 +17,7 @@ import no.flette.testkit.simulator.SimulatedServer;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A branch has servers 0 to 9, and the office has the other 11. */
@@ -113,8 +116,9 @@ class RemovedServerScenarioTest {
     }
   }
 
-  @Test
-  void laptopRevivesNoVersionThatTheBranchHasReplacedSince() throws IOException {
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void laptopRevivesNoVersionThatTheBranchHasReplacedSince(int removedCount) throws IOException {
     partitionBranch();
     startColleagueInBranch();
     colleague.writeText("plan", "version 2");
@@ -122,6 +126,7 @@ class RemovedServerScenarioTest {
     colleague.awaitAcknowledged();
     cluster.getWorld().runFor(Duration.ofSeconds(10));
     assertThat(laptop.readText("survey")).isEqualTo("survey");
+    removeServers(removedCount, false);
     moveLaptopToOffice();
     colleague.writeText("plan", "version 3");
     colleague.getDisk().deleteFile("survey");
@@ -225,6 +230,39 @@ class RemovedServerScenarioTest {
     assertThat(desktop.readText("plan")).as("the plan after a sync wait").isEqualTo("version 2");
   }
 
+  @ParameterizedTest
+  @CsvSource({"1,false", "9,false", "1,true"})
+  void removedBranchServersStillCountAsHolders(int removedCount, boolean isReplaced)
+      throws IOException {
+    saveInBranch(false);
+    desktop.awaitSynced();
+    removeServers(removedCount, isReplaced);
+    assertThat(desktop.getFolderStatus().warnings().toString()).contains("are written off");
+    for (SimulatedServer server : listOfficeServers()) {
+      server.restartProcess();
+    }
+    cluster.getWorld().runFor(Duration.ofSeconds(30));
+
+    assertThatIOException()
+        .isThrownBy(() -> desktop.awaitResult(desktop.getProgram()::awaitSyncedWithWholeGrid))
+        .withMessageContaining("may hold further saves");
+    assertThat(desktop.getFolderStatus().warnings().toString()).contains("are written off");
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void milestoneAndHistoryDoNotOmitTheBranchSilently(int removedCount) throws IOException {
+    saveInBranch(false);
+    removeServers(removedCount, false);
+
+    assertThatIOException()
+        .isThrownBy(() ->
+            BaseMilestoneScenarioTest.createMilestone(desktop, "", "permit", Duration.ofDays(1)))
+        .withMessageContaining("may hold further saves");
+    assertThat(BaseHistoryScenarioTest.readHistory(desktop, "plan").problems())
+        .anyMatch(problem -> problem.contains("may hold further saves"));
+  }
+
   private void startColleagueInBranch() throws IOException {
     listOfficeServers().forEach(server -> partitionNodes(colleague, server));
     colleague.startProcess();
@@ -269,13 +307,25 @@ class RemovedServerScenarioTest {
   }
 
   private void removeBranchServers() throws IOException {
+    removeServers(BRANCH_SERVER_COUNT, false);
+  }
+
+  /** A replacement is enrolled but never started. */
+  private void removeServers(int count, boolean isReplaced) throws IOException {
     desktop.awaitResult(() ->
         cluster
             .changeMembership(
                 desktop,
                 edit -> {
-                  for (int number = 0; number < BRANCH_SERVER_COUNT; number++) {
+                  for (int number = 0; number < count; number++) {
                     edit.removeServer(number);
+                    if (isReplaced) {
+                      edit.addServer(
+                          number,
+                          new Address("replacement", 7000 + number),
+                          Identity.generateIdentity(cluster.getWorld().forkRandom())
+                              .getFingerprint());
+                    }
                   }
                 })
             .thenApply(_ -> true));
