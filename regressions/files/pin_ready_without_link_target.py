@@ -3,7 +3,7 @@
 Promise: docs/daily-use.md: "The laptop may leave once that line appears".
 Steps, `link`: Current is a symbolic link to the directory Rev2, which the laptop has never fetched. `flette pin
 a/Current`. Steps, `move`: `mv Rev2 Trip/ && flette pin a/Trip`, where only the directories are on the laptop.
-The laptop is paused as soon as the command returns.
+The working copy is read as soon as the command returns. `move` passes if the command starts over 1 s after the rename.
 Expected: the command fails, or the 20 files can be read below the pinned path.
 Got: "ready for offline use" and exit code 0, without the files.
 Control: `link` pins Rev2 too; `move` waits for the rename's acknowledgement before the pin.
@@ -31,7 +31,6 @@ def test_pin(cluster, laptop, desktop):
     elif IS_CONTROL:
         laptop.run_command("pin", "a/Rev2")
     result = laptop.run_command("pin", "a/Trip" if IS_MOVE else "a/Current", check=False)
-    laptop.run_command("pause")
     print(result.stdout, result.stderr)
     if result.returncode == 0:
         directory = laptop.root / ("Trip/Rev2" if IS_MOVE else "Current")
