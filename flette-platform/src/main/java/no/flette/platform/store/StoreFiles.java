@@ -5,7 +5,7 @@ import java.util.Arrays;
 import no.flette.platform.fs.FileHandle;
 import no.flette.platform.fs.FileSystem;
 
-/** Reads the side files of a store. A file that opens but cannot be read has a bad sector. */
+/** Reads the side files of a store. */
 final class StoreFiles {
   private StoreFiles() {}
 
@@ -19,13 +19,20 @@ final class StoreFiles {
     }
   }
 
-  /** Throws {@link StoreDamagedException} if the read fails. */
+  /**
+   * Throws {@link StoreDamagedException} for a bad sector: two reads fail, although the disk
+   * answers between them. Any other failure must not cause a rebuild.
+   */
   static byte[] readContent(FileHandle file) throws IOException {
-    byte[] content = new byte[Math.toIntExact(file.getStat().size())];
-    try {
-      return Arrays.copyOf(content, file.readBytes(0, content, 0, content.length));
-    } catch (IOException e) {
-      throw new StoreDamagedException("a read has failed: " + e.getMessage(), e);
+    for (boolean isRetry = false; ; isRetry = true) {
+      byte[] content = new byte[Math.toIntExact(file.getStat().size())];
+      try {
+        return Arrays.copyOf(content, file.readBytes(0, content, 0, content.length));
+      } catch (IOException e) {
+        if (isRetry) {
+          throw new StoreDamagedException("a read has failed twice: " + e.getMessage(), e);
+        }
+      }
     }
   }
 }
