@@ -10,6 +10,8 @@ identity, so `RootMarker.verifyMarker` passes. Only the poll of `HardLinkPoller`
 watch for `.flette` alone, and takes its cookie as proof that all events have arrived. Nothing reacts to the new mount ID, so only the 256 polled files sync
 until the next full scan, within 4 hours.
 
-**Fix.** Open.
+**Fix.** Each flush and each poll registers the root again. If inotify then watches another directory, the watcher reports lost events, and the full scan renews all watches.
+
+**Cost.** One system call per wait and per 10 s.
 
 **Tests.** `replugged_disk_hides_saves.py`.

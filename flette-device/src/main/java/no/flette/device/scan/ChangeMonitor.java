@@ -114,6 +114,7 @@ public final class ChangeMonitor implements Closeable {
             Lane.INTERACTIVE,
             () -> {
               context.workingCopy().verifyRoot();
+              watcher.addDirectory("");
               watcher.addDirectory(COOKIE_DIRECTORY);
               context.getFileSystem().openFile(cookie, FileSystem.OpenMode.CREATE_NEW).close();
               context.getFileSystem().deleteFile(cookie);
@@ -235,8 +236,18 @@ public final class ChangeMonitor implements Closeable {
         POLL_INTERVAL,
         () -> {
           startFullScanIfDue();
+          renewRootWatch();
           scheduler.observeFuture(pollFiles(POLL_INTERVAL.dividedBy(2)), _ -> schedulePoll());
         });
+  }
+
+  /** Finds a root that was mounted again. The scans report a missing root and the watch limit. */
+  private void renewRootWatch() {
+    Scheduler scheduler = context.getScheduler();
+    scheduler.observeFuture(
+        Workers.runAction(scheduler, Lane.INTERACTIVE, () -> watcher.addDirectory("")),
+        _ -> {},
+        _ -> {});
   }
 
   /** Uses the uptime, because a timer does not count the time that the machine is suspended. */

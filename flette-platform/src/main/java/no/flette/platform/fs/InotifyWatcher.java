@@ -77,7 +77,10 @@ final class InotifyWatcher implements Watcher {
 
   @Override
   public void addDirectory(String path) throws IOException {
-    watches.addWatch(path);
+    if (watches.addWatch(path) && path.isEmpty()) {
+      // A lazy unmount sends no event, and leaves all watches on the former file system.
+      batcher.addEvents(List.of(EventBatcher.OVERFLOW));
+    }
   }
 
   /** Only signals the reader thread, because closing an inotify descriptor takes milliseconds. */

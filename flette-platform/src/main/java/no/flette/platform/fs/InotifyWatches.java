@@ -41,10 +41,11 @@ final class InotifyWatches {
     this.eventMask = eventMask;
   }
 
-  void addWatch(String path) throws IOException {
+  /** Returns whether the watch replaces that of another directory at {@code path}. */
+  boolean addWatch(String path) throws IOException {
     try (var _ = acquireLock(lock.readLock())) {
       if (tryRecordWatch(createWatch(path))) {
-        return;
+        return false;
       }
     }
     // A directory has moved. Only an addition that overlaps no other is sure to be the newest.
@@ -56,6 +57,7 @@ final class InotifyWatches {
         removeWatch(replaced);
       }
       recordWatch(watch);
+      return replaced != null;
     }
   }
 

@@ -30,7 +30,8 @@ public interface Watcher extends Closeable {
   record Event(Kind kind, String path) {}
 
   /**
-   * Registers a directory until it is deleted or moved. Idempotent and thread-safe.
+   * Registers a directory until it is deleted or moved. Idempotent and thread-safe. If the root is
+   * registered again and is another directory by then, an {@link Kind#OVERFLOW} follows.
    *
    * @throws IOException if the directory is missing or the watch limit is reached
    */
