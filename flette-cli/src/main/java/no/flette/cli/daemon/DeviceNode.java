@@ -142,6 +142,15 @@ public record DeviceNode(
                 new FolderPath(request.getParameter("folder"), request.getParameter("path"))));
     routes.put("POST reload", reloader);
     routes.put("POST folder/selection", reloader::selectDirectory);
+    if (isSuspended) {
+      routes.put(
+          "POST files/free",
+          _ -> {
+            requestRestart();
+            throw new IOException(
+                "the disk is full; the folders are being opened to free space, so try again");
+          });
+    }
     for (String route : List.of("POST pause", "POST resume")) {
       routes.computeIfPresent(
           route,
@@ -161,7 +170,7 @@ public record DeviceNode(
             : "device syncing folders " + String.join(", ", roots.keySet()));
   }
 
-  /** Opens the folders even on a full disk, because a new selection may free space. */
+  /** Opens the folders even on a full disk, because a new selection or {@code free} makes room. */
   private void requestRestart() {
     successor.complete(() -> {
       HomeReserve.releaseForIndexes(home);
