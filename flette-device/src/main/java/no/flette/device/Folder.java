@@ -128,7 +128,7 @@ final class Folder implements Closeable {
         .environment()
         .scheduler()
         .observeFuture(
-            new IndexRecovery(shared.environment(), root, access)
+            new IndexRecovery(shared.environment(), root, access, shared.deviceName())
                 .replayIfLost(index, this::replaceIndex),
             _ -> openWorkingCopy(),
             error -> retryLater(error, this::openFolder));
@@ -154,7 +154,7 @@ final class Folder implements Closeable {
     RecoveryJournal opened = new RecoveryJournal(scheduler, root, access.name(), index.getMirror());
     journal = opened;
     scheduler.observeFuture(
-        new FolderOpener(shared.environment(), root, access, index, opened)
+        new FolderOpener(shared.environment(), root, access, shared.deviceName(), index, opened)
             .openWorkingCopy(reason -> problem = reason),
         this::applyFormerSelections,
         error -> {

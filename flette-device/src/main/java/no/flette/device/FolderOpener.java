@@ -9,6 +9,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
+import no.flette.core.DotSet;
 import no.flette.core.PathKeys;
 import no.flette.device.disk.DisplacedName;
 import no.flette.device.disk.MarkerNames;
@@ -21,6 +22,7 @@ import no.flette.device.disk.RootMarker;
 import no.flette.device.disk.SharedFileSystem;
 import no.flette.device.disk.WorkingCopy;
 import no.flette.device.index.FolderIndex;
+import no.flette.device.index.local.PreviousIndex;
 import no.flette.device.index.merged.IndexMetadata;
 import no.flette.device.index.rows.SpooledFile;
 import no.flette.device.journal.RecoveryJournal;
@@ -31,6 +33,7 @@ import no.flette.device.recovery.MarkerRotation;
 import no.flette.device.recovery.PreviousState;
 import no.flette.device.recovery.RestoreCompletion;
 import no.flette.device.recovery.RestoredEntries;
+import no.flette.device.recovery.RootTraits;
 import no.flette.grid.trust.FolderAccess;
 import no.flette.platform.Environment;
 import no.flette.platform.Lane;
@@ -48,6 +51,7 @@ final class FolderOpener {
   private final Scheduler scheduler;
   private final FileSystem root;
   private final FolderAccess folder;
+  private final String deviceName;
   private final FolderIndex index;
   private final IndexMetadata metadata;
   private final RecoveryJournal journal;
@@ -57,6 +61,7 @@ final class FolderOpener {
       Environment environment,
       FileSystem root,
       FolderAccess folder,
+      String deviceName,
       FolderIndex index,
       RecoveryJournal journal) {
     this.journal = journal;
@@ -64,6 +69,7 @@ final class FolderOpener {
     this.scheduler = environment.scheduler();
     this.root = root;
     this.folder = folder;
+    this.deviceName = deviceName;
     this.index = index;
     this.metadata = index.getMetadata();
   }
@@ -142,24 +148,46 @@ final class FolderOpener {
   /** The previous journal stays until the index durably has what the rebuild needs from it. */
   private CompletableFuture<WorkingCopy> rebuildIndex(
       RootEvidence evidence, @Nullable StoredJournal stored) {
-    return scheduler
-        .offloadWork(Lane.INTERACTIVE, () -> PreviousState.readState(root, stored))
-        .thenCompose(previous -> {
-          String newName = createMarkerName(evidence);
-          List<String> delayedPaths = listDelayedPaths();
-          boolean isOutdated = stored != null && stored.hasLostTransactions(evidence);
-          resetIndex(
-              evidence,
-              isOutdated ? previous.keepIgnoreRows() : previous,
-              stored != null && !isOutdated);
-          return rotateMarker(evidence, false, newName, delayedPaths);
-        })
+    return (canKeepLog(evidence)
+            ? index.clearLocalFiles(scheduler)
+            : CompletableFuture.<Void>completedFuture(null))
+        .thenCompose(_ ->
+            scheduler.offloadWork(Lane.INTERACTIVE, () -> RootTraits.readTraits(root, folder.id())))
+        .thenCompose(traits ->
+            scheduler
+                .offloadWork(Lane.INTERACTIVE, () -> PreviousState.readState(root, stored))
+                .thenCompose(previous -> {
+                  String newName = createMarkerName(evidence);
+                  List<String> delayedPaths = listDelayedPaths();
+                  boolean isOutdated = stored != null && stored.hasLostTransactions(evidence);
+                  resetIndex(
+                      evidence,
+                      isOutdated ? previous.keepIgnoreRows() : previous,
+                      traits,
+                      stored != null && !isOutdated,
+                      stored != null
+                          && stored
+                              .getRootBinding()
+                              .isForeign(deviceName, metadata.getRootBinding()));
+                  return rotateMarker(evidence, false, newName, delayedPaths);
+                }))
         .thenCompose(workingCopy -> storeListing(evidence, stored).thenApply(_ -> workingCopy))
         .thenCompose(workingCopy ->
             journal
                 .startMirroring()
                 .thenCompose(_ -> syncListing())
                 .thenApply(_ -> startMaintenance(workingCopy)));
+  }
+
+  /**
+   * The files of a whole copy can be matched without the servers, so that later changes have their
+   * bases.
+   */
+  private boolean canKeepLog(RootEvidence evidence) {
+    return evidence.isCurrentCopyOf(metadata.getRootBinding())
+        && !metadata.isRejected()
+        && !metadata.isRebuilding()
+        && !metadata.isAwaitingLog();
   }
 
   private CompletableFuture<Void> storeListing(
@@ -221,9 +249,22 @@ final class FolderOpener {
 
   /**
    * {@code hasWholeJournal} shows, beside a lost index, that the root is a copy: it was not
-   * replayed.
+   * replayed. {@code isForeign} shows that it is the backup of another device.
    */
-  private void resetIndex(RootEvidence evidence, PreviousState previous, boolean hasWholeJournal) {
+  private void resetIndex(
+      RootEvidence evidence,
+      PreviousState previous,
+      RootTraits traits,
+      boolean hasWholeJournal,
+      boolean isForeign) {
+    boolean isIndexLost = metadata.getRootMarkers().isEmpty();
+    // The logs of earlier releases have no knowledge.
+    DotSet knowledge =
+        previous.index().knowledge().isEmpty()
+                && evidence.isCurrentCopyOf(metadata.getRootBinding())
+                && !metadata.isRebuilding()
+            ? index.getKnowledge()
+            : previous.index().knowledge();
     boolean isRejected = metadata.isRejected() && evidence.findRestoreSign(metadata).isEmpty();
     boolean isWholeCopy = evidence.isCurrentCopyOf(metadata.getRootBinding());
     boolean isCurrentCopy = isWholeCopy && index.hasOriginalStore();
@@ -242,15 +283,29 @@ final class FolderOpener {
         isRetry
             ? metadata.isJoin()
             : metadata.getRootMarkers().isEmpty() && evidence.markerNames().isEmpty();
-    // The queue of an index that is older than the files lacks the changes that they have.
-    index.resetIndex(
-        /* keepsQueue= */ isRetry
-            || isRejected
-            || isWholeCopy
-            || (!metadata.getRootMarkers().isEmpty() && evidence.isOlderThan(metadata)));
+    if (canKeepLog(evidence)) {
+      index.resetLocalState();
+    } else {
+      // The queue of an index that is older than the files lacks the changes that they have.
+      index.resetIndex(
+          /* keepsQueue= */ isRetry
+              || isRejected
+              || isWholeCopy
+              || isForeign
+              || (!metadata.getRootMarkers().isEmpty() && evidence.isOlderThan(metadata)));
+    }
     metadata.startRebuild(isRootIntact, isCurrentCopy, isJoin, startMillis);
 
-    index.getJournal().setPreviousIndex(previous.index());
+    if (isForeign) {
+      metadata.markLaterRecords();
+    }
+    index
+        .getJournal()
+        .setPreviousIndex(
+            new PreviousIndex(
+                traits.appendMarkers(previous.index().shownRecords(), isIndexLost, isWholeCopy),
+                previous.index().modifiedMillis(),
+                knowledge));
     if (index.getIgnoreTable().isEmpty()) {
       index.getIgnoreTable().importRows(previous.ignoreRows());
     }
@@ -308,6 +363,7 @@ final class FolderOpener {
         .thenApply(workingCopy -> {
           RootMarker marker = workingCopy.marker();
           metadata.setRootMarkers(List.of(newName));
+          metadata.setDeviceName(deviceName);
           metadata.setChangeCount(marker.getDurableChangeCount());
           metadata.setRootIdentity(marker.getIdentity());
           metadata.setShownLogSize(IndexMetadata.UNKNOWN_SIZE);

@@ -4,6 +4,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
+import no.flette.device.capture.LegacyChanges;
 import no.flette.device.engine.FolderEngine;
 import no.flette.device.index.FolderIndex;
 import no.flette.device.index.rows.Counter;
@@ -37,6 +38,7 @@ final class IndexRebuild {
   private final FolderEngine engine;
   private final ScanQueue scans;
   private final MatchProposer proposer;
+  private final LegacyChanges legacyChanges;
   private final Supplier<List<BlockedPath>> listUnsaved;
 
   private final CompletableFuture<Void> rebuilt = new CompletableFuture<>();
@@ -58,6 +60,7 @@ final class IndexRebuild {
     this.engine = engine;
     this.scans = scans;
     this.listUnsaved = listUnsaved;
+    this.legacyChanges = engine.createLegacyChanges(rebuild);
 
     this.proposer = new MatchProposer(context, rebuild, engine, search);
   }
@@ -153,8 +156,15 @@ final class IndexRebuild {
     boolean isEmpty =
         !proposer.needsSearch()
             && (index.getCount(Counter.PUBLISHED) == 0 || !index.getMetadata().isRebuilding());
-    return (isEmpty ? CompletableFuture.<Void>completedFuture(null) : matchFiles())
+    return captureLegacyChanges()
+        .thenCompose(_ -> isEmpty ? CompletableFuture.<Void>completedFuture(null) : matchFiles())
         .thenCompose(_ -> finishRoots(roots));
+  }
+
+  private CompletableFuture<Void> captureLegacyChanges() {
+    return legacyChanges.isPending()
+        ? legacyChanges.captureChanges().thenRun(this::finishReplay)
+        : CompletableFuture.completedFuture(null);
   }
 
   /**
@@ -224,7 +234,7 @@ final class IndexRebuild {
   }
 
   private void finishReplay() {
-    if (rebuild.replay().isHidingVersions()) {
+    if (rebuild.replay().isHidingVersions() && !legacyChanges.isPending()) {
       rebuild.replay().finishReplay();
       engine.requestSweep(Generations.OLDEST);
     }

@@ -61,6 +61,9 @@ final class LogReceiver implements FolderLog.Listener {
     replay.addSegment(segment, isLive);
     mergeSegment(committed, isLive);
     if (isForgotten) {
+      index
+          .getMetadata()
+          .setForgottenDots(index.getMetadata().getForgottenDots().computeUnion(segment.getDots()));
       engine.getForgottenOperations().removePublished(committed);
     }
   }
@@ -139,6 +142,7 @@ final class LogReceiver implements FolderLog.Listener {
   }
 
   private void installCheckpoint(List<String> savedPaths) {
+    index.getMetadata().setForgottenDots(DotSet.EMPTY);
     engine.getQueue().getLegacyKeeps().requestPass();
     context.filterLoader().observeCheckpoint();
     for (String path : savedPaths) {

@@ -244,7 +244,7 @@ public final class RootMarker {
         : new RootIdentity(stat.inode(), stat.changeNanos(), fileSystem.readBirthNanos(path));
   }
 
-  private static String getIdentityPath(FolderId folderId) {
+  public static String getIdentityPath(FolderId folderId) {
     return getPath("identity-" + folderId);
   }
 

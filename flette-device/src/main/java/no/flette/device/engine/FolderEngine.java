@@ -10,6 +10,7 @@ import no.flette.core.Segment;
 import no.flette.device.capture.BlockedTargets;
 import no.flette.device.capture.DetectionBarrier;
 import no.flette.device.capture.IgnoredTrees;
+import no.flette.device.capture.LegacyChanges;
 import no.flette.device.capture.PreexistingFiles;
 import no.flette.device.capture.RecreatedDirectories;
 import no.flette.device.capture.RenameDetector;
@@ -482,6 +483,10 @@ public final class FolderEngine {
   public void captureUnrecordedRename(
       String sourcePath, String targetPath, List<String> reusedPaths) {
     components.captures.captureProjectedRename(sourcePath, targetPath, reusedPaths);
+  }
+
+  public LegacyChanges createLegacyChanges(Rebuild rebuild) {
+    return new LegacyChanges(context, rebuild, components.captures);
   }
 
   /** Publishes the unmatched file at {@code path}, which is {@code copy} of an unknown owner. */

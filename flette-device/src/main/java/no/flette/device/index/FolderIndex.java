@@ -9,6 +9,7 @@ import java.io.IOException;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
@@ -72,6 +73,8 @@ import org.jspecify.annotations.Nullable;
  * <p>Its entries have the projection of the merged state and the queue, and the local files.
  */
 public final class FolderIndex implements FolderState, Closeable {
+  private static final int CLEARED_PAGE_SIZE = 256;
+
   /** Converts the rows of an earlier format, as the last step of opening an index. */
   public interface Migration {
     void migrateIndex(
@@ -598,6 +601,31 @@ public final class FolderIndex implements FolderState, Closeable {
     catalog.invalidateQueries();
     knowledgeTable.clearCache();
     metadata.resetValues();
+  }
+
+  /** Removes the local file of every entry, in several tasks. */
+  public CompletableFuture<Void> clearLocalFiles(Executor executor) {
+    return new IndexCursor(this, CLEARED_PAGE_SIZE)
+        .visitEntries(
+            executor,
+            () -> true,
+            entry -> {
+              if (entry.local() != null) {
+                setLocal(entry.path(), null);
+              }
+            });
+  }
+
+  /**
+   * Like {@link #resetIndex}, but keeps the merged state and the queue. Call after {@link
+   * #clearLocalFiles}.
+   */
+  public void resetLocalState() {
+    Stream.of(Table.values())
+        .filter(table -> table.getRole() == Table.Role.STATE)
+        .forEach(table -> table.clearRows(store));
+    unmatchedCopies.clearCopies();
+    metadata.resetRootValues(/* keepsLog= */ true);
   }
 
   @Override

@@ -140,7 +140,12 @@ public final class ProbeSteps {
   private LocalFile addMissingPermissions(String diskPath, FileStat stat, LocalFile matched)
       throws IOException {
     Version version = matched.version();
-    int versionBits = version == null ? 0 : version.item().permissions().bits();
+    // A directory that only its descendants imply has permissions, but no version.
+    int versionBits =
+        (version == null
+                ? matched.view().selectDirectories().getPermissions()
+                : version.item().permissions())
+            .bits();
     if ((versionBits & ~stat.permissions().bits()) == 0) {
       return matched;
     }

@@ -18,9 +18,11 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Replaces a lost or outdated index by the recovery journal, if that describes the working copy. If
- * it describes the original of a copy, the rebuild that follows keeps only its queue.
+ * it describes the original of a copy, the rebuild that follows keeps only its queue. The copy of
+ * another device's queue is not replayed, since nothing would show what that device has published.
  */
-public record IndexRecovery(Environment environment, FileSystem root, FolderAccess folder) {
+public record IndexRecovery(
+    Environment environment, FileSystem root, FolderAccess folder, String deviceName) {
   private record Source(StoredJournal journal, boolean isOriginal) {}
 
   /**
@@ -48,7 +50,9 @@ public record IndexRecovery(Environment environment, FileSystem root, FolderAcce
     return Optional.ofNullable(StoredJournal.readJournal(root))
         .map(journal -> new Source(journal, journal.describesRoot(evidence)))
         .filter(source ->
-            source.isOriginal() || evidence.isCurrentCopyOf(source.journal().getRootBinding()));
+            source.isOriginal()
+                || (evidence.isCurrentCopyOf(source.journal().getRootBinding())
+                    && !source.journal().getRootBinding().isForeign(deviceName, binding)));
   }
 
   private CompletableFuture<Void> replayJournal(

@@ -53,9 +53,7 @@ public final class EditMatcher {
   /** Reports a version of the history that {@code path} may have shown, as the view of its node. */
   public void addVersion(String path, PathView view) {
     Version version = view.listVersions().getFirst();
-    if (!index.getMetadata().isRestore()
-        && records.wasShowing(path, version.dot())
-        && !rebuild.records().isReplaced(path)) {
+    if (records.wasShowing(path, version.dot()) && !rebuild.records().isReplaced(path)) {
       LocalFile file = index.getEntry(path).local();
       StoredNode node =
           file != null && file.hasUnknownBase() ? index.findNode(version.node()) : null;
@@ -132,6 +130,7 @@ public final class EditMatcher {
     FileStat stat = file.snapshot().stat();
     long modifiedMillis = TimeUnit.NANOSECONDS.toMillis(stat.modifiedNanos());
     if (records.hasQueuedSave(path, file.snapshot())
+        || (stat.size() > 0 && rebuild.records().hasRemovedContent(file.snapshot().hash()))
         || (index.getMetadata().isRootIntact()
             && modifiedMillis > index.getMetadata().getRebuildStartMillis())) {
       return false;

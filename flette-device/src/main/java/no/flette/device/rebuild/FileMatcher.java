@@ -15,6 +15,7 @@ import no.flette.core.Hash;
 import no.flette.core.Item;
 import no.flette.core.PathKeys;
 import no.flette.core.PathView;
+import no.flette.core.Permissions;
 import no.flette.core.Version;
 import no.flette.device.index.FolderIndex;
 import no.flette.device.index.rows.Entry;
@@ -23,6 +24,7 @@ import no.flette.device.index.rows.RootIdentity;
 import no.flette.device.index.rows.Snapshot;
 import no.flette.device.index.rows.StoredNode;
 import no.flette.device.reconcile.Step;
+import no.flette.device.recovery.RootTraits;
 import no.flette.device.recovery.ShownVersion;
 import org.jspecify.annotations.Nullable;
 
@@ -62,7 +64,9 @@ public final class FileMatcher {
     LocalFile file = entry.local();
     if (file == null || !file.hasUnknownBase() || index.isProjecting(entry.path())) {
       return null;
-    } else if (replay.isHidingVersions() && records.getTable().hasMoveRecord(entry)) {
+    } else if (replay.isHidingVersions()
+        && !index.getMetadata().hasKeptLog()
+        && records.getTable().hasMoveRecord(entry)) {
       return null; // The replay may be passing a state that had the file at this path before.
     } else if (file.isDirectory() && !entry.view().listDirectories().isEmpty()) {
       PathView view = entry.view().selectDirectories();
@@ -89,9 +93,18 @@ public final class FileMatcher {
    * record.
    */
   public @Nullable Dot findRecordedBase(String path, LocalFile file) {
-    return index.getMetadata().isJoin() || CopyNames.hasMarker(PathKeys.getName(path))
-        ? null
-        : records.getTable().findDot(path, file.snapshot());
+    if (index.getMetadata().isJoin() || CopyNames.hasMarker(PathKeys.getName(path))) {
+      return null;
+    }
+    Dot dot = records.getTable().findDot(path, file.snapshot());
+    return dot != null
+        ? dot
+        : records.getTable().findDot(path, file.snapshot(), ShownVersion.Kind.MOVED);
+  }
+
+  /** Returns whether the previous index described this root, and no copy of it. */
+  public boolean isOriginalRoot() {
+    return isOriginalRoot;
   }
 
   public void addMove(String sourcePath, String targetPath) {
@@ -242,11 +255,19 @@ public final class FileMatcher {
    * version}, so that the next read publishes a later chmod.
    */
   Snapshot applyRecordedPermissions(String path, Snapshot snapshot, @Nullable Version version) {
-    ShownVersion.Flags flags =
-        isOriginalRoot && version != null ? records.getTable().findFlags(path, version) : null;
-    return flags == null || flags.permissions().isPartial()
-        ? snapshot
-        : snapshot.withPermissions(flags.permissions());
+    ShownVersion.Flags flags = version != null ? records.getTable().findFlags(path, version) : null;
+    if (flags == null || flags.permissions().isPartial()) {
+      return snapshot;
+    } else if (isOriginalRoot) {
+      return snapshot.withPermissions(flags.permissions());
+    }
+    // A copy may have lost permissions, so only a new restriction counts.
+    return records.getTable().hasMarker(RootTraits.Marker.KEPT_MODES)
+            && !index.getMetadata().isJoin()
+            && !flags.permissions().isOwnerOnly()
+        ? snapshot.withPermissions(
+            Permissions.of(snapshot.stat().permissions().bits() & ~Permissions.OWNER_ONLY))
+        : snapshot;
   }
 
   /** Returns whether {@code file} is a directory at a path that a rename has vacated. */
@@ -254,6 +275,19 @@ public final class FileMatcher {
     return file.isDirectory()
         && PathKeys.findAncestor(path, sourcesByTarget::containsValue) != null
         && PathKeys.findAncestor(path, sourcesByTarget::containsKey) == null;
+  }
+
+  /**
+   * Returns whether the directory of {@code entry} was created after the previous index, so that
+   * the dead {@code version} only has its name.
+   */
+  private boolean isUnrecordedDirectory(Entry entry, Version version) {
+    return version.item() instanceof Item.Directory
+        && index.getMetadata().hasKeptLog()
+        && index.getMetadata().isRebuilding()
+        && records.getTable().isComplete()
+        && !isLive(entry, version.dot())
+        && records.getTable().findUncheckedDot(getRecordedPath(entry.path())) == null;
   }
 
   /** Omits a dot that a rename has left live at its old path. */
@@ -309,7 +343,8 @@ public final class FileMatcher {
     if (file != null
         && file.hasUnknownBase()
         && file.snapshot().hasContentOf(version.item())
-        && !isNewDirectory(path, file)) {
+        && !isNewDirectory(path, file)
+        && !isUnrecordedDirectory(entry, version)) {
       if (copy != null && !copy.isIncoming()) {
         conflictCopyDots.add(version.dot());
       }
@@ -328,7 +363,9 @@ public final class FileMatcher {
             && version != null
             && (!version.item().permissions().isOwnerOnly()
                 || file.snapshot().stat().permissions().isOwnerOnly())
-            && version.dot().equals(records.getTable().findDot(entry.path(), snapshot)));
+            && (version.dot().equals(records.getTable().findDot(entry.path(), snapshot))
+                || (file.isRemoved()
+                    && version.dot().equals(findRecordedBase(entry.path(), file)))));
   }
 
   private static boolean isLive(Entry entry, Dot dot) {

@@ -110,7 +110,9 @@ public final class HashingOrder {
   }
 
   private boolean isMerging() {
-    return index.getMetadata().isHashing() && (replay.isRunning() || index.isMergingCheckpoint());
+    return index.getMetadata().isHashing()
+        && ((replay.isRunning() && !index.getMetadata().hasKeptLog())
+            || index.isMergingCheckpoint());
   }
 
   /** Counts an install, or the probe that precedes it. */

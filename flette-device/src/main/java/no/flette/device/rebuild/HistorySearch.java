@@ -36,7 +36,7 @@ import org.slf4j.LoggerFactory;
 
 /** Visits the merged versions of the retained log and of the base checkpoints. Merges nothing. */
 public final class HistorySearch {
-  /** After this many incomplete searches the files are published, which overwrites nothing. */
+  /** After this many incomplete searches any version may be missing, as if it was collected. */
   private static final int MAX_ATTEMPT_COUNT = 16;
 
   private final FolderContext context;
@@ -108,7 +108,7 @@ public final class HistorySearch {
                         "folder {}: existing files were compared with only a part of the history: {}",
                         context.folderName(),
                         error.getMessage());
-                result.complete(startMillis);
+                result.complete(Long.MAX_VALUE);
               }
             });
   }

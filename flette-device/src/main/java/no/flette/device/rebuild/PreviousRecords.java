@@ -2,8 +2,11 @@ package no.flette.device.rebuild;
 
 import java.io.IOException;
 import java.util.BitSet;
+import java.util.HashSet;
+import java.util.Set;
 import no.flette.core.Dot;
 import no.flette.core.DotSet;
+import no.flette.core.Hash;
 import no.flette.device.index.FolderIndex;
 import no.flette.device.index.local.PreviousIndex;
 import no.flette.device.index.rows.Entry;
@@ -16,6 +19,7 @@ public final class PreviousRecords {
   private final FolderIndex index;
   private final DotSet knowledge;
   private final BitSet replacedSlots = new BitSet();
+  private final Set<Hash> removedHashes = new HashSet<>();
   private ShownVersionTable table;
 
   PreviousRecords(FolderIndex index) throws IOException {
@@ -41,6 +45,15 @@ public final class PreviousRecords {
     }
   }
 
+  /** Notes the content of a file whose delete was queued. It may have been renamed over another. */
+  public void addRemovedContent(Hash hash) {
+    removedHashes.add(hash);
+  }
+
+  boolean hasRemovedContent(Hash hash) {
+    return removedHashes.contains(hash);
+  }
+
   boolean isReplaced(String path) {
     return replacedSlots.get(table.findSlot(path));
   }
@@ -54,6 +67,7 @@ public final class PreviousRecords {
                 ? new PreviousIndex(
                     table.encodeShownRecords(replacedSlots), Long.MIN_VALUE, knowledge)
                 : PreviousIndex.UNKNOWN);
+    removedHashes.clear();
     table = hasUnreadRoots ? table : ShownVersionTable.EMPTY;
   }
 

@@ -68,7 +68,13 @@ public final class ForgottenSaves {
               });
     }
     List<LogRecord> records = committed.segment().records();
-    for (int index = 0; index < records.size() && dotsByPath.size() < MAX_PATH_COUNT; index++) {
+    if (dotsByPath.size() >= MAX_PATH_COUNT) {
+      // As after a checkpoint, any file from before this segment may be one of its versions.
+      addUnreadDot(
+          new LatestDot(committed.segment().firstDot(), TimeUnit.NANOSECONDS.toMillis(startNanos)));
+      return;
+    }
+    for (int index = 0; index < records.size(); index++) {
       LogRecord record = records.get(index);
       if (record.change() instanceof Change.Save save) {
         Hash hash = Snapshot.getHash(save.item());
@@ -84,7 +90,13 @@ public final class ForgottenSaves {
   /** Notes the latest dots of a checkpoint that is about to be merged. */
   public void addCheckpoint(Map<String, LatestDot> latestDotsByDevice) {
     LatestDot latest = findForgottenDot(context, latestDotsByDevice);
-    if (latest != null && checkpointDot == null) {
+    if (latest != null) {
+      addUnreadDot(latest);
+    }
+  }
+
+  private void addUnreadDot(LatestDot latest) {
+    if (checkpointDot == null) {
       checkpointDot = latest;
       context
           .getScheduler()
@@ -101,8 +113,8 @@ public final class ForgottenSaves {
   }
 
   /**
-   * Returns whether an earlier run may have published this file as a version that the grid has
-   * collected.
+   * Returns whether an earlier run may have published this file as a version whose segment this run
+   * has not read.
    *
    * @param detectionNanos the monotonic time at which this run found the file
    */
@@ -113,8 +125,7 @@ public final class ForgottenSaves {
         && stat.type() != FileStat.Type.DIRECTORY
         && TimeUnit.NANOSECONDS.toMillis(stat.getLastChangeNanos())
             < checkpointDot.checkpointMillis()
-        && TimeUnit.NANOSECONDS.toMillis(startNanos - stat.getLastChangeNanos())
-            > context.retention().get().toMillis();
+        && predatesRun(stat);
   }
 
   /**
@@ -131,7 +142,12 @@ public final class ForgottenSaves {
   public static @Nullable LatestDot findForgottenDot(
       FolderContext context, Map<String, LatestDot> latestDotsByDevice) {
     LatestDot latest = latestDotsByDevice.get(context.deviceName());
-    return latest != null && isUnknownToDisk(context.index(), latest.dot()) ? latest : null;
+    // The log may have supplied that dot before the checkpoint supplies the earlier ones.
+    return latest != null
+            && (isUnknownToDisk(context.index(), latest.dot())
+                || context.index().getMetadata().getForgottenDots().containsDot(latest.dot()))
+        ? latest
+        : null;
   }
 
   /** A rebuild merges every dot again, so only the knowledge of the previous index tells. */

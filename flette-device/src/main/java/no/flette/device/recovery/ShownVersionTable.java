@@ -244,6 +244,10 @@ public final class ShownVersionTable {
     return findOffset(ShownVersion.fromIdentity(identity).path()) != 0;
   }
 
+  public boolean hasMarker(RootTraits.Marker marker) {
+    return findOffset(marker.path) != 0;
+  }
+
   /** Returns the dot in the record of {@code path}, whatever its kind and content. */
   public @Nullable Dot findUncheckedDot(String path) {
     int offset = findOffset(path);

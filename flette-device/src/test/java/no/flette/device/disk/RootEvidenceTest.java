@@ -50,7 +50,7 @@ class RootEvidenceTest {
     List<String> names =
         List.of(MarkerNames.createName(new FolderId(1), List.of(), new SplittableRandom(1)));
     RootBinding binding =
-        new RootBinding(names, new RootIdentity(7, 1, birthNanos), 0, birthNanos, 8);
+        new RootBinding(names, new RootIdentity(7, 1, birthNanos), 0, birthNanos, 8, "");
     RootEvidence evidence =
         new RootEvidence(
             names,

@@ -12,7 +12,6 @@ import no.flette.platform.fs.FileSystem;
 import no.flette.simulation.FileSystemProfile;
 import no.flette.simulation.SimulatedDisk;
 import no.flette.simulation.SimulatedNode;
-import no.flette.testkit.ExpectedFailure;
 import no.flette.testkit.simulator.FileBackup;
 import no.flette.testkit.simulator.SimulatedCluster;
 import org.junit.jupiter.api.BeforeEach;
@@ -46,7 +45,6 @@ class CollectedQueueScenarioTest extends BaseSpoolScenarioTest {
   }
 
   @Test
-  @ExpectedFailure(messagePart = "\"notes\"=\"queued file\"")
   void backupWithholdsCollectedSavesAfterARecentSaveOfItsDevice() throws IOException {
     var _ = backUpQueuedSaves();
     FileBackup files = new FileBackup(gamma.getDisk());

@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
+import no.flette.core.DotSet;
 import no.flette.device.index.rows.Counter;
 import no.flette.device.index.rows.Entry;
 import no.flette.device.index.rows.RootBinding;
@@ -13,6 +14,7 @@ import no.flette.device.index.store.Transactions;
 import no.flette.device.proto.MetadataProto;
 import no.flette.device.proto.RootIdentityProto;
 import no.flette.grid.format.FormatException;
+import no.flette.grid.format.WireTypes;
 import no.flette.platform.store.KeyValueStore;
 import org.jspecify.annotations.Nullable;
 
@@ -44,6 +46,9 @@ public final class IndexMetadata {
   private long rebuildStartMillis;
   private long replayMillis;
   private long commitCount;
+  private String deviceName = "";
+  private DotSet forgottenDots = DotSet.EMPTY;
+  private boolean hasKeptLog;
   private boolean isRejected;
   private boolean isReplayUnchecked;
   private boolean hasLaterRecords;
@@ -64,6 +69,9 @@ public final class IndexMetadata {
       rootIdentity = RootBinding.fromProto(metadata).identity();
       commitCount = metadata.getCommitCount();
       replayMillis = metadata.getReplayMillis();
+      deviceName = metadata.getDeviceName();
+      forgottenDots = WireTypes.fromProto(metadata.getForgottenDots());
+      hasKeptLog = metadata.getHasKeptLog();
       isRejected = metadata.getIsRejected();
       isReplayUnchecked = metadata.getIsReplayUnchecked();
       hasLaterRecords = metadata.getHasLaterRecords();
@@ -129,7 +137,23 @@ public final class IndexMetadata {
   }
 
   public RootBinding getRootBinding() {
-    return new RootBinding(rootMarkers, rootIdentity, changeCount, markerBirthNanos, markerInode);
+    return new RootBinding(
+        rootMarkers, rootIdentity, changeCount, markerBirthNanos, markerInode, deviceName);
+  }
+
+  public void setDeviceName(String name) {
+    deviceName = name;
+    transactions.markDirty();
+  }
+
+  /** Returns the dots of this device that the index lacked, since the last checkpoint merge. */
+  public DotSet getForgottenDots() {
+    return forgottenDots;
+  }
+
+  public void setForgottenDots(DotSet dots) {
+    forgottenDots = dots;
+    transactions.markDirty();
   }
 
   /** Returns whether the merged state is wrong, so that the index must be rebuilt from the grid. */
@@ -288,7 +312,20 @@ public final class IndexMetadata {
 
   public void resetValues() {
     counts.clear();
+    resetRootValues(/* keepsLog= */ false);
+  }
+
+  /**
+   * Returns whether the last rebuild began with the merged state, and so replays no old segment.
+   */
+  public boolean hasKeptLog() {
+    return hasKeptLog;
+  }
+
+  public void resetRootValues(boolean keepsLog) {
+    hasKeptLog = keepsLog;
     isRejected = false;
+    forgottenDots = DotSet.EMPTY;
     isReplayUnchecked = false;
     hasLaterRecords = false;
     rootIdentity = null;
@@ -320,12 +357,17 @@ public final class IndexMetadata {
             .setRebuildStartMillis(rebuildStartMillis)
             .setReplayMillis(replayMillis)
             .setCommitCount(commitCount)
+            .setDeviceName(deviceName)
+            .setHasKeptLog(hasKeptLog)
             .setIsRejected(isRejected)
             .setIsReplayUnchecked(isReplayUnchecked)
             .setHasLaterRecords(hasLaterRecords)
             .setBootMillis(bootMillis)
             .setUptimeMillis(uptimeMillis)
             .setShownLogSize(shownLogSize);
+    if (!forgottenDots.isEmpty()) {
+      metadata.setForgottenDots(WireTypes.toProto(forgottenDots));
+    }
     if (rootIdentity != null) {
       metadata.setRootIdentity(
           RootIdentityProto.newBuilder()

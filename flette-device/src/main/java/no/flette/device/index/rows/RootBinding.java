@@ -13,13 +13,15 @@ import org.jspecify.annotations.Nullable;
  * @param changeCount the lowest change count
  * @param markerBirthNanos the birth time of the root marker; 0 if unknown
  * @param markerInode its inode; 0 if unknown
+ * @param deviceName the device of the index; empty if unknown
  */
 public record RootBinding(
     List<String> markerNames,
     @Nullable RootIdentity identity,
     long changeCount,
     long markerBirthNanos,
-    long markerInode) {
+    long markerInode,
+    String deviceName) {
   public static RootBinding fromProto(MetadataProto metadata) {
     RootIdentityProto identity = metadata.getRootIdentity();
     return new RootBinding(
@@ -30,6 +32,17 @@ public record RootBinding(
             : null,
         metadata.getChangeCount(),
         metadata.getMarkerBirthNanos(),
-        metadata.getMarkerInode());
+        metadata.getMarkerInode(),
+        metadata.getDeviceName());
+  }
+
+  /**
+   * Returns whether this binding of a journal may be another device's than {@code ownName}. Earlier
+   * releases recorded no name, so only the index {@code own} tells then.
+   */
+  public boolean isForeign(String ownName, RootBinding own) {
+    return deviceName.isEmpty()
+        ? identity != null && own.identity != null && identity.isCopyOf(own.identity)
+        : !deviceName.equals(ownName);
   }
 }

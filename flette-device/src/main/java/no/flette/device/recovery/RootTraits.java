@@ -1,0 +1,69 @@
+package no.flette.device.recovery;
+
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.List;
+import java.util.stream.Stream;
+import no.flette.device.disk.RootMarker;
+import no.flette.grid.FolderId;
+import no.flette.platform.fs.FileStat;
+import no.flette.platform.fs.FileSystem;
+
+/**
+ * What the files in {@code .flette} tell a rebuild besides their records.
+ *
+ * @param hasLegacyLogs whether an earlier release has written them, whose queued deletes and moves
+ *     are records of {@link ShownVersion} instead of operations
+ * @param hasKeptModes whether the root, if it is a copy, was made without restricting every file
+ */
+public record RootTraits(boolean hasLegacyLogs, boolean hasKeptModes) {
+  /** A trait that is stored as a record of the {@link ShownVersionTable}. */
+  public enum Marker {
+    /** The removed records are deletes that the queue lacks. */
+    UNQUEUED_DELETES("/deletes"),
+    /** The moved records are renames that the queue lacks. */
+    UNQUEUED_MOVES("/moves"),
+    /** An owner-only entry is not the work of a copy tool. */
+    KEPT_MODES("/modes");
+
+    final String path;
+
+    Marker(String path) {
+      this.path = path;
+    }
+  }
+
+  /** Blocking. */
+  public static RootTraits readTraits(FileSystem root, FolderId folderId) throws IOException {
+    FileStat identity = root.statPath(RootMarker.getIdentityPath(folderId));
+    return new RootTraits(
+        LegacyLogs.hasLogs(root), identity != null && !identity.permissions().isOwnerOnly());
+  }
+
+  /**
+   * Returns {@code shownRecords} with the markers that apply.
+   *
+   * @param isWholeCopy whether the index is of the same moment as the root. Its migration has
+   *     queued the moves.
+   */
+  public byte[] appendMarkers(byte[] shownRecords, boolean isIndexLost, boolean isWholeCopy) {
+    if (shownRecords.length == 0 || !(isIndexLost || isWholeCopy)) {
+      return shownRecords;
+    }
+    List<ShownVersion> markers =
+        Stream.of(Marker.values())
+            .filter(marker ->
+                switch (marker) {
+                  case UNQUEUED_DELETES -> hasLegacyLogs;
+                  case UNQUEUED_MOVES -> hasLegacyLogs && isIndexLost;
+                  case KEPT_MODES -> hasKeptModes;
+                })
+            .map(marker -> new ShownVersion(marker.path, ShownVersion.Kind.SHOWN, null, null))
+            .toList();
+    byte[] block = ShownVersionTable.encodeBlock(markers);
+    return ByteBuffer.allocate(shownRecords.length + block.length)
+        .put(shownRecords)
+        .put(block)
+        .array();
+  }
+}

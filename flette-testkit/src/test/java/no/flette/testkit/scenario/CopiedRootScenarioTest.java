@@ -1,0 +1,158 @@
+package no.flette.testkit.scenario;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.stream.IntStream;
+import no.flette.core.Permissions;
+import no.flette.simulation.SimulatedDisk;
+import no.flette.testkit.simulator.FileBackup;
+import no.flette.testkit.simulator.SimulatedDevice;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** The working copy of {@code gamma} is replaced by a copy, with or without its index. */
+class CopiedRootScenarioTest extends BaseSpoolScenarioTest {
+  @Test
+  void editFollowsAColleaguesRename() throws IOException {
+    writeFiles(alpha, Map.of("Draft/plan", "plan", "Draft/section", "section", "notes", "notes"));
+    runFor(SETTLE_SECONDS);
+    FileBackup files = new FileBackup(gamma.getDisk());
+    gamma.getNode().restoreStores(gamma.getNode().takeSnapshot());
+    restoreRoot(gamma, files);
+    gamma.writeText("Draft/plan", "edited plan");
+    gamma.writeText("notes", "edited notes");
+    alpha.getDisk().renamePath("Draft", "Final");
+    alpha.getDisk().renamePath("notes", "minutes");
+    alpha.awaitAcknowledged();
+    gamma.startProcess();
+    syncAfterDelay();
+    assertEverywhere(
+        Map.of("Final/plan", "edited plan", "Final/section", "section", "minutes", "edited notes"));
+  }
+
+  @Test
+  void restoredDirectoryGetsItsQueuedRestriction() throws IOException {
+    writeAndSync(alpha, "Payroll/salaries", "first");
+    runFor(SETTLE_SECONDS);
+    FileBackup files = new FileBackup(gamma.getDisk());
+    setPaused(gamma, true);
+    gamma.getDisk().setPermissions("Payroll", Permissions.of(Permissions.OWNER_ONLY));
+    runFor(SETTLE_SECONDS);
+    saveTexts(gamma, "Payroll/salaries", List.of("second"));
+    gamma.getNode().crashNode();
+    files.restoreFiles(true);
+    gamma.getDisk().setPermissions("Payroll", Permissions.DEFAULT);
+    gamma.startProcess();
+    runFor(15);
+    setPaused(gamma, false);
+    syncAfterDelay();
+    assertThat(cluster.getDevices()).allMatch(device -> isOwnerOnly(device, "Payroll"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void restrictionIsPublishedUnlessTheCopyRestrictedEverything(boolean hasUmask)
+      throws IOException {
+    writeFiles(alpha, Map.of("fees", "fees"));
+    runFor(SETTLE_SECONDS);
+    gamma.getNode().crashNode();
+    gamma.getDisk().setPermissions("fees", Permissions.of(Permissions.OWNER_ONLY));
+    restoreRoot(gamma, new FileBackup(gamma.getDisk()));
+    for (String path : hasUmask ? gamma.getDisk().listRecursively().keySet() : Set.<String>of()) {
+      gamma.getDisk().setPermissions(path, Permissions.of(Permissions.OWNER_ONLY));
+    }
+    gamma.startProcess();
+    syncAfterDelay();
+    assertThat(isOwnerOnly(alpha, "fees")).isEqualTo(!hasUmask);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "edit",
+        "delete",
+        "rename",
+        "deleteChild",
+        "reuseName",
+        "renameBack",
+        "renameAndEdit"
+      })
+  void laterChangeOfAnEntryWithAQueuedRenameIsPublished(String change) throws IOException {
+    writeFiles(alpha, Map.of("plan", "plan", "Draft/old", "old", "Draft/kept", "kept"));
+    setPaused(gamma, true);
+    SimulatedDisk disk = gamma.getDisk();
+    disk.renamePath("plan", "ground");
+    disk.renamePath("Draft", "Final");
+    runFor(SETTLE_SECONDS);
+    gamma.getNode().crashNode();
+    restoreRoot(gamma, new FileBackup(disk));
+    gamma.startProcess();
+    runFor(20);
+    switch (change) {
+      case "edit" -> gamma.writeText("ground", "edit");
+      case "delete" -> disk.deleteFile("ground");
+      case "rename" -> disk.renamePath("ground", "north");
+      case "deleteChild" -> disk.deleteFile("Final/old");
+      case "renameBack" -> disk.renamePath("Final", "Draft");
+      case "renameAndEdit" -> {
+        disk.renamePath("Final", "Issued");
+        runFor(SETTLE_SECONDS);
+        gamma.writeText("Issued/kept", "edit");
+      }
+      default -> disk.createDirectory("Draft");
+    }
+    runFor(8);
+    Map<String, String> expectedTexts = gamma.readAllTexts();
+    Set<String> expectedPaths = gamma.listEntries().keySet();
+    setPaused(gamma, false);
+    syncAfterDelay();
+    assertEverywhere(expectedTexts);
+    assertThat(alpha.listEntries().keySet()).isEqualTo(expectedPaths);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void backupOfAnotherDeviceRevertsNothing(boolean hasIndex) throws IOException {
+    writeFiles(alpha, Map.of("plan", "first", "notes", "first", "offer", "offer"));
+    saveTexts(beta, "diary", IntStream.range(0, 30).mapToObj(Integer::toString).toList());
+    setPaused(beta, true);
+    beta.writeText("plan", "second");
+    beta.writeText("notes", "second");
+    beta.getDisk().renamePath("offer", "bid");
+    runFor(SETTLE_SECONDS);
+    Map<String, byte[]> files = BackupScenarioTest.readFiles(beta);
+    setPaused(beta, false);
+    cluster.awaitSynced();
+    alpha.getDisk().deleteFile("notes");
+    alpha.getDisk().deleteFile("bid");
+    writeAndSync(alpha, "plan", "third");
+    gamma.getNode().crashNode();
+    if (!hasIndex) {
+      gamma.getNode().wipeStores();
+    }
+    gamma.getDisk().replaceRoot();
+    for (Map.Entry<String, byte[]> file : files.entrySet()) {
+      gamma.getDisk().writeFile(file.getKey(), file.getValue());
+    }
+    gamma.startProcess();
+    syncAfterDelay();
+    assertEverywhere(Map.of("plan", "third", "diary", "29"));
+  }
+
+  private void restoreRoot(SimulatedDevice device, FileBackup files) throws IOException {
+    runFor(1);
+    device.getDisk().replaceRoot();
+    files.restoreFiles(true);
+    runFor(SETTLE_SECONDS);
+  }
+
+  private static boolean isOwnerOnly(SimulatedDevice device, String path) {
+    return Objects.requireNonNull(device.listEntries().get(path)).permissions().isOwnerOnly();
+  }
+}
