@@ -1,5 +1,9 @@
 package no.flette.device.capture;
 
+import org.jspecify.annotations.Nullable;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -26,6 +30,10 @@ public final class DetectionBarrier {
   /** The changes that wait for the next round, with their tasks. */
   private Map<LocalChange, PathTask> nextTasks = new LinkedHashMap<>();
 
+  /** The installs that wait for the next round or the running one. */
+  private final Set<PathTask> installs = new LinkedHashSet<>();
+
+  private boolean hasListedFolder;
   private long startedRoundCount;
   private long completedRoundCount;
   private boolean isRunning = true;
@@ -37,7 +45,7 @@ public final class DetectionBarrier {
   }
 
   /**
-   * Allows the first round.
+   * Allows the first round. Call once the first scan is requested.
    *
    * @param newFlushEvents completes when every change made before its call has a generation
    */
@@ -45,6 +53,39 @@ public final class DetectionBarrier {
     flushEvents = newFlushEvents;
     isRunning = false;
     scheduleRound();
+    context.getScheduler().observeFuture(
+        context.generations().awaitWork(Generations.Kind.LISTING),
+        _ -> {
+          hasListedFolder = true;
+          table.streamTasks().toList().forEach(this::wakeInstall);
+        });
+  }
+
+  /**
+   * Returns whether the changes from before the start are known, and their renames captured. A
+   * rebuild has no row that it has not compared with the disk.
+   */
+  public boolean hasListedFolder() {
+    return hasListedFolder || context.index().getMetadata().isRebuilding();
+  }
+
+  /**
+   * Returns a generation that has every change from before the first call for the step of {@code
+   * task}. Until those are listed it returns null, and wakes the task afterwards.
+   */
+  public @Nullable Long requestGeneration(PathTask task) {
+    if (context.index().getMetadata().isHashing()) {
+      return context.getGeneration(); // The listings of a rebuild wait for the installs.
+    } else if (task.install.listedGeneration == null && installs.add(task)) {
+      scheduleRound();
+    }
+    return task.install.listedGeneration;
+  }
+
+  private void wakeInstall(PathTask task) {
+    if (task.isWaitingFor(WaitCondition.CAPTURE)) {
+      table.wakeTask(task);
+    }
   }
 
   boolean hasPassed(LocalChange change) {
@@ -62,7 +103,7 @@ public final class DetectionBarrier {
   }
 
   private void scheduleRound() {
-    if (!isRunning && !nextTasks.isEmpty()) {
+    if (!isRunning && !(nextTasks.isEmpty() && installs.isEmpty())) {
       isRunning = true;
       context.getScheduler().executeDeferred(this::runRound);
     }
@@ -71,8 +112,8 @@ public final class DetectionBarrier {
   private void runRound() {
     Map<LocalChange, PathTask> tasks = nextTasks;
     nextTasks = new LinkedHashMap<>();
-    startedRoundCount++;
-    CompletableFuture<Void> listed =
+    List<PathTask> roundInstalls = List.copyOf(installs);
+ startedRoundCount++; CompletableFuture<Long> listed =
         flushEvents
             .get()
             .thenCompose(_ -> {
@@ -83,14 +124,14 @@ public final class DetectionBarrier {
                           : ScanQueue.ChangeType.ABSENT)
                   .distinct()
                   .forEach(scans::repeatDeferredScans);
-              return context.generations().awaitWork(Generations.Kind.LISTING);
-            });
+              long generation = context.getGeneration();
+ return context.generations().awaitWork(Generations.Kind.LISTING).thenApply(_ -> generation); });
     context
         .getScheduler()
         .observeFuture(
             listed,
-            _ -> {
-              completedRoundCount++;
+            generation -> { completedRoundCount++;
+ for (PathTask install : roundInstalls) { installs.remove(install); install.install.listedGeneration = generation; wakeInstall(install); }
               tasks.values().stream()
                   .filter(task -> task.isWaitingFor(WaitCondition.DETECTION_BARRIER))
                   .forEach(table::wakeTask);

@@ -1,5 +1,6 @@
 package no.flette.device.engine;
 
+import no.flette.device.install.UncapturedChanges;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -61,6 +62,7 @@ final class StepRunner {
   private final Commands commands;
   private final FactReader factReader;
   private final MoveView moveView;
+ private final UncapturedChanges uncapturedChanges;
   private final IndexSweep sweep;
   private final ReadSteps reads;
   private final PublishSteps publications;
@@ -119,7 +121,8 @@ final class StepRunner {
             components.suspensions,
             components.contentLinks,
             context.index());
-    this.sweep = new IndexSweep(context, table, components.plans, components.rebuild);
+    this.uncapturedChanges = new UncapturedChanges(context, table, components.scans, components.suspensions, components.barrier);
+ this.sweep = new IndexSweep(context, table, components.plans, components.rebuild);
     this.reads =
         new ReadSteps(
             context,
@@ -298,16 +301,23 @@ final class StepRunner {
     }
     InstallFacts facts = install.readFacts();
     Step planStep = InstallRules.decidePlanStep(facts);
-    return planStep != null
-        ? planStep
-        : InstallRules.decideOperationStep(facts, install.readOperationFacts());
+    Step step = planStep != null ? planStep : InstallRules.decideOperationStep(facts, install.readOperationFacts());
+    InstallFacts.Uncaptured change =
+        switch (step) {
+          case Step.Fetch _, Step.Swap _, Step.Move _ ->
+              uncapturedChanges.findChange(task, Objects.requireNonNull(facts.operation()));
+          case Step.DetachDirectory _ -> uncapturedChanges.findNewEntry(task);
+          default -> null;
+        };
+    if (change != null) {
+      return InstallRules.decideCaptureWait(facts, change);
+    }
+    task.install.listedGeneration = null;
+    return step;
   }
 
   private InstallView createInstallView(PathTask task, Entry entry) {
-    return new InstallView(
-        context,
-        table,
-        components.scans,
+    return new InstallView(context, table,
         components.localRows,
         components.plans,
         components.queue,

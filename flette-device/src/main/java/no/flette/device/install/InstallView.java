@@ -16,7 +16,6 @@ import no.flette.device.index.rows.LocalFile;
 import no.flette.device.queue.OperationQueue;
 import no.flette.device.reconcile.InstallFacts;
 import no.flette.device.reconcile.InstallFacts.Children;
-import no.flette.device.reconcile.InstallFacts.DirectoryMove;
 import no.flette.device.reconcile.InstallFacts.Download;
 import no.flette.device.reconcile.InstallFacts.Move;
 import no.flette.device.reconcile.InstallFacts.Parent;
@@ -39,7 +38,6 @@ import org.jspecify.annotations.Nullable;
 /** Reads the {@link InstallFacts} and {@link OperationFacts} of one task. */
 public final class InstallView {
   private final FolderContext context;
-  private final ScanQueue scans;
   private final LocalRows localRows;
   private final PathPlans plans;
   private final OperationQueue queue;
@@ -58,7 +56,6 @@ public final class InstallView {
   public InstallView(
       FolderContext context,
       PathTable table,
-      ScanQueue scans,
       LocalRows localRows,
       PathPlans plans,
       OperationQueue queue,
@@ -66,7 +63,6 @@ public final class InstallView {
       PathTask task,
       Entry entry) {
     this.context = context;
-    this.scans = scans;
     this.localRows = localRows;
     this.plans = plans;
     this.queue = queue;
@@ -110,7 +106,7 @@ public final class InstallView {
         isOptional(localState) && isRequired(),
         index.isProjecting(task.path),
         index.hasDeparted(entry.local()),
-        readDirectoryMove());
+        isLeftoverDirectory());
   }
 
   /** Requires an operation. */
@@ -158,16 +154,10 @@ public final class InstallView {
         || (entry.local() == null && index.getDirectoryDigest(task.path) != 0);
   }
 
-  private DirectoryMove readDirectoryMove() {
-    boolean losesNode =
-        task.install.hasFailed(Outcome.Kind.NOT_EMPTY)
-            || (operation != null
-                && operation.dropsDirectoryNode()
-                && !operation.removesDirectory());
-    if (!losesNode || !entry.isLocalDirectory() || index.findTarget(task.path) == null) {
-      return DirectoryMove.NONE;
-    }
-    return hasUncapturedEntries() ? DirectoryMove.AWAITING_CAPTURE : DirectoryMove.CAPTURED;
+  private boolean isLeftoverDirectory() {
+    return task.install.hasFailed(Outcome.Kind.NOT_EMPTY)
+        && entry.isLocalDirectory()
+        && index.findTarget(task.path) != null;
   }
 
   private Move getMove() {
@@ -296,13 +286,6 @@ public final class InstallView {
     return new Children(isEmpty, pendingPaths);
   }
 
-  private boolean hasUncapturedEntries() {
-    return scans.hasPendingListings()
-        || table.listTreeTasks(task.path).stream()
-            .filter(descendant -> descendant.change != null)
-            .map(descendant -> index.getEntry(descendant.path))
-            .anyMatch(changed -> changed.local() == null || changed.local().hasUnknownBase());
-  }
 
   private Download getDownload() {
     if (task.install.isDownloading) {

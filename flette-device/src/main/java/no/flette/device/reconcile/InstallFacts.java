@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  * @param isProjecting whether the index is still moving the descendants of a directory to or from
  *     the path
  * @param hasDepartedFile whether the local file was renamed or deleted in a segment that is missing
- * @param directoryMove set only if the directory stays while it loses a node
+ * @param isLeftoverDirectory whether the directory is not empty, and its node has another path
  */
 public record InstallFacts(
     String path,
@@ -29,7 +29,7 @@ public record InstallFacts(
     boolean isRequired,
     boolean isProjecting,
     boolean hasDepartedFile,
-    DirectoryMove directoryMove) {
+    boolean isLeftoverDirectory) {
   /**
    * The last of {@code count} consecutive failures.
    *
@@ -37,13 +37,16 @@ public record InstallFacts(
    */
   public record Failure(Outcome outcome, int count, boolean isFresh) {}
 
-  /** Whether a node of the local directory is shown at another path. */
-  public enum DirectoryMove {
-    NONE,
-    /** It is, and the directory may have new entries that are not captured yet. */
-    AWAITING_CAPTURE,
-    /** It is, and all entries of the directory are captured. */
-    CAPTURED
+  /** An action of the user that must be captured before an operation. */
+  public sealed interface Uncaptured {
+    /** The scans that may find one have not ended. */
+    record Unlisted() implements Uncaptured {}
+
+    /** The entry at {@code path} is being renamed, deleted or replaced. */
+    record Removal(String path, boolean isStalled) implements Uncaptured {}
+
+    /** The directory has a new entry at {@code path}. */
+    record NewEntry(String path, boolean isStalled) implements Uncaptured {}
   }
 
   /** Whether the name of an unscanned path exists on disk. */

@@ -24,7 +24,11 @@ public final class InstallRules {
   /** For how long after a merged rename a new entry of the old directory still follows it. */
   private static final Duration DETACH_DELAY = Duration.ofSeconds(1);
 
-  private static final Duration CAPTURE_POLL_INTERVAL = Duration.ofMillis(100);
+  /** A wait for a local change is reported after this long. It has no timeout. */
+  private static final Duration CAPTURE_REPORT_DELAY = Duration.ofSeconds(30);
+
+  private static final Duration MIN_CAPTURE_POLL_INTERVAL = Duration.ofMillis(100);
+  private static final Duration MAX_CAPTURE_POLL_INTERVAL = Duration.ofSeconds(2);
 
   private static final Duration RELEASE_POLL_INTERVAL = Duration.ofMillis(500);
 
@@ -108,12 +112,6 @@ public final class InstallRules {
       prerequisite = decideCreation(facts, operation, details.creation());
     } else if (prerequisite == null && details.children() != null) {
       prerequisite = decideChildren(details.children());
-    } else if (prerequisite == null
-        && operation.dropsDirectoryNode()
-        && facts.age().compareTo(OWNER_CHANGE_TIMEOUT) < 0
-        && facts.directoryMove() == InstallFacts.DirectoryMove.AWAITING_CAPTURE) {
-      // Those entries were created in the renamed directory, and not in its successor.
-      prerequisite = new Step.Wait(WaitCondition.OWNER_CHANGE, CAPTURE_POLL_INTERVAL);
     }
     if (prerequisite == null && move instanceof InstallFacts.Move.Incoming incoming) {
       prerequisite = decideMove(facts, incoming);
@@ -121,14 +119,42 @@ public final class InstallRules {
     return prerequisite != null ? prerequisite : decideExecution(details, operation);
   }
 
+  /** Returns the wait that replaces any step that would change a row before {@code change}. */
+  public static Step decideCaptureWait(InstallFacts facts, InstallFacts.Uncaptured change) {
+    return switch (change) {
+      case InstallFacts.Uncaptured.Unlisted _ ->
+          awaitCapture(facts, List.of(), "the scan for local changes", /* isStalled= */ false);
+      case InstallFacts.Uncaptured.Removal(String path, boolean isStalled) ->
+          awaitCapture(facts, List.of(path), "the local change of " + path, isStalled);
+      case InstallFacts.Uncaptured.NewEntry(String path, boolean isStalled) ->
+          awaitCapture(facts, List.of(), "the local change of " + path, isStalled);
+    };
+  }
+
+  private static Step awaitCapture(
+      InstallFacts facts, List<String> paths, String cause, boolean isStalled) {
+    Duration timeout =
+        Duration.ofNanos(
+            Math.clamp(
+                facts.age().toNanos() / 2,
+                MIN_CAPTURE_POLL_INTERVAL.toNanos(),
+                MAX_CAPTURE_POLL_INTERVAL.toNanos()));
+    Step.Wait wait =
+        new Step.Wait(
+            isStalled ? WaitCondition.STALLED_CAPTURE : WaitCondition.CAPTURE, paths, timeout, null);
+    return isStalled || facts.age().compareTo(CAPTURE_REPORT_DELAY) >= 0
+        ? wait.withBlockage(facts.path(), "the install waits for " + cause, BlockedPath.Kind.NOTICE)
+        : wait;
+  }
+
   /** Returns whether only open, ignored or later files keep a renamed directory at its old path. */
   private static boolean isLeftoverDirectory(InstallFacts facts, Outcome failure) {
     return failure.kind() == Outcome.Kind.NOT_EMPTY
         && facts.age().compareTo(DETACH_DELAY) >= 0
-        && facts.directoryMove() == InstallFacts.DirectoryMove.CAPTURED;
+        && facts.isLeftoverDirectory();
   }
 
-  /** A source that stays busy is copied, so that the new path does not depend on it (P5). */
+  /** A source that is still being saved is copied, so that the new path does not depend on it (P5). */
   private static @Nullable Step decideMove(InstallFacts facts, InstallFacts.Move.Incoming move) {
     if (!move.isSourceBusy()) {
       return new Step.Move(move.sourcePath());

@@ -75,12 +75,22 @@ public record Operation(String path, @Nullable LocalFile previous, @Nullable Tar
     return target == null && previous != null && previous.isDirectory();
   }
 
-  /** Returns whether a local directory stays, but loses one of its nodes. */
-  public boolean dropsDirectoryNode() {
+  /** Returns whether a local directory stays, but gains or loses a node. */
+  public boolean changesDirectoryNodes() {
     return previous != null
         && previous.isDirectory()
+        && !previous.view().isEmpty()
         && target != null
-        && previous.listNodes().stream().anyMatch(id -> target.view().findNode(id) == null);
+        && (previous.listNodes().size() != target.view().nodes().size()
+            || previous.listNodes().stream().anyMatch(id -> target.view().findNode(id) == null));
+  }
+
+  /** Returns whether it only adds a conflict or incoming copy of {@code ownerPath}. */
+  public boolean addsCopyOf(String ownerPath) {
+    return previous == null
+        && target != null
+        && target.copy() != null
+        && target.copy().ownerPath().equals(ownerPath);
   }
 
   /** Returns whether the target has no stored content until its SAVE is sealed. */

@@ -44,6 +44,10 @@ public enum WaitCondition {
   HISTORY_SEARCH,
   /** The end of a short local change of the copy's owner, which makes the copy unnecessary. */
   OWNER_CHANGE(INSTALLATION),
+  /** The scan for, or the capture of, a user's action that the install must not overtake. */
+  CAPTURE(INSTALLATION),
+  /** The same for an action that is blocked. */
+  STALLED_CAPTURE,
   /** The index, while it moves the descendants of a renamed directory. */
   PROJECTION(INSTALLATION),
   /** A step of another path. */

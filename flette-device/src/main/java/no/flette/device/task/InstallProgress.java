@@ -67,6 +67,9 @@ public final class InstallProgress {
   /** The task that this one last waited for. The target of a move gets only one task from it. */
   public @Nullable PathTask lastAwaitedTask;
 
+  /** The generation up to which the {@code DetectionBarrier} has listed changes for this step. */
+  public @Nullable Long listedGeneration;
+
   public boolean hasFailed(Outcome.Kind kind) {
     return failure != null && failure.kind() == kind;
   }

@@ -9,7 +9,7 @@ import java.util.Objects;
 import no.flette.device.filter.PathFilter;
 import no.flette.device.index.rows.LocalFile;
 import no.flette.device.reconcile.InstallFacts.Children;
-import no.flette.device.reconcile.InstallFacts.DirectoryMove;
+
 import no.flette.device.reconcile.InstallFacts.Download;
 import no.flette.device.reconcile.InstallFacts.Move;
 import no.flette.device.reconcile.InstallFacts.Name;
@@ -41,15 +41,12 @@ final class FakeInstallFacts {
   Parent parent = new Parent.Present();
   Children children = new Children(true, List.of());
   Download download = Download.NOT_STARTED;
-  boolean isMovedDirectory;
-  boolean hasUncapturedEntries;
   boolean isProjecting;
   @Nullable String prerequisite;
 
   Step decideStep() {
     Operation operation = plan.findOperation("f");
-    DirectoryMove directoryMove =
-        hasUncapturedEntries ? DirectoryMove.AWAITING_CAPTURE : DirectoryMove.CAPTURED;
+    
     InstallFacts facts =
         new InstallFacts(
             "f",
@@ -62,7 +59,7 @@ final class FakeInstallFacts {
             isRequired,
             isProjecting,
             false,
-            isMovedDirectory ? directoryMove : DirectoryMove.NONE);
+            false);
     Step step = InstallRules.decidePlanStep(facts);
     return step != null
         ? step

@@ -191,7 +191,6 @@ class RenameIdentityScenarioTest extends BaseScenarioTest {
   }
 
   @Test
-  @ExpectedFailure(messagePart = "texts on")
   void settlingRenameSurvivesTheInstallOfAllItsFilesAndACrash() throws IOException {
     createConflict("D/a");
     runFor(5);
@@ -214,7 +213,6 @@ class RenameIdentityScenarioTest extends BaseScenarioTest {
   }
 
   @Test
-  @ExpectedFailure(messagePart = "D/n")
   void uncapturedFileFollowsTheRenameOfAReusedName() throws IOException {
     // With this seed, beta merges the new directory before the rename.
     startCluster(9, SERVER_COUNT, FileSystemProfile.LINUX);
