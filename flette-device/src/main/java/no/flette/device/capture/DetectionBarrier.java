@@ -57,7 +57,7 @@ public final class DetectionBarrier {
         context.generations().awaitWork(Generations.Kind.LISTING),
         _ -> {
           hasListedFolder = true;
-          table.streamTasks().toList().forEach(this::wakeInstall);
+          table.streamTasks().filter(task -> task.isWaitingFor(WaitCondition.CAPTURE) || task.isWaitingFor(WaitCondition.DETECTION_BARRIER)).toList().forEach(table::wakeTask);
         });
   }
 

@@ -213,6 +213,18 @@ public final class RenameCandidates {
         .map(source -> source.file().snapshot().stat());
   }
 
+  /** Forgets the sources at {@code path}, and returns the new files that match one. */
+  List<PathTask> removeSources(String path) {
+    List<PathTask> matches = new ArrayList<>(0);
+    for (Key key : Objects.requireNonNullElse(sourceKeysByPath.remove(path), List.<Key>of())) {
+      RenameSource source = sources.remove(key);
+      if (source != null) {
+        matches.addAll(listTargets(path, source.file().snapshot().stat()));
+      }
+    }
+    return matches;
+  }
+
   public void removeFinishedSources() {
 
     while (!finishedSourceKeys.isEmpty()) {
@@ -263,7 +275,7 @@ public final class RenameCandidates {
             .toList();
   }
 
-  /** Returns the unused paths from which the new file of {@code target} may have been moved. */
+  /** Returns the vacated or reused paths from which the new file of {@code target} may have been moved. */
   public List<String> listMoveSources(PathTask target) {
     FileStat stat = target.getChange().newFileStat;
     if (stat == null || index.getEntry(target.path).local() != null) {
@@ -272,10 +284,16 @@ public final class RenameCandidates {
     return streamSources(target.path, stat)
         .map(source -> table.findTask(source.path()))
         .filter(Objects::nonNull)
-        .filter(source -> source.vanishedStat != null)
+        .filter(source -> source.vanishedStat != null || isFormerPath(source, stat))
         .map(source -> source.path)
         .filter(source -> keepsIdentity(source, target.path))
         .toList();
+  }
+
+  /** Returns whether the task's path has another file, and its indexed one has {@code stat}. */
+  private boolean isFormerPath(PathTask task, FileStat stat) {
+    LocalFile row = index.getEntry(task.path).getMain();
+    return task.change != null && task.change.newFileStat != null && row != null && row.snapshot().hasInodeOf(stat);
   }
 
   /** Returns the save of {@code item} at the task's path, with its relation to other paths. */
@@ -365,7 +383,7 @@ public final class RenameCandidates {
     return vanishedDirectories.entrySet().stream()
         .filter(vanished -> nowNanos - vanished.getValue() < MAX_VANISHED_AGE.toNanos())
         .map(Map.Entry::getKey)
-        .filter(path -> !index.getMoves().inodes().containsPath(path))
+        .filter(path -> !index.getMoves().inodes().hasRecordedInode(path))
         .sorted(orderByLikelihood(targetPath))
         .flatMap(path -> findSource(path, null).stream())
         .toList();
@@ -431,7 +449,11 @@ public final class RenameCandidates {
 
   /** Returns whether a file or conflict copy below {@code directory} has no duplicate elsewhere. */
   private boolean hasOwnFile(String directory) {
-    return index.listDescendants(directory, "", SAMPLED_CHILD_COUNT).stream()
+    return Stream.iterate(
+            index.listDescendants(directory, "", SAMPLED_CHILD_COUNT),
+            page -> !page.isEmpty(),
+            page -> index.listDescendants(directory, page.getLast().path(), SAMPLED_CHILD_COUNT))
+        .flatMap(List::stream)
         .anyMatch(entry -> {
           LocalFile row = entry.local();
           return row != null

@@ -1,5 +1,6 @@
 package no.flette.device.capture;
 
+import java.util.concurrent.TimeUnit;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.HashMap;
@@ -80,11 +81,16 @@ public final class RenameDetector {
     List<RenameProbe.Source> sources;
 
     boolean hasSettled;
-    boolean isTargetAbsent;
-
     /** Set for an unread version, which a stale save may replace while the rename settles. */
     boolean survivesSave;
 
+    /** Cleared once the directory at the old name is known to be another indexed one. */
+    boolean mayBeBundle = true;
+
+    /** What the last probe has found at the old and at the new name. */
+    @Nullable FileStat sourceStat;
+
+    @Nullable FileStat targetStat;
     int failureCount;
     int busyPollCount;
     RenameProbe.@Nullable Successor successor;
@@ -349,10 +355,16 @@ public final class RenameDetector {
     return task != null && task.vanishedStat != null;
   }
 
+  /** Returns the new names that the scan of {@code task} may have completed a rename for. */
+  private List<PathTask> listPossibleTargets(PathTask task, Entry entry) {
+    boolean hasLostFile = task.vanishedStat != null || (entry.local() != null && task.getChange().newFileStat != null);
+    return hasLostFile ? renameCandidates.listTargets(entry) : List.of(task);
+  }
+
   private void proposeFileRenames(PathTask task, Entry entry, long generation) {
     RenameCandidates candidates = renameCandidates;
     for (PathTask target :
-        task.vanishedStat != null ? candidates.listTargets(entry) : List.of(task)) {
+        listPossibleTargets(task, entry)) {
       LocalChange change = target.getChange();
       List<String> sourcePaths = candidates.listMoveSources(target);
       if (sourcePaths.stream()
@@ -554,15 +566,15 @@ public final class RenameDetector {
       Rename rename = renames.get(position);
       String diskPath = diskPaths.get(position);
       try {
-        RenameProbe.Source source = probe.findSource(rename.sources, diskPath, rename.hasSettled);
+        RenameProbe.Source source = probe.findSource(rename.sources, diskPath, rename.hasSettled, rename.mayBeBundle);
         if (source == null && rename.survivesSave && isSavedAtTarget(rename, diskPath)) {
           source = rename.sources.getFirst();
         }
         if (rename.isDirectory) {
           rename.successor = source == null ? null : probe.findSuccessor(source, diskPath);
-          rename.isTargetAbsent =
-              source == null && context.getFileSystem().statPath(diskPath) == null;
-        }
+          }
+   rename.targetStat = context.getFileSystem().statPath(diskPath);
+   rename.sourceStat = rename.sources.isEmpty() ? null : context.getFileSystem().statPath(Objects.requireNonNullElse(source, rename.sources.getFirst()).diskPath());
         if (source != null && rename.hasSettled) {
           directories.addAll(
               List.of(PathKeys.getParent(source.diskPath()), PathKeys.getParent(diskPath)));
@@ -592,8 +604,10 @@ public final class RenameDetector {
       context
           .getScheduler()
           .scheduleTask(Backoff.getDelay(rename.failureCount++), () -> probes.addValue(rename));
-    } else if (source == null) {
-      rejectRename(rename);
+    } else if (source == null && rename.mayBeBundle && hasIndexedSuccessor(rename)) {
+      rename.mayBeBundle = false;
+      probes.addValue(rename);
+    } else if (source == null) { rejectRename(rename);
     } else if (!rename.hasSettled) {
       rename.sources = List.of(source);
       rename.hasSettled = true;
@@ -603,6 +617,17 @@ public final class RenameDetector {
     } else {
       awaitIdlePaths(rename, () -> acceptRename(rename));
     }
+  }
+
+  /** Returns whether a directory that is no application's temporary one has taken the old name. */
+  private boolean hasIndexedSuccessor(Rename rename) {
+    if (!rename.isDirectory || rename.sourceStat == null || rename.sources.size() != 1) {
+      return false;
+    }
+    String path = rename.sources.getFirst().path();
+    DirectoryInodes.Directory origin = findOrigin(rename.sourceStat, path);
+    LocalFile row = origin == null ? null : index.getEntry(origin.path()).getMain();
+    return origin != null && row != null && !RenameCandidates.mayBeSave(origin.path(), row, path, context.deviceName());
   }
 
   private void acceptRename(Rename rename) {
@@ -641,7 +666,7 @@ public final class RenameDetector {
     SaveTrace.recordStep(context, rename.targetPath, "no rename among " + rename.suspension.roots);
     LocalFile target = index.getEntry(rename.targetPath).local();
     if (rename.isDirectory
-        && !rename.isTargetAbsent
+        && rename.targetStat != null
         && rename.sources.stream()
             .allMatch(source -> index.getEntry(source.path()).getMain() != null)
         && (target == null || target.view().isEmpty())) {
@@ -673,20 +698,22 @@ public final class RenameDetector {
     MoveJournal.Move move =
         new MoveJournal.Move(rename.sources.getFirst().path(), rename.targetPath);
     RenameProbe.Successor successor = rename.successor;
-    DirectoryInodes.Directory successorOrigin = findOrigin(successor, move.sourcePath());
+    SuccessorRows successorRows = successor == null ? null : new SuccessorRows(context, move.sourcePath(), index.getDiskPath(rename.targetPath, rename.diskName), successor);
+    // A successor whose children are indexed under its new name has no rows left to bring.
+    DirectoryInodes.Directory successorOrigin = successor == null || Objects.requireNonNull(successorRows).hasLocalRow() ? null : findOrigin(successor.stat(), move.sourcePath());
+    if (successor != null) { formerDirectoriesByInode.remove(successor.stat().inode()); }
     rowMover.moveRows(
         new RowMover.Request(
             move,
             rename.diskName,
             rename.isDirectory,
-            successor != null && successorOrigin == null
-                ? new SuccessorRows(context, move.sourcePath(), successor)
-                : null,
+            successorOrigin == null ? successorRows : null, rename.sourceStat != null, new SaveTimes(context, table).estimateRenameMillis(rename.targetPath, rename.targetStat),
             rename.knowledge,
             rename.suspension.generation),
         () -> {
           passInstallGenerations(rename, move);
-          streamTasks(rename).filter(PathTask::isStalled).toList().forEach(table::wakeTask);
+ if (rename.isDirectory) { forgetMovedSources(move.sourcePath()); }
+ streamTasks(rename).filter(PathTask::isStalled).toList().forEach(table::wakeTask);
           for (PathTask task : streamTasks(rename).filter(task -> task.change != null).toList()) {
             renamePairs.splitPair(task);
             renameCandidates.removeTask(task);
@@ -714,32 +741,35 @@ public final class RenameDetector {
         });
   }
 
-  /**
-   * Returns the indexed directory that has been renamed to {@code directory}, unless one of its
-   * children is already recorded there.
-   */
-  private DirectoryInodes.@Nullable Directory findOrigin(
-      RenameProbe.@Nullable Successor successor, String directory) {
-    if (successor == null) {
-      return null;
-    }
-    long inode = successor.stat().inode();
-    SuccessorRows rows = new SuccessorRows(context, directory, successor);
-    DirectoryInodes.Directory origin = index.getMoves().inodes().findDirectory(inode);
-    if (origin != null && origin.path().equals(directory)) {
-      origin = formerDirectoriesByInode.remove(inode);
+  /** Returns the indexed directory that has been renamed to {@code path}, where it has {@code stat}. */
+  private DirectoryInodes.@Nullable Directory findOrigin(FileStat stat, String path) {
+    DirectoryInodes.Directory origin = index.getMoves().inodes().findDirectory(stat.inode());
+    if (origin != null && origin.path().equals(path)) {
+      origin = formerDirectoriesByInode.get(stat.inode());
     }
     return origin != null
             && origin.generation() != 0
-            && origin.generation() == successor.stat().generation()
-            && !PathKeys.isWithin(origin.path(), directory)
+            && origin.generation() == stat.generation()
+            && !PathKeys.isWithin(origin.path(), path)
             && index.isLocalDirectory(origin.path())
-            && successor.childNames().stream()
-                .map(name -> PathKeys.joinPath(directory, name))
-                .filter(rows::containsPath)
-                .allMatch(path -> index.getEntry(path).local() == null)
         ? origin
         : null;
+  }
+
+  /**
+   * A file that has left the directory is a source at its row's new path, once the scan has reached
+   * that. Its new name must wait for this scan, or it would be captured as a new file.
+   */
+  private void forgetMovedSources(String sourcePath) {
+    for (PathTask task : table.listTreeTasks(sourcePath)) {
+      if (index.getEntry(task.path).local() == null) {
+        for (PathTask target : renameCandidates.removeSources(task.path)) {
+          renamePairs.splitPair(target);
+          target.getChange().renamedFrom = null;
+          target.getChange().barrierRound = 0;
+        }
+      }
+    }
   }
 
   /** A wait that covers an install at an old path must cover it at the new one. */

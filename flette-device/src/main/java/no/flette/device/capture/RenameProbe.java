@@ -45,14 +45,15 @@ public final class RenameProbe {
    * A new directory under the old name of a renamed one, with the NFC names of its children.
    *
    * @param renamedChildNames the NFC names of the renamed directory's children
-   * @param isLate whether it was created too long after the rename to be part of a bundle's save
+   * @param isLate whether it got the name too long after the rename to be part of a bundle's save
+   * @param arrivalMillis when it got the name; 0 if that is unknown
    */
   public record Successor(
       FileStat stat,
       Set<String> childNames,
       Set<String> renamedChildNames,
       boolean isLate,
-      long birthMillis) {
+      long arrivalMillis) {
     public Permissions permissions() {
       return stat.permissions();
     }
@@ -72,11 +73,11 @@ public final class RenameProbe {
    * Returns the one of {@code sources} that has moved to {@code targetDiskPath}, if any.
    *
    * @param isIdentified whether an earlier probe found it there; a save may have replaced it since
+   * @param mayBeBundle false if the directory at the old name is known to be no save of the source
    */
-  public @Nullable Source findSource(
-      List<Source> sources, String targetDiskPath, boolean isIdentified) throws IOException {
+  public @Nullable Source findSource(List<Source> sources, String targetDiskPath, boolean isIdentified, boolean mayBeBundle) throws IOException {
     for (Source source : sources) {
-      if ((isIdentified || isSameEntry(source, targetDiskPath)) && isMove(source, targetDiskPath)) {
+      if ((isIdentified || isSameEntry(source, targetDiskPath)) && isMove(source, targetDiskPath, mayBeBundle)) {
         return source;
       }
     }
@@ -96,12 +97,12 @@ public final class RenameProbe {
     } catch (IOException _) {
       renamedChildNames = childNames; // An unreadable directory may have any of them.
     }
-    return new Successor(
+    FileStat target = fileSystem.statPath(targetDiskPath);
+ return new Successor(
         stat,
         childNames,
         renamedChildNames,
-        hasLateSuccessor(source, fileSystem.statPath(targetDiskPath)),
-        TimeUnit.NANOSECONDS.toMillis(fileSystem.readBirthNanos(source.diskPath())));
+        isLateSuccessor(source, stat, target), TimeUnit.NANOSECONDS.toMillis(readArrivalNanos(source, stat, target)));
   }
 
   private Set<String> listNormalizedNames(String diskPath) throws IOException {
@@ -179,21 +180,21 @@ public final class RenameProbe {
   }
 
   /**
-   * Returns whether the old name is unused and the new one is in use. A name that exists before and
-   * after keeps its identity, because applications save files and bundles by renaming them away.
+   * Returns whether the old name is unused and the new one is in use. A name that is used again at
+   * once keeps its identity, because applications save files and bundles by renaming them away.
    */
-  private boolean isMove(Source source, String targetDiskPath) throws IOException {
+  private boolean isMove(Source source, String targetDiskPath, boolean mayBeBundle) throws IOException {
     FileStat target = fileSystem.statPath(targetDiskPath);
     if (target == null || target.type() != source.stat().type()) {
       return false;
     }
     FileStat successor = fileSystem.statPath(source.diskPath());
     if (target.type() != FileStat.Type.DIRECTORY) {
-      return successor == null
-          && (fileSystem.statPath(PathKeys.getParent(source.diskPath())) == null
+      return (successor == null || (hasRenameTime(target) && isLateSuccessor(source, successor, target)))
+ && (fileSystem.statPath(PathKeys.getParent(source.diskPath())) == null
               || openDocuments.findLockName(source.diskPath()).isEmpty());
     }
-    if (successor == null || hasLateSuccessor(source, target)) {
+    if (successor == null || !mayBeBundle || isLateSuccessor(source, successor, target)) {
       return true;
     }
     if (source.stat().inode() == 0
@@ -212,11 +213,21 @@ public final class RenameProbe {
   }
 
   /** A running daemon would have accepted the rename before the old name was used again. */
-  private boolean hasLateSuccessor(Source source, @Nullable FileStat target) throws IOException {
+  private boolean isLateSuccessor(Source source, FileStat successor, @Nullable FileStat target) throws IOException {
     return target != null
         && target.changeNanos() != 0
-        && fileSystem.readBirthNanos(source.diskPath())
-            > target.changeNanos() + DeleteRules.SETTLE_DELAY.toNanos();
+        && readArrivalNanos(source, successor, target) > target.changeNanos() + DeleteRules.SETTLE_DELAY.toNanos(); }
+
+  /** An entry that is older than the rename of {@code source} got its name by another rename. */
+  private long readArrivalNanos(Source source, FileStat successor, @Nullable FileStat target) throws IOException {
+    long birthNanos = fileSystem.readBirthNanos(source.diskPath());
+    return birthNanos != 0 && target != null && birthNanos < target.changeNanos() && hasRenameTime(successor)
+        ? successor.changeNanos() : birthNanos;
+  }
+
+  /** A write sets both times, and some file systems have only one. */
+  static boolean hasRenameTime(FileStat stat) {
+    return stat.inode() != 0 && stat.changeNanos() > stat.modifiedNanos();
   }
 
   private boolean hasSameChildren(Map<String, Snapshot> children, String targetDiskPath)

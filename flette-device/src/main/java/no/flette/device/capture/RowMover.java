@@ -1,5 +1,7 @@
 package no.flette.device.capture;
 
+import no.flette.device.index.rows.SpooledFile;
+import no.flette.platform.fs.FileStat;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -39,6 +41,8 @@ public final class RowMover {
    * A rename that has happened on disk.
    *
    * @param diskName the new name on disk, if it is not in NFC
+   * @param isNameReused whether another entry has the old name now
+   * @param timeMillis the latest time at which the user can have made it
    * @param knowledge that of the index when the rename was found. The rename protects no later
    *     unselected version from a delete.
    */
@@ -46,8 +50,7 @@ public final class RowMover {
       MoveJournal.Move move,
       @Nullable String diskName,
       boolean isDirectory,
-      @Nullable SuccessorRows successor,
-      DotSet knowledge,
+      @Nullable SuccessorRows successor, boolean isNameReused, long timeMillis, DotSet knowledge,
       long generation) {
     /**
      * Returns the new path of a row. One in the successor was written after the rename, and stays.
@@ -121,14 +124,14 @@ public final class RowMover {
   void moveRows(Request request, Runnable onDone) {
     String sourcePath = request.move().sourcePath();
     String targetPath = request.move().targetPath();
-    RowCapture recreations = beginAction(_ -> false);
+    RowCapture recreations = beginAction(request, _ -> false);
     captures.addRecreations(recreations, targetPath);
     commitAction(recreations, Lane.INTERACTIVE, request);
     if (!request.isDirectory()) {
       followRename(request);
       followMovedCopies(request);
       LocalFile row = getRow(sourcePath);
-      RowCapture action = beginAction(sourcePath::equals);
+      RowCapture action = beginAction(request, sourcePath::equals);
       action.addFileMove(sourcePath, targetPath, request.diskName());
       commitAction(action, Lane.INTERACTIVE, request);
       loadedDocuments.followRename(sourcePath, targetPath, /* isOwnRename= */ true, row);
@@ -141,7 +144,7 @@ public final class RowMover {
     if (!isResumed) {
       matchDirectory(sourcePath);
     }
-    RowCapture action = beginAction(_ -> true);
+    RowCapture action = beginAction(request, _ -> true);
     if (isResumed) {
       action.getTree().overrideView(sourcePath, getRow(targetPath).view());
       action.getTree().overrideView(targetPath, PathView.EMPTY);
@@ -160,14 +163,38 @@ public final class RowMover {
   private void followRename(Request request) {
     String sourcePath = request.move().sourcePath();
     rebuild.matcher().addMove(sourcePath, request.move().targetPath());
-    queue
-        .getDelayedSaves()
-        .movePaths(
-            // A file at the old name of a directory was saved after the rename.
-            path -> request.isDirectory() && path.equals(sourcePath) ? path : request.mapPath(path),
-            request.successor() == null ? Long.MAX_VALUE : request.successor().getBirthMillis());
+    for (String path : queue.getDelayedSaves().moveSaves(save -> mapSave(save, request))) {
+      captures.table().requestRead(path, Lane.INTERACTIVE, request.generation());
+    }
     retainedFiles.movePaths(sourcePath, request::mapPath);
     context.filterLoader().followRename(sourcePath, request::mapPath);
+  }
+
+  /**
+   * Blocking. Returns the path of the delayed copy {@code save} after the rename. If the old name is
+   * used again, it moves only with evidence. A copy that stays is a new file, and replaces nothing.
+   */
+  private String mapSave(SpooledFile save, Request request) {
+    String path = save.path();
+    String targetPath = request.mapPath(path);
+    if (request.isDirectory() && path.equals(request.move().sourcePath())) {
+      return path; // A file at the old name of a directory was saved after the rename.
+    } else if (!request.isNameReused() || targetPath.equals(path)) {
+      return targetPath;
+    }
+    try {
+      FileStat old = context.getFileSystem().statPath(index.getDiskPath(path));
+      FileStat moved = context.getFileSystem().statPath(index.getDiskPath(targetPath));
+      LocalFile row = index.getEntry(path).local();
+      if (moved != null && (save.snapshot().hasInodeOf(moved) || save.snapshot().isSameFile(moved))) {
+        return targetPath;
+      } else if ((old != null && save.snapshot().isSameFile(old)) || (row != null && moved != null && row.snapshot().matchesStat(moved))) {
+        return path;
+      }
+    } catch (IOException _) {
+      return path;
+    }
+    return request.successor() != null && save.getSaveMillis() < request.successor().getArrivalMillis() ? targetPath : path;
   }
 
   /**
@@ -224,7 +251,7 @@ public final class RowMover {
     DirectoryMove move = begun.mapDots(queue::resolveDot);
     List<Entry> entries = index.listDescendants(move.sourcePath(), afterPath, SLICE_ENTRY_COUNT);
     index.cacheEntries(entries);
-    RowCapture action = beginAction(path -> !isDeleted(path, move.targetPath()));
+    RowCapture action = beginAction(request, path -> !isDeleted(path, move.targetPath()));
     action.getTree().setMovingRoot(move.targetPath());
     List<String> movedPaths = new ArrayList<>();
     for (Entry entry : entries) {
@@ -305,7 +332,7 @@ public final class RowMover {
     try {
       long birthNanos = context.getFileSystem().readBirthNanos(index.getDiskPath(path));
       // A user's copy of the file at targetPath is as young as an installed file.
-      return TimeUnit.NANOSECONDS.toMillis(birthNanos) >= successor.getBirthMillis()
+      return successor.getArrivalMillis() != 0 && TimeUnit.NANOSECONDS.toMillis(birthNanos) >= successor.getArrivalMillis()
           && context.getFileSystem().statPath(index.getDiskPath(targetPath)) == null;
     } catch (IOException _) {
       return false; // The task of the path reports the error.
@@ -398,15 +425,15 @@ public final class RowMover {
    * Captures a move from {@code movedPath} for the nodes whose rows are already at {@code path}.
    */
   private void captureOwnMove(String movedPath, String path, Request request) {
-    RowCapture action = beginAction(_ -> true);
+    RowCapture action = beginAction(request, _ -> true);
     action.getTree().moveView(path, movedPath);
     action.addNodeMoves(movedPath, path);
     commitAction(action, Lane.INTERACTIVE, request);
     restoreDetector.addUsedDirectories(path);
   }
 
-  private RowCapture beginAction(Predicate<String> isActedOn) {
-    return captures.beginAction(context.environment().clock().getWallMillis(), isActedOn);
+  private RowCapture beginAction(Request request, Predicate<String> isActedOn) {
+    return captures.beginAction(request.timeMillis(), isActedOn);
   }
 
   private void commitAction(RowCapture action, Lane lane, Request request) {

@@ -42,6 +42,17 @@ public record SaveTimes(FolderContext context, PathTable table) {
     return Math.max(changeMillis, Math.min(detectionMillis, arrivalMillis));
   }
 
+  /** Returns the latest time at which the entry with {@code stat} can have got {@code path}. */
+  long estimateRenameMillis(String path, @Nullable FileStat stat) {
+    long wallMillis = context.environment().clock().getWallMillis();
+    if (stat == null || !RenameProbe.hasRenameTime(stat)) {
+      return wallMillis;
+    }
+    String directory = PathKeys.getParent(path);
+    long changeNanos = Math.max(stat.changeNanos(), context.index().getMoves().inodes().getReplacementNanos(directory));
+    return Math.min(wallMillis, Math.max(TimeUnit.NANOSECONDS.toMillis(changeNanos), estimateArrivalMillis(directory)));
+  }
+
   /** Returns a time at which {@code directory} was in the folder; the maximum if none is known. */
   private long estimateArrivalMillis(String directory) {
     if (directory.isEmpty()) {

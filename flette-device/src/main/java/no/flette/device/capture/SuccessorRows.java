@@ -1,5 +1,8 @@
 package no.flette.device.capture;
 
+import no.flette.device.index.local.DirectoryInodes;
+import no.flette.platform.fs.FileStat;
+import java.io.IOException;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
@@ -17,10 +20,13 @@ import no.flette.device.work.FolderContext;
 final class SuccessorRows {
   private final FolderContext context;
   private final String directory;
+ private final String targetDiskPath;
   private final RenameProbe.Successor successor;
   private final Set<String> rootPaths = new TreeSet<>();
 
-  SuccessorRows(FolderContext context, String directory, RenameProbe.Successor successor) {
+  /** Blocking, as is {@link #examineEntry}. */
+  SuccessorRows(FolderContext context, String directory, String targetDiskPath, RenameProbe.Successor successor) {
+ this.targetDiskPath = targetDiskPath;
     this.context = context;
     this.directory = directory;
     this.successor = successor;
@@ -35,9 +41,7 @@ final class SuccessorRows {
           || (child.isLocalDirectory()
               && child.childCount() == 0
               && !successor.renamedChildNames().contains(name))
-          || postdatesSuccessor(child)) {
-        rootPaths.add(child.path());
-      }
+          || postdatesSuccessor(child)) { addUnlessMoved(child); }
     }
   }
 
@@ -45,9 +49,11 @@ final class SuccessorRows {
     return successor.permissions();
   }
 
-  /** Returns the maximum if the file system has no birth times. */
-  long getBirthMillis() {
-    return successor.birthMillis() == 0 ? Long.MAX_VALUE : successor.birthMillis();
+  /** Returns 0 if the file system has no birth times. */
+  long getArrivalMillis() { return successor.arrivalMillis(); }
+
+  boolean hasLocalRow() {
+    return rootPaths.stream().anyMatch(path -> context.index().getEntry(path).local() != null);
   }
 
   boolean containsPath(String path) {
@@ -60,9 +66,7 @@ final class SuccessorRows {
     String childName = PathKeys.getName(PathKeys.getAncestor(entry.path(), depth - 1));
     if (successor.childNames().contains(childName)
         && !containsPath(entry.path())
-        && postdatesSuccessor(entry)) {
-      rootPaths.add(entry.path());
-    }
+        && postdatesSuccessor(entry)) { addUnlessMoved(entry); }
   }
 
   /** Returns the paths of the successor's entries whose parents are not among them. */
@@ -70,20 +74,52 @@ final class SuccessorRows {
     return List.copyOf(rootPaths);
   }
 
-  /** Returns whether the row was written, installed or moved to its path after the birth. */
+  /** Names and times only suggest that {@code entry} stays. Its identity on disk decides. */
+  private void addUnlessMoved(Entry entry) {
+    LocalFile row = entry.local();
+    if (row == null || row.hasUnknownBase() || !hasMoved(entry, row)) {
+      rootPaths.add(entry.path());
+    }
+  }
+
+  private boolean hasMoved(Entry entry, LocalFile row) {
+    String oldDiskPath = context.index().getDiskPath(entry.path());
+    FileStat indexed = row.snapshot().stat();
+    try {
+      FileStat old = context.getFileSystem().statPath(oldDiskPath);
+      if (old != null && !postdatesSuccessor(entry)
+          && (old.type() != indexed.type() || (!row.isDirectory() && old.inode() != indexed.inode()))) {
+        return true;
+      }
+      FileStat moved = context.getFileSystem().statPath(
+          PathKeys.replacePrefix(oldDiskPath, context.index().getDiskPath(directory), targetDiskPath));
+      if (moved == null || moved.inode() == 0) {
+        return false;
+      } else if (!row.isDirectory()) {
+        // A hard link can give the file both names.
+        return row.snapshot().hasInodeOf(moved) && (old == null || old.inode() != moved.inode());
+      }
+      DirectoryInodes.Directory known = context.index().getMoves().inodes().findDirectory(moved.inode());
+      return known != null && known.isAt(entry.path(), moved) && !row.view().isEmpty();
+    } catch (IOException _) {
+      return false; // The task of the path reports the error.
+    }
+  }
+
+  /** Returns whether the row was written, installed or moved to its path after the successor's arrival. */
   private boolean postdatesSuccessor(Entry entry) {
     LocalFile row = entry.local();
-    long birthMillis = successor.birthMillis();
+    long arrivalMillis = successor.arrivalMillis();
     return row != null
-        && (TimeUnit.NANOSECONDS.toMillis(row.snapshot().stat().changeNanos()) >= birthMillis
+        && (TimeUnit.NANOSECONDS.toMillis(row.snapshot().stat().changeNanos()) >= arrivalMillis
             || entry.getLive().stream()
                 .filter(version ->
                     (version.author().equals(context.deviceName()) && !hasChangeTime(row))
                         || (row.isDirectory() && row.base().containsDot(version.dot())))
-                .anyMatch(version -> version.timeMillis() >= birthMillis));
+                .anyMatch(version -> version.timeMillis() >= arrivalMillis));
   }
 
-  /** A delayed save can be captured after the birth, so its file's change time takes precedence. */
+  /** A delayed save can be captured after the successor's arrival, so its file's change time takes precedence. */
   private static boolean hasChangeTime(LocalFile row) {
     return row.snapshot().isFile() && row.snapshot().stat().changeNanos() != 0;
   }

@@ -1,5 +1,8 @@
 package no.flette.device.queue;
 
+import java.util.function.Function;
+import java.util.LinkedHashSet;
+import java.util.Set;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -93,21 +96,23 @@ public final class DelayedSaves {
     }
   }
 
-  /**
-   * Gives the saves their paths after a rename. {@code mapPath} returns other paths unchanged.
-   *
-   * @param reuseMillis when the old name was used again. Later saves belong to its new entry.
-   */
-  public void movePaths(UnaryOperator<String> mapPath, long reuseMillis) {
-    List<SpooledFile> moved =
-        listPaths().stream()
-            .filter(path -> !mapPath.apply(path).equals(path))
-            .flatMap(path -> removeSaves(path).stream())
-            .toList();
-    for (SpooledFile file : moved) {
-      long saveMillis = TimeUnit.NANOSECONDS.toMillis(file.snapshot().stat().getLastChangeNanos());
-      addSave(saveMillis < reuseMillis ? file.withPath(mapPath.apply(file.path())) : file);
+  /** Gives each save the path that {@code mapSave} returns. Returns the paths that have got one. */
+  public Set<String> moveSaves(Function<SpooledFile, String> mapSave) {
+    Set<String> targetPaths = new LinkedHashSet<>();
+    List<SpooledFile> mapped = new ArrayList<>();
+    for (String path : listPaths()) {
+      List<SpooledFile> files = Objects.requireNonNull(filesByPath.get(path)).stream()
+          .map(file -> file.withPath(mapSave.apply(file))).toList();
+      if (files.stream().anyMatch(file -> !file.path().equals(path))) {
+        removeSaves(path);
+        mapped.addAll(files);
+      }
     }
+    for (SpooledFile file : mapped) {
+      addSave(file);
+      targetPaths.add(file.path());
+    }
+    return targetPaths;
   }
 
   private List<SpooledFile> removeSaves(String path) {

@@ -1,5 +1,6 @@
 package no.flette.device.queue;
 
+import no.flette.core.Change;
 import java.io.IOException;
 import java.nio.file.FileSystemException;
 import java.time.Duration;
@@ -179,7 +180,9 @@ final class SegmentLane {
     if (!operation.base().isEmpty()) {
       for (LiveRecord record : index.getHomeState(entry.getNode().homePath()).live()) {
         if (operation.base().containsDot(record.dot())) {
-          timeMillis = Math.max(timeMillis, record.timeMillis());
+          // A save can precede the rename that was captured before it, as after a stop.
+  Version version = Operations.isFileSave(operation) && record.change() instanceof Change.Keep keep ? keep.version() : null;
+  timeMillis = Math.max(timeMillis, version == null ? record.timeMillis() : version.timeMillis());
         }
       }
     }

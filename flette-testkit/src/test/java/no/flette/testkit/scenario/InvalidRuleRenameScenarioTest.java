@@ -216,6 +216,24 @@ class InvalidRuleRenameScenarioTest extends BaseSpoolScenarioTest {
     assertThat(readHistoryTexts("")).containsOnlyOnce("new file");
   }
 
+  @Test
+  void delayedCopyOfANewFileInTheReusedNameReplacesNoColleaguesVersion() throws IOException {
+    writeFiles(alpha, Map.of("Draft/plan", "plan"));
+    renameUnderInvalidRules();
+    beta.getDisk().createDirectories("Draft");
+    // The file then looks older than its directory, and so like one of the renamed directory.
+    beta.getNode().shiftWallClock(Duration.ofMinutes(-1));
+    beta.writeText("Draft/notes", "from beta");
+    runFor(10);
+    correctRules(Restart.NEVER);
+    writeAndSync(alpha, "Final/notes", "from alpha");
+    beta.restartProcess();
+    syncAfterDelay();
+
+    assertThat(readHistoryTexts("Final/notes")).containsExactly("from alpha");
+    assertEverywhere(Map.of("Draft/notes", "from beta", "Final/notes", "from alpha", "Final/plan", "plan"));
+  }
+
   private void renameUnderInvalidRules() throws IOException {
     runFor(3);
     beta.writeText(".fletteignore", "Payroll\\*\n");

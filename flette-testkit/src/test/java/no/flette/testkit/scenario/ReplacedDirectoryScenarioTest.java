@@ -158,7 +158,6 @@ class ReplacedDirectoryScenarioTest extends BaseHistoryScenarioTest {
   }
 
   @Test
-  @ExpectedFailure(messagePart = "D/e.conflict-")
   void copyBesideADirectoryStaysInItsRenamedParentIfBothNamesAreUsedAgain() throws IOException {
     setPaused(beta, true);
     beta.getDisk().createDirectories("D/e");
