@@ -1,11 +1,10 @@
 package no.flette.device.capture;
 
-import org.jspecify.annotations.Nullable;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Set;
-import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import no.flette.device.reconcile.DiskState;
@@ -16,6 +15,7 @@ import no.flette.device.task.PathTask;
 import no.flette.device.work.FolderContext;
 import no.flette.device.work.Generations;
 import no.flette.device.work.ScanQueue;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Lets one half of a possible rename wait until the scans have reached every change that was made
@@ -53,12 +53,20 @@ public final class DetectionBarrier {
     flushEvents = newFlushEvents;
     isRunning = false;
     scheduleRound();
-    context.getScheduler().observeFuture(
-        context.generations().awaitWork(Generations.Kind.LISTING),
-        _ -> {
-          hasListedFolder = true;
-          table.streamTasks().filter(task -> task.isWaitingFor(WaitCondition.CAPTURE) || task.isWaitingFor(WaitCondition.DETECTION_BARRIER)).toList().forEach(table::wakeTask);
-        });
+    context
+        .getScheduler()
+        .observeFuture(
+            context.generations().awaitWork(Generations.Kind.LISTING),
+            _ -> {
+              hasListedFolder = true;
+              table
+                  .streamTasks()
+                  .filter(task ->
+                      task.isWaitingFor(WaitCondition.CAPTURE)
+                          || task.isWaitingFor(WaitCondition.DETECTION_BARRIER))
+                  .toList()
+                  .forEach(table::wakeTask);
+            });
   }
 
   /**
@@ -113,7 +121,8 @@ public final class DetectionBarrier {
     Map<LocalChange, PathTask> tasks = nextTasks;
     nextTasks = new LinkedHashMap<>();
     List<PathTask> roundInstalls = List.copyOf(installs);
- startedRoundCount++; CompletableFuture<Long> listed =
+    startedRoundCount++;
+    CompletableFuture<Long> listed =
         flushEvents
             .get()
             .thenCompose(_ -> {
@@ -125,13 +134,22 @@ public final class DetectionBarrier {
                   .distinct()
                   .forEach(scans::repeatDeferredScans);
               long generation = context.getGeneration();
- return context.generations().awaitWork(Generations.Kind.LISTING).thenApply(_ -> generation); });
+              return context
+                  .generations()
+                  .awaitWork(Generations.Kind.LISTING)
+                  .thenApply(_ -> generation);
+            });
     context
         .getScheduler()
         .observeFuture(
             listed,
-            generation -> { completedRoundCount++;
- for (PathTask install : roundInstalls) { installs.remove(install); install.install.listedGeneration = generation; wakeInstall(install); }
+            generation -> {
+              completedRoundCount++;
+              for (PathTask install : roundInstalls) {
+                installs.remove(install);
+                install.install.listedGeneration = generation;
+                wakeInstall(install);
+              }
               tasks.values().stream()
                   .filter(task -> task.isWaitingFor(WaitCondition.DETECTION_BARRIER))
                   .forEach(table::wakeTask);

@@ -66,13 +66,19 @@ public record FactReader(
         getVerdict(task, entry),
         isSuspended,
         localState instanceof LocalState.Unmatched && !isSuspended ? findMatch(task, entry) : null,
-        isSuspended ? new ChangeFacts.None() : task.change == null ? readDelayedSave(task, localState) : readChange(task, entry, task.change));
+        isSuspended
+            ? new ChangeFacts.None()
+            : task.change == null
+                ? readDelayedSave(task, localState)
+                : readChange(task, entry, task.change));
   }
 
   /** A delayed copy must not outlast an install, or it would become an edit of that version. */
   private ChangeFacts readDelayedSave(PathTask task, LocalState localState) {
-    return localRows.queue().getDelayedSaves().findSnapshot(task.path) == null || localState instanceof LocalState.Unmatched
-        ? new ChangeFacts.None() : new ChangeFacts.Unread(false);
+    return localRows.queue().getDelayedSaves().findSnapshot(task.path) == null
+            || localState instanceof LocalState.Unmatched
+        ? new ChangeFacts.None()
+        : new ChangeFacts.Unread(false);
   }
 
   private ChangeFacts readChange(PathTask task, Entry entry, LocalChange change) {
@@ -208,7 +214,11 @@ public record FactReader(
           && !context.hasElapsed(change.startNanos, HeuristicDelay.MAX_DELAY);
     }
     FileStat stat = change.newFileStat;
-    if (change.mayBeRenamed && stat != null && stat.inode() != 0 && entry.getMain() != null && change.partner == null) {
+    if (change.mayBeRenamed
+        && stat != null
+        && stat.inode() != 0
+        && entry.getMain() != null
+        && change.partner == null) {
       // It is no save of the indexed file if that was renamed first.
       return !barrier.hasListedFolder();
     }

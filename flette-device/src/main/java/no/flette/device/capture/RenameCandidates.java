@@ -275,7 +275,10 @@ public final class RenameCandidates {
             .toList();
   }
 
-  /** Returns the vacated or reused paths from which the new file of {@code target} may have been moved. */
+  /**
+   * Returns the vacated or reused paths from which the new file of {@code target} may have been
+   * moved.
+   */
   public List<String> listMoveSources(PathTask target) {
     FileStat stat = target.getChange().newFileStat;
     if (stat == null || index.getEntry(target.path).local() != null) {
@@ -293,7 +296,10 @@ public final class RenameCandidates {
   /** Returns whether the task's path has another file, and its indexed one has {@code stat}. */
   private boolean isFormerPath(PathTask task, FileStat stat) {
     LocalFile row = index.getEntry(task.path).getMain();
-    return task.change != null && task.change.newFileStat != null && row != null && row.snapshot().hasInodeOf(stat);
+    return task.change != null
+        && task.change.newFileStat != null
+        && row != null
+        && row.snapshot().hasInodeOf(stat);
   }
 
   /** Returns the save of {@code item} at the task's path, with its relation to other paths. */

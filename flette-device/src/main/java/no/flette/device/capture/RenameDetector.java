@@ -1,6 +1,5 @@
 package no.flette.device.capture;
 
-import java.util.concurrent.TimeUnit;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.HashMap;
@@ -81,6 +80,7 @@ public final class RenameDetector {
     List<RenameProbe.Source> sources;
 
     boolean hasSettled;
+
     /** Set for an unread version, which a stale save may replace while the rename settles. */
     boolean survivesSave;
 
@@ -357,14 +357,15 @@ public final class RenameDetector {
 
   /** Returns the new names that the scan of {@code task} may have completed a rename for. */
   private List<PathTask> listPossibleTargets(PathTask task, Entry entry) {
-    boolean hasLostFile = task.vanishedStat != null || (entry.local() != null && task.getChange().newFileStat != null);
+    boolean hasLostFile =
+        task.vanishedStat != null
+            || (entry.local() != null && task.getChange().newFileStat != null);
     return hasLostFile ? renameCandidates.listTargets(entry) : List.of(task);
   }
 
   private void proposeFileRenames(PathTask task, Entry entry, long generation) {
     RenameCandidates candidates = renameCandidates;
-    for (PathTask target :
-        listPossibleTargets(task, entry)) {
+    for (PathTask target : listPossibleTargets(task, entry)) {
       LocalChange change = target.getChange();
       List<String> sourcePaths = candidates.listMoveSources(target);
       if (sourcePaths.stream()
@@ -566,15 +567,22 @@ public final class RenameDetector {
       Rename rename = renames.get(position);
       String diskPath = diskPaths.get(position);
       try {
-        RenameProbe.Source source = probe.findSource(rename.sources, diskPath, rename.hasSettled, rename.mayBeBundle);
+        RenameProbe.Source source =
+            probe.findSource(rename.sources, diskPath, rename.hasSettled, rename.mayBeBundle);
         if (source == null && rename.survivesSave && isSavedAtTarget(rename, diskPath)) {
           source = rename.sources.getFirst();
         }
         if (rename.isDirectory) {
           rename.successor = source == null ? null : probe.findSuccessor(source, diskPath);
-          }
-   rename.targetStat = context.getFileSystem().statPath(diskPath);
-   rename.sourceStat = rename.sources.isEmpty() ? null : context.getFileSystem().statPath(Objects.requireNonNullElse(source, rename.sources.getFirst()).diskPath());
+        }
+        rename.targetStat = context.getFileSystem().statPath(diskPath);
+        rename.sourceStat =
+            rename.sources.isEmpty()
+                ? null
+                : context
+                    .getFileSystem()
+                    .statPath(
+                        Objects.requireNonNullElse(source, rename.sources.getFirst()).diskPath());
         if (source != null && rename.hasSettled) {
           directories.addAll(
               List.of(PathKeys.getParent(source.diskPath()), PathKeys.getParent(diskPath)));
@@ -607,7 +615,8 @@ public final class RenameDetector {
     } else if (source == null && rename.mayBeBundle && hasIndexedSuccessor(rename)) {
       rename.mayBeBundle = false;
       probes.addValue(rename);
-    } else if (source == null) { rejectRename(rename);
+    } else if (source == null) {
+      rejectRename(rename);
     } else if (!rename.hasSettled) {
       rename.sources = List.of(source);
       rename.hasSettled = true;
@@ -627,7 +636,9 @@ public final class RenameDetector {
     String path = rename.sources.getFirst().path();
     DirectoryInodes.Directory origin = findOrigin(rename.sourceStat, path);
     LocalFile row = origin == null ? null : index.getEntry(origin.path()).getMain();
-    return origin != null && row != null && !RenameCandidates.mayBeSave(origin.path(), row, path, context.deviceName());
+    return origin != null
+        && row != null
+        && !RenameCandidates.mayBeSave(origin.path(), row, path, context.deviceName());
   }
 
   private void acceptRename(Rename rename) {
@@ -698,22 +709,39 @@ public final class RenameDetector {
     MoveJournal.Move move =
         new MoveJournal.Move(rename.sources.getFirst().path(), rename.targetPath);
     RenameProbe.Successor successor = rename.successor;
-    SuccessorRows successorRows = successor == null ? null : new SuccessorRows(context, move.sourcePath(), index.getDiskPath(rename.targetPath, rename.diskName), successor);
+    SuccessorRows successorRows =
+        successor == null
+            ? null
+            : new SuccessorRows(
+                context,
+                move.sourcePath(),
+                index.getDiskPath(rename.targetPath, rename.diskName),
+                successor);
     // A successor whose children are indexed under its new name has no rows left to bring.
-    DirectoryInodes.Directory successorOrigin = successor == null || Objects.requireNonNull(successorRows).hasLocalRow() ? null : findOrigin(successor.stat(), move.sourcePath());
-    if (successor != null) { formerDirectoriesByInode.remove(successor.stat().inode()); }
+    DirectoryInodes.Directory successorOrigin =
+        successor == null || Objects.requireNonNull(successorRows).hasLocalRow()
+            ? null
+            : findOrigin(successor.stat(), move.sourcePath());
+    if (successor != null) {
+      formerDirectoriesByInode.remove(successor.stat().inode());
+    }
     rowMover.moveRows(
         new RowMover.Request(
             move,
             rename.diskName,
             rename.isDirectory,
-            successorOrigin == null ? successorRows : null, rename.sourceStat != null, new SaveTimes(context, table).estimateRenameMillis(rename.targetPath, rename.targetStat),
+            successorOrigin == null ? successorRows : null,
+            rename.sourceStat != null,
+            new SaveTimes(context, table)
+                .estimateRenameMillis(rename.targetPath, rename.targetStat),
             rename.knowledge,
             rename.suspension.generation),
         () -> {
           passInstallGenerations(rename, move);
- if (rename.isDirectory) { forgetMovedSources(move.sourcePath()); }
- streamTasks(rename).filter(PathTask::isStalled).toList().forEach(table::wakeTask);
+          if (rename.isDirectory) {
+            forgetMovedSources(move.sourcePath());
+          }
+          streamTasks(rename).filter(PathTask::isStalled).toList().forEach(table::wakeTask);
           for (PathTask task : streamTasks(rename).filter(task -> task.change != null).toList()) {
             renamePairs.splitPair(task);
             renameCandidates.removeTask(task);
@@ -741,7 +769,9 @@ public final class RenameDetector {
         });
   }
 
-  /** Returns the indexed directory that has been renamed to {@code path}, where it has {@code stat}. */
+  /**
+   * Returns the indexed directory that has been renamed to {@code path}, where it has {@code stat}.
+   */
   private DirectoryInodes.@Nullable Directory findOrigin(FileStat stat, String path) {
     DirectoryInodes.Directory origin = index.getMoves().inodes().findDirectory(stat.inode());
     if (origin != null && origin.path().equals(path)) {

@@ -75,9 +75,12 @@ public final class RenameProbe {
    * @param isIdentified whether an earlier probe found it there; a save may have replaced it since
    * @param mayBeBundle false if the directory at the old name is known to be no save of the source
    */
-  public @Nullable Source findSource(List<Source> sources, String targetDiskPath, boolean isIdentified, boolean mayBeBundle) throws IOException {
+  public @Nullable Source findSource(
+      List<Source> sources, String targetDiskPath, boolean isIdentified, boolean mayBeBundle)
+      throws IOException {
     for (Source source : sources) {
-      if ((isIdentified || isSameEntry(source, targetDiskPath)) && isMove(source, targetDiskPath, mayBeBundle)) {
+      if ((isIdentified || isSameEntry(source, targetDiskPath))
+          && isMove(source, targetDiskPath, mayBeBundle)) {
         return source;
       }
     }
@@ -98,11 +101,12 @@ public final class RenameProbe {
       renamedChildNames = childNames; // An unreadable directory may have any of them.
     }
     FileStat target = fileSystem.statPath(targetDiskPath);
- return new Successor(
+    return new Successor(
         stat,
         childNames,
         renamedChildNames,
-        isLateSuccessor(source, stat, target), TimeUnit.NANOSECONDS.toMillis(readArrivalNanos(source, stat, target)));
+        isLateSuccessor(source, stat, target),
+        TimeUnit.NANOSECONDS.toMillis(readArrivalNanos(source, stat, target)));
   }
 
   private Set<String> listNormalizedNames(String diskPath) throws IOException {
@@ -183,15 +187,17 @@ public final class RenameProbe {
    * Returns whether the old name is unused and the new one is in use. A name that is used again at
    * once keeps its identity, because applications save files and bundles by renaming them away.
    */
-  private boolean isMove(Source source, String targetDiskPath, boolean mayBeBundle) throws IOException {
+  private boolean isMove(Source source, String targetDiskPath, boolean mayBeBundle)
+      throws IOException {
     FileStat target = fileSystem.statPath(targetDiskPath);
     if (target == null || target.type() != source.stat().type()) {
       return false;
     }
     FileStat successor = fileSystem.statPath(source.diskPath());
     if (target.type() != FileStat.Type.DIRECTORY) {
-      return (successor == null || (hasRenameTime(target) && isLateSuccessor(source, successor, target)))
- && (fileSystem.statPath(PathKeys.getParent(source.diskPath())) == null
+      return (successor == null
+              || (hasRenameTime(target) && isLateSuccessor(source, successor, target)))
+          && (fileSystem.statPath(PathKeys.getParent(source.diskPath())) == null
               || openDocuments.findLockName(source.diskPath()).isEmpty());
     }
     if (successor == null || !mayBeBundle || isLateSuccessor(source, successor, target)) {
@@ -213,16 +219,24 @@ public final class RenameProbe {
   }
 
   /** A running daemon would have accepted the rename before the old name was used again. */
-  private boolean isLateSuccessor(Source source, FileStat successor, @Nullable FileStat target) throws IOException {
+  private boolean isLateSuccessor(Source source, FileStat successor, @Nullable FileStat target)
+      throws IOException {
     return target != null
         && target.changeNanos() != 0
-        && readArrivalNanos(source, successor, target) > target.changeNanos() + DeleteRules.SETTLE_DELAY.toNanos(); }
+        && readArrivalNanos(source, successor, target)
+            > target.changeNanos() + DeleteRules.SETTLE_DELAY.toNanos();
+  }
 
   /** An entry that is older than the rename of {@code source} got its name by another rename. */
-  private long readArrivalNanos(Source source, FileStat successor, @Nullable FileStat target) throws IOException {
+  private long readArrivalNanos(Source source, FileStat successor, @Nullable FileStat target)
+      throws IOException {
     long birthNanos = fileSystem.readBirthNanos(source.diskPath());
-    return birthNanos != 0 && target != null && birthNanos < target.changeNanos() && hasRenameTime(successor)
-        ? successor.changeNanos() : birthNanos;
+    return birthNanos != 0
+            && target != null
+            && birthNanos < target.changeNanos()
+            && hasRenameTime(successor)
+        ? successor.changeNanos()
+        : birthNanos;
   }
 
   /** A write sets both times, and some file systems have only one. */

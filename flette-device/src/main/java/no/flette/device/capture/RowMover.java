@@ -1,7 +1,5 @@
 package no.flette.device.capture;
 
-import no.flette.device.index.rows.SpooledFile;
-import no.flette.platform.fs.FileStat;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -23,6 +21,7 @@ import no.flette.device.index.local.MoveJournal;
 import no.flette.device.index.rows.Entry;
 import no.flette.device.index.rows.LocalFile;
 import no.flette.device.index.rows.Snapshot;
+import no.flette.device.index.rows.SpooledFile;
 import no.flette.device.queue.OperationQueue;
 import no.flette.device.rebuild.Rebuild;
 import no.flette.device.task.IndexSweep;
@@ -30,6 +29,7 @@ import no.flette.device.task.LocalRows;
 import no.flette.device.work.FolderContext;
 import no.flette.device.work.ScanQueue;
 import no.flette.platform.Lane;
+import no.flette.platform.fs.FileStat;
 import no.flette.platform.fs.FileSystem;
 import org.jspecify.annotations.Nullable;
 
@@ -50,7 +50,10 @@ public final class RowMover {
       MoveJournal.Move move,
       @Nullable String diskName,
       boolean isDirectory,
-      @Nullable SuccessorRows successor, boolean isNameReused, long timeMillis, DotSet knowledge,
+      @Nullable SuccessorRows successor,
+      boolean isNameReused,
+      long timeMillis,
+      DotSet knowledge,
       long generation) {
     /**
      * Returns the new path of a row. One in the successor was written after the rename, and stays.
@@ -171,8 +174,9 @@ public final class RowMover {
   }
 
   /**
-   * Blocking. Returns the path of the delayed copy {@code save} after the rename. If the old name is
-   * used again, it moves only with evidence. A copy that stays is a new file, and replaces nothing.
+   * Blocking. Returns the path of the delayed copy {@code save} after the rename. If the old name
+   * is used again, it moves only with evidence. A copy that stays is a new file, and replaces
+   * nothing.
    */
   private String mapSave(SpooledFile save, Request request) {
     String path = save.path();
@@ -186,15 +190,20 @@ public final class RowMover {
       FileStat old = context.getFileSystem().statPath(index.getDiskPath(path));
       FileStat moved = context.getFileSystem().statPath(index.getDiskPath(targetPath));
       LocalFile row = index.getEntry(path).local();
-      if (moved != null && (save.snapshot().hasInodeOf(moved) || save.snapshot().isSameFile(moved))) {
+      if (moved != null
+          && (save.snapshot().hasInodeOf(moved) || save.snapshot().isSameFile(moved))) {
         return targetPath;
-      } else if ((old != null && save.snapshot().isSameFile(old)) || (row != null && moved != null && row.snapshot().matchesStat(moved))) {
+      } else if ((old != null && save.snapshot().isSameFile(old))
+          || (row != null && moved != null && row.snapshot().matchesStat(moved))) {
         return path;
       }
     } catch (IOException _) {
       return path;
     }
-    return request.successor() != null && save.getSaveMillis() < request.successor().getArrivalMillis() ? targetPath : path;
+    return request.successor() != null
+            && save.getSaveMillis() < request.successor().getArrivalMillis()
+        ? targetPath
+        : path;
   }
 
   /**
@@ -332,7 +341,8 @@ public final class RowMover {
     try {
       long birthNanos = context.getFileSystem().readBirthNanos(index.getDiskPath(path));
       // A user's copy of the file at targetPath is as young as an installed file.
-      return successor.getArrivalMillis() != 0 && TimeUnit.NANOSECONDS.toMillis(birthNanos) >= successor.getArrivalMillis()
+      return successor.getArrivalMillis() != 0
+          && TimeUnit.NANOSECONDS.toMillis(birthNanos) >= successor.getArrivalMillis()
           && context.getFileSystem().statPath(index.getDiskPath(targetPath)) == null;
     } catch (IOException _) {
       return false; // The task of the path reports the error.

@@ -49,8 +49,12 @@ public record SaveTimes(FolderContext context, PathTable table) {
       return wallMillis;
     }
     String directory = PathKeys.getParent(path);
-    long changeNanos = Math.max(stat.changeNanos(), context.index().getMoves().inodes().getReplacementNanos(directory));
-    return Math.min(wallMillis, Math.max(TimeUnit.NANOSECONDS.toMillis(changeNanos), estimateArrivalMillis(directory)));
+    long changeNanos =
+        Math.max(
+            stat.changeNanos(), context.index().getMoves().inodes().getReplacementNanos(directory));
+    return Math.min(
+        wallMillis,
+        Math.max(TimeUnit.NANOSECONDS.toMillis(changeNanos), estimateArrivalMillis(directory)));
   }
 
   /** Returns a time at which {@code directory} was in the folder; the maximum if none is known. */

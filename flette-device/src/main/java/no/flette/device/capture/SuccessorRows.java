@@ -1,7 +1,5 @@
 package no.flette.device.capture;
 
-import no.flette.device.index.local.DirectoryInodes;
-import no.flette.platform.fs.FileStat;
 import java.io.IOException;
 import java.util.List;
 import java.util.Set;
@@ -9,9 +7,11 @@ import java.util.TreeSet;
 import java.util.concurrent.TimeUnit;
 import no.flette.core.PathKeys;
 import no.flette.core.Permissions;
+import no.flette.device.index.local.DirectoryInodes;
 import no.flette.device.index.rows.Entry;
 import no.flette.device.index.rows.LocalFile;
 import no.flette.device.work.FolderContext;
+import no.flette.platform.fs.FileStat;
 
 /**
  * Selects the rows that belong to the new directory at the old name of a renamed one. They were
@@ -20,13 +20,17 @@ import no.flette.device.work.FolderContext;
 final class SuccessorRows {
   private final FolderContext context;
   private final String directory;
- private final String targetDiskPath;
+  private final String targetDiskPath;
   private final RenameProbe.Successor successor;
   private final Set<String> rootPaths = new TreeSet<>();
 
   /** Blocking, as is {@link #examineEntry}. */
-  SuccessorRows(FolderContext context, String directory, String targetDiskPath, RenameProbe.Successor successor) {
- this.targetDiskPath = targetDiskPath;
+  SuccessorRows(
+      FolderContext context,
+      String directory,
+      String targetDiskPath,
+      RenameProbe.Successor successor) {
+    this.targetDiskPath = targetDiskPath;
     this.context = context;
     this.directory = directory;
     this.successor = successor;
@@ -41,7 +45,9 @@ final class SuccessorRows {
           || (child.isLocalDirectory()
               && child.childCount() == 0
               && !successor.renamedChildNames().contains(name))
-          || postdatesSuccessor(child)) { addUnlessMoved(child); }
+          || postdatesSuccessor(child)) {
+        addUnlessMoved(child);
+      }
     }
   }
 
@@ -50,7 +56,9 @@ final class SuccessorRows {
   }
 
   /** Returns 0 if the file system has no birth times. */
-  long getArrivalMillis() { return successor.arrivalMillis(); }
+  long getArrivalMillis() {
+    return successor.arrivalMillis();
+  }
 
   boolean hasLocalRow() {
     return rootPaths.stream().anyMatch(path -> context.index().getEntry(path).local() != null);
@@ -66,7 +74,9 @@ final class SuccessorRows {
     String childName = PathKeys.getName(PathKeys.getAncestor(entry.path(), depth - 1));
     if (successor.childNames().contains(childName)
         && !containsPath(entry.path())
-        && postdatesSuccessor(entry)) { addUnlessMoved(entry); }
+        && postdatesSuccessor(entry)) {
+      addUnlessMoved(entry);
+    }
   }
 
   /** Returns the paths of the successor's entries whose parents are not among them. */
@@ -87,26 +97,36 @@ final class SuccessorRows {
     FileStat indexed = row.snapshot().stat();
     try {
       FileStat old = context.getFileSystem().statPath(oldDiskPath);
-      if (old != null && !postdatesSuccessor(entry)
-          && (old.type() != indexed.type() || (!row.isDirectory() && old.inode() != indexed.inode()))) {
+      if (old != null
+          && !postdatesSuccessor(entry)
+          && (old.type() != indexed.type()
+              || (!row.isDirectory() && old.inode() != indexed.inode()))) {
         return true;
       }
-      FileStat moved = context.getFileSystem().statPath(
-          PathKeys.replacePrefix(oldDiskPath, context.index().getDiskPath(directory), targetDiskPath));
+      FileStat moved =
+          context
+              .getFileSystem()
+              .statPath(
+                  PathKeys.replacePrefix(
+                      oldDiskPath, context.index().getDiskPath(directory), targetDiskPath));
       if (moved == null || moved.inode() == 0) {
         return false;
       } else if (!row.isDirectory()) {
         // A hard link can give the file both names.
         return row.snapshot().hasInodeOf(moved) && (old == null || old.inode() != moved.inode());
       }
-      DirectoryInodes.Directory known = context.index().getMoves().inodes().findDirectory(moved.inode());
+      DirectoryInodes.Directory known =
+          context.index().getMoves().inodes().findDirectory(moved.inode());
       return known != null && known.isAt(entry.path(), moved) && !row.view().isEmpty();
     } catch (IOException _) {
       return false; // The task of the path reports the error.
     }
   }
 
-  /** Returns whether the row was written, installed or moved to its path after the successor's arrival. */
+  /**
+   * Returns whether the row was written, installed or moved to its path after the successor's
+   * arrival.
+   */
   private boolean postdatesSuccessor(Entry entry) {
     LocalFile row = entry.local();
     long arrivalMillis = successor.arrivalMillis();
@@ -119,7 +139,10 @@ final class SuccessorRows {
                 .anyMatch(version -> version.timeMillis() >= arrivalMillis));
   }
 
-  /** A delayed save can be captured after the successor's arrival, so its file's change time takes precedence. */
+  /**
+   * A delayed save can be captured after the successor's arrival, so its file's change time takes
+   * precedence.
+   */
   private static boolean hasChangeTime(LocalFile row) {
     return row.snapshot().isFile() && row.snapshot().stat().changeNanos() != 0;
   }

@@ -1,6 +1,5 @@
 package no.flette.device.engine;
 
-import no.flette.device.install.UncapturedChanges;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -19,6 +18,7 @@ import no.flette.device.install.MoveView;
 import no.flette.device.install.ProbeSteps;
 import no.flette.device.install.SwapRecorder;
 import no.flette.device.install.SwapSteps;
+import no.flette.device.install.UncapturedChanges;
 import no.flette.device.publish.PublishSteps;
 import no.flette.device.publish.SaveMonitor;
 import no.flette.device.rebuild.Rebuild;
@@ -62,7 +62,7 @@ final class StepRunner {
   private final Commands commands;
   private final FactReader factReader;
   private final MoveView moveView;
- private final UncapturedChanges uncapturedChanges;
+  private final UncapturedChanges uncapturedChanges;
   private final IndexSweep sweep;
   private final ReadSteps reads;
   private final PublishSteps publications;
@@ -121,8 +121,10 @@ final class StepRunner {
             components.suspensions,
             components.contentLinks,
             context.index());
-    this.uncapturedChanges = new UncapturedChanges(context, table, components.scans, components.suspensions, components.barrier);
- this.sweep = new IndexSweep(context, table, components.plans, components.rebuild);
+    this.uncapturedChanges =
+        new UncapturedChanges(
+            context, table, components.scans, components.suspensions, components.barrier);
+    this.sweep = new IndexSweep(context, table, components.plans, components.rebuild);
     this.reads =
         new ReadSteps(
             context,
@@ -301,7 +303,10 @@ final class StepRunner {
     }
     InstallFacts facts = install.readFacts();
     Step planStep = InstallRules.decidePlanStep(facts);
-    Step step = planStep != null ? planStep : InstallRules.decideOperationStep(facts, install.readOperationFacts());
+    Step step =
+        planStep != null
+            ? planStep
+            : InstallRules.decideOperationStep(facts, install.readOperationFacts());
     InstallFacts.Uncaptured change =
         switch (step) {
           case Step.Fetch _, Step.Swap _, Step.Move _ ->
@@ -317,7 +322,9 @@ final class StepRunner {
   }
 
   private InstallView createInstallView(PathTask task, Entry entry) {
-    return new InstallView(context, table,
+    return new InstallView(
+        context,
+        table,
         components.localRows,
         components.plans,
         components.queue,

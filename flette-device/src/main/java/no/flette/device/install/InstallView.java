@@ -31,7 +31,6 @@ import no.flette.device.task.PathPlans;
 import no.flette.device.task.PathTable;
 import no.flette.device.task.PathTask;
 import no.flette.device.work.FolderContext;
-import no.flette.device.work.ScanQueue;
 import no.flette.platform.Lane;
 import org.jspecify.annotations.Nullable;
 
@@ -285,7 +284,6 @@ public final class InstallView {
     }
     return new Children(isEmpty, pendingPaths);
   }
-
 
   private Download getDownload() {
     if (task.install.isDownloading) {

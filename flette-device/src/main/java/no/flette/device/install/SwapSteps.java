@@ -209,7 +209,12 @@ public final class SwapSteps {
         || (intent.previous() != null && !ReplacedDirectories.replacesDirectory(intent))) {
       return null;
     }
-    String movedPath = index.findSource(index.getEntry(intent.path()));
+    Entry target = index.getEntry(intent.path());
+    // The old path of a directory may show its successor's node too, and then has no target.
+    String movedPath = index.findSource(target);
+    if (movedPath == null && next.isDirectory()) {
+      movedPath = index.listSourcePaths(target).stream().findFirst().orElse(null);
+    }
     String sourcePath = movedPath != null ? movedPath : swap.task().install.contentSourcePath;
     LocalFile source = sourcePath == null ? null : index.getEntry(sourcePath).getMain();
     if (sourcePath != null

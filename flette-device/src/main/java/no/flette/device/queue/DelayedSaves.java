@@ -1,15 +1,13 @@
 package no.flette.device.queue;
 
-import java.util.function.Function;
-import java.util.LinkedHashSet;
-import java.util.Set;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.concurrent.TimeUnit;
-import java.util.function.UnaryOperator;
+import java.util.Set;
+import java.util.function.Function;
 import no.flette.device.index.local.QueueTable;
 import no.flette.device.index.rows.Snapshot;
 import no.flette.device.index.rows.SpooledFile;
@@ -101,8 +99,10 @@ public final class DelayedSaves {
     Set<String> targetPaths = new LinkedHashSet<>();
     List<SpooledFile> mapped = new ArrayList<>();
     for (String path : listPaths()) {
-      List<SpooledFile> files = Objects.requireNonNull(filesByPath.get(path)).stream()
-          .map(file -> file.withPath(mapSave.apply(file))).toList();
+      List<SpooledFile> files =
+          Objects.requireNonNull(filesByPath.get(path)).stream()
+              .map(file -> file.withPath(mapSave.apply(file)))
+              .toList();
       if (files.stream().anyMatch(file -> !file.path().equals(path))) {
         removeSaves(path);
         mapped.addAll(files);

@@ -1,6 +1,5 @@
 package no.flette.device.queue;
 
-import no.flette.core.Change;
 import java.io.IOException;
 import java.nio.file.FileSystemException;
 import java.time.Duration;
@@ -11,6 +10,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.UnaryOperator;
+import no.flette.core.Change;
 import no.flette.core.LiveRecord;
 import no.flette.core.LogRecord;
 import no.flette.core.NodeOperation;
@@ -181,8 +181,12 @@ final class SegmentLane {
       for (LiveRecord record : index.getHomeState(entry.getNode().homePath()).live()) {
         if (operation.base().containsDot(record.dot())) {
           // A save can precede the rename that was captured before it, as after a stop.
-  Version version = Operations.isFileSave(operation) && record.change() instanceof Change.Keep keep ? keep.version() : null;
-  timeMillis = Math.max(timeMillis, version == null ? record.timeMillis() : version.timeMillis());
+          Version version =
+              Operations.isFileSave(operation) && record.change() instanceof Change.Keep keep
+                  ? keep.version()
+                  : null;
+          timeMillis =
+              Math.max(timeMillis, version == null ? record.timeMillis() : version.timeMillis());
         }
       }
     }

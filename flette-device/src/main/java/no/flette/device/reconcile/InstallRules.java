@@ -141,7 +141,10 @@ public final class InstallRules {
                 MAX_CAPTURE_POLL_INTERVAL.toNanos()));
     Step.Wait wait =
         new Step.Wait(
-            isStalled ? WaitCondition.STALLED_CAPTURE : WaitCondition.CAPTURE, paths, timeout, null);
+            isStalled ? WaitCondition.STALLED_CAPTURE : WaitCondition.CAPTURE,
+            paths,
+            timeout,
+            null);
     return isStalled || facts.age().compareTo(CAPTURE_REPORT_DELAY) >= 0
         ? wait.withBlockage(facts.path(), "the install waits for " + cause, BlockedPath.Kind.NOTICE)
         : wait;
@@ -154,7 +157,9 @@ public final class InstallRules {
         && facts.isLeftoverDirectory();
   }
 
-  /** A source that is still being saved is copied, so that the new path does not depend on it (P5). */
+  /**
+   * A source that is still being saved is copied, so that the new path does not depend on it (P5).
+   */
   private static @Nullable Step decideMove(InstallFacts facts, InstallFacts.Move.Incoming move) {
     if (!move.isSourceBusy()) {
       return new Step.Move(move.sourcePath());

@@ -262,7 +262,9 @@ public final class PathTable {
       setBlockage(task, wait.blockage());
     }
     // P5 has no exception for a version whose holders are slow to answer, or for a slow scan.
-    task.isExempt &= wait.condition() != WaitCondition.DOWNLOAD_RETRY && wait.condition() != WaitCondition.CAPTURE;
+    task.isExempt &=
+        wait.condition() != WaitCondition.DOWNLOAD_RETRY
+            && wait.condition() != WaitCondition.CAPTURE;
     if (wait.condition() == WaitCondition.INSTALL_RETRY
         || wait.condition() == WaitCondition.DOWNLOAD_RETRY) {
       privateAreaRepair.startRepair();

@@ -74,7 +74,8 @@ public final class ScanQueue {
 
   /** The same directories, until their repeated scans have ended. */
   private final Map<ChangeType, Set<Key>> incompleteDirectories =
-      new EnumMap<>(Map.of(ChangeType.ABSENT, new HashSet<>(), ChangeType.PRESENT, new HashSet<>()));
+      new EnumMap<>(
+          Map.of(ChangeType.ABSENT, new HashSet<>(), ChangeType.PRESENT, new HashSet<>()));
 
   /** By running batch, the paths that were installed since it began. */
   private final IdentityHashMap<List<Request>, Set<String>> installedPathsByBatch =
@@ -188,13 +189,14 @@ public final class ScanQueue {
     Key key = new Key(directory, Scope.DIRECTORY);
     long previous = deferred.getOrDefault(key, Generations.NONE);
     deferred.put(key, Math.min(previous, generation));
- Objects.requireNonNull(incompleteDirectories.get(type)).add(key);
+    Objects.requireNonNull(incompleteDirectories.get(type)).add(key);
     moveUnlistedWork(previous, Math.min(previous, generation));
   }
 
   /** Returns whether {@code directory} has changes of {@code type} that have no task yet. */
   public boolean isDeferred(String directory, ChangeType type) {
-    return Objects.requireNonNull(incompleteDirectories.get(type)).contains(new Key(directory, Scope.DIRECTORY));
+    return Objects.requireNonNull(incompleteDirectories.get(type))
+        .contains(new Key(directory, Scope.DIRECTORY));
   }
 
   public boolean hasDeferredScans(ChangeType type) {
@@ -300,10 +302,11 @@ public final class ScanQueue {
   public void finishBatch(Lane lane, List<Request> batch) {
     countBatch(lane, batch, -1)
         .forEach(request -> moveWork(request.generation(), Generations.NONE));
-    incompleteDirectories.forEach((type, keys) -> batch.stream()
-        .map(request -> new Key(request.path(), request.scope()))
-        .filter(key -> !getDeferredDirectories(type).containsKey(key))
-        .forEach(keys::remove));
+    incompleteDirectories.forEach((type, keys) ->
+        batch.stream()
+            .map(request -> new Key(request.path(), request.scope()))
+            .filter(key -> !getDeferredDirectories(type).containsKey(key))
+            .forEach(keys::remove));
     isSearchingRenames &=
         hasPendingListings()
             || interactiveBatchCount > 0

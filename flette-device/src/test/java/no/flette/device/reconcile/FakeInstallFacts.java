@@ -9,7 +9,6 @@ import java.util.Objects;
 import no.flette.device.filter.PathFilter;
 import no.flette.device.index.rows.LocalFile;
 import no.flette.device.reconcile.InstallFacts.Children;
-
 import no.flette.device.reconcile.InstallFacts.Download;
 import no.flette.device.reconcile.InstallFacts.Move;
 import no.flette.device.reconcile.InstallFacts.Name;
@@ -46,7 +45,7 @@ final class FakeInstallFacts {
 
   Step decideStep() {
     Operation operation = plan.findOperation("f");
-    
+
     InstallFacts facts =
         new InstallFacts(
             "f",

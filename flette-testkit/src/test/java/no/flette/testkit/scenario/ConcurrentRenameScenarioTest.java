@@ -1,6 +1,5 @@
 package no.flette.testkit.scenario;
 
-import org.junit.jupiter.params.provider.EnumSource;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
@@ -19,6 +18,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.MethodSource;
 
 /** The outcomes of a rename and a concurrent change, whichever device publishes first. */
@@ -114,7 +114,10 @@ class ConcurrentRenameScenarioTest extends BaseScenarioTest {
   @EnumSource
   void lockFileMakesARenameAndALaterCreationOneSave(Separation separation) throws IOException {
     String steps = "write D/p.dwl x; mv D/p.dwg E/p.dwg; sleep; write D/p.dwg v1; rm D/p.dwl";
-    String expected = separation == Separation.FIRST_STOPPED ? "D/n.txt=n0 D/p.dwg=v1 E/p.dwg=v2" : "D/n.txt=n0 D/p.dwg=v1|v2 E/p.dwg=v0";
+    String expected =
+        separation == Separation.FIRST_STOPPED
+            ? "D/n.txt=n0 D/p.dwg=v1 E/p.dwg=v2"
+            : "D/n.txt=n0 D/p.dwg=v1|v2 E/p.dwg=v0";
 
     concurrentChangesHaveTheirOutcome(steps + " # write D/p.dwg v2 # " + expected, separation);
   }

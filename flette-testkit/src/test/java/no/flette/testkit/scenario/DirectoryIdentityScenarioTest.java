@@ -20,12 +20,15 @@ class DirectoryIdentityScenarioTest extends BaseScenarioTest {
     writeFiles(alpha, files);
     runFor(5);
     alpha.getDisk().renamePath("Draft", "Final");
-    waitUntil(() -> beta.listEntries().keySet().stream().anyMatch(path -> path.matches("Final/.*dwg")));
+    waitUntil(
+        () -> beta.listEntries().keySet().stream().anyMatch(path -> path.matches("Final/.*dwg")));
     beta.getDisk().renamePath("Draft", "Issued");
     syncAfterDelay();
 
     assertThat(gamma.readAllTexts().values()).containsExactlyInAnyOrderElementsOf(files.values());
-    assertThat(gamma.listEntries().keySet()).filteredOn(path -> PathKeys.countLevels(path) == 1).hasSize(1);
+    assertThat(gamma.listEntries().keySet())
+        .filteredOn(path -> PathKeys.countLevels(path) == 1)
+        .hasSize(1);
   }
 
   @Test

@@ -231,7 +231,8 @@ class InvalidRuleRenameScenarioTest extends BaseSpoolScenarioTest {
     syncAfterDelay();
 
     assertThat(readHistoryTexts("Final/notes")).containsExactly("from alpha");
-    assertEverywhere(Map.of("Draft/notes", "from beta", "Final/notes", "from alpha", "Final/plan", "plan"));
+    assertEverywhere(
+        Map.of("Draft/notes", "from beta", "Final/notes", "from alpha", "Final/plan", "plan"));
   }
 
   private void renameUnderInvalidRules() throws IOException {

@@ -15,7 +15,6 @@ import no.flette.simulation.FileSystemProfile;
 import no.flette.simulation.OperationHook;
 import no.flette.simulation.OperationHook.Operation;
 import no.flette.simulation.WatcherFaults;
-import no.flette.testkit.ExpectedFailure;
 import org.junit.jupiter.api.Test;
 
 /** Which entries are one file under two names, and which only resemble each other. */

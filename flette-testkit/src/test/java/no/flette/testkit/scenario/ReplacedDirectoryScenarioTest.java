@@ -16,7 +16,6 @@ import no.flette.platform.fs.FileSystem.OpenMode;
 import no.flette.simulation.FileSystemProfile;
 import no.flette.simulation.OperationHook;
 import no.flette.simulation.SimulatedDisk;
-import no.flette.testkit.ExpectedFailure;
 import no.flette.testkit.simulator.FileBackup;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;

@@ -163,8 +163,7 @@ class StoppedDevicePropertyScenarioTest extends BaseScenarioTest {
     Map<String, String> texts = device.readAllTexts();
     for (String path : device.listEntries().keySet()) {
       List<String> shown =
-          textsByPath.computeIfAbsent(
-              removeCopyMarker(path), _ -> new ArrayList<>());
+          textsByPath.computeIfAbsent(removeCopyMarker(path), _ -> new ArrayList<>());
       if (texts.containsKey(path)) {
         shown.add(texts.get(path));
         shown.sort(null);

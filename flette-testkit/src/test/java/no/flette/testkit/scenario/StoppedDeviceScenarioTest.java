@@ -1,14 +1,14 @@
 package no.flette.testkit.scenario;
 
-import java.util.Comparator;
-import no.flette.core.PathKeys;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
 import java.time.Duration;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import no.flette.core.PathKeys;
 import no.flette.simulation.FileSystemProfile;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -62,8 +62,11 @@ class StoppedDeviceScenarioTest extends BaseScenarioTest {
     alpha.writeText("Inbox/plan.dwg", "newer");
     startBeta();
 
-    assertThat(gamma.listConflicts().getFirst().versions().stream().sorted(Comparator.comparingLong(version -> version.timeMillis())))
-        .extracting(version -> version.device()).containsExactly(beta.getDeviceName(), alpha.getDeviceName());
+    assertThat(
+            gamma.listConflicts().getFirst().versions().stream()
+                .sorted(Comparator.comparingLong(version -> version.timeMillis())))
+        .extracting(version -> version.device())
+        .containsExactly(beta.getDeviceName(), alpha.getDeviceName());
   }
 
   @Test
@@ -102,7 +105,8 @@ class StoppedDeviceScenarioTest extends BaseScenarioTest {
     alpha.writeText("Next/plan.dwg", "edited next");
     startBeta();
 
-    assertEverywhere(Map.of("Issued/plan.dwg", "edited current", "Current/plan.dwg", "edited next"));
+    assertEverywhere(
+        Map.of("Issued/plan.dwg", "edited current", "Current/plan.dwg", "edited next"));
   }
 
   @Test
@@ -141,7 +145,8 @@ class StoppedDeviceScenarioTest extends BaseScenarioTest {
 
     assertThat(gamma.readAllTexts())
         .hasSameSizeAs(files)
-        .allSatisfy((path, text) -> assertThat(text.equals("edit")).isEqualTo(path.endsWith("b.dat")));
+        .allSatisfy(
+            (path, text) -> assertThat(text.equals("edit")).isEqualTo(path.endsWith("b.dat")));
   }
 
   private void stopBeta() throws IOException {
