@@ -88,6 +88,8 @@ public record FactReader(
       return repetition;
     }
     return switch (change.getState()) {
+      case DiskState.Suspected _, DiskState.Present _ when awaitsFirstScan(entry, change) ->
+          new ChangeFacts.Unread(true);
       case DiskState.Suspected _ -> new ChangeFacts.Unread(awaitsRenameSearch(task, entry, change));
       case DiskState.Absent _ when isChangedBeforeMatch(task, entry, change) -> MATCH_RETRY;
       case DiskState.Absent _ -> readAbsent(task, entry, change);
@@ -197,6 +199,17 @@ public record FactReader(
         : filter.classifyEntry(entry);
   }
 
+  /** Another file is no save of the indexed one if that, or its directory, was renamed first. */
+  private boolean awaitsFirstScan(Entry entry, LocalChange change) {
+    LocalFile row = entry.getMain();
+    if (row == null || row.isDirectory() || barrier.hasListedFolder()) {
+      return false;
+    }
+    FileStat stat = change.newFileStat;
+    return row.isRemoved()
+        || (change.mayBeRenamed && stat != null && stat.inode() != 0 && change.partner == null);
+  }
+
   private boolean awaitsRenameSearch(PathTask task, Entry entry, LocalChange change) {
     if (change.isResumed && change.scannedStat == null && !hasPassedBarrier(change)) {
       return true; // Only a scan relates the file to its former name.
@@ -214,14 +227,6 @@ public record FactReader(
           && !context.hasElapsed(change.startNanos, HeuristicDelay.MAX_DELAY);
     }
     FileStat stat = change.newFileStat;
-    if (change.mayBeRenamed
-        && stat != null
-        && stat.inode() != 0
-        && entry.getMain() != null
-        && change.partner == null) {
-      // It is no save of the indexed file if that was renamed first.
-      return !barrier.hasListedFolder();
-    }
     return change.mayBeRenamed
         && change.renamedFrom == null
         && change.partner == null

@@ -124,9 +124,14 @@ class ConcurrentRenameScenarioTest extends BaseScenarioTest {
 
   @Test
   void lockFileThatOutlastsAStopMakesThemOneSaveToo() throws IOException {
-    concurrentChangesHaveTheirOutcome(
-        "write D/p.dwl x; mv D/p.dwg E/p.dwg; sleep; write D/p.dwg v1 # write D/p.dwg v2 # D/n.txt=n0 D/p.dwg=v1|v2 E/p.dwg=v0",
-        Separation.FIRST_STOPPED);
+    runSteps(alpha, "write D/p.dwg v0; mkdir E; sleep");
+    beta.getNode().crashNode();
+    runSteps(beta, "write D/p.dwl x; mv D/p.dwg E/p.dwg; sleep; write D/p.dwg v1");
+    runSteps(alpha, "write D/p.dwg v2; sleep");
+    beta.startProcess();
+    syncAfterDelay();
+
+    assertThat(describeTree(gamma)).isEqualTo("D/p.dwg=v1|v2 E/p.dwg=v0");
   }
 
   @Test

@@ -6,8 +6,12 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.concurrent.atomic.AtomicBoolean;
 import no.flette.core.PathKeys;
+import no.flette.simulation.OperationHook.Operation;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A directory keeps its identity, and no other directory gets it. */
 class DirectoryIdentityScenarioTest extends BaseScenarioTest {
@@ -20,9 +24,16 @@ class DirectoryIdentityScenarioTest extends BaseScenarioTest {
     writeFiles(alpha, files);
     runFor(5);
     alpha.getDisk().renamePath("Draft", "Final");
-    waitUntil(
-        () -> beta.listEntries().keySet().stream().anyMatch(path -> path.matches("Final/.*dwg")));
-    beta.getDisk().renamePath("Draft", "Issued");
+    AtomicBoolean hasRenamed = new AtomicBoolean();
+    beta.getNode()
+        .setOperationHook((operation, _, path) -> {
+          if (operation == Operation.RENAME
+              && path.endsWith("20/plan.dwg")
+              && !hasRenamed.getAndSet(true)) {
+            beta.getDisk().renamePath("Draft", "Issued");
+          }
+        });
+    waitUntil(hasRenamed::get);
     syncAfterDelay();
 
     assertThat(gamma.readAllTexts().values()).containsExactlyInAnyOrderElementsOf(files.values());
@@ -31,15 +42,25 @@ class DirectoryIdentityScenarioTest extends BaseScenarioTest {
         .hasSize(1);
   }
 
-  @Test
-  void directoryThatReplacesAnotherIsNotTakenForANewOneWithItsSubdirectories() throws IOException {
-    writeFiles(alpha, Map.of("Current/notes.txt", "notes", "Next/Plans/plan.dwg", "next"));
+  @ParameterizedTest
+  @ValueSource(ints = {1, 10, 300})
+  void directoryThatReplacesAnotherIsNotTakenForANewOneWithItsSubdirectories(int delayMillis)
+      throws IOException {
+    writeFiles(
+        alpha,
+        Map.of(
+            "Current/notes.txt",
+            "notes",
+            "Current/Plans/plan.dwg",
+            "current",
+            "Next/Plans/plan.dwg",
+            "next"));
     runFor(5);
     setPaused(beta, true);
     beta.writeText("Next/Plans/plan.dwg", "edit");
     alpha.getDisk().deleteRecursively("Current");
     alpha.getDisk().renamePath("Next", "Current");
-    cluster.getWorld().runFor(Duration.ofMillis(300));
+    cluster.getWorld().runFor(Duration.ofMillis(delayMillis));
     alpha.writeText("Other/Plans/plan.dwg", "template");
     runFor(10);
     setPaused(beta, false);

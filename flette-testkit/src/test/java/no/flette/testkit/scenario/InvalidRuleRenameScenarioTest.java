@@ -225,6 +225,7 @@ class InvalidRuleRenameScenarioTest extends BaseSpoolScenarioTest {
     beta.getNode().shiftWallClock(Duration.ofMinutes(-1));
     beta.writeText("Draft/notes", "from beta");
     runFor(10);
+    beta.getNode().shiftWallClock(Duration.ofMinutes(1));
     correctRules(Restart.NEVER);
     writeAndSync(alpha, "Final/notes", "from alpha");
     beta.restartProcess();

@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import no.flette.core.PathKeys;
+import no.flette.simulation.DelayRange;
 import no.flette.simulation.FileSystemProfile;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -75,6 +76,8 @@ class StoppedDeviceScenarioTest extends BaseScenarioTest {
     stopBeta();
     beta.getDisk().renamePath("Photos", "Draft/Photos");
     alpha.getDisk().renamePath("Draft", "Final");
+    // The first scan then reaches both directories after the merge.
+    beta.getNode().setWorkDelay(DelayRange.of(Duration.ofMillis(100), Duration.ofMillis(400)));
     startBeta();
 
     assertEverywhere(Map.of("Final/plan.dwg", "plan", "Final/Photos/site.jpg", "site"));
