@@ -4,6 +4,6 @@ An independent tester (a model) paused a laptop, added a rule elsewhere and crea
 on return, because only deletes and moves waited for the log.
 
 New paths now wait until the logs of the reachable servers are merged, which needs no quorum. Cost: one round trip after each
-reconnection, and at most 30 s behind a backlog. After those 30 s a rule that is still unmerged is missed. Edits of synced files do not wait.
+reconnection, and at most 30 s behind a backlog. After those 30 s they [wait only for a rule](ignore-rule-behind-backlog.md). Edits of synced files do not wait.
 
 Tests: `LateRuleScenarioTest.returningDeviceAppliesAnAcknowledgedRule`, and the script `ignore_rule_during_absence`.

@@ -1,8 +1,17 @@
 package no.flette.device.capture;
 
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+import no.flette.core.CommittedSegment;
+import no.flette.core.DotSet;
+import no.flette.device.filter.PathFilter;
 import no.flette.device.work.FolderContext;
+import no.flette.grid.format.ParsedCheckpoint;
+import no.flette.grid.history.LogSearch;
 import no.flette.platform.Scheduler;
 import org.jspecify.annotations.Nullable;
 
@@ -15,8 +24,10 @@ public final class CatchUp {
   /** A barrier needs more servers than a write does. */
   private static final Duration TIMEOUT = Duration.ofSeconds(10);
 
-  /** Bounds the delay of a new file behind a long backlog or a server that does not answer. */
+  /** After this delay, a new file waits only while the backlog may have an ignore rule. */
   private static final Duration REACHABLE_LOGS_TIMEOUT = Duration.ofSeconds(30);
+
+  private static final Duration RULE_POLL_INTERVAL = Duration.ofSeconds(5);
 
   private final FolderContext context;
   private @Nullable CompletableFuture<Void> merged;
@@ -55,17 +66,75 @@ public final class CatchUp {
       merged = null;
     } else if (merged == null) {
       startMillis = context.environment().clock().getWallMillis();
-      merged = limitWait(context.log().awaitBarrier(), TIMEOUT, onDone);
+      merged =
+          limitWait(context.log().awaitBarrier(), TIMEOUT, done -> done.complete(null), onDone);
       reachableLogsMerged =
-          limitWait(context.log().awaitPartialBarrier(), REACHABLE_LOGS_TIMEOUT, onDone);
+          limitWait(
+              context.log().awaitPartialBarrier(),
+              REACHABLE_LOGS_TIMEOUT,
+              this::awaitRules,
+              onDone);
     }
   }
 
+  /** Completes {@code done} once no reachable server has an unmerged record of the ignore file. */
+  private void awaitRules(CompletableFuture<Void> done) {
+    if (done.isDone() || merged == null || !done.equals(reachableLogsMerged)) {
+      return;
+    }
+    Scheduler scheduler = context.getScheduler();
+    Runnable retry = () -> scheduler.scheduleTask(RULE_POLL_INTERVAL, () -> awaitRules(done));
+    scheduler.observeFuture(
+        mayHaveUnmergedRules(),
+        mayHaveRules -> {
+          if (mayHaveRules) {
+            retry.run();
+          } else {
+            done.complete(null);
+          }
+        },
+        _ -> retry.run());
+  }
+
+  /** The bases are listed last, because a server can truncate its log during the search. */
+  private CompletableFuture<Boolean> mayHaveUnmergedRules() {
+    List<DotSet> candidates = new ArrayList<>();
+    LogSearch.Visitor visitor =
+        new LogSearch.Visitor() {
+          @Override
+          public boolean needsSegment(DotSet dots) {
+            return !isMerged(dots);
+          }
+
+          @Override
+          public void onSegment(CommittedSegment committed) {
+            if (committed.segment().records().stream()
+                .anyMatch(record -> record.getWrittenPath().equals(PathFilter.IGNORE_FILE_PATH))) {
+              candidates.add(committed.segment().getDots());
+            }
+          }
+        };
+    return context
+        .search()
+        .searchSegments(PathFilter.IGNORE_FILE_PATH, visitor)
+        .thenCompose(_ -> context.search().listBases())
+        .thenApply(bases ->
+            !Stream.concat(candidates.stream(), bases.stream().map(ParsedCheckpoint::vector))
+                .allMatch(this::isMerged));
+  }
+
+  private boolean isMerged(DotSet dots) {
+    return context.index().getKnowledge().containsAll(dots);
+  }
+
   private CompletableFuture<Void> limitWait(
-      CompletableFuture<Void> barrier, Duration timeout, Runnable onDone) {
+      CompletableFuture<Void> barrier,
+      Duration timeout,
+      Consumer<CompletableFuture<Void>> onTimeout,
+      Runnable onDone) {
     CompletableFuture<Void> done = new CompletableFuture<>();
     Scheduler scheduler = context.getScheduler();
-    scheduler.scheduleTask(timeout, () -> done.complete(null));
+    scheduler.scheduleTask(timeout, () -> onTimeout.accept(done));
     scheduler.observeFuture(barrier, _ -> done.complete(null), _ -> done.complete(null));
     scheduler.observeFuture(done, _ -> onDone.run());
     return done;

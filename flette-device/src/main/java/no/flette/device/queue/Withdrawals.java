@@ -26,6 +26,7 @@ import no.flette.core.PathKeys;
 import no.flette.core.RecordId;
 import no.flette.device.filter.PathFilter;
 import no.flette.device.index.rows.LocalFile;
+import no.flette.device.index.rows.StoredNode;
 import no.flette.device.work.FolderContext;
 import no.flette.device.work.WriteAccess;
 import no.flette.platform.Lane;
@@ -121,7 +122,8 @@ public final class Withdrawals {
         discard.paths.add(path);
         discard.sequences.add(entry.getSequence());
         String localPath = store.findLocalPath(entry);
-        if (entry.getOperation().change() instanceof Change.Save && localPath != null) {
+        if (localPath != null
+            && (entry.getOperation().change() instanceof Change.Save || isOnlyRecord(entry))) {
           discard.savedPaths.add(localPath);
         }
       }
@@ -222,6 +224,15 @@ public final class Withdrawals {
         deletes.stream()
             .filter(delete -> isShared(delete.getNode()))
             .flatMap(delete -> streamSeenEntries(delete.getNode(), DotSet.EMPTY)));
+  }
+
+  /**
+   * Returns whether the node of {@code entry} is deleted, so that only the queue keeps it alive.
+   */
+  private boolean isOnlyRecord(QueueEntry entry) {
+    StoredNode node = context.index().findNode(entry.getNode());
+    return node != null
+        && node.published().stream().noneMatch(record -> record.findVersion() != null);
   }
 
   private boolean isVacant(QueueEntry entry) {
