@@ -79,7 +79,7 @@ public final class CatchUp {
 
   /** Completes {@code done} once no reachable server has an unmerged record of the ignore file. */
   private void awaitRules(CompletableFuture<Void> done) {
-    if (done.isDone() || merged == null || !done.equals(reachableLogsMerged)) {
+    if (done.isDone() || merged == null) {
       return;
     }
     Scheduler scheduler = context.getScheduler();
