@@ -15,7 +15,12 @@ import no.flette.server.proto.LogRow;
 
 /** The version of the index, and the migration that spares an upgrade from reading every volume. */
 final class IndexFormat {
-  private static final long VERSION = 4;
+  private static final long VERSION = 5;
+
+  /**
+   * The same rows. Its releases cannot read the current volume records, so they must replay them.
+   */
+  private static final long VERSION_OF_FIRST_RECORDS = 4;
 
   /** No index by holder set, and rows of {@link Table#SUBSTITUTE} for groups. */
   private static final long VERSION_WITHOUT_SETS = 3;
@@ -36,9 +41,17 @@ final class IndexFormat {
     }
     if (hasFormat(index, VERSION_WITHOUT_SETS, serverNumber)) {
       indexHolderSets(index, tables, serverNumber);
+      commitFormat(index, VERSION_OF_FIRST_RECORDS, serverNumber);
+    }
+    if (hasFormat(index, VERSION_OF_FIRST_RECORDS, serverNumber)) {
       commitFormat(index, VERSION, serverNumber);
     }
     return hasFormat(index, VERSION, serverNumber);
+  }
+
+  static boolean precedesMilestones(Index index, int serverNumber) {
+    return hasFormat(index, VERSION_WITHOUT_STAMPS, serverNumber)
+        || hasFormat(index, VERSION_WITHOUT_SETS, serverNumber);
   }
 
   static void resetIndex(Index index, int serverNumber) throws IOException {

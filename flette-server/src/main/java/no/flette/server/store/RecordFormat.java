@@ -14,7 +14,12 @@ import no.flette.server.proto.ShareRecord;
 /** The layout of a volume record: a fixed header, the metadata, and the data of a share. */
 final class RecordFormat {
   static final int MAGIC = 0x464c5652; // "FLVR"
-  static final short VERSION = 1;
+  static final short VERSION = 2;
+
+  /**
+   * Has the same layout. Releases that know no other may know no milestones, and would free them.
+   */
+  static final short FIRST_VERSION = 1;
 
   static final int CHECKSUM_OFFSET = 4;
   static final int VERSION_OFFSET = 8;

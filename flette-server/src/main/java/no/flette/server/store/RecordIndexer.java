@@ -48,12 +48,39 @@ final class RecordIndexer {
     this.index = index;
     this.serverNumber = serverNumber;
     this.tables = IndexTables.createTables(index, clock, serverNumber);
-    if (!IndexFormat.upgradeIndex(index, tables, fileSystem, serverNumber)
+    if (isReplayOfOlderRelease()
+        || !IndexFormat.upgradeIndex(index, tables, fileSystem, serverNumber)
         || isIndexAhead(Lane.BULK)
         || isIndexAhead(Lane.INTERACTIVE)) {
       IndexFormat.resetIndex(index, serverNumber);
     }
     index.addFailureListener(tables::loadCachedRows);
+  }
+
+  /**
+   * Returns whether an older release rebuilt the index up to a record that it could not read. It
+   * has then skipped the earlier milestones.
+   */
+  private boolean isReplayOfOlderRelease() throws IOException {
+    if (!IndexFormat.precedesMilestones(index, serverNumber)) {
+      return false;
+    }
+    for (Lane lane : Lane.values()) {
+      for (long volumeId : Volumes.listIds(fileSystem, lane)) {
+        if (volumeId > getActiveVolumeId(lane)
+            && VolumeScanner.hasCurrentVersion(fileSystem, volumeId, serverNumber)) {
+          return true;
+        }
+      }
+    }
+    return false;
+  }
+
+  /** Returns whether a release that reads only older records could replay all volumes. */
+  boolean lacksCurrentRecord() throws IOException {
+    List<Long> ids = Volumes.listIds(fileSystem, Lane.INTERACTIVE);
+    return !ids.isEmpty()
+        && !VolumeScanner.hasCurrentVersion(fileSystem, ids.getLast(), serverNumber);
   }
 
   IndexTables getTables() {

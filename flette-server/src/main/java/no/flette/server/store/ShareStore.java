@@ -131,6 +131,11 @@ public final class ShareStore implements Closeable {
     this.verifier = new VolumeVerifier(scheduler, fileSystem, this, indexer);
     this.bulkQueue = createQueue(Lane.BULK, environment, serverNumber);
     this.interactiveQueue = createQueue(Lane.INTERACTIVE, environment, serverNumber);
+    if (getCheckpoints().getMilestones().streamMilestones().findAny().isPresent()
+        && indexer.lacksCurrentRecord()) {
+      // After a failure, the next write of this lane has the same effect.
+      scheduler.observeFuture(startVolume(Lane.INTERACTIVE), _ -> {}, _ -> {});
+    }
   }
 
   /** Returns a scheduler that runs nothing after this store has closed. */

@@ -10,6 +10,7 @@ import java.util.Set;
 import no.flette.core.PackRange;
 import no.flette.grid.format.PackRanges;
 import no.flette.platform.fs.FileHandle;
+import no.flette.platform.fs.FileSystem;
 import no.flette.server.proto.RecordMetadata;
 import no.flette.server.proto.ShareRecord;
 import no.flette.server.store.RecordFormat.StoredRecord;
@@ -34,6 +35,7 @@ final class VolumeScanner {
   // A disk can take seconds to fail a read, so each of these is tried only once.
   private final Set<Long> unreadableSectors = new HashSet<>();
   private long position;
+  private short version;
 
   VolumeScanner(FileHandle file, long volumeId, int serverNumber, long position)
       throws IOException {
@@ -42,6 +44,19 @@ final class VolumeScanner {
     this.serverNumber = serverNumber;
     this.size = file.getStat().size();
     this.position = position;
+  }
+
+  /**
+   * Returns whether the volume starts with a record of the current version. All its records then
+   * have it.
+   */
+  static boolean hasCurrentVersion(FileSystem fileSystem, long volumeId, int serverNumber)
+      throws IOException {
+    try (FileHandle file =
+        fileSystem.openFile(Volumes.getPath(volumeId), FileSystem.OpenMode.READ)) {
+      VolumeScanner scanner = new VolumeScanner(file, volumeId, serverNumber, 0);
+      return scanner.readNextRecord() != null && scanner.version == RecordFormat.VERSION;
+    }
   }
 
   /** Returns the next record with valid metadata, or null at the end of the volume. */
@@ -89,11 +104,13 @@ final class VolumeScanner {
         != RecordFormat.computePrefixChecksum(prefix, volumeId, position)) {
       return null;
     }
-    short version = header.getShort(RecordFormat.VERSION_OFFSET);
+    version = header.getShort(RecordFormat.VERSION_OFFSET);
     short owner = header.getShort(RecordFormat.SERVER_NUMBER_OFFSET);
-    if (version != RecordFormat.VERSION || owner != serverNumber) {
+    if (version < RecordFormat.FIRST_VERSION
+        || version > RecordFormat.VERSION
+        || owner != serverNumber) {
       throw new IOException(
-          "%s has format version %d and server number %d; expected version %d and server number %d"
+          "%s has format version %d and server number %d; expected at most version %d and server number %d"
               .formatted(
                   Volumes.getPath(volumeId), version, owner, RecordFormat.VERSION, serverNumber));
     }

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
@@ -115,6 +116,27 @@ class ShareStoreTest {
 
     assertThat(store.getRepairProgress().isIntact()).isTrue();
     assertThat(store.getExtents().getShareBytes(FOLDER_ID)).isEqualTo(1000);
+    assertThat(store.getExtents().getShareBytes()).isEqualTo(1000);
+  }
+
+  @Test
+  void indexThatAnOlderReleaseBeganToRebuildIsRebuilt() throws IOException {
+    store.getRepairProgress().markIntact();
+    store.getIndex().putLong(Table.FORMAT.encodeKey(), 3 << 8 | 3);
+    store.getIndex().commitWrites();
+    store.close();
+    openStore("later-index");
+    world.awaitResult(putRange(Lane.BULK, new PackRange(PACK_ID, 0, 1000)));
+    store.close();
+
+    openStore("index");
+
+    assertThat(
+            ByteBuffer.wrap(Files.readAllBytes(getOnlyVolume()))
+                .getShort(RecordFormat.VERSION_OFFSET))
+        .as("the version that releases without milestones refuse")
+        .isGreaterThan((short) 1);
+    assertThat(store.getRepairProgress().isIntact()).isFalse();
     assertThat(store.getExtents().getShareBytes()).isEqualTo(1000);
   }
 
