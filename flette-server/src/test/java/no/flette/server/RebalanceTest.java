@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.IntSummaryStatistics;
 import java.util.List;
 import no.flette.grid.format.SignedCommit;
@@ -58,6 +59,56 @@ class RebalanceTest {
 
     moving.assertLevel(moving.runUntilSettled().getLast());
 
+    moving.assertTenCorrectShares();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 3})
+  void slotsOfRemovedServersMoveToo(int removedCount) throws IOException {
+    MovingGrid moving = new MovingGrid(1, 15, CONFIG);
+    moving.writeSets(SEGMENT_COUNT, 1);
+    List<Integer> removed = TestGrid.listRange(0, removedCount);
+    moving.grid.crashServers(removed);
+    moving.stoppedServers.addAll(removed);
+    moving.grid.changeMembership(edit -> {
+      for (int number : removed) {
+        edit.removeServer(number);
+      }
+    });
+    moving.grid.runForSeconds(20);
+    moving.addServers(1);
+    moving.grid.runForSeconds(5);
+    moving.setCapacity(15, 2 * CAPACITY_BYTES);
+    moving.grid.runForSeconds(600);
+
+    assertThat(moving.runUntilSettled().getLast().servers())
+        .allMatch(server -> server.fillPercent() <= 4);
+    moving.assertTenCorrectShares();
+  }
+
+  @Test
+  void serverThatIsAddedOutsideADominantSiteLevelsWithTheOthersThere() throws IOException {
+    MovingGrid moving = new MovingGrid(1, 13, CONFIG);
+    moving.grid.changeMembership(edit -> {
+      for (int number : TestGrid.FIRST_TEN) {
+        edit.setServerSite(number, "office");
+      }
+    });
+    for (int index = 0; index < SEGMENT_COUNT; index++) {
+      List<Integer> holders = new ArrayList<>(TestGrid.FIRST_TEN);
+      Collections.shuffle(holders, moving.grid.random);
+      holders.subList(0, 3).clear();
+      holders.addAll(List.of(10, 11, 12));
+      moving.writeSegment(MovingGrid.SHARE_BYTES, holders);
+    }
+    moving.addServers(1);
+    moving
+        .listServers()
+        .forEach(number -> moving.setCapacity(number, (number < 10 ? 10 : 2) * CAPACITY_BYTES));
+
+    assertThat(moving.runUntilSettled().getLast().servers().subList(10, 14))
+        .extracting(GridStatus.Server::fillPercent)
+        .allMatch(percent -> percent >= 25 && percent <= 34);
     moving.assertTenCorrectShares();
   }
 

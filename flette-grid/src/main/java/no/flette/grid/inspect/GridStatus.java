@@ -7,6 +7,7 @@ import java.util.TreeMap;
 import no.flette.core.ServerSet;
 import no.flette.grid.placement.FillLevels;
 import no.flette.grid.placement.Placement;
+import no.flette.grid.placement.Sites;
 import no.flette.grid.placement.UnreadRemovals;
 import no.flette.grid.proto.SpaceReport;
 import no.flette.grid.trust.Membership;
@@ -37,8 +38,9 @@ public record GridStatus(int minShareCount, List<Server> servers, Rebalancing re
     }
 
     /** {@code reports} are those of the reachable servers that are not draining. */
-    static Rebalancing summarizeReports(Map<Integer, SpaceReport> reports, boolean lacksServer) {
-      FillLevels levels = new FillLevels(reports);
+    static Rebalancing summarizeReports(
+        Map<Integer, SpaceReport> reports, Sites sites, boolean lacksServer) {
+      FillLevels levels = new FillLevels(reports, sites);
       Map<Integer, SpaceReport> recipients = new TreeMap<>(reports);
       recipients.keySet().removeIf(number -> levels.getDeficitBytes(number) == 0);
       Phase phase;
@@ -156,7 +158,7 @@ public record GridStatus(int minShareCount, List<Server> servers, Rebalancing re
         servers.stream()
             .map(server -> drainedNumbers.contains(server.number()) ? markDrained(server) : server)
             .toList(),
-        Rebalancing.summarizeReports(activeReports, unreplacedCount > 0));
+        Rebalancing.summarizeReports(activeReports, membership.getSites(), unreplacedCount > 0));
   }
 
   private static Server markDrained(Server server) {

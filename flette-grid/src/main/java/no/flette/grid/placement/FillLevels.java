@@ -33,12 +33,12 @@ public final class FillLevels {
   private final Map<Integer, Level> levels = new TreeMap<>();
 
   /** Ignores the reports without a capacity. */
-  public FillLevels(Map<Integer, SpaceReport> reportsByServer) {
+  public FillLevels(Map<Integer, SpaceReport> reportsByServer, Sites sites) {
     Map<Integer, SpaceReport> reports = new TreeMap<>(reportsByServer);
     reports.values().removeIf(report -> report.getCapacityBytes() <= 0);
     Map<Integer, Long> capacities = new TreeMap<>();
     reports.forEach((number, report) -> capacities.put(number, report.getCapacityBytes()));
-    Map<Integer, Double> probabilities = Placement.computeProbabilities(capacities);
+    Map<Integer, Double> probabilities = Placement.computeProbabilities(capacities, sites);
     double bytesPerHolder =
         reports.values().stream().mapToDouble(SpaceReport::getUsedBytes).sum()
             / Math.min(Placement.HOLDER_COUNT, reports.size());

@@ -53,9 +53,34 @@ public final class Placement {
    * @param capacities positive byte counts, by server number
    */
   public static Map<Integer, Double> computeProbabilities(Map<Integer, Long> capacities) {
+    return computeProbabilities(capacities, HOLDER_COUNT);
+  }
+
+  /** The same within the site limit, under which the servers outside a dominant site are fuller. */
+  static Map<Integer, Double> computeProbabilities(Map<Integer, Long> capacities, Sites sites) {
+    Map<Integer, Double> probabilities = computeProbabilities(capacities);
+    Map<Integer, Double> shareCountsBySite = new TreeMap<>();
+    probabilities.forEach((number, probability) ->
+        shareCountsBySite.merge(sites.getSiteId(number), probability, Double::sum));
+    shareCountsBySite.forEach((siteId, shareCount) -> {
+      if (siteId != Sites.NO_SITE && shareCount > Sites.MAX_HOLDER_COUNT) {
+        Map<Integer, Long> inside = new TreeMap<>(capacities);
+        inside.keySet().removeIf(number -> sites.getSiteId(number) != siteId);
+        Map<Integer, Long> outside = new TreeMap<>(capacities);
+        outside.keySet().removeAll(inside.keySet());
+        int outsideCount = Math.min(HOLDER_COUNT - Sites.MAX_HOLDER_COUNT, outside.size());
+        probabilities.putAll(computeProbabilities(inside, HOLDER_COUNT - outsideCount));
+        probabilities.putAll(computeProbabilities(outside, outsideCount));
+      }
+    });
+    return probabilities;
+  }
+
+  private static Map<Integer, Double> computeProbabilities(
+      Map<Integer, Long> capacities, int holderCount) {
     Map<Integer, Double> probabilities = new TreeMap<>();
     double remainingBytes = capacities.values().stream().mapToDouble(Long::doubleValue).sum();
-    int remainingCount = HOLDER_COUNT;
+    int remainingCount = holderCount;
     for (Map.Entry<Integer, Long> server :
         capacities.entrySet().stream().sorted(Map.Entry.comparingByValue()).toList().reversed()) {
       double probability = remainingCount * (server.getValue() / remainingBytes);

@@ -90,8 +90,7 @@ final class MoveSelection {
         .thenApply(_ ->
             selected.stream()
                 .filter(this::isMovable)
-                .map(set ->
-                    assignments.getAssignment(set).moveSlot(peers.getSelfNumber(), recipient))
+                .map(set -> fillVacantSlots(set).moveSlot(peers.getSelfNumber(), recipient))
                 .toList());
   }
 
@@ -101,11 +100,15 @@ final class MoveSelection {
 
   private boolean isMovable(HolderSet set) {
     Availability availability = peers.getAvailability();
-    Assignment assignment = store.getAssignments().getAssignment(set);
-    return assignment.canMoveSlot(peers.getSelfNumber(), recipient, availability.sites())
+    return fillVacantSlots(set).canMoveSlot(peers.getSelfNumber(), recipient, availability.sites())
         && !Holders.shouldHold(recipient, set, store.getAssignments(), availability)
         && (!peers.getMembership().isPurged(set.folderId())
             || !store.getCheckpoints().getMilestones().listMilestones(set.folderId()).isEmpty());
+  }
+
+  private Assignment fillVacantSlots(HolderSet set) {
+    return Holders.fillVacantSlots(
+        store.getAssignments().getAssignment(set), peers.getMembership(), peers.getAvailability());
   }
 
   /** Selects {@code sets} if they fit, and returns whether to consider more. */

@@ -220,7 +220,8 @@ public final class Rebalancer {
     Map<Integer, SpaceReport> reports = new TreeMap<>();
     others.forEach(peer -> reports.put(peer, peers.getSpace(peer)));
     reports.put(peers.getSelfNumber(), publisher.getReport());
-    return new FillLevels(reports).listMoves(peers.getSelfNumber());
+    return new FillLevels(reports, peers.getMembership().getSites())
+        .listMoves(peers.getSelfNumber());
   }
 
   /**

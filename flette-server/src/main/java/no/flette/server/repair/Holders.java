@@ -1,11 +1,14 @@
 package no.flette.server.repair;
 
 import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.List;
 import no.flette.core.ServerSet;
 import no.flette.grid.FolderId;
 import no.flette.grid.placement.HolderSet;
 import no.flette.grid.placement.Placement;
+import no.flette.grid.trust.Membership;
+import no.flette.server.store.Assignment;
 import no.flette.server.store.AssignmentLog;
 import no.flette.server.store.Availability;
 
@@ -39,6 +42,31 @@ public final class Holders {
     }
     List<Integer> order = orderServers(folderId, assigned, availability.getCandidates(assigned));
     return availability.sites().selectHolders(order).contains(server);
+  }
+
+  /**
+   * Returns {@code assignment} with the slots of removed servers passed to their substitutes.
+   * Nothing else could ever pass those slots on.
+   */
+  public static Assignment fillVacantSlots(
+      Assignment assignment, Membership membership, Availability availability) {
+    ServerSet assigned = assignment.getHolders();
+    Iterator<Integer> substitutes =
+        availability
+            .sites()
+            .selectHolders(
+                orderServers(
+                    assignment.set().folderId(), assigned, availability.getCandidates(assigned)))
+            .stream()
+            .filter(number -> !assigned.numbers().contains(number))
+            .iterator();
+    Assignment filled = assignment;
+    for (int number : assigned.numbers()) {
+      if (membership.findServer(number).isEmpty() && substitutes.hasNext()) {
+        filled = filled.moveSlot(number, substitutes.next());
+      }
+    }
+    return filled;
   }
 
   /** Returns {@code servers} in descending order of preference. */

@@ -96,7 +96,8 @@ final class SegmentRepairer {
     long minRank = isSettled && hasMoves() ? RepairQueue.UNRANKED + 1 : RepairQueue.UNRANKED;
     long endRank = hasStaleMoves ? RepairQueue.DEFERRED : RepairQueue.MOVE;
     return Stream.concat(
-            queue.listTasks(minRank, limit).stream().filter(task -> task.rank() < endRank),
+            queue.listTasks(minRank, limit).stream()
+                .filter(task -> task.rank() < endRank && !isUnrankedMove(task)),
             queue.listTasks(RepairQueue.DEFERRED, limit).stream())
         .toList();
   }
@@ -155,6 +156,14 @@ final class SegmentRepairer {
               .rebuildTasks(batch)
               .thenAccept(this::finishTasks));
     }
+  }
+
+  private boolean isUnrankedMove(Task task) {
+    Pin pin =
+        isSettled && task.rank() == RepairQueue.UNRANKED
+            ? store.getPins().findPin(task.key())
+            : null;
+    return pin != null && isIncoming(pin);
   }
 
   private List<Task> listMoves(int limit) {
