@@ -1,16 +1,16 @@
-# Missed revocations stalled a client on a slow link
+# Missed revocations stalled a node on a slow link
 
-**Found by:** an independent tester (a model).
+**Found by.** An independent tester (a model), on real processes: `regressions/load/missed_revocations_stall_slow_link.py`.
 
-**Symptom:** In a grid of 130 devices, 15 folders and 10 servers, a key backup from before 6 revocations was recovered over 2 Mbit/s. That
-and every later `admin` command failed with "no confirmation within 15 s". A laptop with `download_limit = 256 kbit/s` that had missed 3
-revocations did not get a small file within 240 s.
+**Symptom.** With 130 devices and 15 folders, a recovered administrator home reached no server at 2 Mbit/s, and a laptop at 256 kbit/s got no file for 240 s.
 
-**Cause:** A revocation wraps a key for each device and folder, about 170 KB. `MembershipExchange` and each `ServerLink` download the
-missing statements from all servers at once, in batches of 1 MiB, and a link is up only afterwards. `MembershipExchange` also ends after 15
-s in total, whatever its progress, and keeps no part of a batch. By reading, 30 servers need 16 Mbit/s for that, and `backup run` and
-`folder join` use the same exchange.
+**Cause.** A revocation has about 170 KB of keys, which the node downloaded from all servers at once. A command gave up after 15 s in all.
 
-**Fix.** Open.
+**Fix.** `FetchQueue` lets one connection download at a time; the others then find the digests equal. A download without progress for 6 s lets
+the next one start. The command's timeout starts again while statements arrive.
 
-**Tests:** `regressions/load/missed_revocations_stall_slow_link.py`.
+**Attempts.** A check every 2 s took the gaps of an 8 KB/s link for stalls, and started every download after all.
+
+**Cost.** A server that fails in the middle of the exchange delays a statement by 6 s. A command still uploads its statement to every server at once.
+
+**Tests.** `MissedStatementsScenarioTest`.

@@ -3,7 +3,9 @@ package no.flette.grid.rpc;
 import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import no.flette.grid.proto.Failure;
 import no.flette.grid.proto.Hello;
 import no.flette.grid.proto.Request;
@@ -37,6 +39,7 @@ final class Gossip {
               : sendHello(
                   channel, createHello(store.getMembership()).addStatements(enrollment.get()));
         })
+        .thenCompose(reply -> mergeReply(store, reply))
         .thenCompose(reply -> continueExchange(channel, store, reply, 1));
   }
 
@@ -85,28 +88,40 @@ final class Gossip {
         .thenApply(Response::getHello);
   }
 
+  /** The statements of {@code received} are merged. */
   private static CompletableFuture<Void> continueExchange(
       RpcChannel channel, MembershipStore store, Hello received, int round) {
-    if (received.getProtocolVersion() != ProtocolVersion.CURRENT) {
+    if (hasDigest(store.getMembership(), received.getMembershipDigest())) {
+      return CompletableFuture.completedFuture(null);
+    }
+    if (round == MAX_ROUND_COUNT) {
+      return CompletableFuture.failedFuture(
+          new IOException("memberships still differ after " + round + " exchanges"));
+    }
+    Supplier<CompletableFuture<Hello>> exchange =
+        () ->
+            hasDigest(store.getMembership(), received.getMembershipDigest())
+                ? CompletableFuture.completedFuture(received)
+                : sendHello(channel, createReply(store.getMembership(), received))
+                    .thenCompose(reply -> mergeReply(store, reply));
+    boolean lacksStatements =
+        !Set.copyOf(store.getMembership().listStatementIds())
+            .containsAll(received.getStatementIdsList());
+    return (lacksStatements
+            ? store.getFetchQueue().runFetch(channel::getReceivedBytes, exchange)
+            : exchange.get())
+        .thenCompose(reply -> continueExchange(channel, store, reply, round + 1));
+  }
+
+  private static CompletableFuture<Hello> mergeReply(MembershipStore store, Hello reply) {
+    if (reply.getProtocolVersion() != ProtocolVersion.CURRENT) {
       return CompletableFuture.failedFuture(
           new IOException(
               "server uses protocol version "
-                  + received.getProtocolVersion()
+                  + reply.getProtocolVersion()
                   + "; expected "
                   + ProtocolVersion.CURRENT));
     }
-    return store
-        .mergeStatements(received.getStatementsList())
-        .thenCompose(_ -> {
-          if (hasDigest(store.getMembership(), received.getMembershipDigest())) {
-            return CompletableFuture.completedFuture(null);
-          }
-          if (round == MAX_ROUND_COUNT) {
-            return CompletableFuture.failedFuture(
-                new IOException("memberships still differ after " + round + " exchanges"));
-          }
-          return sendHello(channel, createReply(store.getMembership(), received))
-              .thenCompose(reply -> continueExchange(channel, store, reply, round + 1));
-        });
+    return store.mergeStatements(reply.getStatementsList()).thenApply(_ -> reply);
   }
 }

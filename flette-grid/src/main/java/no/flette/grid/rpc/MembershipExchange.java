@@ -131,17 +131,27 @@ public final class MembershipExchange {
   }
 
   private CompletableFuture<Void> synchronizeAndClose(RpcChannel channel) {
+    CompletableFuture<Void> exchange = Gossip.synchronizeMembership(channel, store, self);
+    scheduleTimeout(channel, exchange);
+    return exchange.whenComplete(
+        (_, _) -> channel.close(new IOException("the exchange has ended")));
+  }
+
+  /** The timeout starts again if statements were arriving from any server meanwhile. */
+  private void scheduleTimeout(RpcChannel channel, CompletableFuture<Void> exchange) {
+    long progressCount = store.getFetchQueue().getProgressCount();
     Scheduler.Timer timer =
         scheduler.scheduleTask(
             EXCHANGE_TIMEOUT,
-            () ->
+            () -> {
+              if (store.getFetchQueue().getProgressCount() == progressCount) {
                 channel.close(
                     new IOException(
-                        "no confirmation within " + EXCHANGE_TIMEOUT.toSeconds() + " s")));
-    return Gossip.synchronizeMembership(channel, store, self)
-        .whenComplete((_, _) -> {
-          timer.cancel();
-          channel.close(new IOException("the exchange has ended"));
-        });
+                        "no confirmation within " + EXCHANGE_TIMEOUT.toSeconds() + " s"));
+              } else {
+                scheduleTimeout(channel, exchange);
+              }
+            });
+    var _ = exchange.whenComplete((_, _) -> timer.cancel());
   }
 }

@@ -34,6 +34,7 @@ public final class MembershipStore {
 
   private final Set<Runnable> listeners = new LinkedHashSet<>();
   private final Queue<Merge> merges = new ArrayDeque<>();
+  private final FetchQueue fetches;
   private volatile Membership current;
   private Hash savedDigest;
   private long queuedBytes;
@@ -41,6 +42,7 @@ public final class MembershipStore {
   private MembershipStore(Scheduler scheduler, @Nullable FileSystem home, Membership membership) {
     this.scheduler = scheduler;
     this.home = home;
+    this.fetches = new FetchQueue(scheduler);
     this.current = membership;
     this.savedDigest = membership.getDigest();
   }
@@ -74,6 +76,10 @@ public final class MembershipStore {
   /** Returns the current membership. Thread-safe. */
   public Membership getMembership() {
     return current;
+  }
+
+  public FetchQueue getFetchQueue() {
+    return fetches;
   }
 
   /** Runs {@code listener} on the loop after each change, until it is removed. */
