@@ -1,14 +1,14 @@
-# A backup returned an earlier archive as the tree of a later time
+# `backup restore --at` returned the first archive of a reopened folder
 
-**Found by:** an independent tester (a model).
+**Found by.** An independent tester (a model), on real processes: `regressions/load/backup_restores_superseded_archive.py`.
 
-**Symptom:** A folder was archived, reopened, edited and archived again, the last three between two backup runs. `backup restore --at` a
-time after the edit wrote the first archive, with exit code 0 and no warning.
+**Symptom.** A folder was archived, reopened, changed and archived again between two runs. A restore to a time after the change gave the first
+archive, with exit code 0 and no warning.
 
-**Cause:** `BackupMilestones.findFinalArchive` takes the newest archive before the time that follows every complete run. Nothing records
-that the folder was reopened, and a later archive is not taken as evidence. By reading, the default restore also returns such an archive if
-all runs after the reopening are partial.
+**Cause.** An archive counted as the tree of every later time without a complete run.
 
-**Fix.** Open.
+**Fix.** If a later archive follows with no complete run, the time in between needs `--allow-partial`.
 
-**Tests:** `regressions/load/backup_restores_superseded_archive.py`.
+**Cost.** That also applies between two archives of a folder that was never reopened, which a backup cannot tell apart.
+
+**Tests.** `ArchiveCommandTest.earlierArchiveDoesNotCoverAnInterruptedArchiving`.

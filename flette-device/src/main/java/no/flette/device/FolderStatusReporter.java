@@ -8,9 +8,11 @@ import no.flette.device.checkpoint.CheckpointMerger;
 import no.flette.device.claims.FolderClaims;
 import no.flette.device.engine.EngineStatus;
 import no.flette.device.filter.FilterLoader;
+import no.flette.device.filter.PathFilter;
 import no.flette.device.filter.PathWarning;
 import no.flette.device.index.FolderIndex;
 import no.flette.device.index.rows.Counter;
+import no.flette.device.index.rows.Entry;
 import no.flette.device.install.DisplacedFileRecovery;
 import no.flette.device.scan.ChangeDetector;
 import no.flette.device.scan.Scanner;
@@ -84,6 +86,7 @@ final class FolderStatusReporter {
                 findSpaceProblem(),
                 findRebuildProblem(),
                 findLostCommitProblem(),
+                context.log().findKeyProblem(),
                 orphans.getProblem())
             .flatMap(Optional::stream)
             .toList();
@@ -118,6 +121,25 @@ final class FolderStatusReporter {
 
   List<BlockedPath> listBlocked(BlockedPath.Kind kind) {
     return streamBlocked().filter(blocked -> blocked.kind() == kind).toList();
+  }
+
+  /** Returns the local files and directories that can never be synced, and that no rule ignores. */
+  Stream<BlockedPath> streamUnsyncable() {
+    // The engine's other notices are those of installs, and so of paths that the index has.
+    Stream<BlockedPath> uncaptured =
+        engine
+            .streamBlocked()
+            .filter(blocked -> {
+              Entry entry = context.index().getEntry(blocked.path());
+              return entry.local() == null && !entry.isLive();
+            });
+    return Stream.concat(scanner.getDetector().getProblems().streamBlocked(), uncaptured)
+        .filter(blocked -> blocked.kind() == BlockedPath.Kind.NOTICE)
+        .filter(blocked ->
+            Stream.of(false, true)
+                .noneMatch(isDirectory ->
+                    context.filter().classifyPath(blocked.path(), isDirectory)
+                        == PathFilter.Verdict.IGNORED));
   }
 
   private Stream<BlockedPath> streamBlocked() {

@@ -76,13 +76,14 @@ record FolderWaits(
     return context.generations().hasResumedWork(INSTALLATION);
   }
 
-  /**
-   * Like {@link #awaitAcknowledged}, but returns the blocked and withheld paths instead of failing.
-   */
+  /** Like {@link #awaitAcknowledged}, but returns the blocked, withheld and unsyncable paths. */
   CompletableFuture<List<BlockedPath>> awaitUnblockedAcknowledged() {
     return composeCancellable(
         awaitUnblockedChanges(),
-        unsaved -> CompletableFuture.completedFuture(addWithheldPaths(unsaved)));
+        unsaved ->
+            CompletableFuture.completedFuture(
+                Stream.concat(addWithheldPaths(unsaved).stream(), status.streamUnsyncable())
+                    .toList()));
   }
 
   private CompletableFuture<List<BlockedPath>> awaitUnblockedChanges() {

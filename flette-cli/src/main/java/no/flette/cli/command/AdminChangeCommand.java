@@ -42,6 +42,9 @@ abstract class AdminChangeCommand extends AdminSessionCommand {
     GridEditor editor = session.createEditor(isOffline);
     Hash baseDigest = editor.getMembership().getDigest();
     editGrid(editor, session);
+    if (session.isCurrent()) {
+      editor.repairKeys();
+    }
     if (isOffline) {
       session.saveOfflineChange(editor.getMembership());
     } else if (needsMajority(editor) && !session.isCurrent()) {

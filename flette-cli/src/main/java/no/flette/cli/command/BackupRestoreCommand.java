@@ -6,6 +6,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import no.flette.cli.api.HistoryRoutes;
 import no.flette.cli.setup.CommandLoop;
 import no.flette.core.PathKeys;
@@ -69,13 +70,7 @@ final class BackupRestoreCommand extends BackupReadCommand {
     String root = PathKeys.normalizePath(path).replaceAll("^\\.?/+|/+$", "");
     BackupCatalog catalog = loadCatalog(findFolder());
     catalog.listDamage(/* isRepaired= */ false).forEach(this::printWarning);
-    String selector =
-        milestone != null
-            ? milestone
-            : new BackupMilestones(catalog)
-                .findFinalArchive(timeMillis)
-                .map(Milestone::id)
-                .orElse(null);
+    String selector = milestone != null ? milestone : selectArchive(catalog, timeMillis);
     RestoreStatus status;
     try (CommandLoop loop = new CommandLoop();
         ProgressBar bar = createProgressBar()) {
@@ -100,6 +95,22 @@ final class BackupRestoreCommand extends BackupReadCommand {
               .formatted(name, status.restoredCount(), status.skippedCount()));
     }
     RestoreCommand.requireSuccess(status);
+  }
+
+  /** Returns the ID of the archive that has the tree of {@code timeMillis}, if no run has it. */
+  private @Nullable String selectArchive(BackupCatalog catalog, long timeMillis)
+      throws IOException {
+    BackupMilestones milestones = new BackupMilestones(catalog);
+    Milestone archive = milestones.findFinalArchive(timeMillis).orElse(null);
+    if (archive == null) {
+      return null;
+    }
+    Optional<String> gap = milestones.findGap(archive, timeMillis);
+    if (gap.isPresent() && !allowsPartialView) {
+      throw new IOException(gap.get() + "; restore one with --milestone, or add --allow-partial");
+    }
+    gap.ifPresent(this::printWarning);
+    return archive.id();
   }
 
   /** A retired folder and a later one can have the same name. */

@@ -89,7 +89,8 @@ public final class AdminMilestones {
       requireServers("devices may still write");
       FolderMilestones milestones = openFolder(folderName);
       return connection.runOperation(() ->
-          milestones.createMilestone(ARCHIVE_NAME, new FileScope(""), _ -> true, keepDuration));
+          milestones.createMilestone(
+              ARCHIVE_NAME, new FileScope(""), _ -> true, (_, _) -> false, keepDuration));
     } catch (IOException error) {
       throw new IOException(
           "folder '%s' is closed and keeps all its files, but has no new archive (%s); repeat this command, or run 'flette admin retire-folder --cancel'"

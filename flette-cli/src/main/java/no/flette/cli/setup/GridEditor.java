@@ -331,6 +331,13 @@ public final class GridEditor {
     applyEdit(edit);
   }
 
+  /** Repairs the keys after concurrent commands. The membership must be the newest. */
+  public void repairKeys() throws IOException {
+    MembershipEdit edit = administrator.startEdit(membership);
+    edit.repairKeys();
+    applyUrgentEdit(edit);
+  }
+
   public void shareFolder(String folderName, List<String> deviceNames, boolean canWrite)
       throws IOException {
     FolderAccess folder = getAnyFolder(folderName);

@@ -5,11 +5,14 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.SplittableRandom;
 import no.flette.grid.FolderId;
 import no.flette.grid.trust.Administrator;
 import no.flette.grid.trust.EnrollmentRequest;
+import no.flette.grid.trust.FolderAccess;
 import no.flette.grid.trust.Identity;
 import no.flette.grid.trust.Membership;
 import no.flette.grid.trust.MembershipEdit;
@@ -17,10 +20,12 @@ import no.flette.platform.net.Address;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class GridEditorTest {
   private final SplittableRandom random = new SplittableRandom(1);
   private final Administrator administrator = Administrator.generateKeys(random);
+  private final Map<String, Identity> identitiesByName = new HashMap<>();
 
   @Test
   void repeatedRevocationRotatesAKeyThatTheFirstOneMissed() throws IOException {
@@ -122,13 +127,38 @@ class GridEditorTest {
     assertThat(List.of(restriction, repetition, retirement)).allMatch(GridEditor::isEndingAccess);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void keysAreRepairedAfterAChangeThatWasConcurrentWithARevocation(boolean isRotated)
+      throws IOException {
+    GridEditor other = createSharedFolder();
+    Membership revoked = revokeLaptop(other.getMembership());
+    other.shareFolder("payroll", List.of("replacement"), true);
+    if (isRotated) {
+      other.rotateKey("payroll");
+    }
+    GridEditor editor =
+        new GridEditor(
+            administrator, revoked.mergeStatements(other.getMembership().listStatements()));
+
+    editor.repairKeys();
+
+    Membership repaired = editor.getMembership();
+    assertThat(repaired.listFolders(identitiesByName.get("replacement")))
+        .singleElement()
+        .matches(FolderAccess::canWrite);
+    assertThat(repaired.listFolders().getFirst().keyEpoch()).isEqualTo(isRotated ? 2 : 1);
+    editor.repairKeys();
+    assertThat(editor.getMembership().getDigest()).isEqualTo(repaired.getDigest());
+  }
+
   private GridEditor createSharedFolder() throws IOException {
     GridEditor editor = new GridEditor(administrator, administrator.createMembership());
     for (String name : List.of("laptop", "replacement")) {
+      Identity identity = Identity.generateIdentity(random);
+      identitiesByName.put(name, identity);
       editor.approveRequests(
-          List.of(
-              new EnrollmentRequest.ForDevice(
-                  name, Identity.generateIdentity(random).getPublicIdentity())));
+          List.of(new EnrollmentRequest.ForDevice(name, identity.getPublicIdentity())));
     }
     editor.createFolders(List.of("payroll"), Duration.ofDays(30));
     editor.shareFolder("payroll", List.of("laptop"), true);

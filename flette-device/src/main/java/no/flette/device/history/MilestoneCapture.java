@@ -9,7 +9,9 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import no.flette.core.DotSet;
+import no.flette.core.Item;
 import no.flette.core.PathKeys;
+import no.flette.device.filter.PathFilter;
 import no.flette.device.work.BlockedPath;
 import no.flette.device.work.FolderContext;
 import no.flette.device.work.Generations;
@@ -40,9 +42,17 @@ public record MilestoneCapture(
     return Futures.composeCancellable(
         Futures.composeCancellable(
             Futures.composeCancellable(scope, _ -> awaitMerged(path)), _ -> readKnowledge(path)),
-        knowledge ->
-            milestones.createMilestone(
-                normalizedName, scope.resultNow(), knowledge::containsAll, keepDuration));
+        knowledge -> {
+          PathFilter filter = context.filter();
+          return milestones.createMilestone(
+              normalizedName,
+              scope.resultNow(),
+              knowledge::containsAll,
+              (versionPath, version) ->
+                  filter.classifyPath(versionPath, version.item() instanceof Item.Directory)
+                      == PathFilter.Verdict.IGNORED,
+              keepDuration);
+        });
   }
 
   private CompletableFuture<Void> awaitMerged(String path) {
@@ -66,7 +76,10 @@ public record MilestoneCapture(
 
   /** Returns the knowledge once the servers have all of it. */
   private CompletableFuture<DotSet> readKnowledge(String path) {
-    if (!path.isEmpty() && !context.index().getEntry(path).isLive()) {
+    if (!path.isEmpty()
+        && (!context.index().getEntry(path).isLive()
+            || context.filter().classifyEntry(context.index().getEntry(path))
+                == PathFilter.Verdict.IGNORED)) {
       return failedFuture(
           new IOException("the folder has no synced file or directory at '%s'".formatted(path)));
     }

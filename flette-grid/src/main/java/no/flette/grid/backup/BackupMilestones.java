@@ -1,6 +1,7 @@
 package no.flette.grid.backup;
 
 import java.io.IOException;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
@@ -34,6 +35,22 @@ public record BackupMilestones(BackupCatalog catalog) {
       }
     }
     return archives.stream().max(Comparator.comparingLong(Milestone::timeMillis));
+  }
+
+  /**
+   * Returns why {@code archive} may not be the tree of {@code timeMillis}: the folder was archived
+   * again later, and no run has its changes in between.
+   */
+  public Optional<String> findGap(Milestone archive, long timeMillis) throws IOException {
+    return findFinalArchive(Long.MAX_VALUE)
+        .filter(last -> timeMillis > archive.timeMillis() && !last.id().equals(archive.id()))
+        .map(last ->
+            "the backup lacks the changes between the archives %s of %s and %s of %s"
+                .formatted(
+                    archive.id(),
+                    Instant.ofEpochMilli(archive.timeMillis()),
+                    last.id(),
+                    Instant.ofEpochMilli(last.timeMillis())));
   }
 
   /** Opens the subtree at {@code path} of the milestone with the name or ID {@code selector}. */

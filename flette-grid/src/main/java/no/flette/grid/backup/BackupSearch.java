@@ -5,8 +5,10 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import java.io.IOException;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Set;
 import java.util.StringJoiner;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
@@ -32,14 +34,17 @@ public final class BackupSearch implements LogSearch {
   private final BackupCatalog catalog;
   private final HistoryReader reader;
   private final Run run;
-  private final List<Base> bases;
+  private final long timeMillis;
+  private final Set<Base> unreadableBases = new HashSet<>();
+  private List<Base> bases;
 
   private BackupSearch(Scheduler scheduler, BackupCatalog catalog, Run run, long timeMillis) {
     this.scheduler = scheduler;
     this.catalog = catalog;
     this.reader = new BackupChunks(scheduler, catalog).createReader();
     this.run = run;
-    this.bases = selectBases(catalog, run, timeMillis);
+    this.timeMillis = timeMillis;
+    this.bases = selectBases(catalog, run, timeMillis, unreadableBases);
   }
 
   /**
@@ -59,7 +64,7 @@ public final class BackupSearch implements LogSearch {
     for (Run run : runs) {
       if ((run.timeMillis() >= timeMillis || run.equals(runs.getLast()))
           && !run.isPartial()
-          && BackupCatalog.collectBaseDots(selectBases(catalog, run, timeMillis))
+          && BackupCatalog.collectBaseDots(selectBases(catalog, run, timeMillis, Set.of()))
               .computeUnion(logDots)
               .containsAll(run.vector())) {
         return new BackupSearch(scheduler, catalog, run, timeMillis);
@@ -89,7 +94,26 @@ public final class BackupSearch implements LogSearch {
 
   @Override
   public CompletableFuture<List<ParsedCheckpoint>> listBases() {
-    return Futures.collectResults(bases.stream().map(reader::readHeader).toList());
+    List<Base> selected = bases;
+    return Futures.collectResults(selected.stream().map(reader::readHeader).toList())
+        .thenCompose(headers -> {
+          for (int index = 0; index < selected.size(); index++) {
+            if (hidesEarlierRun(selected.get(index), headers.get(index))) {
+              unreadableBases.add(selected.get(index));
+            }
+          }
+          bases = selectBases(catalog, run, timeMillis, unreadableBases);
+          return bases.equals(selected) ? completedFuture(headers) : listBases();
+        });
+  }
+
+  /** A base whose pages the grid did not serve must not replace what a complete run has copied. */
+  private boolean hidesEarlierRun(Base base, ParsedCheckpoint header) {
+    return !base.isComplete()
+        && !header.entryPages().stream().allMatch(catalog::hasChunks)
+        && catalog.runs.stream()
+            .anyMatch(
+                other -> !other.isPartial() && other.baseCount() <= catalog.bases.indexOf(base));
   }
 
   @Override
@@ -106,10 +130,12 @@ public final class BackupSearch implements LogSearch {
   }
 
   /** Returns the newest bases that {@code run} knew and that were signed by {@code timeMillis}. */
-  private static List<Base> selectBases(BackupCatalog catalog, Run run, long timeMillis) {
+  private static List<Base> selectBases(
+      BackupCatalog catalog, Run run, long timeMillis, Set<Base> excluded) {
     List<Base> selected = new ArrayList<>();
     for (Base base : catalog.bases.subList(0, run.baseCount()).reversed()) {
       if (base.checkpoint().timeMillis() <= timeMillis
+          && !excluded.contains(base)
           && catalog.hasChunks(base.header())
           && selected.stream().noneMatch(newer -> newer.vector().containsAll(base.vector()))) {
         selected.add(base);
@@ -152,10 +178,17 @@ public final class BackupSearch implements LogSearch {
     }
 
     List<String> listProblems() {
-      return remainingDots.isEmpty()
-          ? List.of()
-          : List.of(
-              "%d changes are unreadable: %s".formatted(remainingDots.countDots(), lastFailure));
+      List<String> problems = new ArrayList<>();
+      if (run.isPartial()) {
+        problems.add(
+            "the run of %s could not list all changes"
+                .formatted(Instant.ofEpochMilli(run.timeMillis())));
+      }
+      if (!remainingDots.isEmpty()) {
+        problems.add(
+            "%d changes are unreadable: %s".formatted(remainingDots.countDots(), lastFailure));
+      }
+      return problems;
     }
 
     private CompletableFuture<Void> readSegments(List<SignedCommit> commits) {

@@ -226,6 +226,11 @@ final class GridFolderLog implements FolderLog, ServerPool.Listener {
   }
 
   @Override
+  public Optional<String> findKeyProblem() {
+    return permissions.findKeyProblem();
+  }
+
+  @Override
   public boolean hasLostCommits() {
     return checkpointWriter != null && checkpointWriter.hasLostDots();
   }

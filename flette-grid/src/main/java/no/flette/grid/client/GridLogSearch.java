@@ -7,6 +7,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import no.flette.core.CheckpointEntry;
+import no.flette.core.ServerSet;
 import no.flette.grid.checkpoint.CheckpointReader;
 import no.flette.grid.format.ParsedCheckpoint;
 import no.flette.grid.history.LogSearch;
@@ -39,6 +40,11 @@ record GridLogSearch(
             !(error instanceof InterruptedIOException)
                 && (pool.hasChangedSince(sinceNanos) || !pool.listReachableServers().isEmpty()),
         result -> isPartial.test(result) && pool.hasChangedSince(sinceNanos));
+  }
+
+  @Override
+  public CompletableFuture<ServerSet> resolveHolders(ServerSet listed) {
+    return transfer.resolveHolders(listed);
   }
 
   @Override

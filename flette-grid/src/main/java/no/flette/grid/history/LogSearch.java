@@ -7,6 +7,7 @@ import java.util.function.Supplier;
 import no.flette.core.CheckpointEntry;
 import no.flette.core.CommittedSegment;
 import no.flette.core.DotSet;
+import no.flette.core.ServerSet;
 import no.flette.grid.format.ParsedCheckpoint;
 import no.flette.grid.format.SignedCommit;
 
@@ -39,6 +40,11 @@ public interface LogSearch {
 
     /** Receives a verified segment. Its holders are the servers that hold it now. */
     void onSegment(CommittedSegment segment);
+  }
+
+  /** Returns the servers to which rebalancing has assigned what was stored on {@code listed}. */
+  default CompletableFuture<ServerSet> resolveHolders(ServerSet listed) {
+    return CompletableFuture.completedFuture(listed);
   }
 
   /**

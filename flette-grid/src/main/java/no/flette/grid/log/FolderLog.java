@@ -106,6 +106,9 @@ public interface FolderLog {
    */
   Optional<String> findWriteProblem();
 
+  /** Returns why new versions cannot be decrypted, if this device lacks the current key. */
+  Optional<String> findKeyProblem();
+
   /** Returns whether some merged commit is on no server and in no checkpoint. */
   boolean hasLostCommits();
 

@@ -12,11 +12,13 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiPredicate;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.Gatherers;
 import no.flette.core.DotSet;
 import no.flette.core.Hash;
+import no.flette.core.Version;
 import no.flette.grid.format.SignedCheckpoint;
 import no.flette.grid.history.FileScope;
 import no.flette.grid.history.LogSearch;
@@ -57,11 +59,16 @@ public final class FolderMilestones {
    * Saves the state of the root of {@code scope}, as the servers' log has it.
    *
    * @param isIncluded selects segments by their dots, so that concurrent saves are left out
+   * @param isIgnored omits a version at a path; called on a worker
    */
   public CompletableFuture<Milestone> createMilestone(
-      String name, FileScope scope, Predicate<DotSet> isIncluded, Duration keepDuration) {
+      String name,
+      FileScope scope,
+      Predicate<DotSet> isIncluded,
+      BiPredicate<String, Version> isIgnored,
+      Duration keepDuration) {
     return Futures.startOperation(() ->
-            new MilestoneUpload(context, name, keepDuration)
+            new MilestoneUpload(context, name, isIgnored, keepDuration)
                 .startUpload(new FilteredSearch(search, isIncluded), scope))
         .thenApply(stored -> describeMilestone(stored.parsed().checkpoint(), stored.label(), null));
   }

@@ -14,6 +14,7 @@ import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiPredicate;
 import java.util.stream.Collectors;
 import no.flette.core.Chain;
 import no.flette.core.Change;
@@ -59,13 +60,19 @@ final class MilestoneUpload {
 
   private final MilestoneContext context;
   private final Environment environment;
+  private final BiPredicate<String, Version> isIgnored;
   private final Duration keepDuration;
   private final String writerName;
   private final FolderKeys keys;
   private final PageUpload pages;
   private final MilestoneLabel.Builder label = MilestoneLabel.newBuilder();
 
-  MilestoneUpload(MilestoneContext context, String name, Duration keepDuration) throws IOException {
+  MilestoneUpload(
+      MilestoneContext context,
+      String name,
+      BiPredicate<String, Version> isIgnored,
+      Duration keepDuration)
+      throws IOException {
     FormatException.checkRange(
         "keep duration in s",
         keepDuration.toSeconds(),
@@ -73,6 +80,7 @@ final class MilestoneUpload {
         Checkpoints.MAX_KEEP_DURATION.toSeconds());
     label.setName(Milestone.normalizeName(name));
     this.context = context;
+    this.isIgnored = isIgnored;
     this.environment = context.pool().getEnvironment();
     this.keepDuration = keepDuration;
     this.writerName = context.permissions().getDeviceName();
@@ -94,7 +102,14 @@ final class MilestoneUpload {
   private CompletableFuture<Void> uploadWindow(NavigableMap<String, List<Version>> versionsByPath) {
     return environment
         .scheduler()
-        .offloadWork(Lane.BULK, () -> sortPaths(versionsByPath))
+        .offloadWork(
+            Lane.BULK,
+            () -> {
+              versionsByPath.forEach(
+                  (path, versions) -> versions.removeIf(version -> isIgnored.test(path, version)));
+              versionsByPath.values().removeIf(List::isEmpty);
+              return sortPaths(versionsByPath);
+            })
         .thenCompose(
             paths -> AsyncLoop.repeatStep(environment.scheduler(), () -> uploadPack(paths)));
   }

@@ -78,6 +78,14 @@ public final class FolderPermissions {
         : Optional.of("this device has read-only access to folder '" + access.get().name() + "'");
   }
 
+  public Optional<String> findKeyProblem() {
+    int epoch = getMembership().findFolder(folderId).map(FolderInfo::keyEpoch).orElse(0);
+    return findAccess()
+        .filter(access -> access.keys().getCurrentEpoch() < epoch)
+        .map(_ ->
+            "this device lacks the folder's current key; the administrator must repeat 'flette admin share'");
+  }
+
   private String describeMissingAccess() {
     return findDevice()
         .map(device ->

@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -262,6 +263,25 @@ public final class MembershipEdit {
   public void revokeAccess(String name, FolderId folder) throws IOException {
     addGrant(getAnyDevice(name), getFolderFact(folder).getFolderId(), Access.NONE);
     addEpoch(folder.value());
+  }
+
+  /**
+   * Gives each folder's current key to exactly its devices, which concurrent grants and rotations
+   * do not. Needs the newest membership.
+   */
+  public void repairKeys() {
+    index.folders.forEach((folderId, folder) -> {
+      Predicate<String> hasAccess = name -> index.getAccess(name, folderId) != Access.NONE;
+      if (folder.newestKeys.keySet().stream()
+          .anyMatch(hasAccess.negate().and(name -> hasCurrentKey(name, folderId)))) {
+        addEpoch(folderId);
+      }
+      for (String name : folder.grants.keySet()) {
+        if (hasAccess.test(name) && !hasCurrentKey(name, folderId)) {
+          index.findDevice(name).ifPresent(device -> addKey(device, folderId));
+        }
+      }
+    });
   }
 
   /** Starts a key epoch that only the folder's current devices can read. */

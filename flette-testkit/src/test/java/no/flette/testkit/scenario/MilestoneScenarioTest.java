@@ -316,7 +316,7 @@ class MilestoneScenarioTest extends BaseMilestoneScenarioTest {
     beta.awaitResult(() ->
         client
             .openMilestones(getFolderId())
-            .createMilestone(name, new FileScope(""), isIncluded, YEAR));
+            .createMilestone(name, new FileScope(""), isIncluded, (_, _) -> false, YEAR));
     return client;
   }
 

@@ -309,6 +309,26 @@ class OffsiteBackupScenarioTest extends BaseScenarioTest {
     assertAllTreesAreRestorable();
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void baseWithoutPagesHidesNoEarlierRun(boolean hasUncopiedSave) throws IOException {
+    saveFiles(2);
+    runBackup();
+    SortedMap<String, String> copied = describeTree(alpha.getDisk(), "");
+    if (hasUncopiedSave) {
+      writeAndSync(alpha, "later", "later");
+    }
+    runFor(COLLECTION_SECONDS);
+    cluster.getServers().subList(2, SERVER_COUNT).forEach(server -> server.setIsolated(true));
+    assertThat(awaitBackup(/* isRepair= */ false).problems()).isNotEmpty();
+
+    RestoreStatus status = runRestore(LAST_RUN, /* allowsPartialView= */ true);
+
+    assertThat(describeOutput()).isEqualTo(copied);
+    assertThat(status.warnings())
+        .anyMatch(warning -> warning.contains("could not list all changes"));
+  }
+
   @Test
   void copiesContentThatAnOutageWithheldInTheNextRun() throws IOException {
     alpha.getDisk().writeFile("model", createRandomBytes(50_000_000, 1));
@@ -500,8 +520,12 @@ class OffsiteBackupScenarioTest extends BaseScenarioTest {
   }
 
   private RestoreStatus runRestore(long timeMillis) throws IOException {
+    return runRestore(timeMillis, /* allowsPartialView= */ false);
+  }
+
+  private RestoreStatus runRestore(long timeMillis, boolean allowsPartialView) throws IOException {
     outputCount++;
-    HistoryApi.Time time = new HistoryApi.Time(timeMillis, false, false);
+    HistoryApi.Time time = new HistoryApi.Time(timeMillis, false, allowsPartialView);
     HistoryApi.Output output = new HistoryApi.Output(getOutputDisk(), "tree");
     return gamma.awaitResult(() ->
         BackupRestore.startRestore(gamma.getEnvironment(), loadCatalog(), "", time, output)

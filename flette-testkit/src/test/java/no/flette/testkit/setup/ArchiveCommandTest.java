@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.Comparator;
 import java.util.stream.Stream;
 import no.flette.cli.api.Deadline;
@@ -42,6 +43,7 @@ class ArchiveCommandTest extends SharedGridTest {
                 .pollUntil(() -> !grid.tryRun(OWNER, "status").output().contains("is archived")))
         .isTrue();
     grid.syncDevices(OWNER);
+    String reopenedTime = Instant.now().toString();
     closeWithoutArchive();
 
     assertFailure(
@@ -54,6 +56,11 @@ class ArchiveCommandTest extends SharedGridTest {
     grid.runAdmin("archive-folder", folder, "--keep", "1y");
     assertThat(grid.runAdmin("list")).doesNotContain("it has no archive");
     grid.runCommand(OWNER, "backup", "run", backup);
+    String output = directory.resolve("output").toString();
+    assertFailure(
+        grid.tryRun(
+            OWNER, "backup", "restore", backup, folder, "--at", reopenedTime, "--output", output),
+        "lacks the changes between the archives");
     grid.runAdmin("purge-folder", folder, "--force");
   }
 
