@@ -13,7 +13,9 @@ write for a user's rename. A milestone names no nodes, so nothing was protected.
 - One member of a cycle has to go first. If its former path then fails, the replaced version is written back under the name of a conflict copy.
 - For a milestone, the history of its time supplies the nodes. If that has expired, a moved file stays unless its content or its first path was restored.
 - `TreeSnapshot` has the nodes at the start. Any other node is neither replaced nor removed, and a path that has vanished since is not written.
-- A path with a later conflict, or a file where a directory was, is skipped.
+- A later version that stays in conflict is reported, and so is a file where a directory was.
+
+**Failed attempt.** Leaving a path with a later conflict entirely as it is. `BackdatedChangeScenarioTest` needs the former version under the name.
 
 **Rejected on paper.** Breaking a cycle with a temporary copy: it downloads and publishes each file of an exchanged directory twice.
 
@@ -22,4 +24,4 @@ for former paths of the pages read so far.
 
 **Cost.** Each restore scans the index below its root once, and keeps 16 bytes per path. `--milestone --remove-new` also reads the history. Not measured.
 
-**Tests.** `RestorePlanScenarioTest`: `#movedFileSurvives*`, `#fileFromOutsideTheRootStays`, `#ownWriteIsNoRename*`, `#directoryThatIsRenamedMeanwhile*`, `#pathThatCannot*`.
+**Tests.** `RestorePlanScenarioTest`: `#movedFileSurvives*`, `#fileFromOutsideTheRootStays`, `#ownWriteIsNoRename*`, `#directoryThatIsRenamedMeanwhile*`, `#*IsReported`.

@@ -20,7 +20,7 @@ const DEVICES = ["d000", "d001"];
 
 const cluster = fs.mkdtempSync(path.join(os.tmpdir(), "flette-page-"));
 
-/** The daemons' xdg-open copies its file here. */
+/** The daemons' xdg-open copies its file here, and fails for the extension .unknown. */
 const OPENED_FILE = path.join(cluster, "opened");
 
 /** @type {import("playwright-core").Browser} */
@@ -158,9 +158,13 @@ async function markLocalTime() {
 before(async () => {
   const programDirectory = fs.mkdtempSync(path.join(os.tmpdir(), "flette-page-bin-"));
   process.on("exit", () => fs.rmSync(programDirectory, { recursive: true }));
-  fs.writeFileSync(path.join(programDirectory, "xdg-open"), `#!/bin/sh\ncp "$1" ${OPENED_FILE}\n`, {
-    mode: 0o755,
-  });
+  fs.writeFileSync(
+    path.join(programDirectory, "xdg-open"),
+    `#!/bin/sh\ncase "$1" in *.unknown) exit 3;; esac\ncp "$1" ${OPENED_FILE}\n`,
+    {
+      mode: 0o755,
+    },
+  );
   process.env.PATH = programDirectory + path.delimiter + process.env.PATH;
   runFlette("cluster", "init", cluster, "--servers=11", "--devices=2", `--folders=${FOLDER},Maler`);
   runFlette("cluster", "up", cluster);
@@ -462,10 +466,7 @@ test("a confirmed restore leaves what has changed since its preview", async () =
   const localTime = await markLocalTime();
   runOnDevice("d001", "milestone", "create", `${FOLDER}/Forslag`, "Godkjent", "--keep", "1y");
   const openTimeDialog = async () => {
-    await openTab("Files");
-    await clickLink(FOLDER);
-    await clickLink("Forslag");
-    await page.getByRole("heading", { name: "Forslag" }).waitFor();
+    await openDirectory("Forslag");
     await page.getByText("Restore to an earlier time").click();
     await page.getByLabel("Time").fill(localTime);
     await page.getByLabel("Also revert changed files").check();
@@ -487,8 +488,7 @@ test("a confirmed restore leaves what has changed since its preview", async () =
     fs.rmSync(getPath("d001", "Forslag/c.dwg"));
     syncDevices();
     await button.click();
-    await page.getByText("Forslag/b.dwg: it has changed since the preview").waitFor();
-    await page.getByRole("button", { name: "Close" }).last().click();
+    await closeMessage("Forslag/b.dwg: it has changed since the preview");
     assert.equal(readFile("d000", "Forslag/a.dwg"), "approved");
     assert.equal(readFile("d000", "Forslag/b.dwg"), "later work");
     assert.ok(!fs.existsSync(getPath("d000", "Forslag/c.dwg")));
@@ -865,47 +865,6 @@ test("one device is undone after a preview, and a colleague's work stays", async
   assert.ok(!fs.existsSync(getPath("d001", "Bad/ransom.txt")));
 });
 
-/** Opens the preview of the undo of d001. @param {string} since */
-async function previewDeviceUndo(since) {
-  syncDevices();
-  await openTab("Files");
-  await clickLink(FOLDER);
-  await clickLink("Activity here");
-  await filterActivity({ Since: since, Device: "d001", Directory: "" });
-  await page.getByRole("button", { name: "Undo this device" }).click();
-  await page.getByRole("dialog").waitFor();
-}
-
-test("a confirmed undo leaves what the device has done since its preview", async () => {
-  ["a", "b"].forEach((name) => writeFile("d000", `Angre/${name}.dwg`, "approved"));
-  const since = await markLocalTime();
-  writeFile("d001", "Angre/a.dwg", "scrambled");
-  await previewDeviceUndo(since);
-  ["b", "c"].forEach((name) => writeFile("d001", `Angre/${name}.dwg`, "later work"));
-  syncDevices();
-  await page.getByRole("button", { name: "Undo 1 change" }).click();
-  await page.getByText("Undid 1 change of d001").waitFor();
-  await page.getByRole("button", { name: "Close" }).last().click();
-  assert.equal(readFile("d000", "Angre/a.dwg"), "approved");
-  ["b", "c"].forEach((name) => assert.equal(readFile("d000", `Angre/${name}.dwg`), "later work"));
-});
-
-test("an undo's preview offers to resolve a conflict, and skips an open document", async () => {
-  ["a", "b"].forEach((name) => writeFile("d000", `Delt/${name}.dwg`, "approved"));
-  const since = await markLocalTime();
-  writeFile("d001", "Delt/b.dwg", "scrambled");
-  createConflicts("Delt/a.dwg");
-  writeFile("d000", "Delt/b.dwl", "lock");
-  await previewDeviceUndo(since);
-  await page.getByRole("row", { name: "Delt/b.dwg Skipped: the file is open" }).waitFor();
-  await page.getByRole("button", { name: "Undo 1 change" }).click();
-  await page.getByText("Undid 1 change of d001").waitFor();
-  await page.getByRole("button", { name: "Close" }).last().click();
-  fs.rmSync(getPath("d000", "Delt/b.dwl"));
-  syncDevices();
-  assert.equal(readFile("d001", "Delt/a.dwg"), "d000");
-});
-
 test("a replaced version is downloaded as an attachment, and a link is not followed", async () => {
   await clickLink("Bad/A101.dwg");
   const button = page
@@ -934,6 +893,45 @@ test("a replaced version is downloaded as an attachment, and a link is not follo
   );
 });
 
+/** Opens the preview of the undo of d001. @param {string} since */
+async function previewDeviceUndo(since) {
+  syncDevices();
+  await openTab("Files");
+  await clickLink(FOLDER);
+  await clickLink("Activity here");
+  await filterActivity({ Since: since, Device: "d001", Directory: "" });
+  await page.getByRole("button", { name: "Undo this device" }).click();
+  await page.getByRole("dialog").waitFor();
+}
+
+test("a confirmed undo leaves what the device has done since its preview", async () => {
+  ["a", "b"].forEach((name) => writeFile("d000", `Angre/${name}.dwg`, "approved"));
+  const since = await markLocalTime();
+  writeFile("d001", "Angre/a.dwg", "scrambled");
+  await previewDeviceUndo(since);
+  ["b", "c"].forEach((name) => writeFile("d001", `Angre/${name}.dwg`, "later work"));
+  syncDevices();
+  await page.getByRole("button", { name: "Undo 1 change" }).click();
+  await page.getByText("Undid 1 change of d001").waitFor();
+  assert.equal(readFile("d000", "Angre/a.dwg"), "approved");
+  ["b", "c"].forEach((name) => assert.equal(readFile("d000", `Angre/${name}.dwg`), "later work"));
+});
+
+test("an undo's preview offers to resolve a conflict, and skips an open document", async () => {
+  ["a", "b"].forEach((name) => writeFile("d000", `Delt/${name}.dwg`, "approved"));
+  const since = await markLocalTime();
+  writeFile("d001", "Delt/b.dwg", "scrambled");
+  createConflicts("Delt/a.dwg");
+  writeFile("d000", "Delt/b.dwl", "lock");
+  await previewDeviceUndo(since);
+  await page.getByRole("row", { name: "Delt/b.dwg Skipped: the file is open" }).waitFor();
+  await page.getByRole("button", { name: "Undo 1 change" }).click();
+  await closeMessage("saved concurrently by d000");
+  fs.rmSync(getPath("d000", "Delt/b.dwl"));
+  syncDevices();
+  assert.equal(readFile("d001", "Delt/a.dwg"), "d000");
+});
+
 test("conflicting images and texts are shown side by side, and markup stays text", async () => {
   const markup = (/** @type {string} */ device) => `<svg onload="alert(1)">\n${device}</svg>`;
   DEVICES.forEach((device) => runOnDevice(device, "pause"));
@@ -954,6 +952,128 @@ test("conflicting images and texts are shown side by side, and markup stays text
   await page.getByRole("img", { name: "201 × 100" }).waitFor();
   await saveScreenshot("compare");
   runOnDevice("d000", "resolve", `${FOLDER}/Bad`, "--keep-device", "d000");
+});
+
+/** Opens a directory of the folder's root. @param {string} name */
+async function openDirectory(name) {
+  await openTab("Files");
+  await clickLink(FOLDER);
+  await clickLink(name);
+  await page.getByRole("heading", { name }).waitFor();
+}
+
+/** @param {string} directory @param {string} text */
+async function searchDirectory(directory, text) {
+  await openDirectory(directory);
+  await page.getByLabel(`Search in ${directory}`).fill(text);
+  await page.keyboard.press("Enter");
+}
+
+/** Waits for a warning or an error, and closes it. @param {string} text */
+async function closeMessage(text) {
+  await page.locator("#messages > *", { hasText: text }).getByRole("button").last().click();
+}
+
+/** Returns the link texts of this page and the next. @param {import("playwright-core").Locator} list @param {() => void} changeFiles */
+async function readTwoPages(list, changeFiles) {
+  const table = await list.getByRole("table").elementHandle();
+  const names = await list.getByRole("link").allTextContents();
+  changeFiles();
+  syncDevices();
+  await list.getByRole("button", { name: "Next page" }).click();
+  await table?.waitForElementState("hidden");
+  return [...names, ...(await list.getByRole("link").allTextContents())];
+}
+
+test("pages have each row once while files change, and a delete is undone after a rename", async () => {
+  const names = Array.from({ length: 130 }, (_, index) => `ark-${100 + index}.dwg`);
+  [...names, "blir.txt"].forEach((name) => writeFile("d001", `Hefte/${name}`, name));
+  syncDevices();
+  await openDirectory("Hefte");
+  await page.getByText("Recent changes and deleted files").click();
+  const changes = await readTwoPages(page.locator("details[open]"), () =>
+    names.slice(0, 20).forEach((name) => writeFile("d001", `Hefte/ny-${name}.bak`, "new")),
+  );
+  assert.deepEqual(changes.filter((name) => name.startsWith("ark-")).sort(), names);
+
+  await searchDirectory("Hefte", "ark-*.dwg");
+  const matches = await readTwoPages(page.getByLabel("Existing files"), () =>
+    names.slice(0, 10).forEach((name) => fs.rmSync(getPath("d001", `Hefte/${name}`))),
+  );
+  assert.deepEqual(
+    matches.map((match) => path.basename(match)),
+    names,
+  );
+
+  names.slice(10).forEach((name) => fs.rmSync(getPath("d001", `Hefte/${name}`)));
+  syncDevices();
+  fs.renameSync(getPath("d001", "Hefte"), getPath("d001", "Perm"));
+  syncDevices();
+  await searchDirectory("Perm", "ark-229");
+  await page.getByLabel("Deleted files").getByText("Perm/ark-229.dwg").waitFor();
+  await openTab("Overview");
+  await page
+    .locator(".notice", { hasText: "Hefte" })
+    .getByRole("button", { name: "Undo delete" })
+    .click();
+  await page.getByRole("button", { name: /Restore 1[23]0 files/ }).click();
+  await page.getByText(/Hefte: restored 1[23]0 items/).waitFor();
+  assert.equal(readFile("d000", "Perm/ark-229.dwg"), "ark-229.dwg");
+  assert.ok(!fs.existsSync(getPath("d000", "Hefte")));
+  await searchDirectory("Perm", "ark-229");
+  await page.getByLabel("Deleted files").getByText("No matches.").waitFor();
+});
+
+test("a renamed file is found by its former name, and no restore duplicates it", async () => {
+  writeFile("d001", "Navn/site.jpeg", "photo");
+  writeFile("d001", "Navn/ukjent.unknown", "data");
+  for (const content of ["first", "second version"]) {
+    writeFile("d001", "Navn/x.txt", content);
+    syncDevices();
+  }
+  await openDirectory("Navn");
+  await page.getByRole("button", { name: "Open ukjent.unknown" }).click();
+  await closeMessage("xdg-open exited with code 3");
+  await page.getByText("Recent changes and deleted files").click();
+  const button = page
+    .locator("details[open]")
+    .getByRole("row", { name: /x.txt .* 5 bytes/ })
+    .getByRole("button", { name: "Restore" });
+  await button.waitFor();
+  fs.renameSync(getPath("d001", "Navn/x.txt"), getPath("d001", "Navn/y.txt"));
+  fs.renameSync(getPath("d001", "Navn/site.jpeg"), getPath("d001", "Navn/site.jpg"));
+  const since = await markLocalTime();
+  await button.click();
+  await closeMessage("it was moved to 'Navn/y.txt' and changed");
+  assert.ok(!fs.existsSync(getPath("d000", "Navn/x.txt")));
+
+  await clickLink("Activity here");
+  await filterActivity({ Since: since, Search: "site.jpeg" });
+  await page.getByText("No matching changes.").waitFor();
+  await clickLink("Include the 7 days before");
+  await page.getByRole("row", { name: "Navn/site.jpg was Navn/site.jpeg" }).waitFor();
+});
+
+test("many conflicts are compared at once, and an emptied page leads to the first", async () => {
+  createConflicts(...Array.from({ length: 101 }, (_, index) => `Strid/${100 + index}.txt`));
+  await openTab("Conflicts");
+  await page.getByRole("link", { name: "Next page" }).waitFor();
+  await page
+    .getByRole("button", { name: "Compare" })
+    .evaluateAll((buttons) =>
+      buttons.slice(0, 8).forEach((button) => button.dispatchEvent(new Event("click"))),
+    );
+  await page.locator(".preview").nth(15).or(page.getByText("No preview")).first().waitFor();
+  assert.equal(await page.getByText("No preview").count(), 0);
+
+  await clickLink("Next page");
+  await page.getByRole("link", { name: "Strid/200.txt" }).waitFor();
+  runOnDevice("d000", "resolve", `${FOLDER}/Strid/200.txt`, "--keep-device", "d000");
+  syncDevices();
+  await page.reload();
+  await page.getByRole("link", { name: "Strid/100.txt" }).waitFor();
+  runOnDevice("d000", "resolve", `${FOLDER}/Strid`, "--keep-device", "d000");
+  syncDevices();
 });
 
 test("a colleague's claim is shown, and one's own is made and released", async () => {
@@ -1001,6 +1121,9 @@ test("files on demand are opened, pinned and freed", async () => {
   await page.getByText("Befaring is ready for offline use: 220 files").waitFor();
   assert.equal(readFile("d000", "Befaring/IMG-319.jpg"), "photo 319");
   await page.getByRole("row", { name: /IMG-101.jpg .* Pinned/ }).waitFor();
+  await page
+    .getByText("Pinned: files here stay on this computer once they are downloaded")
+    .waitFor();
   runOnDevice("d000", "folder", "on-demand", FOLDER, "--off");
   syncDevices();
   assert.equal(readFile("d001", "Befaring/IMG-319.jpg"), "photo 319");

@@ -162,6 +162,7 @@ async function loadChanges(element, filter, signal) {
             ["File", "Change", "By", "When", ""],
             page.changes.map((row) => createChangeCells(filter, row)),
           ),
+      page.next_cursor === undefined && createOfflineHint(filter),
       createPageLinks("activity", filter, page.next_cursor),
     );
   } catch (error) {
@@ -171,6 +172,19 @@ async function loadChanges(element, filter, signal) {
       createPageLinks("activity", filter, undefined),
     );
   }
+}
+
+/** @param {Filter} filter */
+function createOfflineHint(filter) {
+  const since_millis = String(Math.max(0, Number(filter.since_millis) - DEFAULT_PERIOD_MILLIS));
+  return createHint(
+    "Work that was done offline is listed at the time of its save, even if it arrived later. ",
+    createElement(
+      "a",
+      { href: formatUrl("activity", { ...filter, after: "", since_millis }) },
+      "Include the 7 days before",
+    ),
+  );
 }
 
 /** @param {Filter} filter */

@@ -2,7 +2,7 @@
 
 import { sendRequest } from "./api.js";
 import { createBadge, createButton, createElement, createFileLink, createHint } from "./dom.js";
-import { createNotice, createPageLinks, renderChanges, setChildren } from "./dom.js";
+import { createNotice, createPageLinks, openUrl, renderChanges, setChildren } from "./dom.js";
 import { createDownloadButton, createPreview } from "./download.js";
 import { formatBytes, formatError, formatPath, formatTime, formatUrl, getName } from "./format.js";
 import { readPins } from "./on-demand.js";
@@ -85,9 +85,14 @@ export function createConflictsView(selectedFolder, after, deviceName) {
   /** @param {Page<Conflict>} page */
   function showPage(page) {
     unresolved = page.items.filter(isUnresolved);
+    if (unresolved.length === 0 && after !== "" && page.next_cursor === undefined) {
+      openUrl(formatUrl("conflicts", { folder }));
+      return;
+    }
     setChildren(
       list,
-      unresolved.length === 0 && createNotice("ok", "No conflicts."),
+      unresolved.length === 0 &&
+        createNotice("ok", page.next_cursor === undefined ? "No conflicts." : "None on this page."),
       ...unresolved.map(createCard),
       createPageLinks("conflicts", { folder, after }, page.next_cursor),
     );
@@ -211,7 +216,7 @@ function createConflictCard({ folder, path, versions }, deviceName, isOnDemand, 
       ),
     );
   }
-  // A folder runs only two restores at once, so the previews are read one after the other.
+
   const compareButton = createButton("Compare", async () => {
     for (const [{ version, size }, preview] of previews) {
       setChildren(preview, createHint("Loading…"));

@@ -11,6 +11,9 @@ const MAX_TEXT_BYTES = 200_000;
 const PREVIEW_WIDTH_PIXELS = 800;
 const URL_LIFETIME_MILLIS = 60_000;
 
+/** A folder runs only two restores at once, so previews are read one after the other. @type {Promise<unknown>} */
+let lastPreviewRead = Promise.resolve();
+
 /** @param {string} folder @param {string} path @param {string} version @param {number} size */
 export function createDownloadButton(folder, path, version, size) {
   return createButton("Download", async () => {
@@ -41,7 +44,9 @@ export async function createPreview(folder, path, version, size) {
     return createHint("Too large for a preview.");
   }
   try {
-    const content = await fetchVersion(folder, path, version);
+    const read = lastPreviewRead.then(() => fetchVersion(folder, path, version));
+    lastPreviewRead = read.catch(() => {});
+    const content = await read;
     return await createImagePreview(content).catch(() => createTextPreview(content));
   } catch (error) {
     return createHint(`No preview: ${formatError(error)}`);

@@ -4,6 +4,7 @@ import { sendRequest } from "./api.js";
 import { listClaims } from "./claims.js";
 import { createBadge, createBreadcrumbs, createDirectoryLink, createElement } from "./dom.js";
 import { createFileLink, createHint, createNotice, createPageLinks, createTable } from "./dom.js";
+import { PAGE_ROW_COUNT } from "./dom.js";
 import { createPageButtons, openUrl, renderChanges, setChildren, showMessage } from "./dom.js";
 import { formatBytes, formatError, formatPath, formatTime, formatUrl, getName } from "./format.js";
 import { createDirectoryTools } from "./history.js";
@@ -132,16 +133,17 @@ export function createFilesView(folder, path, after, signal) {
 export function createSearchView(folder, path, query, signal) {
   const results = createElement("div");
 
-  /** @param {string} route @param {string} name @param {number} offset */
-  async function searchFolder(route, name, offset) {
-    const parameters = { folder: name, path, query, offset: String(offset) };
-    /** @type {{items: PathInfo[], has_more: boolean, problems: string[]}} */
+  /** @param {string} route @param {string} name @param {string} after */
+  async function searchFolder(route, name, after) {
+    const parameters = { folder: name, path, query, after };
+    /** @type {{items: PathInfo[], next_cursor?: string, problems: string[]}} */
     const matches = await sendRequest("GET", route, parameters, signal).catch((error) => ({
       items: [],
       problems: [formatError(error)],
     }));
     return {
       ...matches,
+      name,
       rows: matches.items.map((item) => createNameCells(name, item, formatPath(name, item.path))),
     };
   }
@@ -152,10 +154,19 @@ export function createSearchView(folder, path, query, signal) {
    */
   function createResultCard(title, routes, authorHeading, folders) {
     const content = createElement("div", {}, createHint("Searching…"));
+    /** Where each page starts in the folders that have further matches. */
+    const cursorsByOffset = new Map([[0, folders.map((name) => ({ name, after: "" }))]]);
     /** @param {number} offset applies to each folder */
     async function showMatches(offset) {
       for (const route of routes) {
-        const matches = await Promise.all(folders.map((name) => searchFolder(route, name, offset)));
+        const cursors = cursorsByOffset.get(offset) ?? [];
+        const matches = await Promise.all(
+          cursors.map(({ name, after }) => searchFolder(route, name, after)),
+        );
+        const nextCursors = matches.flatMap(({ name, next_cursor }) =>
+          next_cursor === undefined ? [] : [{ name, after: next_cursor }],
+        );
+        cursorsByOffset.set(offset + PAGE_ROW_COUNT, nextCursors);
         const rows = matches.flatMap((match) => match.rows);
         setChildren(
           content,
@@ -166,12 +177,7 @@ export function createSearchView(folder, path, query, signal) {
           route === routes.at(-1)
             ? rows.length === 0 && createHint("No matches.")
             : createHint("Searching the older history on the servers…"),
-          route === routes.at(-1) &&
-            createPageButtons(
-              offset,
-              matches.some(({ has_more }) => has_more),
-              showMatches,
-            ),
+          route === routes.at(-1) && createPageButtons(offset, nextCursors.length > 0, showMatches),
         );
       }
     }
@@ -236,7 +242,7 @@ function createDirectoryPinRow(folder, path, pins) {
     createHint(
       findPin(pins, path) === undefined
         ? "Files are downloaded when you open them. Pin what you need offline."
-        : "Pinned: all files here are kept on this computer.",
+        : 'Pinned: files here stay on this computer once they are downloaded. "flette pin" tells when all are.',
     ),
     createElement("div", { className: "actions" }, ...createPinButtons(folder, path, pins, true)),
   );

@@ -125,19 +125,16 @@ function readVersions(folder, path) {
  * @param {string} folder
  * @param {string} path
  * @param {AbortSignal} signal
- * @param {number} offset the index of the first row
+ * @param {string[]} anchors the last version of each earlier page, since new changes shift the rows
  */
-async function loadHistory(element, folder, path, signal, offset = 0) {
+async function loadHistory(element, folder, path, signal, anchors = []) {
   if (element.querySelector("table") === null) {
     setChildren(element, createHint("Reading the history from the servers…"));
   }
-  const reload = () => loadHistory(element, folder, path, signal, offset);
+  const reload = () => loadHistory(element, folder, path, signal, anchors);
   try {
-    // The daemon omits repeated records after it applies the limit, so a page needs a margin.
-    const limit = Math.min(2 * (offset + PAGE_ROW_COUNT), MAX_HISTORY_LIMIT);
-    const parameters = { folder, path, limit: String(limit) };
-    /** @type {{versions: HistoryEntry[], omitted_count: number, problems: string[]}} */
-    const history = await sendRequest("GET", "history", parameters, signal);
+    const { rows, hasMore, problems } = await readHistoryPage(folder, path, anchors, signal);
+
     const current = await readVersions(folder, path);
     signal.throwIfAborted();
     setChildren(
@@ -147,22 +144,23 @@ async function loadHistory(element, folder, path, signal, offset = 0) {
           "warning",
           "The newest change is only on this computer. It is listed when it is saved.",
         ),
-      ...history.problems.map((problem) =>
+      ...problems.map((problem) =>
         createNotice("warning", `The list may be incomplete: ${problem}`),
       ),
-      history.versions.length === 0
+      rows.length === 0
         ? createHint("No saved versions.")
         : createTable(
             ["File", "Saved by", "When", "Size", "Version", ""],
-            history.versions
-              .slice(offset, offset + PAGE_ROW_COUNT)
-              .map((entry) => createHistoryRow(folder, path, entry, current, reload)),
+            rows.map((entry) => createHistoryRow(folder, path, entry, current, reload)),
           ),
-      createPageButtons(
-        offset,
-        history.versions.length > offset + PAGE_ROW_COUNT ||
-          (history.omitted_count > 0 && limit < MAX_HISTORY_LIMIT),
-        (newOffset) => loadHistory(element, folder, path, signal, newOffset),
+      createPageButtons(anchors.length * PAGE_ROW_COUNT, hasMore, (offset) =>
+        loadHistory(
+          element,
+          folder,
+          path,
+          signal,
+          [...anchors, rows.at(-1)?.version ?? ""].slice(0, offset / PAGE_ROW_COUNT),
+        ),
       ),
     );
   } catch (error) {
@@ -171,6 +169,28 @@ async function loadHistory(element, folder, path, signal, offset = 0) {
         element,
         createNotice("error", formatSentence(formatError(error)), createButton("Retry", reload)),
       );
+    }
+  }
+}
+
+/** @param {string} folder @param {string} path @param {string[]} anchors @param {AbortSignal} signal */
+async function readHistoryPage(folder, path, anchors, signal) {
+  // The daemon omits repeated records after it applies the limit, so a page needs a margin.
+  for (let count = 2 * (anchors.length + 1) * PAGE_ROW_COUNT; ; count *= 4) {
+    const limit = Math.min(count, MAX_HISTORY_LIMIT);
+    /** @type {{versions: HistoryEntry[], omitted_count: number, problems: string[]}} */
+    const history = await sendRequest(
+      "GET",
+      "history",
+      { folder, path, limit: String(limit) },
+      signal,
+    );
+    const firstIndex = history.versions.findIndex(({ version }) => version === anchors.at(-1)) + 1;
+    const remaining =
+      firstIndex > 0 || anchors.length === 0 ? history.versions.slice(firstIndex) : [];
+    const hasMore = remaining.length > PAGE_ROW_COUNT;
+    if (hasMore || history.omitted_count === 0 || limit === MAX_HISTORY_LIMIT) {
+      return { rows: remaining.slice(0, PAGE_ROW_COUNT), hasMore, problems: history.problems };
     }
   }
 }

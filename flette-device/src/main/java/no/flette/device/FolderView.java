@@ -2,8 +2,7 @@ package no.flette.device;
 
 import java.util.ArrayList;
 import java.util.Comparator;
-import java.util.LinkedHashMap;
-import java.util.LinkedHashSet;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
@@ -24,6 +23,7 @@ import no.flette.device.filter.PathFilter;
 import no.flette.device.history.DeleteLog;
 import no.flette.device.history.NameQuery;
 import no.flette.device.index.FolderIndex;
+import no.flette.device.index.rows.DeletedPath;
 import no.flette.device.index.rows.Entry;
 import no.flette.device.index.rows.LocalFile;
 import no.flette.device.queue.Activity;
@@ -61,8 +61,13 @@ public final class FolderView {
   /** A path that no longer exists, with its last delete. */
   public record DeletedInfo(String path, String device, long timeMillis) {}
 
-  /** One page of the matches of a search, and the reasons why others may be missing. */
-  public record Matches<T>(List<T> items, boolean hasMore, List<String> problems) {}
+  /**
+   * One page of the matches of a search, and the reasons why others may be missing.
+   *
+   * @param nextCursor selects the next page, whatever changes meanwhile; null on the last page
+   */
+  public record Matches<T>(
+      List<T> items, boolean hasMore, @Nullable String nextCursor, List<String> problems) {}
 
   /** The live versions of a path, and whether the device has a change that is not acknowledged. */
   public record FileVersions(List<String> versions, boolean isConflict, boolean isQueued) {}
@@ -151,12 +156,12 @@ public final class FolderView {
 
   /**
    * Finds the live paths below {@code directory} whose names have all words of {@code text}, after
-   * the first {@code offset} matches.
+   * {@code cursor}, which may be empty, and a further {@code offset} matches.
    */
   public CompletableFuture<Matches<PathInfo>> searchLivePaths(
-      String directory, String text, long offset) {
+      String directory, String text, String cursor, long offset) {
     NameQuery query = NameQuery.parseQuery(text);
-    Set<String> paths = new LinkedHashSet<>();
+    Set<String> paths = new TreeSet<>(PathKeys::compareInIndexOrder);
     return index
         .getCatalog()
         .visitNames(
@@ -165,50 +170,69 @@ public final class FolderView {
             (parent, names) -> {
               names.stream()
                   .filter(query::matchesText)
-                  .forEach(name -> paths.add(PathKeys.joinPath(parent, parseName(name).name())));
+                  .map(name -> PathKeys.joinPath(parent, parseName(name).name()))
+                  .filter(
+                      path -> cursor.isEmpty() || PathKeys.compareInIndexOrder(path, cursor) > 0)
+                  .forEach(paths::add);
               return paths.size() <= offset + PAGE_ROW_COUNT;
             })
         .thenApply(_ ->
             new Matches<>(
                 describePaths(paths.stream().skip(offset)),
                 paths.size() > offset + PAGE_ROW_COUNT,
+                findNextCursor(paths.stream().skip(offset).toList(), path -> path),
                 List.of()));
   }
 
   /** Like {@link #searchLivePaths}, for the deletes in the retention period, newest first. */
   public CompletableFuture<Matches<DeletedInfo>> searchDeletedPaths(
-      String directory, String text, long offset) {
+      String directory, String text, String cursor, long offset) {
     return deleteLog
         .readSkippedSegments()
         .thenCompose(problems ->
-            searchIndexedDeletes(directory, text, offset)
-                .thenApply(matches -> new Matches<>(matches.items(), matches.hasMore(), problems)));
+            searchIndexedDeletes(directory, text, cursor, offset)
+                .thenApply(matches ->
+                    new Matches<>(
+                        matches.items(), matches.hasMore(), matches.nextCursor(), problems)));
   }
 
   /** Like {@link #searchDeletedPaths}, without the deletes that only the servers have. */
   public CompletableFuture<Matches<DeletedInfo>> searchIndexedDeletes(
-      String directory, String text, long offset) {
+      String directory, String text, String cursor, long offset) {
     NameQuery query = NameQuery.parseQuery(text);
-    Map<String, DeletedInfo> matches = new LinkedHashMap<>();
+    Set<String> seenPaths = new HashSet<>();
+    List<DeletedPath> matches = new ArrayList<>();
+    boolean[] isPastCursor = {cursor.isEmpty()};
     return index
         .getDeleteTable()
         .visitDeletes(
             deleteLog.getOldestMillis(),
             delete -> {
-              String path = delete.path();
-              if (PathKeys.isWithin(path, directory)
-                  && query.matchesText(PathKeys.getName(path))
-                  && !index.getEntry(path).isLive()) {
-                matches.putIfAbsent(
-                    path, new DeletedInfo(path, delete.device(), delete.timeMillis()));
+              if (query.matchesText(PathKeys.getName(delete.path()))) {
+                String path = deleteLog.findPresentPath(delete);
+                if (PathKeys.isWithin(path, directory)
+                    && !index.getEntry(path).isLive()
+                    && seenPaths.add(path)
+                    && isPastCursor[0]) {
+                  matches.add(delete);
+                }
+                isPastCursor[0] |= delete.dot().toString().equals(cursor);
               }
               return matches.size() <= offset + PAGE_ROW_COUNT;
             })
-        .thenApply(_ ->
-            new Matches<>(
-                matches.values().stream().skip(offset).limit(PAGE_ROW_COUNT).toList(),
-                matches.size() > offset + PAGE_ROW_COUNT,
-                List.of()));
+        .thenApply(_ -> {
+          List<DeletedPath> remaining = matches.stream().skip(offset).toList();
+          return new Matches<>(
+              remaining.stream()
+                  .limit(PAGE_ROW_COUNT)
+                  .map(delete ->
+                      new DeletedInfo(
+                          deleteLog.findPresentPath(delete), delete.device(), delete.timeMillis()))
+                  .toList(),
+              remaining.size() > PAGE_ROW_COUNT,
+              findNextCursor(remaining, delete -> delete.dot().toString()),
+              List.of());
+        });
   }
 
   public FileVersions getVersions(String path) {

@@ -25,7 +25,8 @@ public final class PageRoutes {
   }
 
   private interface SearchQuery {
-    CompletableFuture<?> runQuery(FolderView view, String directory, String text, long offset);
+    CompletableFuture<?> runQuery(
+        FolderView view, String directory, String text, String cursor, long offset);
   }
 
   private final DeviceApi device;
@@ -89,8 +90,11 @@ public final class PageRoutes {
 
   private Object searchDirectory(ApiRequest request, SearchQuery query) throws IOException {
     long offset = request.findParameter("offset").isPresent() ? request.getNumber("offset") : 0;
+    String cursor = request.findParameter("after").orElse("");
     return queryDirectory(
-        request, "query", (view, directory, text) -> query.runQuery(view, directory, text, offset));
+        request,
+        "query",
+        (view, directory, text) -> query.runQuery(view, directory, text, cursor, offset));
   }
 
   private Object queryDirectory(ApiRequest request, String argumentName, DirectoryQuery query)

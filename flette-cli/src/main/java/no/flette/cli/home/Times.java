@@ -17,6 +17,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
 /** The text forms of a past point in time. */
 public final class Times {
@@ -56,7 +57,7 @@ public final class Times {
    */
   public static Instant parseTime(String text, ZonedDateTime now) {
     Durations.checkUnit(text);
-    String normalized = text.strip().toLowerCase(Locale.ROOT).replaceAll("\\s+", " ");
+    String normalized = normalizeText(text);
     Instant time;
     try {
       time = parseNormalized(normalized, now);
@@ -70,6 +71,26 @@ public final class Times {
               .formatted(text, formatTime(time.toEpochMilli(), now.getZone())));
     }
     return time;
+  }
+
+  /**
+   * Fails if {@code text} is a local time, and {@code zoneVariable} is no name of a zone. Java
+   * reads the POSIX forms of {@code TZ} with the opposite sign, or without daylight saving time.
+   */
+  public static void checkLocalZone(String text, @Nullable String zoneVariable) {
+    Matcher absolute = ABSOLUTE.matcher(normalizeText(text));
+    if (absolute.matches()
+        && absolute.group("zone") == null
+        && zoneVariable != null
+        && !ZoneId.getAvailableZoneIds().contains(zoneVariable.replaceFirst("^:", ""))) {
+      throw new IllegalArgumentException(
+          "TZ is '%s', which is no zone name such as Europe/Oslo; change it, or append an offset such as +01:00 to '%s'"
+              .formatted(zoneVariable, text));
+    }
+  }
+
+  private static String normalizeText(String text) {
+    return text.strip().toLowerCase(Locale.ROOT).replaceAll("\\s+", " ");
   }
 
   private static Instant parseNormalized(String text, ZonedDateTime now) {

@@ -2,9 +2,12 @@ package no.flette.cli.home;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.time.Instant;
 import java.time.ZonedDateTime;
+import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -56,5 +59,17 @@ class TimesTest {
     assertThatIllegalArgumentException()
         .isThrownBy(() -> Times.parseTime(text, NOW))
         .withMessageContaining(expectedMessage);
+  }
+
+  @Test
+  void localTimeNeedsTheNameOfAZone() {
+    for (String zone : List.of("GMT+2", ":/etc/localtime", "CET-1CEST,M3.5.0,M10.5.0/3")) {
+      assertThatThrownBy(() -> Times.checkLocalZone("2027-01-07 14:30", zone))
+          .hasMessageContaining("TZ is '" + zone);
+      Times.checkLocalZone("2027-01-07 14:30+01:00", zone);
+      Times.checkLocalZone("2h ago", zone);
+    }
+    Times.checkLocalZone("14:30", ":Europe/Oslo");
+    Times.checkLocalZone("14:30", null);
   }
 }

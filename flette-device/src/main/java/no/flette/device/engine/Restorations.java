@@ -18,6 +18,7 @@ import no.flette.device.filter.PathFilter;
 import no.flette.device.index.FolderIndex;
 import no.flette.device.index.rows.Entry;
 import no.flette.device.index.rows.LocalFile;
+import no.flette.device.index.rows.Snapshot;
 import no.flette.device.reconcile.LocalState;
 import no.flette.device.reconcile.Operation;
 import no.flette.device.reconcile.Outcome;
@@ -26,6 +27,7 @@ import no.flette.device.task.PathTable;
 import no.flette.device.task.PathTask;
 import no.flette.device.work.FolderContext;
 import no.flette.grid.content.ContentUnavailableException;
+import no.flette.platform.Errors;
 import no.flette.platform.Lane;
 import no.flette.platform.Workers;
 import no.flette.platform.fs.FileStat;
@@ -99,7 +101,7 @@ public final class Restorations {
   public CompletableFuture<Boolean> restorePath(
       String path, @Nullable Version version, boolean mayReplace, Lane lane) {
     Entry entry = getEntry(path);
-    if (context.filter().isOnlyOnGrid(entry)) {
+    if (isFetchable(entry)) {
       return restoreAbsentPath(entry, version, mayReplace);
     }
     LocalFile local = entry.local();
@@ -162,7 +164,7 @@ public final class Restorations {
   private boolean hasAbsentChild(Entry entry) {
     return entry.childCount() > 0
         && index.listChildren(entry.path()).stream()
-            .anyMatch(child -> context.filter().isOnlyOnGrid(getEntry(child.path())));
+            .anyMatch(child -> isFetchable(getEntry(child.path())));
   }
 
   /**
@@ -172,7 +174,7 @@ public final class Restorations {
   public CompletableFuture<Boolean> removePath(String path, Lane lane) {
     Entry entry = index.getEntry(path);
     LocalFile local = entry.getMain();
-    boolean isAbsent = context.filter().isOnlyOnGrid(entry);
+    boolean isAbsent = isFetchable(entry);
     try {
       if (!isAbsent) {
         requireIdle(entry, entry.isLocalDirectory());
@@ -209,7 +211,7 @@ public final class Restorations {
     Entry entry = index.getEntry(path);
     if (!isDryRun && context.filter().isOnlyOnGrid(getEntry(targetPath))) {
       throw new IOException("'%s' is in use".formatted(targetPath));
-    } else if (!context.filter().isOnlyOnGrid(entry)) {
+    } else if (!isFetchable(entry)) {
       requireIdle(entry, entry.showsDirectory());
     } else if (!isDryRun) {
       return fetchAndRetry(path);
@@ -243,11 +245,12 @@ public final class Restorations {
         });
   }
 
-  /** Resolves the conflict at {@code path} with {@code kept}. */
-  public CompletableFuture<Void> keepVersion(String path, Version kept) {
-    if (!isDryRun && context.filter().isOnlyOnGrid(index.getEntry(path))) {
-      return fetchPath.apply(path).thenCompose(_ -> keepVersion(path, kept));
+  /** Resolves the conflict at {@code path} with {@code kept}. Returns like {@link #restorePath}. */
+  public CompletableFuture<Boolean> keepVersion(String path, Version kept) throws IOException {
+    if (!isDryRun && isFetchable(index.getEntry(path))) {
+      return fetchAndRetry(path);
     }
+
     String keepPath =
         index.getEntry(path).copyPaths().stream()
             .filter(copy -> {
@@ -256,14 +259,44 @@ public final class Restorations {
             })
             .findFirst()
             .orElse(path);
-    try {
-      return isDryRun
-          ? requireClosed(
-              keepPath.equals(path) ? Entry.ofEmpty(path) : index.getEntry(path), Lane.BULK)
-          : commands.resolveConflict(path, keepPath, kept.dot().toString());
-    } catch (IOException e) {
-      return CompletableFuture.failedFuture(e);
+    CompletableFuture<Void> resolution =
+        isDryRun
+            ? requireClosed(
+                keepPath.equals(path) ? Entry.ofEmpty(path) : index.getEntry(path), Lane.BULK)
+            : commands.resolveConflict(path, keepPath, kept.dot().toString());
+    return resolution.thenApply(_ -> true);
+  }
+
+  /**
+   * Fails unless the file at {@code path} can be read, and has the content of {@code version}. The
+   * index cannot know of a bad sector.
+   */
+  public CompletableFuture<Void> verifyContent(String path, Version version, Lane lane) {
+    if (index.getEntry(path).local() == null || !(version.item() instanceof Item.File)) {
+      return CompletableFuture.completedFuture(null);
     }
+    String diskPath = index.getDiskPath(path);
+    String advice = "; delete or rename the file, and repeat the restore";
+    return Workers.runAction(
+        context.getScheduler(),
+        lane,
+        () -> {
+          Snapshot snapshot;
+          try {
+            snapshot = context.workingCopy().takeSnapshot(diskPath);
+          } catch (IOException error) {
+            throw new IOException(
+                "the file is unreadable: " + Errors.describeError(error) + advice, error);
+          }
+          if (snapshot == null || !snapshot.hasContentOf(version.item())) {
+            throw new IOException("the file has other content than its version" + advice);
+          }
+        });
+  }
+
+  /** A file can count as resident because of another one, although nothing is downloading it. */
+  private boolean isFetchable(Entry entry) {
+    return context.filter().isAbsentOnDemand(entry);
   }
 
   private CompletableFuture<Boolean> planRemoval(String diskPath, boolean isDirectory, Lane lane) {

@@ -119,10 +119,16 @@ public final class PathFilter {
   /** Returns whether {@code entry} is absent only because nobody has opened or pinned it. */
   public boolean isOnlyOnGrid(Entry entry) {
     return residentPaths != null
+        && isAbsentOnDemand(entry)
+        && !residentPaths.includesAbsentEntry(entry);
+  }
+
+  /** Like {@link #isOnlyOnGrid}, but also true for an entry that is to be downloaded. */
+  public boolean isAbsentOnDemand(Entry entry) {
+    return residentPaths != null
         && entry.local() == null
         && entry.isLive()
-        && classifyAbsentEntry(entry) == Verdict.SYNCED
-        && !residentPaths.includesAbsentEntry(entry);
+        && classifyAbsentEntry(entry) == Verdict.SYNCED;
   }
 
   private Verdict classifyAbsentEntry(Entry entry) {

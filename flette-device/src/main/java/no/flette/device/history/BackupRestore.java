@@ -48,6 +48,7 @@ public final class BackupRestore {
         BackupSearch.selectHistory(scheduler, catalog, time.timeMillis(), time.allowsPartialView());
     OutputDestination destination = createDestination(environment, catalog, path, output);
     RestoreRun run = new RestoreRun("", scheduler, "", destination, time, _ -> {});
+    run.listAllSkippedPaths();
     if (search.getEndMillis() < time.timeMillis()) {
       run.addWarning("the backup ends at " + Instant.ofEpochMilli(search.getEndMillis()));
     }
@@ -69,6 +70,7 @@ public final class BackupRestore {
         new BackupMilestones(catalog).openReader(scheduler, milestone.selector(), path);
     OutputDestination destination = createDestination(environment, catalog, path, output);
     RestoreRun run = new RestoreRun("", scheduler, "", destination, milestone, _ -> {});
+    run.listAllSkippedPaths();
     run.finishAfter(
         destination
             .requireAbsent()

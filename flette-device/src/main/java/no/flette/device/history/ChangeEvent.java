@@ -36,6 +36,10 @@ record ChangeEvent(
         .forEach(delete -> isFileByDelete.put(delete.dot(), delete.isFile()));
     List<ChangeEvent> events = new ArrayList<>();
     List<LogRecord> records = committed.segment().records();
+    Map<FileId, String> deletedPathsByNode = new HashMap<>();
+    records.stream()
+        .filter(LogRecord::isDelete)
+        .forEach(record -> deletedPathsByNode.put(record.getNode(), record.getWrittenPath()));
     for (int index = 0; index < records.size(); index++) {
       LogRecord record = records.get(index);
       Dot dot = committed.segment().getDot(index);
@@ -49,12 +53,21 @@ record ChangeEvent(
                 committed.author(),
                 action,
                 record.chain(),
-                record.sourcePath(),
+                action == Action.CREATED
+                    ? findSourcePath(record, deletedPathsByNode)
+                    : record.sourcePath(),
                 item instanceof Item.Directory || !isFileByDelete.getOrDefault(dot, true),
                 item == null ? 0 : item.getFileSize()));
       }
     }
     return events;
+  }
+
+  /** A rename that changes the extension is a delete, and a new file that has that source. */
+  private static @Nullable String findSourcePath(
+      LogRecord creation, Map<FileId, String> deletedPathsByNode) {
+    List<FileId> sources = creation.chain().link().sources();
+    return sources.isEmpty() ? null : deletedPathsByNode.get(sources.getFirst());
   }
 
   private static @Nullable Action findAction(Dot dot, LogRecord record) {

@@ -7,6 +7,7 @@ import java.util.function.ObjLongConsumer;
 import java.util.function.Supplier;
 import no.flette.core.CommittedSegment;
 import no.flette.core.DotSet;
+import no.flette.core.PathKeys;
 import no.flette.device.index.FolderIndex;
 import no.flette.device.index.merged.DeleteTable;
 import no.flette.device.index.rows.DeletedPath;
@@ -86,6 +87,18 @@ public final class DeleteLog {
               });
     }
     return backfill.copy();
+  }
+
+  /** Returns where the entry of {@code delete} would be, after the renames of its directory. */
+  public String findPresentPath(DeletedPath delete) {
+    if (index.getEntry(PathKeys.getParent(delete.path())).hasLiveDirectory()) {
+      return delete.path();
+    }
+    String path = new IndexTree(index).followDirectory(delete.originalPath());
+    return !path.equals(delete.originalPath())
+            || index.getEntry(PathKeys.getParent(path)).hasLiveDirectory()
+        ? path
+        : delete.path();
   }
 
   /** Reports the deletes of each later segment that has any, with the time of their arrival. */

@@ -174,9 +174,7 @@ final class DeviceUndo {
   private CompletableFuture<Void> undoEdit(Edit edit) {
     FileId node = edit.chain().getNode();
     String path = tree.findPath(node);
-    if (edit.isCreation()) {
-      newNodes.add(node);
-    }
+
     if (path == null) {
       return edit.isCreation() ? completedFuture(null) : markChanged(node, "deleted since");
     }
@@ -184,6 +182,7 @@ final class DeviceUndo {
       return retainRenamedNode(node);
     }
     if (edit.isDirectory()) {
+      newNodes.add(node);
       newDirectories.add(node);
       return completedFuture(null);
     }
@@ -309,8 +308,17 @@ final class DeviceUndo {
       return completedFuture(null);
     }
     return FolderContext.recoverFromFailure(
-        restorations
-            .keepVersion(entry.path(), kept)
+        BusyRetry.runAttempts(
+                context,
+                () ->
+                    context
+                            .index()
+                            .getEntry(entry.path())
+                            .view()
+                            .getVersionDots()
+                            .equals(entry.view().getVersionDots())
+                        ? restorations.keepVersion(entry.path(), kept)
+                        : failedFuture(createChangedPathError()))
             .thenCompose(_ -> {
               report.countResolution();
               return markChanged(

@@ -18,7 +18,9 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
+import no.flette.core.Chain;
 import no.flette.core.Dot;
+import no.flette.core.DotSet;
 import no.flette.core.FileId;
 import no.flette.core.Item;
 import no.flette.core.PathKeys;
@@ -209,39 +211,48 @@ public final class FolderHistory implements HistoryApi {
     if (output != null) {
       source.requireOutputSupport();
     }
-    RestoreGuard guard = new RestoreGuard(context, path, remover != null);
+    RestoreGuard guard = new RestoreGuard(context, remover != null);
     RestorePreview preview = isDryRun ? new RestorePreview(path, source) : confirmedPreview;
     WorkingCopyDestination workingCopy =
         new WorkingCopyDestination(context, restorations, guard, isDryRun, preview);
 
-    CompletableFuture<Void> isReady;
+    CompletableFuture<String> readyRoot;
     RestoreRun run;
 
     if (output == null) {
       run = runs.addRun(workingCopy, source, remover == null ? _ -> {} : remover::keepPath);
-      isReady =
+      readyRoot =
           awaitWorkingCopy(run, dot != null || context.index().getEntry(path).hasLiveFile())
-              .thenCompose(_ -> guard.readSnapshot())
-              .thenCompose(_ -> guard.readDeletedAncestors(search, path));
+              .thenCompose(_ -> followDeletedRoot(path, undoneBurst))
+              .thenCompose(root ->
+                  guard
+                      .readSnapshot(root)
+                      .thenCompose(_ -> guard.readDeletedAncestors(search, root))
+                      .thenApply(_ -> root));
+
     } else {
       OutputDestination outputDestination =
           new OutputDestination(context.environment(), context.content(), path, output);
       run = runs.addRun(outputDestination, source, _ -> {});
-      isReady = outputDestination.requireAbsent();
+      readyRoot = outputDestination.requireAbsent().thenApply(_ -> path);
     }
     Function<FileScope, CompletableFuture<Void>> restoreFromLog =
         scope ->
-            dot != null
-                ? movedFiles
-                    .addDeletedFiles(search, scope)
-                    .thenCompose(_ -> restoreVersion(run, guard, scope, dot))
-                : restoreTime(run, guard, scope, (Time) source, undoneBurst, output == null);
+            (dot != null || !scope.getRoot().equals(path)
+                    ? movedFiles.addDeletedFiles(search, scope)
+                    : completedFuture(null))
+                .thenCompose(_ ->
+                    dot != null
+                        ? restoreVersion(run, guard, scope, dot, output == null)
+                        : restoreTime(
+                            run, guard, scope, (Time) source, undoneBurst, output == null));
+
     run.finishAfter(
-        isReady
-            .thenCompose(_ ->
+        readyRoot
+            .thenCompose(root ->
                 source instanceof MilestoneName milestone
                     ? restoreMilestone(run, guard, path, milestone)
-                    : movedFiles.createScope(path).thenCompose(restoreFromLog))
+                    : movedFiles.createScope(root).thenCompose(restoreFromLog))
             .thenCompose(_ ->
                 remover == null
                     ? completedFuture(null)
@@ -319,6 +330,24 @@ public final class FolderHistory implements HistoryApi {
     return new Dot(
         HexFormat.fromHexDigitsToLong(id, 0, separatorIndex),
         Long.parseLong(id.substring(separatorIndex + 1)));
+  }
+
+  /** Returns the present path of the directory that had {@code path} at the deletes, if any. */
+  private CompletableFuture<String> followDeletedRoot(
+      String path, PointInTime.@Nullable DeleteBurst burst) {
+    if (burst == null || burst.dots().isEmpty() || path.isEmpty()) {
+      return completedFuture(path);
+    }
+    DotSet.Interval first = burst.dots().getInterval(0);
+    return RecentChanges.findChangeBelow(search, path, new Dot(first.replicaId(), first.first()))
+        .thenApply(result -> {
+          Chain chain =
+              result.changes().isEmpty() ? null : result.changes().getFirst().record().chain();
+          while (chain != null && !chain.getPath().equals(path)) {
+            chain = chain.parent();
+          }
+          return chain == null ? path : tree.resolveChain(chain);
+        });
   }
 
   private void addPreview(String id, RestorePreview preview) {
@@ -460,14 +489,14 @@ public final class FolderHistory implements HistoryApi {
   }
 
   private CompletableFuture<Void> restoreVersion(
-      RestoreRun run, RestoreGuard guard, FileScope scope, Dot dot) {
+      RestoreRun run, RestoreGuard guard, FileScope scope, Dot dot, boolean isWorkingCopy) {
     guard.markVersionChosen();
     String path = scope.getRoot();
     return RecentChanges.findChange(search, scope, dot)
         // No record has the path of a deleted file below a directory that was renamed later.
         .thenCompose(changes ->
             changes.changes().isEmpty() && changes.problems().isEmpty()
-                ? RecentChanges.findChangeInFolder(search, dot)
+                ? RecentChanges.findChangeBelow(search, "", dot)
                 : completedFuture(changes))
         .thenCompose(changes -> {
           List<String> problems = changes.problems();
@@ -497,6 +526,12 @@ public final class FolderHistory implements HistoryApi {
 
           boolean isAtRoot = scope.isAtRoot(change);
           FileId id = change.getNode();
+          String presentPath = tree.findPath(id);
+          if (isWorkingCopy && isAtRoot && presentPath != null && !presentPath.equals(path)) {
+            run.omitMovedEntry(path, version, context.index().getEntry(presentPath));
+            return completedFuture(null);
+          }
+
           FileLifetimes lifetimes = new FileLifetimes(tree, change.getRank());
           guard.setLifetimes(lifetimes);
           CompletableFuture<Void> isRead =

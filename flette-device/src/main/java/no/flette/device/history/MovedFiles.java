@@ -35,7 +35,7 @@ record MovedFiles(Scheduler scheduler, FolderIndex index) {
 
   /** Returns the scope of {@code root}. The index has the moves that the log no longer retains. */
   CompletableFuture<FileScope> createScope(String root) {
-    FileScope scope = new FileScope(root);
+    FileScope scope = new FileScope(root, new IndexTree(index)::findPath);
     CompletableFuture<FileScope> result = new CompletableFuture<>();
     if (root.isEmpty()) {
       result.complete(scope);

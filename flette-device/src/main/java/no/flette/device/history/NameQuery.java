@@ -1,7 +1,6 @@
 package no.flette.device.history;
 
 import java.util.List;
-import java.util.Locale;
 import no.flette.core.PathKeys;
 
 /**
@@ -44,7 +43,12 @@ public record NameQuery(List<String> words) {
     return text.substring(offset).endsWith(parts[parts.length - 1]);
   }
 
+  /** Unlike {@link String#toLowerCase}, this does not depend on a letter's neighbours. */
   private static String foldCase(String text) {
-    return text.toLowerCase(Locale.ROOT);
+    StringBuilder folded = new StringBuilder(text.length());
+    text.codePoints()
+        .forEach(
+            letter -> folded.appendCodePoint(Character.toLowerCase(Character.toUpperCase(letter))));
+    return folded.toString();
   }
 }

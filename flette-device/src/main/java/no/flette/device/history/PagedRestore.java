@@ -30,7 +30,7 @@ record PagedRestore(
     return readCheckedPage("")
         .thenCompose(page ->
             page.nextPath() == null
-                ? run.restorePaths(mapPaths.apply(page.versionsByPath()))
+                ? run.restorePaths(mapPaths.apply(page.mergeImpliedVersions()))
                 : restoreDirectories(page, new TreeMap<>()).thenCompose(_ -> restoreFiles("")))
         .thenCompose(_ -> run.checkNotEmpty(root, time));
   }
@@ -62,7 +62,7 @@ record PagedRestore(
 
   private static NavigableMap<String, List<Version>> selectVersions(
       PointInTime.Page page, boolean isDirectory) {
-    NavigableMap<String, List<Version>> selected = page.versionsByPath();
+    NavigableMap<String, List<Version>> selected = page.mergeImpliedVersions();
     selected.replaceAll((_, versions) ->
         versions.stream()
             .filter(version -> version.item() instanceof Item.Directory == isDirectory)

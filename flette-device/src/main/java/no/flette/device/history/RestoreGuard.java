@@ -41,7 +41,8 @@ final class RestoreGuard {
 
   private final FolderContext context;
   private final @Nullable MovedFileGuard movedFiles;
-  private final TreeSnapshot snapshot;
+  private final TreeSnapshot snapshot = new TreeSnapshot();
+  private String root = "";
   private final IndexTree tree;
   private final DotSet requestKnowledge;
   private final long requestMillis;
@@ -61,11 +62,11 @@ final class RestoreGuard {
   private boolean ignoresIdentities;
 
   /** Create it when the restore is requested. */
-  RestoreGuard(FolderContext context, String root, boolean removesNewPaths) {
+  RestoreGuard(FolderContext context, boolean removesNewPaths) {
     this.context = context;
     tree = new IndexTree(context.index());
     movedFiles = removesNewPaths ? new MovedFileGuard(tree) : null;
-    snapshot = new TreeSnapshot(context, root);
+
     ancestors = new FileLifetimes(tree, Long.MAX_VALUE);
     requestKnowledge = context.index().getKnowledge();
     requestMillis = context.environment().clock().getWallMillis();
@@ -80,8 +81,13 @@ final class RestoreGuard {
   }
 
   /** Records the tree that the restore may change. Call before the history is read. */
-  CompletableFuture<Void> readSnapshot() {
-    return snapshot.readIndex();
+  CompletableFuture<Void> readSnapshot(String path) {
+    root = path;
+    return snapshot.readIndex(context, path);
+  }
+
+  boolean isRoot(String path) {
+    return path.equals(root);
   }
 
   void addRemovedTree(String directory) {
@@ -176,9 +182,6 @@ final class RestoreGuard {
       checkLocation(entry.path(), version);
     }
     checkNotDeleted(entry.path());
-    if (removesNewPaths() && entry.isConflict() && hasNewConflictVersion(entry, versions)) {
-      throw new IOException("the path has a conflict; resolve it first");
-    }
   }
 
   /** Fails if {@code path} had an entry when the restore began, and has none now. */
@@ -188,12 +191,6 @@ final class RestoreGuard {
         && !context.index().getEntry(path).isLive()) {
       throw new IOException("it was deleted or renamed after the restore was requested");
     }
-  }
-
-  private static boolean hasNewConflictVersion(Entry entry, List<Version> versions) {
-    return entry.getLive().stream()
-        .filter(live -> !(live.item() instanceof Item.Directory))
-        .anyMatch(live -> versions.stream().noneMatch(live::hasContentOf));
   }
 
   /** Fails unless {@code version} may replace the file of {@code entry}, if that differs. */
@@ -278,7 +275,7 @@ final class RestoreGuard {
   }
 
   private void recordIfAbsent(Entry entry) {
-    if (context.filter().isOnlyOnGrid(entry)) {
+    if (context.filter().isAbsentOnDemand(entry)) {
       fetchedPaths.add(entry.path());
     }
   }

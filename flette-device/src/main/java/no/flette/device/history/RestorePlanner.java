@@ -3,6 +3,7 @@ package no.flette.device.history;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import no.flette.core.Item;
 import no.flette.core.Projection;
 import no.flette.core.Sibling;
 import no.flette.core.Version;
@@ -56,6 +57,16 @@ final class RestorePlanner {
       }
     }
     return steps;
+  }
+
+  /** Returns whether a conflict of {@code current} has a later version that no step replaces. */
+  static boolean leavesLaterVersion(List<Version> former, Entry current) {
+    LocalFile main = current.getMain();
+    return current.isConflict()
+        && current.getLive().stream()
+            .filter(live -> !(live.item() instanceof Item.Directory))
+            .filter(live -> main == null || !main.snapshot().hasContentOf(live.item()))
+            .anyMatch(live -> former.stream().noneMatch(live::hasContentOf));
   }
 
   private static boolean hasSameContent(Version first, Version second) {

@@ -41,7 +41,7 @@ import org.jspecify.annotations.Nullable;
 /** Writes former versions to a destination, a window of paths at a time, and counts the results. */
 final class RestoreRun implements HistoryApi.Restore {
   private static final int MAX_INTERACTIVE_PATH_COUNT = 16;
-  private static final int MAX_REPORTED_PATH_COUNT = 100;
+  private static final int MAX_PROGRESS_PATH_COUNT = 100;
   private static final int MAX_PLANNED_PATH_COUNT = 100_000;
 
   /** The paths started per loop task, so that a restore does not delay a save. */
@@ -85,6 +85,7 @@ final class RestoreRun implements HistoryApi.Restore {
   private boolean hasUnavailableContent;
 
   private boolean hasMovedEntry;
+  private int maxSkippedPathCount = MAX_PLANNED_PATH_COUNT;
   private int runningCount;
   private long totalCount;
   private long restoredCount;
@@ -118,6 +119,11 @@ final class RestoreRun implements HistoryApi.Restore {
   @Override
   public CompletableFuture<RestoreStatus> awaitCompletion() {
     return completion.copy();
+  }
+
+  /** For a restore whose status is neither kept by a daemon nor sent as a response. */
+  void listAllSkippedPaths() {
+    maxSkippedPathCount = Integer.MAX_VALUE;
   }
 
   void addWarning(String warning) {
@@ -235,7 +241,7 @@ final class RestoreRun implements HistoryApi.Restore {
         removedCount,
         unchangedCount,
         skippedCount,
-        List.copyOf(skipped),
+        isDone ? List.copyOf(skipped) : skipped.stream().limit(MAX_PROGRESS_PATH_COUNT).toList(),
         isDone ? List.copyOf(planned) : List.of(),
         List.copyOf(warnings),
         error);
@@ -367,7 +373,7 @@ final class RestoreRun implements HistoryApi.Restore {
 
   private void skipPath(String path, IOException error) {
     hasUnavailableContent |= error instanceof ContentUnavailableException;
-    if (skippedCount++ < MAX_REPORTED_PATH_COUNT) {
+    if (skippedCount++ < maxSkippedPathCount) {
       skipped.add(new SkippedPath(path, Errors.describeError(error)));
     }
   }
@@ -415,7 +421,12 @@ final class RestoreRun implements HistoryApi.Restore {
               .thenCompose(_ -> writeFile(allowed))
               .thenCombine(isChanged, Boolean::logicalOr);
     }
-    return isChanged;
+    return movedFiles != null && RestorePlanner.leavesLaterVersion(versions, current)
+        ? isChanged.thenCompose(_ ->
+            CompletableFuture.failedFuture(
+                new IOException(
+                    "a later version is still in conflict with the restored one; resolve that")))
+        : isChanged;
   }
 
   private CompletableFuture<Boolean> writeFile(RestorePlanner.Step step) {

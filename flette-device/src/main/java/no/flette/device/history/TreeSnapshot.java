@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.LongStream;
 import no.flette.core.NodeView;
+import no.flette.device.index.FolderIndex;
 import no.flette.device.index.rows.Entry;
 import no.flette.device.work.FolderContext;
 import no.flette.platform.AsyncLoop;
@@ -16,24 +17,17 @@ import no.flette.platform.Scheduler;
 /** The live paths at and below a root, with their nodes, when a restore begins. Stores hashes. */
 final class TreeSnapshot {
 
-  private final FolderContext context;
-  private final String root;
   private final LongStream.Builder hashes = LongStream.builder();
   private long[] sortedHashes = {};
   private String lastPath = "";
 
-  TreeSnapshot(FolderContext context, String root) {
-    this.context = context;
-    this.root = root;
-  }
-
   /** Call once, before the first write. */
-  CompletableFuture<Void> readIndex() {
+  CompletableFuture<Void> readIndex(FolderContext context, String root) {
     Scheduler scheduler = context.getScheduler();
     if (!root.isEmpty()) {
       addEntry(context.index().getEntry(root));
     }
-    return AsyncLoop.repeatStep(scheduler, () -> completedFuture(readPage()))
+    return AsyncLoop.repeatStep(scheduler, () -> completedFuture(readPage(context.index(), root)))
         .thenCompose(
             _ -> scheduler.offloadWork(Lane.INTERACTIVE, () -> hashes.build().sorted().toArray()))
         .thenAccept(sorted -> sortedHashes = sorted);
@@ -52,8 +46,8 @@ final class TreeSnapshot {
     return Arrays.binarySearch(sortedHashes, NewPathRemover.hashPath(key)) >= 0;
   }
 
-  private boolean readPage() {
-    List<Entry> entries = NewPathRemover.listPage(context.index(), root, lastPath);
+  private boolean readPage(FolderIndex index, String root) {
+    List<Entry> entries = NewPathRemover.listPage(index, root, lastPath);
     for (Entry entry : entries) {
       addEntry(entry);
       lastPath = entry.path();

@@ -72,18 +72,25 @@ final class WorkingCopyDestination implements Destination {
   @Override
   public CompletableFuture<Boolean> writeFile(RestorePlanner.Step step, Lane lane) {
     return BusyRetry.runAttempts(
-        context,
-        () -> {
-          guard.checkLocation(step.path(), step.version());
-          guard.checkNotDeleted(step.path());
-          if (step.mayReplace()) {
-            guard.checkReplacement(getEntry(step.path()), step.version());
-          }
-          return applyChange(
-              step.path(),
-              step.version().item(),
-              target -> target.restorePath(step.path(), step.version(), step.mayReplace(), lane));
-        });
+            context,
+            () -> {
+              guard.checkLocation(step.path(), step.version());
+              guard.checkNotDeleted(step.path());
+              if (step.mayReplace()) {
+                guard.checkReplacement(getEntry(step.path()), step.version());
+              }
+              return applyChange(
+                  step.path(),
+                  step.version().item(),
+                  target ->
+                      target.restorePath(step.path(), step.version(), step.mayReplace(), lane));
+            })
+        .thenCompose(isChanged ->
+            isChanged || !guard.isRoot(step.path())
+                ? completedFuture(isChanged)
+                : restorations
+                    .verifyContent(step.path(), step.version(), lane)
+                    .thenApply(_ -> false));
   }
 
   @Override

@@ -9,6 +9,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Function;
 import no.flette.core.Chain;
 import no.flette.core.CheckpointEntry;
 import no.flette.core.FileId;
@@ -16,6 +17,7 @@ import no.flette.core.LiveRecord;
 import no.flette.core.LogRecord;
 import no.flette.core.PathKeys;
 import no.flette.core.Segment;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The files that a history query is about: those created at or below a root, and those that moved
@@ -26,6 +28,7 @@ public final class FileScope {
   private static final int MAX_SEARCH_ROOT_COUNT = 8;
 
   private final String root;
+  private final Function<FileId, @Nullable String> findPresentPath;
 
   /** The root and its former paths. */
   private final Set<String> roots = new HashSet<>();
@@ -40,6 +43,12 @@ public final class FileScope {
   private long revision;
 
   public FileScope(String root) {
+    this(root, _ -> null);
+  }
+
+  /** {@code findPresentPath} returns the path that shows a node now, if any. */
+  public FileScope(String root, Function<FileId, @Nullable String> findPresentPath) {
+    this.findPresentPath = findPresentPath;
     this.root = root;
     roots.add(root);
     searchRoots.add(root);
@@ -51,7 +60,9 @@ public final class FileScope {
 
   /** Returns whether {@code change} belongs to a file that is or was at exactly the root. */
   public boolean isAtRoot(PathChange change) {
-    return change.getPath().equals(root) || containsNode(rootFiles, change.getNode());
+    return change.getPath().equals(root)
+        || containsNode(rootFiles, change.getNode())
+        || root.equals(findPresentPath.apply(change.getNode()));
   }
 
   /** Returns the files that moved to exactly the root, in the order of their addition. */
@@ -156,6 +167,12 @@ public final class FileScope {
   /** Returns the moved file that succeeds each of its {@link LegacyPredecessors}. */
   public Map<FileId, FileId> getLegacySuccessors() {
     return Collections.unmodifiableMap(legacySuccessors);
+  }
+
+  /** The records of a file can have another path than any tree gave it, as after crossed moves. */
+  boolean containsPresentFile(FileId id) {
+    String path = findPresentPath.apply(id);
+    return path != null && PathKeys.isWithin(path, root);
   }
 
   boolean containsMovedFile(FileId id) {

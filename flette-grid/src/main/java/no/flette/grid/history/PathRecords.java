@@ -57,11 +57,15 @@ final class PathRecords {
    * omitted one had.
    *
    * @param isReverted whether the effect of an omitted change is removed from a merged one
+   * @param keepsPredecessors whether a merged record still replaces the versions that it names
    */
-  DotSet selectReplacedDots(DotSet dots, BiPredicate<PathChange, PathChange> isReverted) {
+  DotSet selectReplacedDots(
+      DotSet dots, BiPredicate<PathChange, PathChange> isReverted, boolean keepsPredecessors) {
     DotSet liveDots = dots;
     for (Entry merged : mergedEntries) {
       DotSet replaced = merged.selectReplacedDots(liveDots);
+      DotSet named =
+          keepsPredecessors ? replaced.intersect(merged.record.predecessors()) : DotSet.EMPTY;
       for (Entry omitted : omittedEntries) {
         if (replaced.isEmpty()) {
           break;
@@ -70,7 +74,7 @@ final class PathRecords {
           replaced = replaced.computeDifference(omitted.selectReplacedDots(replaced));
         }
       }
-      liveDots = liveDots.computeDifference(replaced);
+      liveDots = liveDots.computeDifference(replaced).computeDifference(named);
     }
     return dots.computeDifference(liveDots);
   }

@@ -54,15 +54,25 @@ public final class PointInTime implements LogSearch.Visitor {
   /**
    * The files of a range of home paths, by their paths at the selected time.
    *
+   * @param impliedVersionsByPath a version for each owner-only directory that only these files
+   *     imply
    * @param outsidePathsByFile the files that were elsewhere, and moved to the root later
    * @param nextPath the first home path of the next page; null in the last page
    * @param problems the reasons why the page may be incomplete
    */
   public record Page(
       NavigableMap<String, List<Version>> versionsByPath,
+      Map<String, Version> impliedVersionsByPath,
       Map<FileId, String> outsidePathsByFile,
       @Nullable String nextPath,
-      List<String> problems) {}
+      List<String> problems) {
+    /** Adds the implied versions to {@link #versionsByPath}, and returns that. Call once. */
+    public NavigableMap<String, List<Version>> mergeImpliedVersions() {
+      impliedVersionsByPath.forEach((path, version) ->
+          versionsByPath.computeIfAbsent(path, _ -> new ArrayList<>(1)).add(version));
+      return versionsByPath;
+    }
+  }
 
   /**
    * Deletes that follow the selected time.
@@ -89,6 +99,8 @@ public final class PointInTime implements LogSearch.Visitor {
   private final Map<String, DotSet> pendingByPath = new HashMap<>();
   private final Map<Dot, Integer> listingCountByDot = new HashMap<>();
   private final Set<FileId> undeletedFiles = new HashSet<>();
+  private final Set<Dot> undeletedVersions = new HashSet<>();
+  private final Set<FileId> undeletedLegacyFiles = new HashSet<>();
   private final Map<String, List<Dot>> omittedDotsByPath = new HashMap<>();
   private final Map<String, PathRecords> recordsByPath = new HashMap<>();
   private final PartialTree partialTree = new PartialTree();
@@ -211,13 +223,20 @@ public final class PointInTime implements LogSearch.Visitor {
           (remove.isResolution() || !record.survivors().isEmpty())
               && record.timeMillis() <= timeMillis
               && burstContext.containsDot(delete.getDot());
-      return isEarlierChoice || !undeletedFiles.contains(delete.getNode());
+      // A delete of log format 1 or 2 does not name its versions.
+      boolean removesOtherVersions =
+          !record.predecessors().isEmpty()
+              && record.predecessors().listDots().stream().noneMatch(undeletedVersions::contains)
+              && !undeletedLegacyFiles.contains(delete.getNode());
+      return isEarlierChoice || removesOtherVersions || !undeletedFiles.contains(delete.getNode());
     }
     return record.timeMillis() <= timeMillis
         || (undoneBurst != null && record.change().canBeLive());
   }
 
-  /** An undo also skips other devices' deletes of the burst's files, which arrive in any order. */
+  /**
+   * An undo also skips other devices' deletes of the burst's versions, which arrive in any order.
+   */
   private CompletableFuture<Void> readUndeletedFiles(DeleteBurst burst) {
     return history.readSegments(committed -> {
       int previousCount = undeletedFiles.size();
@@ -225,6 +244,11 @@ public final class PointInTime implements LogSearch.Visitor {
         PathChange change = PathChange.ofRecord(committed, index);
         if (committed.segment().records().get(index).isDelete() && burst.isUndone().test(change)) {
           undeletedFiles.add(change.getNode());
+          undeletedVersions.addAll(
+              committed.segment().records().get(index).predecessors().listDots());
+          if (committed.segment().records().get(index).predecessors().isEmpty()) {
+            undeletedLegacyFiles.add(change.getNode());
+          }
         }
       }
       if (undeletedFiles.size() > previousCount) {
@@ -399,14 +423,34 @@ public final class PointInTime implements LogSearch.Visitor {
             candidatesByPath.getOrDefault(homePath, List.of()).stream()
                 .map(PathChange::getDot)
                 .toList());
-    addPendingDots(homePath, records.selectReplacedDots(dots, this::isReverted));
+    addPendingDots(
+        homePath, records.selectReplacedDots(dots, this::isReverted, undoneBurst != null));
   }
 
-  /** An undo leaves a delete in effect if the file has returned, or another one took its name. */
+  /** An undo leaves a delete in effect if the file has returned. */
   private boolean isReverted(PathChange omitted, PathChange merged) {
-    return undoneBurst == null
-        || !(omitted.getNode().equals(merged.getNode())
-            || omitted.getPath().equals(merged.getPath()));
+    if (undoneBurst == null) {
+      return true;
+    }
+    // Only a later record than those of log format 2 tells whether it restores the deleted version.
+    boolean isLegacy = undeletedLegacyFiles.contains(omitted.getNode());
+    return omitted.getNode().equals(merged.getNode())
+        ? merged.isDelete() && !isLegacy
+        : !(isLegacy && omitted.getPath().equals(merged.getPath()));
+  }
+
+  /**
+   * Omits the files that have taken the name of a deleted one, so that the restore reports them.
+   */
+  private void removeSuccessors(List<Version> versions) {
+    if (versions.stream().anyMatch(this::isUndeletedFile)) {
+      versions.removeIf(
+          version -> !(version.item() instanceof Item.Directory) && !isUndeletedFile(version));
+    }
+  }
+
+  private boolean isUndeletedFile(Version version) {
+    return !(version.item() instanceof Item.Directory) && undeletedFiles.contains(version.node());
   }
 
   private Page createPage() {
@@ -429,17 +473,26 @@ public final class PointInTime implements LogSearch.Visitor {
         }
       }
     }
-    addRestrictedDirectories(tree, formerRoot, versionsByPath);
+    if (undoneBurst != null) {
+      versionsByPath.values().forEach(this::removeSuccessors);
+    }
+
     List<String> problems = new ArrayList<>(history.listProblems());
     if (timeMillis < baseTimeMillis && !isBurstRetained()) {
       problems.addFirst(history.describeExpiry());
     }
-    return new Page(versionsByPath, outsidePathsByFile, nextPath, problems);
+    return new Page(
+        versionsByPath,
+        createImpliedVersions(tree, formerRoot, versionsByPath),
+        outsidePathsByFile,
+        nextPath,
+        problems);
   }
 
   /** A directory that only its descendants imply has permissions, but no version to carry them. */
-  private void addRestrictedDirectories(
+  private Map<String, Version> createImpliedVersions(
       TreeProjection tree, String formerRoot, NavigableMap<String, List<Version>> versionsByPath) {
+    Map<String, Version> implied = new TreeMap<>();
     for (String formerPath : tree.listPaths()) {
       if (!PathKeys.isWithin(formerPath, formerRoot)
           || tree.listNodes(formerPath).stream()
@@ -453,14 +506,13 @@ public final class PointInTime implements LogSearch.Visitor {
           && directory.listVersions().stream().allMatch(version -> version.dot().isProvisional())
           && descendant != null
           && PathKeys.isWithin(descendant.getKey(), path)) {
-        versionsByPath
-            .computeIfAbsent(path, _ -> new ArrayList<>(1))
-            .add(
-                createRestrictedDirectory(
-                    directory.nodes().getFirst().getId(),
-                    descendant.getValue().getFirst().author()));
+        implied.put(
+            path,
+            createRestrictedDirectory(
+                directory.nodes().getFirst().getId(), descendant.getValue().getFirst().author()));
       }
     }
+    return implied;
   }
 
   /** Returns an owner-only version for {@code directory}, which no record has. */

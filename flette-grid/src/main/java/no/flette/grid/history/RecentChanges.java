@@ -63,9 +63,9 @@ public final class RecentChanges implements LogSearch.Visitor {
                     .thenCompose(_ -> runQuery(search, query)));
   }
 
-  /** Reads the one change {@code dot}, whatever its path. */
-  public static CompletableFuture<Result> findChangeInFolder(LogSearch search, Dot dot) {
-    return runQuery(search, new Query(new FileScope(""), 1, dot, () -> false));
+  /** Reads the one change {@code dot}, if it was made at or below {@code path}. */
+  public static CompletableFuture<Result> findChangeBelow(LogSearch search, String path, Dot dot) {
+    return runQuery(search, new Query(new FileScope(path), 1, dot, () -> false));
   }
 
   @Override
@@ -142,6 +142,7 @@ public final class RecentChanges implements LogSearch.Visitor {
         && !(kind instanceof Change.Attribute)
         && (scope.containsPath(change.getPath())
             || scope.containsMovedFile(change.getNode())
+            || scope.containsPresentFile(change.getNode())
             || (change.sourcePath() != null && scope.containsPath(change.sourcePath())));
   }
 }

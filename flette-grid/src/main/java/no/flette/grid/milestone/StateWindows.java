@@ -42,7 +42,7 @@ public final class StateWindows {
           }
           String nextPath = window.nextPath();
           return visitor
-              .visitWindow(window.versionsByPath())
+              .visitWindow(window.mergeImpliedVersions())
               .thenCompose(_ ->
                   nextPath == null
                       ? completedFuture(null)

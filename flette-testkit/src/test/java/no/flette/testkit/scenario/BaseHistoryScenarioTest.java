@@ -1,6 +1,7 @@
 package no.flette.testkit.scenario;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
+import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
 import java.util.List;
@@ -9,6 +10,7 @@ import no.flette.device.history.HistoryApi;
 import no.flette.device.history.HistoryApi.History;
 import no.flette.device.history.HistoryApi.HistoryEntry;
 import no.flette.device.history.HistoryApi.RestoreStatus;
+import no.flette.device.history.UndoStatus;
 import no.flette.platform.fs.FileSystem;
 import no.flette.testkit.simulator.SimulatedCluster;
 import no.flette.testkit.simulator.SimulatedDevice;
@@ -50,6 +52,18 @@ abstract class BaseHistoryScenarioTest extends BaseScenarioTest {
     HistoryApi.Output output = new HistoryApi.Output(directory, name);
     return device.awaitResult(
         () -> getHistory(device).startRestore(path, source, output).awaitCompletion());
+  }
+
+  /** Undoes the changes of {@code gamma} on {@code device}, and asserts that this did not stop. */
+  final UndoStatus undoGamma(SimulatedDevice device, long sinceMillis, boolean isDryRun)
+      throws IOException {
+    UndoStatus status =
+        device.awaitResult(() ->
+            getHistory(device)
+                .startDeviceUndo(gamma.getDeviceName(), sinceMillis, isDryRun)
+                .awaitCompletion());
+    assertThat(status.error()).isNull();
+    return status;
   }
 
   static HistoryApi.Source toSource(HistoryEntry entry) {

@@ -16,7 +16,6 @@ import no.flette.device.history.HistoryApi;
 import no.flette.device.history.UndoStatus;
 import no.flette.device.history.UndoStatus.Outcome;
 import no.flette.device.history.UndoStatus.PathOutcome;
-import no.flette.testkit.simulator.SimulatedDevice;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -305,17 +304,6 @@ class DeviceUndoScenarioTest extends BaseHistoryScenarioTest {
 
   private Permissions getPermissions(String path) {
     return Objects.requireNonNull(beta.listEntries().get(path)).permissions();
-  }
-
-  private UndoStatus undoGamma(SimulatedDevice device, long sinceMillis, boolean isDryRun)
-      throws IOException {
-    UndoStatus status =
-        device.awaitResult(() ->
-            getHistory(device)
-                .startDeviceUndo(gamma.getDeviceName(), sinceMillis, isDryRun)
-                .awaitCompletion());
-    assertThat(status.error()).isNull();
-    return status;
   }
 
   private static List<String> listPaths(UndoStatus status, Outcome outcome) {

@@ -102,22 +102,28 @@ class RestorePlanScenarioTest extends BaseMilestoneScenarioTest {
     assertThat(beta.listEntries().keySet()).containsAnyOf("B/d.dwg", "C/d.dwg");
   }
 
-  @ParameterizedTest
-  @CsvSource({
-    "pause; beta write A/a.dwg y; write A/a.dwg x; resume, A/a.dwg",
-    "rm B; write B x, B"
-  })
-  void pathThatCannotGetItsFormerStateIsReported(String commands, String path) throws IOException {
+  @Test
+  void laterConflictIsReported() throws IOException {
     HistoryApi.Source time = markFormerTree();
-    runCommands(commands);
-    Map<String, String> before = beta.readAllTexts();
+    runCommands("pause; beta write A/a.dwg y; write A/a.dwg x; resume");
+
+    assertThat(restorePath(alpha, "", time).skipped())
+        .extracting(HistoryApi.SkippedPath::path)
+        .containsExactly("A/a.dwg");
+
+    assertThat(alpha.readText("A/a.dwg")).isEqualTo("a");
+  }
+
+  @Test
+  void fileInPlaceOfADirectoryIsReported() throws IOException {
+    HistoryApi.Source time = markFormerTree();
+    runCommands("rm B; write B x");
 
     RestoreStatus status = restorePath(alpha, "", time);
 
-    assertThat(status.skipped()).extracting(HistoryApi.SkippedPath::path).contains(path);
+    assertThat(status.skipped()).extracting(HistoryApi.SkippedPath::path).contains("B");
     assertThat(status.restoredCount()).isZero();
-    cluster.awaitSynced();
-    assertThat(beta.readAllTexts()).isEqualTo(before);
+    assertThat(alpha.readText("B")).isEqualTo("x");
   }
 
   @ParameterizedTest

@@ -83,7 +83,8 @@ class SearchScenarioTest extends BaseScenarioTest {
     assertThat(searchDeletedPlans(gamma).problems()).isNotEmpty();
     setPaused(gamma, false);
     cluster.awaitSynced();
-    assertThat(gamma.awaitResult(() -> getView(gamma).searchIndexedDeletes("", "plan", 0)).items())
+    assertThat(
+            gamma.awaitResult(() -> getView(gamma).searchIndexedDeletes("", "plan", "", 0)).items())
         .isEmpty();
     for (SimulatedDevice device : List.of(beta, gamma)) {
       assertThat(searchDeletedPlans(device).items())
@@ -102,7 +103,8 @@ class SearchScenarioTest extends BaseScenarioTest {
     assertThat(beta.awaitResult(() -> getView(beta).computeSizes(directory, "")))
         .containsEntry(directory, texts.values().stream().mapToLong(String::length).sum());
     assertThat(
-            beta.awaitResult(() -> getView(beta).searchLivePaths(directory, "77 øST", 0)).items())
+            beta.awaitResult(() -> getView(beta).searchLivePaths(directory, "77 øST", "", 0))
+                .items())
         .extracting(PathInfo::path)
         .containsExactlyInAnyOrderElementsOf(
             texts.keySet().stream().filter(path -> path.contains("77")).toList());
@@ -110,7 +112,7 @@ class SearchScenarioTest extends BaseScenarioTest {
 
   private static FolderView.Matches<DeletedInfo> searchDeletedPlans(SimulatedDevice device)
       throws IOException {
-    return device.awaitResult(() -> getView(device).searchDeletedPaths("", "plan", 0));
+    return device.awaitResult(() -> getView(device).searchDeletedPaths("", "plan", "", 0));
   }
 
   private static FolderView getView(SimulatedDevice device) throws IOException {

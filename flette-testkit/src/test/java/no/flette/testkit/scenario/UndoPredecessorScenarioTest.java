@@ -114,7 +114,7 @@ class UndoPredecessorScenarioTest extends BaseHistoryScenarioTest {
 
   @Test
   void confirmedPreviewLeavesLaterChanges() throws IOException {
-    String previewId = runUndo(runHistory(null, "write a.dwg x"), true).id();
+    String previewId = undoGamma(alpha, runHistory(null, "write a.dwg x"), true).id();
     runCommands("write D/d.dwg later; write n.dwg new");
 
     assertThat(confirmPreview(previewId).error()).isNull();
@@ -125,7 +125,10 @@ class UndoPredecessorScenarioTest extends BaseHistoryScenarioTest {
   @Test
   void outdatedPreviewChangesNothing() throws IOException {
     String previewId =
-        runUndo(runHistory(null, "write a.dwg x; write N/n.dwg x; beta write N/m.dwg y"), true)
+        undoGamma(
+                alpha,
+                runHistory(null, "write a.dwg x; write N/n.dwg x; beta write N/m.dwg y"),
+                true)
             .id();
     runCommands("beta rm N/m.dwg");
 
@@ -158,19 +161,9 @@ class UndoPredecessorScenarioTest extends BaseHistoryScenarioTest {
   }
 
   private UndoStatus undoAfterDryRun(long sinceMillis) throws IOException {
-    UndoStatus preview = runUndo(sinceMillis, true);
-    UndoStatus status = runUndo(sinceMillis, false);
+    UndoStatus preview = undoGamma(alpha, sinceMillis, true);
+    UndoStatus status = undoGamma(alpha, sinceMillis, false);
     assertThat(preview.counts()).as("%s against %s", preview, status).isEqualTo(status.counts());
-    return status;
-  }
-
-  private UndoStatus runUndo(long sinceMillis, boolean isDryRun) throws IOException {
-    UndoStatus status =
-        alpha.awaitResult(() ->
-            getHistory(alpha)
-                .startDeviceUndo(gamma.getDeviceName(), sinceMillis, isDryRun)
-                .awaitCompletion());
-    assertThat(status.error()).isNull();
     return status;
   }
 }

@@ -1,0 +1,63 @@
+package no.flette.testkit.scenario;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.util.List;
+import java.util.Map;
+import no.flette.core.PathKeys;
+import no.flette.device.history.HistoryApi;
+import no.flette.device.history.HistoryApi.HistoryEntry;
+import no.flette.device.history.NameQuery;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** The history finds a file's versions, and a restore of one tells the truth about the file. */
+class HistoryLookupScenarioTest extends BaseHistoryScenarioTest {
+  @Test
+  void listsTheSavesOfAFileWhoseDirectoryLostACrossedMove() throws IOException {
+    writeFiles(alpha, Map.of("A/a", "1", "B/b", "1"));
+    runCommands("pause; beta mv A B/A; mv B A/B; beta write B/A/a 22; write A/B/b 22; resume");
+
+    for (String path : alpha.readAllTexts().keySet()) {
+      List<HistoryEntry> saves =
+          listVersions(alpha, path).stream().filter(entry -> entry.kind().equals("file")).toList();
+      assertThat(saves).as(path).extracting(HistoryEntry::size).containsExactly(2L, 1L);
+      assertThat(
+              restoreToOutput(alpha, path, toSource(saves.getFirst()), PathKeys.getName(path))
+                  .restoredCount())
+          .isOne();
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"ΟΨΕΙΣ, ΟΨΕΙΣ.dwg", "ΠΡΟΣ, ΠΡΟΣΟΨΗ.dwg", "izmir, İzmir.dwg", "IŞIK, Işık.dwg"})
+  void searchIgnoresTheLetterCase(String word, String name) {
+    assertThat(NameQuery.parseQuery(word).matchesText(name)).isTrue();
+  }
+
+  @Test
+  void unreadableFileIsNotUnchanged() throws IOException {
+    writeAndSync(beta, "plan", "text");
+    syncAfterDelay();
+    HistoryApi.Source version = toSource(listVersions(alpha, "plan").getFirst());
+    alpha.getDisk().makeUnreadable("plan");
+
+    assertThat(restorePath(alpha, "plan", version).skipped())
+        .singleElement()
+        .asString()
+        .contains("unreadable");
+  }
+
+  @Test
+  void namesEverySkippedPath() throws IOException {
+    for (int index = 0; index < 150; index++) {
+      beta.writeText("excluded/" + index, "text");
+    }
+    restartWithSelection(alpha, List.of(), List.of("excluded"));
+    HistoryApi.Source time = markTime();
+
+    assertThat(restorePath(alpha, "", time).skipped()).hasSize(151);
+  }
+}
