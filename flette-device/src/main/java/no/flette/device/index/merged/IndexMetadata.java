@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The metadata row of a folder index: its format version, counters and rebuild state. */
 public final class IndexMetadata {
-  public static final int FORMAT_VERSION = 10;
+  public static final int FORMAT_VERSION = 11;
   public static final int FIRST_RELEASED_VERSION = 7;
 
   public static final long UNKNOWN_SIZE = -1;

@@ -39,6 +39,9 @@ import org.jspecify.annotations.Nullable;
  * tables.
  */
 public final class IndexMigration {
+  /** Later versions only add rows and fields, so this one needs no conversion. */
+  private static final int FIRST_NODE_VERSION = 10;
+
   private static final int PAGE_ROW_COUNT = 2048;
 
   /** Has the old version, from the first transaction of a migration until its last. */
@@ -75,7 +78,7 @@ public final class IndexMigration {
 
   private void runMigration() {
     int storedVersion = index.getMetadata().getStoredVersion();
-    if (storedVersion < IndexMetadata.FORMAT_VERSION) {
+    if (storedVersion < FIRST_NODE_VERSION) {
       startMigration(storedVersion);
     }
     byte[] oldVersion = store.getValue(UNFINISHED_KEY);
