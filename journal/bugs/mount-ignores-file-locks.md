@@ -1,14 +1,16 @@
-# Locks in the mount and in the working copy do not exclude each other
+# Locks were not shared between the mount and the working copy
 
-**Found by:** an independent tester (a model).
+**Found by.** An independent tester (a model), with `mount_ignores_file_locks.py`.
 
-**Symptom:** One program had an SQLite write transaction at the path that `flette open` prints. A second program committed a row
-to the same file through the mount. That row was then gone on every device, and the first program's commit failed although its row
-stayed.
+**Symptom.** Two programs wrote one SQLite database through both paths, and a committed row was lost.
 
-**Cause:** From reading: `MountOperations.supportedOperations` has no lock operations, so the kernel keeps `fcntl` and `flock`
-locks on the mount's inode alone.
+**Cause.** The kernel keeps locks per inode, and the mount has its own.
 
-**Fix.** Open.
+**Fix.** While a file is open for writing in the mount, the mount holds both kinds of lock on the whole real file. If another process has one, the open fails with
+`EBUSY`, before any truncation.
 
-**Tests:** `regressions/files/mount_ignores_file_locks.py`.
+**Rejected.** Forwarding each lock: jfuse has no such operation, and the two page caches would still break a shared mapping.
+
+**Cost.** A file cannot be locked in the working copy while it is open for writing in the mount. Readers in the mount take no lock there.
+
+**Tests.** The script.

@@ -1,13 +1,15 @@
-# A move to the trash in the mount leaves evicted files behind
+# The cache evicted a tree during its download for the trash
 
-**Found by:** an independent tester (a model).
+**Found by.** An independent tester (a model), with `mount_trash_misses_evicted_files.py`.
 
-**Symptom:** A directory that exceeded the cache took 2 minutes to download for a move to the trash. The rename succeeded, but the
-trash had only 6 of 14 files. The directory stayed on every device with the others.
+**Symptom.** The trash got 6 of 14 files, and the others stayed in the folder.
 
-**Cause:** From reading: `OverlayTree.fetchTree` fetches one file after another, and nothing keeps `CacheLimit` from evicting the
-earlier ones before the rename.
+**Cause.** The first files were idle before the last had arrived.
 
-**Fix.** Open.
+**Fix.** The check before a rename holds the tree in the cache until a minute after its last download.
 
-**Tests:** `regressions/files/mount_trash_misses_evicted_files.py`.
+**Rejected.** Repeating the download alone: it does not end if one pass takes over a minute.
+
+**Cost.** The cache exceeds its size meanwhile.
+
+**Tests.** `AbsentEntriesScenarioTest#cacheKeepsATree*`; the script.

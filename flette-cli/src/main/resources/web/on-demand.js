@@ -4,7 +4,7 @@ import { SessionError, sendRequest } from "./api.js";
 import { createButton, createElement, showMessage } from "./dom.js";
 import { formatBytes, formatCount, formatPath, getName } from "./format.js";
 
-/** @typedef {{file_count: number, bytes: number, missing_count: number, missing_bytes: number}} Usage */
+/** @typedef {{file_count: number, bytes: number, missing_count: number, missing_bytes: number, excluded_count: number}} Usage */
 
 const USAGE_POLL_MILLIS = 1000;
 const MAX_LISTED_KEPT_COUNT = 5;
@@ -88,6 +88,13 @@ async function pinPath(folder, path) {
     } while (usage.missing_count > 0);
   } finally {
     message.remove();
+  }
+  if (usage.excluded_count > 0) {
+    showMessage(
+      "warning",
+      `${target} is pinned, without ${formatCount(usage.excluded_count, "ignored or excluded file")}.`,
+    );
+    return;
   }
   showMessage(
     "ok",

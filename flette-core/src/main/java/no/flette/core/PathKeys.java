@@ -203,7 +203,7 @@ public final class PathKeys {
   }
 
   /** Returns the suffix of {@code name} from its last dot, or "" if only a leading dot exists. */
-  static String getExtension(String name) {
+  public static String getExtension(String name) {
     int dotIndex = name.lastIndexOf('.');
     return dotIndex > 0 ? name.substring(dotIndex) : "";
   }

@@ -16,6 +16,7 @@ import java.util.function.Function;
 import no.flette.core.PathKeys;
 import no.flette.device.DeviceApi.Status;
 import no.flette.device.claims.FolderClaims;
+import no.flette.device.claims.ProtectedContents;
 import no.flette.device.disk.RestoredBackupException;
 import no.flette.device.engine.ChangeDiscarder;
 import no.flette.device.history.HistoryApi;
@@ -99,6 +100,7 @@ public final class Device implements DeviceApi, Closeable {
             new TransferSlots(scheduler, grid::getUploadBatchBytes),
             new TransferSlots(scheduler, () -> FolderContent.MAX_BATCH_BYTES),
             QueueBudgets.createWithChangeLimit(config.changeLimit()),
+            new ProtectedContents(),
             new HashMap<>());
     KeyValueStore settings =
         DamagedStores.openStore(

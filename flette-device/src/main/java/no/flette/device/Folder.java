@@ -13,6 +13,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import no.flette.core.PathKeys;
+import no.flette.device.claims.ProtectedContents;
 import no.flette.device.disk.BootClock;
 import no.flette.device.disk.DiscardedFiles;
 import no.flette.device.disk.LockNames;
@@ -71,6 +72,7 @@ final class Folder implements Closeable {
       TransferSlots uploadSlots,
       TransferSlots downloadSlots,
       QueueBudgets budgets,
+      ProtectedContents protectedContents,
       Map<FolderId, MilestoneAccess> milestonesByFolder) {
 
     MilestoneAccess openMilestones(FolderAccess folder) {
@@ -333,7 +335,9 @@ final class Folder implements Closeable {
             new Generations(environment.scheduler()),
             shared.budgets());
     try {
-      sync = new FolderSync(context, shared.uploadSlots(), shared.downloadSlots());
+      sync =
+          new FolderSync(
+              context, shared.uploadSlots(), shared.downloadSlots(), shared.protectedContents());
     } catch (IOException e) {
       retryLater(e, () -> startSync(workingCopy));
       return;

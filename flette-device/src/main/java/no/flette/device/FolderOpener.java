@@ -30,6 +30,7 @@ import no.flette.device.journal.StoredJournal;
 import no.flette.device.recovery.EmptiedRootCheck;
 import no.flette.device.recovery.LegacyLogs;
 import no.flette.device.recovery.MarkerRotation;
+import no.flette.device.recovery.PreviousDocuments;
 import no.flette.device.recovery.PreviousState;
 import no.flette.device.recovery.RestoreCompletion;
 import no.flette.device.recovery.RestoredEntries;
@@ -171,6 +172,7 @@ final class FolderOpener {
                               .isForeign(deviceName, metadata.getRootBinding()));
                   return rotateMarker(evidence, false, newName, delayedPaths);
                 }))
+        .thenCompose(workingCopy -> importDocuments(stored).thenApply(_ -> workingCopy))
         .thenCompose(workingCopy -> storeListing(evidence, stored).thenApply(_ -> workingCopy))
         .thenCompose(workingCopy ->
             journal
@@ -188,6 +190,14 @@ final class FolderOpener {
         && !metadata.isRejected()
         && !metadata.isRebuilding()
         && !metadata.isAwaitingLog();
+  }
+
+  private CompletableFuture<Void> importDocuments(@Nullable StoredJournal stored) {
+    return stored == null || !metadata.isJoin()
+        ? CompletableFuture.completedFuture(null)
+        : scheduler
+            .offloadWork(Lane.INTERACTIVE, () -> PreviousDocuments.readDocuments(root, stored))
+            .thenAccept(documents -> documents.storeRows(index.getJournal()));
   }
 
   private CompletableFuture<Void> storeListing(

@@ -11,6 +11,7 @@ import no.flette.core.DotSet;
 import no.flette.device.checkpoint.HiddenNodeCollector;
 import no.flette.device.claims.ClaimProtection;
 import no.flette.device.claims.FolderClaims;
+import no.flette.device.claims.ProtectedContents;
 import no.flette.device.engine.ChangeDiscarder;
 import no.flette.device.engine.EngineStatus;
 import no.flette.device.engine.FolderEngine;
@@ -53,7 +54,11 @@ final class FolderSync implements Closeable {
   /** Completes once every file that predates the index is matched, queued or reported. */
   private final CompletableFuture<Void> recovered;
 
-  FolderSync(FolderContext context, TransferSlots uploadSlots, TransferSlots downloadSlots)
+  FolderSync(
+      FolderContext context,
+      TransferSlots uploadSlots,
+      TransferSlots downloadSlots,
+      ProtectedContents protectedContents)
       throws IOException {
     LogSearch search = context.search();
     Rebuild rebuildState = Rebuild.loadState(context.index(), context.environment().clock());
@@ -66,7 +71,7 @@ final class FolderSync implements Closeable {
     this.receiver = new LogReceiver(context, engine, rebuildState);
     DisplacedFileRecovery displacedFiles = engine.createDisplacedFileRecovery(search);
     this.claims = new FolderClaims(context, engine, monitor::flushWatcher);
-    this.protection = new ClaimProtection(context, claims);
+    this.protection = new ClaimProtection(context, claims, protectedContents);
     this.statusReporter =
         new FolderStatusReporter(
             context,
@@ -135,7 +140,7 @@ final class FolderSync implements Closeable {
 
   OnDemandFiles createOnDemandFiles(BooleanSupplier canDownload, long cacheBytes) {
     return new OnDemandFiles(
-        context, engine, scans, monitor::flushWatcher, canDownload, cacheBytes);
+        context, engine, scans, protection, monitor::flushWatcher, canDownload, cacheBytes);
   }
 
   MilestoneCapture createMilestoneCapture() {

@@ -232,6 +232,7 @@ final class FolderTable {
     writeAccessByName.forEach((name, writeAccess) -> {
       FolderAccess access = accessByName.get(name);
       FolderId id = openIdsByName.get(name);
+      writeAccess.setReadable(access != null);
       writeAccess.setGranted(
           access != null && access.canWrite(),
           id == null ? 0 : membership.getMembership().getRetirementMillis(id));

@@ -163,6 +163,11 @@ final class ProcessFileSystem implements FileSystem {
   }
 
   @Override
+  public boolean isNetworkDrive() throws IOException {
+    return disk.isNetworkDrive();
+  }
+
+  @Override
   public Set<String> selectClosedFiles(Collection<String> paths) throws IOException {
     runHook(Operation.STAT, "");
     return disk.selectClosedFiles(paths);

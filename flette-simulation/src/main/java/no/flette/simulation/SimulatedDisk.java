@@ -57,6 +57,7 @@ public final class SimulatedDisk implements FileSystem {
   private WatcherFaults watcherFaults = WatcherFaults.NONE;
   private boolean areWritersUnknown;
   private boolean areWritersUnlisted;
+  private boolean isNetworkDrive;
   private final Set<String> unflushablePaths = new HashSet<>();
 
   SimulatedDisk(Clock clock, FileSystemProfile profile, SplittableRandom random) {
@@ -243,6 +244,11 @@ public final class SimulatedDisk implements FileSystem {
     return tree.profile == FileSystemProfile.MACOS && inode.type == FileStat.Type.FILE
         ? WriterState.UNKNOWN
         : WriterState.CLOSED;
+  }
+
+  @Override
+  public boolean isNetworkDrive() throws IOException {
+    return isNetworkDrive;
   }
 
   @Override
@@ -469,6 +475,12 @@ public final class SimulatedDisk implements FileSystem {
   /** Omits all handles from the listing, as for those of the superuser or of another machine. */
   public void setWritersUnlisted(boolean areWritersUnlisted) {
     this.areWritersUnlisted = areWritersUnlisted;
+  }
+
+  /** Makes this a drive on which another machine's handles are neither reported nor listed. */
+  public void shareOverNetwork() {
+    isNetworkDrive = true;
+    areWritersUnlisted = true;
   }
 
   /** Makes new files and directories owner-only, as a umask of 077 does. */

@@ -35,7 +35,7 @@ record OnDemandRoutes(DeviceApi device, LoopBridge loop) {
         request -> awaitResult(request, (files, path) -> files.getAbsentEntries().findEntry(path)),
         "GET files/absent",
         this::listAbsentChildren,
-        "GET files/rename-check",
+        "POST files/rename-check",
         this::checkRename,
         "POST files/unseen",
         request ->
@@ -58,8 +58,7 @@ record OnDemandRoutes(DeviceApi device, LoopBridge loop) {
 
   private Object checkRename(ApiRequest request) throws IOException {
     String target = PathKeys.normalizePath(request.getParameter("target"));
-    return awaitResult(
-        request, (files, path) -> files.getAbsentEntries().checkRename(path, target));
+    return awaitResult(request, (files, path) -> files.prepareRename(path, target));
   }
 
   private Object listPins(ApiRequest request) throws IOException {

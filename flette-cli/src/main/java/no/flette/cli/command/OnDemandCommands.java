@@ -100,8 +100,15 @@ final class OnDemandCommands {
           json,
           usage,
           List.of(
-              "%s is ready for offline use: %d files, %s"
-                  .formatted(target, usage.fileCount(), Sizes.formatBytes(usage.bytes()))));
+              usage.excludedCount() == 0
+                  ? "%s is ready for offline use: %d files, %s"
+                      .formatted(target, usage.fileCount(), Sizes.formatBytes(usage.bytes()))
+                  : "%s is pinned, and %d files (%s) are on this device; %d others are ignored or outside the selection"
+                      .formatted(
+                          target,
+                          usage.fileCount(),
+                          Sizes.formatBytes(usage.bytes()),
+                          usage.excludedCount())));
     }
 
     private OnDemandFiles.Usage awaitDownloads(FolderPath target, OnDemandFiles.Usage initial)

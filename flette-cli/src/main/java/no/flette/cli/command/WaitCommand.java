@@ -10,6 +10,7 @@ import no.flette.cli.api.DeviceClient;
 import no.flette.cli.api.WaitCondition;
 import no.flette.cli.home.HomeLock;
 import no.flette.cli.home.NodeKind;
+import no.flette.cli.mount.MountTable;
 import no.flette.device.DeviceApi.Status;
 import no.flette.platform.Errors;
 import picocli.CommandLine.Command;
@@ -59,6 +60,7 @@ final class WaitCommand extends HomeCommand {
     if (HomeLock.findDaemon(getHome()).isEmpty()) {
       printLine("waiting for a daemon to start in " + getHome());
     }
+    MountTable.flushMounts(getHome());
     DeviceClient client = createDeviceClient();
     Duration timeout =
         Duration.ofMillis(Math.round(Math.min(timeoutSeconds, MAX_TIMEOUT_SECONDS) * 1000));

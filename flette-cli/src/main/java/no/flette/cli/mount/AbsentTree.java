@@ -95,7 +95,7 @@ final class AbsentTree {
 
   RenameCheck checkRename(String source, String target) throws IOException {
     return client.sendLongRequest(
-        "GET",
+        "POST",
         "files/rename-check",
         Map.of("folder", folderName, "path", source, "target", target),
         RenameCheck.class);

@@ -6,11 +6,9 @@ import java.io.IOException;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
-import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.UUID;
 import java.util.function.Consumer;
 import java.util.function.IntSupplier;
 import java.util.stream.Stream;
@@ -74,26 +72,21 @@ public final class FolderMount {
         builder.build(
             new MountOperations(
                 new OverlayTree(folder.root(), absent, hiddenFiles, reportError),
+                new ConfiguredRoot(home, folder.folderName(), folder.root()),
                 builder.errno(),
                 getCallerId,
                 reportError));
-    String sourceName = "flette-" + UUID.randomUUID();
+    String sourceName = MountTable.createSourceName(home);
     try {
       fuse.mount("flette", directory, "-o", OPTIONS + ",fsname=" + sourceName);
       onMounted.run();
-      while (isMounted(sourceName)) {
+      while (!MountTable.listMountPoints(sourceName).isEmpty()) {
         Thread.sleep(UNMOUNT_POLL_INTERVAL);
       }
     } catch (FuseMountFailedException | InterruptedException error) {
       throw new IOException(
           "the mount at %s failed: %s".formatted(directory, error.getMessage()), error);
     }
-  }
-
-  /** A process that is killed during a call to its own mount waits for the answer forever. */
-  private static boolean isMounted(String sourceName) throws IOException {
-    return Files.readAllLines(Path.of("/proc/self/mounts"), StandardCharsets.ISO_8859_1).stream()
-        .anyMatch(line -> line.startsWith(sourceName + " "));
   }
 
   private static Path requireMountPoint(Home home, Path mountPoint) throws IOException {

@@ -52,13 +52,19 @@ final class MountOperations implements FuseOperations {
   }
 
   private final OverlayTree tree;
+  private final ConfiguredRoot root;
   private final Errno errno;
   private final IntSupplier getCallerId;
   private final Consumer<String> reportError;
 
   MountOperations(
-      OverlayTree tree, Errno errno, IntSupplier getCallerId, Consumer<String> reportError) {
+      OverlayTree tree,
+      ConfiguredRoot root,
+      Errno errno,
+      IntSupplier getCallerId,
+      Consumer<String> reportError) {
     this.tree = tree;
+    this.root = root;
     this.errno = errno;
     this.getCallerId = getCallerId;
     this.reportError = reportError;
@@ -185,7 +191,7 @@ final class MountOperations implements FuseOperations {
 
   @Override
   public int release(String fusePath, FileInfo info) {
-    return runAction(fusePath, _ -> tree.closeDescriptor(getDescriptor(info)));
+    return translateErrors(fusePath, _ -> tree.closeDescriptor(getDescriptor(info)));
   }
 
   @Override
@@ -305,8 +311,17 @@ final class MountOperations implements FuseOperations {
         });
   }
 
-  /** An exception that reached libfuse would end the process. */
   private int runCall(String fusePath, Call call) {
+    return translateErrors(
+        fusePath,
+        path -> {
+          root.requireCurrent();
+          return call.execute(path);
+        });
+  }
+
+  /** An exception that reached libfuse would end the process. */
+  private int translateErrors(String fusePath, Call call) {
     try {
       return call.execute(fusePath.substring(1));
     } catch (ErrnoException error) {

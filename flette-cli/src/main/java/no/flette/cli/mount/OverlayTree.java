@@ -10,8 +10,10 @@ import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Objects;
+import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeSet;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -36,15 +38,18 @@ final class OverlayTree {
   private static final int O_TRUNC = 01000;
 
   /**
-   * The access mode, O_CREAT, O_EXCL, O_TRUNC and O_SYNC. With O_APPEND, {@code pwrite} would also
-   * append the pages of a mapping.
+   * The access mode, O_CREAT, O_EXCL and O_SYNC. A truncation must follow the locks. With O_APPEND,
+   * {@code pwrite} would also append the pages of a mapping.
    */
-  private static final int FORWARDED_FLAGS = ACCESS_MODE_MASK | O_CREAT | 0200 | O_TRUNC | 04010000;
+  private static final int FORWARDED_FLAGS = ACCESS_MODE_MASK | O_CREAT | 0200 | 04010000;
+
+  /** Only the superuser can truncate a read-only file, whose mode may be that of a claim. */
+  private static final int OWNER_WRITE = 0200;
 
   private static final int AT_FDCWD = -100;
   private static final int RENAME_NOREPLACE = 1;
 
-  /** The cache may evict the first files of a large tree during the download of its last. */
+  /** A colleague may add files during the download of a tree, and a command may free some. */
   private static final int MAX_FETCH_PASS_COUNT = 4;
 
   /** The kernel reports a close after the application's call has returned. */
@@ -56,7 +61,11 @@ final class OverlayTree {
   private final HiddenFiles hiddenFiles;
   private final Consumer<String> reportError;
   private final OpenFiles openFiles = new OpenFiles();
+  private final FileLocks locks = new FileLocks();
   private final UnreadFiles unreadFiles = new UnreadFiles();
+
+  /** The absent links that an application has read, which takes no download. */
+  private final Set<AbsentEntry> readLinks = ConcurrentHashMap.newKeySet();
 
   OverlayTree(Path root, AbsentTree absent, HiddenFiles hiddenFiles, Consumer<String> reportError)
       throws IOException {
@@ -108,9 +117,11 @@ final class OverlayTree {
 
   String readLink(String path) throws IOException {
     AbsentEntry entry = isReal(path) ? null : absent.findEntry(path);
-    return entry != null && entry.linkTarget() != null
-        ? entry.linkTarget()
-        : Files.readSymbolicLink(getRealPath(path)).toString();
+    if (entry != null && entry.linkTarget() != null) {
+      readLinks.add(entry);
+      return entry.linkTarget();
+    }
+    return Files.readSymbolicLink(getRealPath(path)).toString();
   }
 
   boolean isReal(String path) throws IOException {
@@ -150,7 +161,7 @@ final class OverlayTree {
   /** A truncated file is not fetched, so its save conflicts with the version that nobody saw. */
   int openFile(String path, int flags) throws IOException {
     return (flags & O_TRUNC) != 0 && !isReal(path)
-        ? createFile(path, flags | O_CREAT, getStatus(path).mode() & 0777)
+        ? createFile(path, flags | O_CREAT, (getStatus(path).mode() & 0777) | OWNER_WRITE)
         : openDescriptor(path, fetchPath(path), flags, 0);
   }
 
@@ -172,15 +183,16 @@ final class OverlayTree {
   }
 
   void truncateDescriptor(String path, int descriptor, long size) throws IOException {
-    if (size == 0) {
+    if (size == 0 && FileStatus.readDescriptor(descriptor).size() > 0) {
       protectUnreadVersion(path);
     }
     callLibc("ftruncate", descriptor, size);
   }
 
-  void closeDescriptor(int descriptor) throws IOException {
+  int closeDescriptor(int descriptor) throws IOException {
+    locks.removeWriter(openFiles.getInode(descriptor), descriptor);
     openFiles.removeDescriptor(descriptor);
-    callLibc("close", descriptor);
+    return callLibc("close", descriptor);
   }
 
   /** An absent file is fetched first, because a device deletes only the versions that it has. */
@@ -215,7 +227,10 @@ final class OverlayTree {
       requireNoUnlistedEntry(target);
       fetchUnmovableTree(source, target);
     }
-    Path targetFile = fetchParent(target);
+    AbsentEntry replaced =
+        readLinks.isEmpty() || isReal(target) ? null : absent.lookUpPath(target).entry();
+    Path targetFile =
+        replaced != null && readLinks.contains(replaced) ? fetchPath(target) : fetchParent(target);
     Path sourceFile = fetchPath(source);
     if (hasOtherVersion(source)) {
       // A save may begin by renaming the document to a backup.
@@ -308,34 +323,36 @@ final class OverlayTree {
   private int openDescriptor(String path, Path file, int flags, int mode) throws IOException {
     FileStatus real = findRealStatus(path);
     long inode = real == null ? 0 : real.inode();
-    boolean isTruncating = (flags & O_TRUNC) != 0;
+    boolean isWritable = (flags & ACCESS_MODE_MASK) != 0;
+    boolean isTruncating = isWritable && (flags & O_TRUNC) != 0;
     boolean redirectsReaders =
         isTruncating || (!openFiles.canOpen(path, inode, false) && !hasOtherVersion(path));
-    if (new Deadline(CLOSE_TIMEOUT)
+    if (!new Deadline(CLOSE_TIMEOUT)
         .pollUntil(() -> openFiles.canOpen(path, inode, redirectsReaders))) {
-      if (isTruncating) {
-        protectUnreadVersion(path);
-      }
-      int descriptor =
-          callLibc("open", file, (flags & FORWARDED_FLAGS) | OpenFiles.O_CLOEXEC, mode);
-      boolean isRegistered = false;
-      try {
-        // An install may have replaced the file since its comparison.
-        boolean isCompared =
-            isTruncating || real == null || FileStatus.readDescriptor(descriptor).inode() == inode;
-        isRegistered =
-            openFiles.tryAddDescriptor(
-                path, descriptor, (flags & ACCESS_MODE_MASK) != 0, redirectsReaders && isCompared);
-      } finally {
-        if (!isRegistered) {
-          callLibc("close", descriptor);
-        }
-      }
-      if (isRegistered) {
-        return descriptor;
-      }
+      throw new ErrnoException(ErrnoException.EBUSY);
     }
-    throw new ErrnoException(ErrnoException.EBUSY);
+    int descriptor = callLibc("open", file, (flags & FORWARDED_FLAGS) | OpenFiles.O_CLOEXEC, mode);
+    long openedInode = 0;
+    try {
+      openedInode = FileStatus.readDescriptor(descriptor).inode();
+      if (isWritable) {
+        locks.addWriter(openedInode, descriptor);
+      }
+      if (isTruncating) {
+        truncateDescriptor(path, descriptor, 0);
+      }
+      // An install may have replaced the file since its comparison.
+      boolean isCompared = isTruncating || real == null || openedInode == inode;
+      if (!openFiles.tryAddDescriptor(
+          path, descriptor, isWritable, redirectsReaders && isCompared)) {
+        throw new ErrnoException(ErrnoException.EBUSY);
+      }
+      return descriptor;
+    } catch (IOException error) {
+      locks.removeWriter(openedInode, descriptor);
+      callLibc("close", descriptor);
+      throw error;
+    }
   }
 
   /** Fails if {@code directory} has an absent entry, or a deleted file that is still open. */

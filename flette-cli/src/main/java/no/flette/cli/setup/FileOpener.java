@@ -5,12 +5,14 @@ import java.nio.file.Files;
 import java.nio.file.LinkOption;
 import java.nio.file.Path;
 import java.util.Map;
+import java.util.stream.Stream;
 import no.flette.cli.api.ApiMessages;
 import no.flette.cli.api.DeviceClient;
 import no.flette.cli.desktop.DesktopOpener;
 import no.flette.cli.home.DeviceSettings;
 import no.flette.cli.home.FolderPath;
 import no.flette.cli.home.Home;
+import no.flette.core.PathKeys;
 import no.flette.platform.Errors;
 
 /** Opens a path of a joined folder, whether or not the working copy has it yet. */
@@ -49,11 +51,28 @@ public final class FileOpener {
   }
 
   private static Path getLocalPath(SelectionEditor folder, FolderPath target) throws IOException {
-    Path file = folder.root().resolve(target.path()).normalize();
+    Path file = folder.root();
+    for (String name : target.path().split("/", -1)) {
+      file = resolveName(file, name).normalize();
+    }
     if (!file.startsWith(folder.root()) || !Files.exists(file, LinkOption.NOFOLLOW_LINKS)) {
       throw new IOException("'%s' is not on this device".formatted(target));
     }
     return file;
+  }
+
+  /** The name on disk may be in another Unicode normalization form. */
+  private static Path resolveName(Path directory, String name) throws IOException {
+    Path file = directory.resolve(name);
+    if (Files.exists(file, LinkOption.NOFOLLOW_LINKS) || !Files.isDirectory(directory)) {
+      return file;
+    }
+    try (Stream<Path> children = Files.list(directory)) {
+      return children
+          .filter(child -> PathKeys.normalizePath(child.getFileName().toString()).equals(name))
+          .findFirst()
+          .orElse(file);
+    }
   }
 
   public static void launchApplication(Path file) throws IOException {

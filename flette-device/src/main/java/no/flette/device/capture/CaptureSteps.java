@@ -179,7 +179,15 @@ public record CaptureSteps(
 
   /** Queues {@code draft} as an edit of {@code base} that no row shows, and returns its view. */
   PathView captureDetachedSave(String path, PathView base, Draft draft) {
-    RowCapture action = beginAction(draft.saveMillis(), _ -> false);
+    RowCapture action = beginDetachedAction(path, base, draft.saveMillis());
+    action.getCapture().saveFile(path, draft.item(), base.getVersionDots(), null);
+    // The save may be older than a wait that is in progress.
+    commitAction(action, Lane.INTERACTIVE, Generations.OLDEST, draft.content(), List.of());
+    return action.getView(path).selectVersions(action.getSavedDots());
+  }
+
+  private RowCapture beginDetachedAction(String path, PathView base, long saveMillis) {
+    RowCapture action = beginAction(saveMillis, _ -> false);
     action.getTree().overrideView(path, base);
     for (String parent = PathKeys.getParent(path);
         !parent.isEmpty();
@@ -190,10 +198,7 @@ public record CaptureSteps(
         action.getTree().overrideView(parent, entry.view().selectDirectories());
       }
     }
-    action.getCapture().saveFile(path, draft.item(), base.getVersionDots(), null);
-    // The save may be older than a wait that is in progress.
-    commitAction(action, Lane.INTERACTIVE, Generations.OLDEST, draft.content(), List.of());
-    return action.getView(path).selectVersions(action.getSavedDots());
+    return action;
   }
 
   /**
@@ -408,6 +413,15 @@ public record CaptureSteps(
       String path, String privatePath, Snapshot snapshot, PathView base) {
     Draft draft = Draft.ofPrivateFile(path, privatePath, snapshot, snapshot.stat().permissions());
     return captureDetachedSave(path, base, draft);
+  }
+
+  /** Queues the stored content of {@code version} as a new file that no row shows. */
+  public void captureStoredVersion(String path, Version version, long saveMillis) {
+    Item item = version.item();
+    SavedContent content = item.getFileSize() == 0 ? null : SavedContent.ofStored(version);
+    RowCapture action = beginDetachedAction(path, PathView.EMPTY, saveMillis);
+    action.getCapture().createConflictCopy(path, item, PathView.EMPTY);
+    commitAction(action, Lane.INTERACTIVE, Generations.OLDEST, content, List.of());
   }
 
   /** Ends the task's local change, once the index describes what was read. */

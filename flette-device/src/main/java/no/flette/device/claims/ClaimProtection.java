@@ -1,17 +1,21 @@
 package no.flette.device.claims;
 
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 import no.flette.core.Change;
+import no.flette.core.Hash;
 import no.flette.device.disk.ProtectedFiles;
 import no.flette.device.index.FolderIndex;
 import no.flette.device.index.rows.Entry;
 import no.flette.device.index.rows.LocalFile;
 import no.flette.device.work.FolderContext;
+import no.flette.platform.Futures;
 import no.flette.platform.Lane;
 import no.flette.platform.Workers;
 import org.slf4j.LoggerFactory;
@@ -31,6 +35,7 @@ public final class ClaimProtection {
   private final FolderIndex index;
   private final FolderClaims claims;
   private final ProtectedFiles protectedFiles;
+  private final ProtectedContents contents;
   private CompletableFuture<Void> lastUpdate = CompletableFuture.completedFuture(null);
   private boolean hasClaims;
   private boolean hasFailed;
@@ -38,7 +43,8 @@ public final class ClaimProtection {
   private boolean isPollScheduled;
   private boolean isStopped;
 
-  public ClaimProtection(FolderContext context, FolderClaims claims) {
+  public ClaimProtection(FolderContext context, FolderClaims claims, ProtectedContents contents) {
+    this.contents = contents;
     this.context = context;
     this.index = context.index();
     this.claims = claims;
@@ -70,7 +76,44 @@ public final class ClaimProtection {
     return lastUpdate.copy();
   }
 
+  /** Returns the paths that only other devices have claimed, whether or not they are local. */
+  public Set<String> listProtectedPaths() {
+    return hasClaims ? selectPaths(claims.listClaims()) : Set.of();
+  }
+
+  /** Completes when the mode of {@code path} reflects its claims. */
+  public CompletableFuture<Void> awaitProtection(String path) {
+    return listProtectedPaths().contains(path)
+        ? awaitUpdate()
+        : CompletableFuture.completedFuture(null);
+  }
+
+  /** A copy of a protected file has a mode that no user chose, and that no release would end. */
+  private void unprotectCopy(Entry before, Entry after) {
+    LocalFile copy = after.getMain();
+    if (copy == null
+        || copy.version() == null
+        || !copy.version().dot().isProvisional()
+        || !copy.snapshot().stat().permissions().isReadOnly()
+        || (before.local() != null && before.local().isPublished())) {
+      return;
+    }
+    if (contents.containsHash(copy.snapshot().hash())) {
+      String diskPath = index.getDiskPath(after.path());
+      context
+          .getScheduler()
+          .observeFuture(
+              Futures.ignoreIoFailure(
+                  Workers.runAction(
+                      context.getScheduler(),
+                      Lane.INTERACTIVE,
+                      () -> context.getFileSystem().setOwnerWritable(diskPath, true))),
+              _ -> {});
+    }
+  }
+
   private void observeRow(Entry before, Entry after) {
+    unprotectCopy(before, after);
     if (before.local() == null) {
       followRow(after);
     }
@@ -132,6 +175,7 @@ public final class ClaimProtection {
     }
     List<FileClaim> current = claims.listClaims();
     hasClaims = !current.isEmpty();
+    recordContents(selectPaths(current));
     Set<String> diskPaths = selectDiskPaths(current);
     if (diskPaths.isEmpty() && !hasFailed && !protectedFiles.hasFiles()) {
       return CompletableFuture.completedFuture(null);
@@ -152,13 +196,28 @@ public final class ClaimProtection {
         });
   }
 
+  private void recordContents(Set<String> paths) {
+    Map<String, Hash> hashesByPath = new HashMap<>();
+    for (String path : paths) {
+      LocalFile row = index.getEntry(path).getMain();
+      if (row != null && !row.snapshot().stat().permissions().isReadOnly()) {
+        hashesByPath.put(path, row.snapshot().hash());
+      }
+    }
+    contents.updateFolder(context.folderName(), paths, hashesByPath);
+  }
+
   private Set<String> selectDiskPaths(List<FileClaim> current) {
-    Set<String> ownPaths =
-        current.stream().filter(FileClaim::isOwn).map(FileClaim::path).collect(Collectors.toSet());
-    return current.stream()
-        .map(FileClaim::path)
-        .filter(path -> !ownPaths.contains(path) && index.getEntry(path).getMain() != null)
+    return selectPaths(current).stream()
+        .filter(path -> index.getEntry(path).getMain() != null)
         .map(index::getDiskPath)
         .collect(Collectors.toCollection(TreeSet::new));
+  }
+
+  private static Set<String> selectPaths(List<FileClaim> current) {
+    Set<String> paths =
+        current.stream().map(FileClaim::path).collect(Collectors.toCollection(TreeSet::new));
+    current.stream().filter(FileClaim::isOwn).map(FileClaim::path).forEach(paths::remove);
+    return paths;
   }
 }

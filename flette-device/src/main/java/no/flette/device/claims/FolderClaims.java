@@ -11,6 +11,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import no.flette.core.Chain;
 import no.flette.core.Change;
 import no.flette.core.DotSet;
@@ -231,9 +232,33 @@ public final class FolderClaims {
     return successorPaths.stream()
         .filter(path -> PathKeys.getName(path).equals(name))
         .findFirst()
-        .or(() -> Optional.of(claim.path()).filter(path -> index.getEntry(path).hasLiveFile()))
+        .or(() ->
+            streamDocumentPaths(claim.path(), successorPaths)
+                .filter(path -> index.getEntry(path).hasLiveFile())
+                .findFirst())
         .or(() -> successorPaths.stream().findFirst())
         .orElse(claim.path());
+  }
+
+  /** Returns where the file that was at {@code path} may be created again, after renames. */
+  private Stream<String> streamDocumentPaths(String path, List<String> backupPaths) {
+    String name = PathKeys.getName(path);
+    Stream<String> besideBackups =
+        backupPaths.stream()
+            .flatMap(backup ->
+                Stream.of(
+                    PathKeys.joinPath(PathKeys.getParent(backup), name),
+                    backup.substring(
+                            0,
+                            backup.length()
+                                - PathKeys.getExtension(PathKeys.getName(backup)).length())
+                        + PathKeys.getExtension(name)));
+    Stream<String> inMovedDirectory =
+        index.listHomeNodes(PathKeys.getParent(path)).stream()
+            .map(node -> index.findChain(node.id()))
+            .filter(Objects::nonNull)
+            .map(directory -> PathKeys.joinPath(directory.getPath(), name));
+    return Stream.concat(Stream.of(path), Stream.concat(besideBackups, inMovedDirectory));
   }
 
   private static Optional<Version> findFileVersion(Entry entry) {

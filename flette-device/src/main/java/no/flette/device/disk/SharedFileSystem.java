@@ -196,6 +196,11 @@ public final class SharedFileSystem implements FileSystem {
   }
 
   @Override
+  public boolean isNetworkDrive() throws IOException {
+    return delegate.isNetworkDrive();
+  }
+
+  @Override
   public Set<String> selectClosedFiles(Collection<String> paths) throws IOException {
     return delegate.selectClosedFiles(paths);
   }

@@ -15,11 +15,13 @@ import java.util.SequencedSet;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 import no.flette.core.PathKeys;
 import no.flette.core.Version;
 import no.flette.device.filter.LocklessTypes;
 import no.flette.device.index.local.Journal;
+import no.flette.device.index.rows.Entry;
 import no.flette.device.index.rows.Intent;
 import no.flette.device.index.rows.LoadedDocument;
 import no.flette.device.index.rows.LocalFile;
@@ -61,6 +63,8 @@ public final class LoadedDocuments implements Closeable {
   private final UnlockedDocuments unlocked = new UnlockedDocuments();
   private final ReadMonitor monitor;
   private final UnreadVersions unreadVersions;
+  private final DeletedUnreadVersions deletedVersions;
+  private final long startMillis;
   private final SequencedMap<String, LoadedDocument> documentsByPath = new LinkedHashMap<>();
 
   /** The documents of other types that have had a lock file since the boot. Oldest first. */
@@ -74,10 +78,18 @@ public final class LoadedDocuments implements Closeable {
 
   private final AtomicBoolean hasLoggedFailure = new AtomicBoolean();
 
+  private volatile @Nullable Consumer<String> readObserver;
+
   /** Every access since this wall time is recorded. */
   private long completeSinceMillis;
 
-  public LoadedDocuments(FolderContext context, PathTable table) {
+  /** The unread versions that were absent after the start. Null until it is first needed. */
+  private @Nullable List<String> vanishedPaths;
+
+  public LoadedDocuments(
+      FolderContext context, PathTable table, DeletedUnreadVersions deletedVersions) {
+    this.deletedVersions = deletedVersions;
+    this.startMillis = context.environment().clock().getWallMillis();
     this.context = context;
     this.journal = context.index().getJournal();
     this.table = table;
@@ -87,7 +99,10 @@ public final class LoadedDocuments implements Closeable {
             .getFileSystem()
             .createReadMonitor(
                 context.getScheduler(),
-                path -> isDocument(path) || unlocked.mayBeLockPath(path),
+                path ->
+                    (readObserver != null && !PathKeys.isWithin(path, PathKeys.METADATA_DIRECTORY))
+                        || isDocument(path)
+                        || unlocked.mayBeLockPath(path),
                 this::handleEvent);
     this.unreadVersions = new UnreadVersions(context, table, !monitor.equals(ReadMonitor.NONE));
     long bootMillis = context.index().getMetadata().getBootMillis();
@@ -109,6 +124,54 @@ public final class LoadedDocuments implements Closeable {
       }
     }
     recoverLostEvents();
+    context.index().addLocalObserver(this::observeRow);
+  }
+
+  private void observeRow(Entry before, Entry after) {
+    LocalFile removed = before.getMain();
+    String path = after.path();
+    if (after.local() != null && !after.local().isRemoved()) {
+      deletedVersions.removePath(path);
+    } else if (after.local() == null
+        && removed != null
+        && removed.isRemoved()
+        && removed.isPublished()
+        && removed.version() != null
+        && removed.snapshot().isFile()
+        && types.matchesPath(path)) {
+      LocalFile pinned = findPinned(path);
+      if ((pinned != null && isOutdated(pinned, removed))
+          || unreadVersions.isUnread(path, removed)) {
+        deletedVersions.addFile(path, removed);
+      }
+    }
+  }
+
+  /**
+   * Reports a file at a path without a row. If it predates the start, it may be the save of a
+   * document that was renamed during the stop, and then replaced. Blocking.
+   */
+  private void observeNewDocument(String path, FileStat stat) {
+    deletedVersions.observeSave(path);
+    if (TimeUnit.NANOSECONDS.toMillis(stat.getLastChangeNanos()) > startMillis) {
+      return;
+    } else if (vanishedPaths == null) {
+      vanishedPaths =
+          Stream.concat(phasesByPath.keySet().stream(), unreadVersions.streamPaths())
+              .filter(
+                  other -> types.matchesPath(other) && hasUnreadVersion(other) && isAbsent(other))
+              .toList();
+    }
+    deletedVersions.addReplacedPaths(
+        vanishedPaths.stream().filter(other -> !types.changesType(other, path)).toList());
+  }
+
+  private boolean isAbsent(String path) {
+    try {
+      return context.getFileSystem().statPath(context.index().getDiskPath(path)) == null;
+    } catch (IOException _) {
+      return true; // Only a delete has a consequence, and that needs a successful read.
+    }
   }
 
   /**
@@ -116,7 +179,7 @@ public final class LoadedDocuments implements Closeable {
    */
   public void watchDirectory(String diskDirectory, Stream<String> names) {
     try {
-      if (names.anyMatch(this::isDocument)) {
+      if (readObserver != null || names.anyMatch(this::isDocument)) {
         monitor.addDirectory(diskDirectory);
       }
     } catch (NoSuchFileException _) {
@@ -160,6 +223,11 @@ public final class LoadedDocuments implements Closeable {
     if (document.pinned() != null && !monitor.equals(ReadMonitor.NONE)) {
       unlocked.addPath(document.path());
     }
+  }
+
+  /** Reports the opens and reads of all files to {@code observer}. Call before the first scan. */
+  public void setReadObserver(Consumer<String> observer) {
+    readObserver = observer;
   }
 
   public UnreadVersions getUnreadVersions() {
@@ -340,7 +408,12 @@ public final class LoadedDocuments implements Closeable {
     }
     if (capture.stat().type() != FileStat.Type.FILE) {
       return;
-    } else if (!isMonitored(task.path)) {
+    } else if (types.matchesPath(task.path)
+        && context.index().getEntry(task.path).local() == null
+        && task.getChange().renamedFrom == null) {
+      observeNewDocument(task.path, capture.stat());
+    }
+    if (!isMonitored(task.path)) {
       if (stalePin != null) {
         observeStaleSave(task, capture, stalePin.version());
       }
@@ -466,10 +539,15 @@ public final class LoadedDocuments implements Closeable {
   private void handleEvent(ReadMonitor.Event event) {
     String path = PathKeys.normalizePath(event.path());
     Phase phase = phasesByPath.getOrDefault(path, Phase.INSTALLED);
+    Consumer<String> observer = readObserver;
+    if (observer != null
+        && (event.kind() == ReadMonitor.Kind.READ || event.kind() == ReadMonitor.Kind.OPENED)) {
+      observer.accept(path);
+    }
     if (event.kind() == ReadMonitor.Kind.OVERFLOW) {
       recoverLostEvents();
     } else if (!isDocument(path)) {
-      if (event.kind() == ReadMonitor.Kind.WRITTEN) {
+      if (event.kind() == ReadMonitor.Kind.WRITTEN && unlocked.mayBeLockPath(path)) {
         unlocked.recordLock(path, document -> phasesByPath.get(document) != Phase.OVERWRITTEN);
       }
     } else if (event.kind() == ReadMonitor.Kind.WRITTEN && renameTargetPaths.contains(path)) {
@@ -482,11 +560,35 @@ public final class LoadedDocuments implements Closeable {
         // A user has put a file at the vacant path, and its capture or its rename records it.
         removeDocument(path);
       }
-    } else if (phase != Phase.OVERWRITTEN) {
+    } else if (phase != Phase.OVERWRITTEN
+        && (event.kind() == ReadMonitor.Kind.READ || isMappedLoad(path, phase))) {
       putDocument(path, phase == Phase.BEFORE_SWAP ? findDocumentRow(path) : null);
       if (!table.isSwapping(path)) {
         phasesByPath.remove(path);
       }
+    }
+  }
+
+  /**
+   * Returns whether the open of {@code path} counts as a read. A mapping causes no other event, so
+   * any open may be a load. But only the access time proves the reload that ends a pin. Blocking.
+   */
+  private boolean isMappedLoad(String path, Phase phase) {
+    LocalFile installed = findDocumentRow(path);
+    if (findPinned(path) == null) {
+      return true;
+    } else if (phase != Phase.INSTALLED || installed == null || table.isSwapping(path)) {
+      return false;
+    }
+    try {
+      String diskPath = context.index().getDiskPath(path);
+      long accessMillis = context.getFileSystem().readAccessMillis(diskPath);
+      FileStat stat = context.getFileSystem().statPath(diskPath);
+      return stat != null
+          && installed.snapshot().isSameFile(stat)
+          && accessMillis > TimeUnit.NANOSECONDS.toMillis(stat.changeNanos());
+    } catch (IOException _) {
+      return false;
     }
   }
 

@@ -40,7 +40,7 @@ public final class RetainedFiles {
   /** The state of {@code file} on disk; null if it is absent. */
   private record Observation(RetainedFile file, @Nullable Snapshot current) {}
 
-  private record Poll(List<Observation> observations, long usableBytes) {
+  private record Poll(List<Observation> observations, long usableBytes, boolean isNetworkDrive) {
     List<RetainedFile> listFiles() {
       return observations.stream().map(Observation::file).toList();
     }
@@ -66,6 +66,7 @@ public final class RetainedFiles {
   private boolean isPollScheduled;
   private boolean isBackingUp;
   private boolean isOverBudget;
+  private boolean isNetworkDrive;
 
   public RetainedFiles(
       FolderContext context,
@@ -131,8 +132,13 @@ public final class RetainedFiles {
         : Optional.of(
             new PathWarning(
                 PathKeys.METADATA_DIRECTORY,
-                "%d replaced file(s) take %d MiB, because programs may still have them open; close those programs or restart the computer to free the space"
-                    .formatted(usage.fileCount(), Math.ceilDiv(usage.allocatedBytes(), 1 << 20))));
+                "%d replaced file(s) take %d MiB, because programs may still have them open; %s"
+                    .formatted(
+                        usage.fileCount(),
+                        Math.ceilDiv(usage.allocatedBytes(), 1 << 20),
+                        isNetworkDrive
+                            ? "to free the space, close the programs on all computers that use this network drive, run 'flette wait --until synced', and delete .flette/files/*/*.old"
+                            : "close those programs or restart the computer to free the space")));
   }
 
   /** Returns the current time, which no step of the wall clock moves before the boot. */
@@ -255,7 +261,7 @@ public final class RetainedFiles {
             .filter(file -> !pendingOrphanPaths.contains(file.privatePath()))
             .toList();
     return files.isEmpty()
-        ? CompletableFuture.completedFuture(new Poll(List.of(), 0))
+        ? CompletableFuture.completedFuture(new Poll(List.of(), 0, false))
         : context
             .retryOnWorker(Lane.INTERACTIVE, _ -> () -> readFiles(files))
             .thenApply(this::applyPoll);
@@ -274,7 +280,10 @@ public final class RetainedFiles {
       }
     }
     context.workingCopy().verifyRoot();
-    return new Poll(observations, context.getFileSystem().getUsableBytes());
+    return new Poll(
+        observations,
+        context.getFileSystem().getUsableBytes(),
+        context.getFileSystem().isNetworkDrive());
   }
 
   private Poll applyPoll(Poll poll) {
@@ -297,7 +306,7 @@ public final class RetainedFiles {
         unchanged.add(new Observation(file, current));
       }
     }
-    return new Poll(unchanged, poll.usableBytes());
+    return new Poll(unchanged, poll.usableBytes(), poll.isNetworkDrive());
   }
 
   /** A save can precede the close, so each file is examined again after the probe. */
@@ -306,7 +315,9 @@ public final class RetainedFiles {
     List<RetainedFile> expired =
         RetentionBudget.listExpired(
             expendable.listFiles(), rows.getUsage(), expendable.usableBytes(), wallMillis);
-    return selectClosedFiles(expired)
+    isNetworkDrive = expendable.isNetworkDrive();
+    // Nothing proves that another machine has closed a file, so only a user may delete it.
+    return selectClosedFiles(isNetworkDrive ? List.of() : expired)
         .thenCompose(this::pollFiles)
         .thenCompose(closed -> deleteFiles(closed.listFiles()))
         .thenAccept(deletedPaths -> {

@@ -71,6 +71,16 @@ public final class UnreadVersions {
     return pins;
   }
 
+  boolean isUnread(String path, LocalFile row) {
+    UnreadVersion version = isPolling ? findVersion(path, row) : null;
+    return version != null
+        && !links.showsRead(version, context.index().getDiskPath(path), row.snapshot());
+  }
+
+  Stream<String> streamPaths() {
+    return rows.listVersions(null, Integer.MAX_VALUE).stream().map(UnreadVersion::path);
+  }
+
   Optional<Pin> findPin(String path) {
     LocalFile row = isPolling ? context.index().getEntry(path).local() : null;
     return row == null
@@ -116,8 +126,10 @@ public final class UnreadVersions {
               ? context.getFileSystem().statPath(version.linkPath()) != null
                   && (!predatesBoot(next.snapshot().stat())
                       || isOverwrittenBeforeBoot(intent.diskPath(), List.of(previous, next)))
-              : (pin != null || needsLock || context.getFileSystem().showsRead(intent.diskPath()))
-                  && links.tryCreateLink(intent);
+              : pin != null || needsLock || links.mayBeRead(intent);
+      if (isLinked && !isRecovery) {
+        links.createLink(intent);
+      }
       return isLinked ? Optional.of(version) : Optional.empty();
     } catch (IOException _) {
       return Optional.of(version); // Without a link, the file itself shows a read.
@@ -269,7 +281,8 @@ public final class UnreadVersions {
   }
 
   private void removeIfReplaced(UnreadVersion version) {
-    if (!isIndexed(version)) {
+    // A rebuild may not have reached the file yet.
+    if (!isIndexed(version) && !context.index().getMetadata().isHashing()) {
       removeVersion(version);
     }
   }

@@ -25,11 +25,14 @@ record VersionLinks(FileSystem fileSystem) {
     return PathKeys.joinPath(DIRECTORY, Hash.computeHash(RowCodec.encodeIntent(intent)).toString());
   }
 
-  /** Links the staged file of {@code intent}. Returns false if the volume records no reads. */
-  boolean tryCreateLink(Intent intent) throws IOException {
-    if (!fileSystem.recordsReads(intent.stagedPath() + "-probe")) {
-      return false;
-    }
+  /** Returns false if an access time proves that no process has read the file to be replaced. */
+  boolean mayBeRead(Intent intent) throws IOException {
+    return fileSystem.showsRead(intent.diskPath())
+        || !fileSystem.recordsReads(intent.stagedPath() + "-probe");
+  }
+
+  /** Links the staged file of {@code intent}. Without access times, it stays unread. */
+  void createLink(Intent intent) throws IOException {
     PrivateArea.restoreDirectory(fileSystem, DIRECTORY);
     try {
       fileSystem.createHardLink(intent.stagedPath(), getLinkPath(intent));
@@ -37,7 +40,6 @@ record VersionLinks(FileSystem fileSystem) {
       // The recovery of the intent needs the name, also on a volume without hard links.
       fileSystem.openFile(getLinkPath(intent), FileSystem.OpenMode.CREATE_NEW).close();
     }
-    return true;
   }
 
   /**

@@ -9,6 +9,7 @@ import no.flette.device.capture.RenameCandidates;
 import no.flette.device.capture.RenamePairs;
 import no.flette.device.capture.RestoreDetector;
 import no.flette.device.capture.RestoreRemovals;
+import no.flette.device.documents.DeletedUnreadVersions;
 import no.flette.device.documents.LoadedDocuments;
 import no.flette.device.documents.RetainedFiles;
 import no.flette.device.install.ContentLinks;
@@ -97,6 +98,11 @@ final class EngineComponents {
     this.retainedFiles =
         new RetainedFiles(context, queue, captures::addDisplacedSave, automaticBackups);
     this.retentionTracker = new RetentionTracker(context);
-    this.loadedDocuments = new LoadedDocuments(context, table);
+    this.loadedDocuments =
+        new LoadedDocuments(
+            context,
+            table,
+            new DeletedUnreadVersions(
+                context, captures::captureStoredVersion, retentionTracker::mayBeLastCopy));
   }
 }

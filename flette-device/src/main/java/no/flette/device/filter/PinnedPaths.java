@@ -3,10 +3,12 @@ package no.flette.device.filter;
 import static no.flette.core.SmallLists.mapList;
 
 import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Stream;
 import no.flette.core.FileId;
@@ -18,8 +20,8 @@ import no.flette.device.index.rows.StoredNode;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The pinned subtrees of a folder with files on demand. A pin follows its nodes through renames.
- * Once they are deleted, it applies to whatever takes their last path.
+ * The pinned subtrees of a folder with files on demand. A pin follows its nodes, and those that a
+ * rename makes from them. Once they are deleted, it applies to whatever takes their last path.
  */
 public final class PinnedPaths {
   private final FolderIndex index;
@@ -35,54 +37,86 @@ public final class PinnedPaths {
   public @Nullable String findPinnedPath(String path) {
     return pinsByPath.isEmpty()
         ? null
-        : PathKeys.findAncestor(path, ancestor -> findPin(ancestor) != null);
+        : PathKeys.findAncestor(path, ancestor -> !listPins(ancestor).isEmpty());
   }
 
   /** Returns the present paths of all pins. */
   public List<String> listPaths() {
     return pinsByPath.values().stream()
-        .map(pin -> Objects.requireNonNullElse(findShownPath(pin), pin.path()))
+        .flatMap(pin -> {
+          List<String> paths = listShownPaths(pin);
+          return paths.isEmpty() ? Stream.of(pin.path()) : paths.stream();
+        })
         .distinct()
         .sorted()
         .toList();
   }
 
   public void addPin(String path) {
-    removePin(path);
+    listPins(path).stream().filter(pin -> !awaitsFile(pin, path)).forEach(this::deletePin);
     Pin moved = pinsByPath.get(path);
     if (moved != null) {
+      List<String> paths = listShownPaths(moved);
       deletePin(moved);
-      addPin(Objects.requireNonNull(findShownPath(moved)));
+      paths.forEach(this::addPin);
     }
-    Pin pin = new Pin(path, listNodes(path));
+    Pin pin = createPin(path);
     index.getOnDemandTable().putPin(pin);
     cachePin(pin);
   }
 
   public void removePin(String path) {
-    for (Pin pin = findPin(path); pin != null; pin = findPin(path)) {
-      deletePin(pin);
-    }
+    listPins(path).forEach(this::deletePin);
   }
 
   /** Stores the present path and nodes of a pin at {@code path}, if it has one. */
   public void refreshPin(String path) {
     // A rebuild merges nodes in any order.
-    Pin pin = pinsByPath.isEmpty() || index.getMetadata().isAwaitingLog() ? null : findPin(path);
-    if (pin != null && !pin.equals(new Pin(path, listNodes(path))) && !hasOtherOrigin(path, pin)) {
+    List<Pin> pins =
+        pinsByPath.isEmpty() || index.getMetadata().isAwaitingLog() ? List.of() : listPins(path);
+    if (!pins.isEmpty()
+        && !pins.contains(createPin(path))
+        && pins.stream().noneMatch(pin -> hasOtherOrigin(path, pin))) {
       addPin(path);
     }
   }
 
-  private @Nullable Pin findPin(String path) {
-    for (FileId node : Stream.concat(listNodes(path).stream(), streamOrigins(path)).toList()) {
+  /** In an exchange, a directory's former node can outlast the arrival of its new one. */
+  private Pin createPin(String path) {
+    List<FileId> successors =
+        path.isEmpty()
+            ? List.of()
+            : index.getEntry(path).view().listDirectories().stream()
+                .filter(node -> !node.link().sources().isEmpty())
+                .map(NodeView::getId)
+                .toList();
+    return new Pin(path, successors.isEmpty() ? listNodes(path) : successors);
+  }
+
+  private List<Pin> listPins(String path) {
+    Set<Pin> pins = new LinkedHashSet<>();
+    for (FileId node : Stream.concat(listNodes(path).stream(), streamSources(path)).toList()) {
       Pin pin = pinsByNode.get(node);
-      if (pin != null) {
-        return pin;
+      if (pin != null
+          && (findShownPath(pin.nodes()) == null || listShownPaths(pin).contains(path))) {
+        pins.add(pin);
       }
     }
-    Pin pin = pinsByPath.get(path);
-    return pin != null && findShownPath(pin) == null ? pin : null;
+    Pin last = pinsByPath.get(path);
+    if (last != null && (listShownPaths(last).isEmpty() || isReplacedByFiles(last))) {
+      pins.add(last);
+    }
+    return List.copyOf(pins);
+  }
+
+  /** The file at {@code path} may be a backup, and its application about to save the document. */
+  private boolean awaitsFile(Pin pin, String path) {
+    return !pin.path().equals(path) && isReplacedByFiles(pin);
+  }
+
+  private boolean isReplacedByFiles(Pin pin) {
+    return findShownPath(pin.nodes()) == null
+        && listShownPaths(pin).stream().noneMatch(path -> index.getEntry(path).showsDirectory());
   }
 
   /** The other half of an exchange may not be merged yet, and the pin must follow that. */
@@ -100,8 +134,34 @@ public final class PinnedPaths {
             .flatMap(node -> node.link().sources().stream().limit(1));
   }
 
-  private @Nullable String findShownPath(Pin pin) {
-    for (FileId id : pin.nodes()) {
+  /** A file is a new node after a rename to a longer stem, another extension or a name in use. */
+  private Stream<FileId> streamSources(String path) {
+    return path.isEmpty()
+        ? Stream.empty()
+        : Stream.concat(
+            streamOrigins(path),
+            index.getEntry(path).view().listFiles().stream()
+                .flatMap(node -> node.link().sources().stream()));
+  }
+
+  /** Returns the paths of the pin's nodes or, after a rename, of those that were made from them. */
+  private List<String> listShownPaths(Pin pin) {
+    String shownPath = findShownPath(pin.nodes());
+    List<String> successorPaths =
+        pin.nodes().stream()
+            .flatMap(node -> index.listDependents(node).stream())
+            .map(node -> findShownPath(List.of(node)))
+            .filter(Objects::nonNull)
+            .filter(path ->
+                (shownPath == null ? streamSources(path) : streamOrigins(path))
+                    .anyMatch(pin.nodes()::contains))
+            .distinct()
+            .toList();
+    return successorPaths.isEmpty() && shownPath != null ? List.of(shownPath) : successorPaths;
+  }
+
+  private @Nullable String findShownPath(List<FileId> nodes) {
+    for (FileId id : nodes) {
       StoredNode node = index.findNode(id);
       if (node != null && listNodes(node.path()).contains(id)) {
         return node.path();

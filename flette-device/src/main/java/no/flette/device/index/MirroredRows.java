@@ -7,14 +7,16 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.function.Consumer;
 import no.flette.core.DotSet;
+import no.flette.device.index.local.Journal;
 import no.flette.device.index.local.PreviousIndex;
 import no.flette.device.index.local.UnreadVersionTable;
 import no.flette.device.index.merged.EntryRows;
 import no.flette.device.index.merged.EntryTable;
 import no.flette.device.index.merged.KnowledgeTable;
 import no.flette.device.index.rows.Entry;
+import no.flette.device.index.rows.LoadedDocument;
 import no.flette.device.index.rows.RootBinding;
-import no.flette.device.index.rows.RowCodec;
+import no.flette.device.index.rows.UnreadVersion;
 import no.flette.device.index.store.MemoryStore;
 import no.flette.device.index.store.RowChanges;
 import no.flette.device.index.store.Table;
@@ -72,18 +74,21 @@ public final class MirroredRows {
     return Table.IGNORE_STATE.scanAll(store);
   }
 
+  public List<LoadedDocument> listLoadedDocuments() {
+    return Journal.readLoaded(store);
+  }
+
+  public List<UnreadVersion> listUnreadVersions() {
+    return UnreadVersionTable.readVersions(store);
+  }
+
   /** Returns the paths of which an application has loaded an earlier version. */
-  public Set<String> listPinnedPaths() throws IOException {
+  public Set<String> listPinnedPaths() {
     Set<String> paths = new HashSet<>();
-    for (KeyValueStore.Row row : Table.LOADED_DOCUMENTS.scanAll(store)) {
-      String path = Table.readText(row.key(), 1);
-      if (RowCodec.decodeLoaded(path, row.value()).pinned() != null) {
-        paths.add(path);
-      }
-    }
-    Table.UNREAD_VERSIONS
-        .scanAll(store)
-        .forEach(row -> paths.add(UnreadVersionTable.readPath(row.key())));
+    listLoadedDocuments().stream()
+        .filter(document -> document.pinned() != null)
+        .forEach(document -> paths.add(document.path()));
+    listUnreadVersions().forEach(version -> paths.add(version.path()));
     return paths;
   }
 

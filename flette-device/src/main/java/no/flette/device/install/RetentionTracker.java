@@ -80,7 +80,7 @@ public final class RetentionTracker {
   /**
    * Returns whether {@code file}, which has left {@code path}, may be the only copy of its bytes.
    */
-  boolean mayBeLastCopy(String path, LocalFile file) {
+  public boolean mayBeLastCopy(String path, LocalFile file) {
     String ownerPath = file.getOwnerPath(path);
     return !isWithinRetention(file) && !isLive(ownerPath, file) && !isShown(ownerPath, file);
   }

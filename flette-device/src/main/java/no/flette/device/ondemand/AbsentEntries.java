@@ -6,6 +6,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import no.flette.core.CopyNames;
@@ -16,6 +17,7 @@ import no.flette.core.Permissions;
 import no.flette.core.Projection;
 import no.flette.core.Sibling;
 import no.flette.core.Version;
+import no.flette.device.claims.ClaimProtection;
 import no.flette.device.filter.PathFilter;
 import no.flette.device.index.FolderIndex;
 import no.flette.device.index.rows.Entry;
@@ -60,13 +62,15 @@ public final class AbsentEntries {
 
   private final FolderContext context;
   private final FolderIndex index;
-  private final Evictions evictions;
+  private final ClaimProtection protection;
   private final StableDirectories stableDirectories;
 
-  AbsentEntries(FolderContext context, Evictions evictions, StableDirectories stableDirectories) {
+  AbsentEntries(
+      FolderContext context, ClaimProtection protection, StableDirectories stableDirectories) {
+
+    this.protection = protection;
     this.context = context;
     this.index = context.index();
-    this.evictions = evictions;
     this.stableDirectories = stableDirectories;
   }
 
@@ -82,12 +86,12 @@ public final class AbsentEntries {
         () -> {
           List<Entry> children = index.listChildren(directory, cursor, PAGE_ROW_COUNT);
           return new Listing(
-              children.stream().flatMap(child -> listAbsent(child).stream()).toList(),
+              applyClaims(children.stream().flatMap(child -> listAbsent(child).stream()).toList()),
               children.size() < PAGE_ROW_COUNT ? null : children.getLast().path());
         });
   }
 
-  public CompletableFuture<RenameCheck> checkRename(String source, String target) {
+  CompletableFuture<RenameCheck> checkRename(String source, String target) {
     boolean[] hasAbsentEntries = {false};
     boolean[] canFollow = {
       context.writeAccess().isGranted()
@@ -129,7 +133,7 @@ public final class AbsentEntries {
   private Lookup lookUpPath(String path) {
     Entry entry = index.getEntry(path);
     AbsentEntry absent =
-        listAbsent(index.getEntry(getOwnerPath(path))).stream()
+        applyClaims(listAbsent(index.getEntry(getOwnerPath(path)))).stream()
             .filter(candidate -> candidate.path().equals(path))
             .findFirst()
             .orElse(null);
@@ -140,6 +144,22 @@ public final class AbsentEntries {
         evicted != null
             && !entry.showsDirectory()
             && evicted.snapshot().hasContentOf(getMainVersion(entry).item()));
+  }
+
+  private List<AbsentEntry> applyClaims(List<AbsentEntry> entries) {
+    Set<String> claimedPaths = entries.isEmpty() ? Set.of() : protection.listProtectedPaths();
+    return entries.stream()
+        .map(entry ->
+            claimedPaths.contains(entry.path()) && !entry.isDirectory()
+                ? new AbsentEntry(
+                    entry.path(),
+                    false,
+                    entry.linkTarget(),
+                    entry.size(),
+                    entry.modifiedNanos(),
+                    entry.permissions().withReadOnly(true))
+                : entry)
+        .toList();
   }
 
   private List<AbsentEntry> listAbsent(Entry entry) {
@@ -185,8 +205,10 @@ public final class AbsentEntries {
     return context.filter().classifyPath(path, entry.showsDirectory()) == PathFilter.Verdict.SYNCED;
   }
 
+  /** An eviction may have removed the file of a row that is out of scope, also before a crash. */
   private boolean hasRow(Entry entry) {
-    return entry.getMain() != null && !evictions.isRunning(entry.path());
+    LocalFile main = entry.getMain();
+    return main != null && main.presence() == LocalFile.Presence.IN_SCOPE;
   }
 
   private static AbsentEntry describeDirectory(String path, Permissions permissions) {

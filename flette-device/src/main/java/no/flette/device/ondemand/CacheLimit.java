@@ -6,18 +6,22 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.SequencedMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
+import no.flette.core.PathKeys;
 import no.flette.device.filter.PinnedPaths;
 import no.flette.device.work.FolderContext;
 import no.flette.platform.Lane;
 import no.flette.platform.Scheduler;
 import no.flette.platform.fs.FileStat;
+import org.jspecify.annotations.Nullable;
 
 /** Evicts the least recently used files once the unpinned ones exceed the size of the cache. */
 final class CacheLimit {
@@ -36,12 +40,16 @@ final class CacheLimit {
   private final FolderContext context;
   private final PinnedPaths pins;
   private final Evictions evictions;
+  private final Fetches fetches;
   private final Subtrees subtrees;
   private final BooleanSupplier canDownload;
   private final long limitBytes;
 
   /** A file system may update an access time only once a day. */
   private final SequencedMap<String, Long> useMillisByPath = new LinkedHashMap<>();
+
+  /** The directories that are about to be moved, with the time of their last download. */
+  private final Map<String, Long> useMillisByHeldRoot = new HashMap<>();
 
   /** An upper bound, which each pass makes exact. */
   private long cachedBytes;
@@ -52,12 +60,14 @@ final class CacheLimit {
       FolderContext context,
       PinnedPaths pins,
       Evictions evictions,
+      Fetches fetches,
       Subtrees subtrees,
       BooleanSupplier canDownload,
       long limitBytes) {
     this.context = context;
     this.pins = pins;
     this.evictions = evictions;
+    this.fetches = fetches;
     this.subtrees = subtrees;
     this.canDownload = canDownload;
     this.limitBytes = limitBytes;
@@ -70,7 +80,27 @@ final class CacheLimit {
     }
   }
 
+  /** Evicts nothing within {@code root} until its downloads have ended, and a minute has passed. */
+  void holdTree(String root) {
+    releaseIdleTrees();
+    useMillisByHeldRoot.put(root, context.environment().clock().getWallMillis());
+  }
+
+  private void releaseIdleTrees() {
+    useMillisByHeldRoot
+        .entrySet()
+        .removeIf(hold -> isIdle(hold.getValue()) && !fetches.hasRequestWithin(hold.getKey()));
+  }
+
+  private @Nullable String findHeldRoot(String path) {
+    return PathKeys.findAncestor(path, useMillisByHeldRoot::containsKey);
+  }
+
   void recordGrowth(String path, long addedBytes) {
+    String heldRoot = findHeldRoot(path);
+    if (heldRoot != null && fetches.hasRequestWithin(heldRoot)) {
+      useMillisByHeldRoot.put(heldRoot, context.environment().clock().getWallMillis());
+    }
     if (addedBytes > 0 && pins.findPinnedPath(path) == null) {
       cachedBytes += addedBytes;
       if (cachedBytes > limitBytes) {
@@ -153,8 +183,12 @@ final class CacheLimit {
   private CompletableFuture<Void> evictOldest(List<CachedFile> files) {
     long excessBytes = cachedBytes - limitBytes + limitBytes / SLACK_DIVISOR;
     List<CachedFile> selected = new ArrayList<>();
+    releaseIdleTrees();
     for (CachedFile file : files) {
-      if (excessBytes > 0 && isIdle(file.useMillis()) && evictions.isEvictable(file.path())) {
+      if (excessBytes > 0
+          && isIdle(file.useMillis())
+          && findHeldRoot(file.path()) == null
+          && evictions.isEvictable(file.path())) {
         selected.add(file);
         excessBytes -= file.size();
       }
@@ -162,7 +196,7 @@ final class CacheLimit {
     return evictions
         .evictPaths(
             mapList(selected, CachedFile::path),
-            path -> isIdle(useMillisByPath.getOrDefault(path, 0L)))
+            path -> isIdle(useMillisByPath.getOrDefault(path, 0L)) && findHeldRoot(path) == null)
         .thenRun(() -> {
           for (CachedFile file : selected) {
             if (context.index().getEntry(file.path()).local() == null) {

@@ -9,6 +9,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
+import no.flette.core.PathKeys;
 import no.flette.device.engine.FolderEngine;
 import no.flette.device.filter.PathFilter;
 import no.flette.device.filter.ResidentPaths;
@@ -23,7 +24,7 @@ import no.flette.platform.Lane;
 
 /**
  * Removes entries from this device alone. An attempt ends as soon as the entry is in use, because
- * its user's delete is not published meanwhile.
+ * its user's changes are not published meanwhile.
  */
 final class Evictions {
   private static final Duration POLL_INTERVAL = Duration.ofMillis(20);
@@ -89,21 +90,36 @@ final class Evictions {
     if (runningPaths.remove(path)) {
       unreadPaths.remove(path);
       residentPaths.setEvicted(path, false);
-      if (context.index().getEntry(path).local() != null) {
-        // Only a read makes a later absence a delete again.
+      LocalFile file = context.index().getEntry(path).local();
+      if (file != null) {
+        PathTask task = engine.findTask(path);
+        if (task == null || task.status != PathTask.Status.SWAPPING) {
+          // No swap has removed the file, so its absence is its user's delete.
+          context
+              .index()
+              .setLocal(
+                  path,
+                  context
+                      .filter()
+                      .markIfOutOfScope(path, file.withPresence(LocalFile.Presence.IN_SCOPE)));
+        }
         scans.scanPath(path, Lane.BULK, Generations.OLDEST);
       }
       engine.requestInstall(path, Lane.BULK);
     }
   }
 
-  boolean isRunning(String path) {
-    return runningPaths.contains(path);
+  void endEvictionsWithin(String directory) {
+    runningPaths.stream()
+        .filter(path -> PathKeys.isWithin(path, directory))
+        .toList()
+        .forEach(this::endEviction);
   }
 
   boolean isEvictable(String path) {
     Entry entry = context.index().getEntry(path);
     return entry.isSettled()
+        && context.writeAccess().canRead()
         && engine.getLocalState(entry) instanceof LocalState.Clean
         && engine.findTask(path) == null
         && !engine.isSuspended(path)
@@ -129,7 +145,9 @@ final class Evictions {
   private void pollBatch(List<String> paths, CompletableFuture<Void> done) {
     for (String path : paths) {
       PathTask task = engine.findTask(path);
-      if (task == null || task.change != null || task.wait != null) {
+      if (task == null
+          || (task.status != PathTask.Status.SWAPPING
+              && (task.change != null || task.wait != null))) {
         endEviction(path);
       }
     }

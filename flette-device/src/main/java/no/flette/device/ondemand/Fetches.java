@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
+import no.flette.core.Item;
 import no.flette.core.PathKeys;
 import no.flette.device.engine.FolderEngine;
 import no.flette.device.filter.PathFilter;
@@ -54,6 +55,10 @@ final class Fetches {
     return request;
   }
 
+  boolean hasRequestWithin(String directory) {
+    return requestsByPath.keySet().stream().anyMatch(path -> PathKeys.isWithin(path, directory));
+  }
+
   /** Reports a new row of {@code path} or of one of its copies. */
   void observeRow(String path) {
     if (requestsByPath.containsKey(path)) {
@@ -78,7 +83,12 @@ final class Fetches {
     LocalFile main = entry.getMain();
     boolean isPresent = main != null && !main.isRemoved() && !isSwapping(path);
     String problem = findProblem(entry);
-    if (requests.isEmpty() || problem != null || (isPresent && isCurrent(entry))) {
+    if (requests.isEmpty()
+        || problem != null
+        || (isPresent
+            && main != null
+            && main.presence() == LocalFile.Presence.IN_SCOPE
+            && isCurrent(entry))) {
       requestsByPath.remove(path);
       residentPaths.setRequested(path, false);
       engine.requestInstall(path, Lane.BULK);
@@ -115,7 +125,9 @@ final class Fetches {
       return "the folder has no such path";
     } else if (context.filter().classifyEntry(entry) != PathFilter.Verdict.SYNCED) {
       return "it is ignored, or outside the selection";
-    } else if (!entry.showsDirectory() && !canDownload.getAsBoolean()) {
+    } else if (!entry.showsDirectory()
+        && entry.getLive().stream().anyMatch(version -> version.item() instanceof Item.File)
+        && !canDownload.getAsBoolean()) {
       return "it is not on this device, which is offline or paused";
     }
     for (String path = entry.path(); !path.isEmpty(); path = PathKeys.getParent(path)) {

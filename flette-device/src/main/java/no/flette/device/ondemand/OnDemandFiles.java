@@ -11,11 +11,15 @@ import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
+import no.flette.core.Item;
 import no.flette.core.PathKeys;
+import no.flette.device.claims.ClaimProtection;
 import no.flette.device.documents.UnseenVersions;
 import no.flette.device.engine.FolderEngine;
 import no.flette.device.filter.PathFilter;
@@ -23,6 +27,7 @@ import no.flette.device.filter.PinnedPaths;
 import no.flette.device.filter.ResidentPaths;
 import no.flette.device.index.FolderIndex;
 import no.flette.device.index.rows.Entry;
+import no.flette.device.index.rows.LocalFile;
 import no.flette.device.transfer.DiskReserve;
 import no.flette.device.work.FolderContext;
 import no.flette.device.work.Generations;
@@ -39,8 +44,10 @@ public final class OnDemandFiles {
    * The files at and below one path.
    *
    * @param missingCount the files of which this device lacks a current version
+   * @param excludedCount the further files that are ignored or outside the selection
    */
-  public record Usage(long fileCount, long bytes, long missingCount, long missingBytes) {}
+  public record Usage(
+      long fileCount, long bytes, long missingCount, long missingBytes, long excludedCount) {}
 
   /** What {@link #freePath} has removed, and the files that are open, unsaved or in conflict. */
   public record FreeResult(long fileCount, long bytes, List<String> keptPaths) {}
@@ -49,6 +56,8 @@ public final class OnDemandFiles {
   private final FolderIndex index;
   private final FolderEngine engine;
   private final ScanQueue scans;
+  private final ClaimProtection protection;
+  private final Supplier<CompletableFuture<Void>> flushEvents;
   private final PinnedPaths pins;
   private final Subtrees subtrees;
   private final Fetches fetches;
@@ -60,6 +69,7 @@ public final class OnDemandFiles {
       FolderContext context,
       FolderEngine engine,
       ScanQueue scans,
+      ClaimProtection protection,
       Supplier<CompletableFuture<Void>> flushEvents,
       BooleanSupplier canDownload,
       long cacheBytes) {
@@ -68,16 +78,20 @@ public final class OnDemandFiles {
     this.index = context.index();
     this.engine = engine;
     this.scans = scans;
+    this.flushEvents = flushEvents;
+    this.protection = protection;
     this.pins = residentPaths.getPins();
     this.subtrees = new Subtrees(context.getScheduler(), index);
     this.fetches = new Fetches(context, engine, residentPaths, canDownload);
     this.evictions = new Evictions(context, engine, scans, residentPaths, flushEvents);
-    this.cache = new CacheLimit(context, pins, evictions, subtrees, canDownload, cacheBytes);
+    this.cache =
+        new CacheLimit(context, pins, evictions, fetches, subtrees, canDownload, cacheBytes);
   }
 
   public void startTracking() {
     index.addLocalObserver(this::observeRow);
     index.addLocalObserver(getUnseenVersions()::observeRow);
+    engine.getLoadedDocuments().setReadObserver(this::observeRead);
     cache.requestPass();
     long oldestMillis =
         context.environment().clock().getWallMillis() - EVICTED_BASE_LIFETIME.toMillis();
@@ -100,22 +114,25 @@ public final class OnDemandFiles {
     cache.recordUse(path);
     return path.isEmpty()
         ? CompletableFuture.completedFuture(null)
-        : Futures.composeCancellable(fetches.fetchPath(path), _ -> awaitDirectoryScan(path));
+        : Futures.composeCancellable(
+            fetches.fetchPath(path),
+            _ ->
+                index.isLocalDirectory(path)
+                    ? awaitDirectoryScan(path)
+                    : protection.awaitProtection(path));
   }
 
   /** Only its recorded inode identifies an empty directory after a rename. */
   private CompletableFuture<Void> awaitDirectoryScan(String path) {
-    if (!index.isLocalDirectory(path)) {
-      return CompletableFuture.completedFuture(null);
-    }
     scans.scanPath(path, Lane.INTERACTIVE, context.getGeneration());
     return context.generations().awaitWork(Generations.Kind.LISTING);
   }
 
   /** Durably pins {@code path} and starts its downloads. Fails if they do not fit on the disk. */
   public CompletableFuture<Usage> pinPath(String path) throws IOException {
-    if (!path.isEmpty() && !index.getEntry(path).isLive()) {
-      throw new IOException("folder '%s' has no path '%s'".formatted(context.folderName(), path));
+    Optional<IOException> problem = findPathProblem(path);
+    if (problem.isPresent()) {
+      throw problem.get();
     }
     return context
         .getScheduler()
@@ -136,7 +153,14 @@ public final class OnDemandFiles {
   }
 
   public AbsentEntries getAbsentEntries() {
-    return new AbsentEntries(context, evictions, new StableDirectories(context, engine));
+    return new AbsentEntries(context, protection, new StableDirectories(context, engine));
+  }
+
+  /** Checks the rename of a directory, and keeps its files in the cache until that can follow. */
+  public CompletableFuture<AbsentEntries.RenameCheck> prepareRename(String source, String target) {
+    evictions.endEvictionsWithin(source);
+    cache.holdTree(source);
+    return getAbsentEntries().checkRename(source, target);
   }
 
   public UnseenVersions getUnseenVersions() {
@@ -147,16 +171,64 @@ public final class OnDemandFiles {
     return pins.listPaths();
   }
 
-  /** Like {@link #computeUsage}, with everything that was acknowledged anywhere before the call. */
+  /**
+   * Like {@link #computeUsage}, with everything that was acknowledged anywhere before the call.
+   * Fails if {@code path} is gone, because no missing file would mean that a pin is ready.
+   */
   public CompletableFuture<Usage> computeCurrentUsage(String path) {
     return Futures.composeCancellable(
         context.log().awaitBarrier(),
-        _ -> index.awaitProjection().thenCompose(_ -> computeUsage(path)));
+        _ ->
+            flushEvents
+                .get()
+                // A rename on this device may have moved absent files into the path.
+                .thenCompose(_ -> context.generations().awaitWork(Generations.Kind.LISTING))
+                .thenCompose(_ -> index.awaitProjection())
+                .thenCompose(_ -> computeStableUsage(path)));
+  }
+
+  /** A rename during the count can move files from its remainder to the part that is done. */
+  private CompletableFuture<Usage> computeStableUsage(String path) {
+    return computeUsage(path)
+        .thenCompose(usage -> {
+          Optional<IOException> problem = findPathProblem(path);
+          if (problem.isPresent()) {
+            return CompletableFuture.failedFuture(problem.get());
+          }
+          return usage.missingCount() > 0
+              ? CompletableFuture.completedFuture(usage)
+              : index
+                  .awaitProjection()
+                  .thenCompose(_ -> computeUsage(path))
+                  .thenCompose(repeated ->
+                      repeated.fileCount() < usage.fileCount()
+                          ? computeStableUsage(path)
+                          : CompletableFuture.completedFuture(repeated));
+        });
+  }
+
+  private Optional<IOException> findPathProblem(String path) {
+    Entry entry = index.getEntry(path);
+    String name = PathKeys.joinPath(context.folderName(), path);
+    if (!path.isEmpty() && !entry.isLive()) {
+      return Optional.of(
+          new IOException(
+              "folder '%s' has no path '%s'; if it was renamed, 'flette pin --list' shows its pin"
+                  .formatted(context.folderName(), path)));
+    } else if (entry.getLive().stream()
+        .anyMatch(version -> version.item() instanceof Item.Symlink)) {
+      return Optional.of(
+          new IOException("'%s' is a symbolic link; pin its target instead".formatted(name)));
+    }
+    return context.filter().classifyPath(path, entry.showsDirectory()) == PathFilter.Verdict.SYNCED
+        ? Optional.empty()
+        : Optional.of(new IOException("'%s' is ignored, or outside the selection".formatted(name)));
   }
 
   public CompletableFuture<Usage> computeUsage(String path) {
     LongSummaryStatistics all = new LongSummaryStatistics();
     LongSummaryStatistics missing = new LongSummaryStatistics();
+    AtomicLong excludedCount = new AtomicLong();
     return subtrees
         .visitLiveEntries(
             path,
@@ -170,19 +242,32 @@ public final class OnDemandFiles {
                         .sum();
                 all.accept(size);
                 if (entry.local() == null
+                    || entry.local().presence() != LocalFile.Presence.IN_SCOPE
                     || !index
                         .getShownDots(entry.path())
                         .containsAll(entry.view().getVersionDots())) {
                   missing.accept(size);
                 }
+              } else if (entry.hasLiveFile()) {
+                excludedCount.incrementAndGet();
               }
             })
-        .thenApply(
-            _ -> new Usage(all.getCount(), all.getSum(), missing.getCount(), missing.getSum()));
+        .thenApply(_ ->
+            new Usage(
+                all.getCount(),
+                all.getSum(),
+                missing.getCount(),
+                missing.getSum(),
+                excludedCount.get()));
   }
 
   /** Removes the pins at and below {@code path}, and every entry there that is not in use. */
   public CompletableFuture<FreeResult> freePath(String path) throws IOException {
+    if (!context.writeAccess().canRead()) {
+      throw new IOException(
+          "folder '%s' is retired or no longer shared with this device, so its files could not be downloaded again"
+              .formatted(context.folderName()));
+    }
     String pinnedPath = path.isEmpty() ? null : pins.findPinnedPath(PathKeys.getParent(path));
     if (pinnedPath != null) {
       throw new IOException(
@@ -255,6 +340,13 @@ public final class OnDemandFiles {
       fetches.observeRow(after.local().getOwnerPath(path));
     } else if (before.local() != null) {
       evictions.observeRemoval(path, before.local());
+    }
+  }
+
+  private void observeRead(String path) {
+    LocalFile file = index.getEntry(path).local();
+    if (file != null && !file.isDirectory()) {
+      cache.recordUse(path);
     }
   }
 

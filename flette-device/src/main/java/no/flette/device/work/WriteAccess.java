@@ -21,6 +21,7 @@ public final class WriteAccess {
   private final byte[] lapseKey;
 
   private boolean isGranted;
+  private boolean canRead = true;
   private int lapseCount;
   private long firstGrantedGeneration;
   private Runnable onGrant = () -> {};
@@ -41,6 +42,15 @@ public final class WriteAccess {
   /** Runs {@code observer} when the changes of a time without access have been examined. */
   public void setLapseObserver(Runnable observer) {
     onLapseEnded = observer;
+  }
+
+  /** Returns false if the folder is retired, purged or no longer shared with this device. */
+  public boolean canRead() {
+    return canRead;
+  }
+
+  public void setReadable(boolean isReadable) {
+    canRead = isReadable;
   }
 
   public boolean isGranted() {

@@ -193,6 +193,9 @@ public interface FileSystem {
    */
   Set<String> selectClosedFiles(Collection<String> paths) throws IOException;
 
+  /** Returns whether other machines can have a file open, which no probe and no reboot shows. */
+  boolean isNetworkDrive() throws IOException;
+
   /** Returns whether the file is known to be open for writing. */
   default boolean isOpenForWriting(String path) throws IOException {
     return probeWriters(path) == WriterState.OPEN;

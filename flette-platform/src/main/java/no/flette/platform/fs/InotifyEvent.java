@@ -12,6 +12,7 @@ import no.flette.platform.fs.NativeBuffers.Region;
 record InotifyEvent(int watchNumber, int mask, int cookie, String name) {
   static final int IN_ACCESS = 0x1;
   static final int IN_MODIFY = 0x2;
+  static final int IN_OPEN = 0x20;
   static final int IN_MOVED_TO = 0x80;
   static final int IN_CREATE = 0x100;
   static final int IN_Q_OVERFLOW = 0x4000;

@@ -6,6 +6,7 @@ import static no.flette.platform.fs.InotifyEvent.IN_EXCL_UNLINK;
 import static no.flette.platform.fs.InotifyEvent.IN_IGNORED;
 import static no.flette.platform.fs.InotifyEvent.IN_MODIFY;
 import static no.flette.platform.fs.InotifyEvent.IN_MOVED_TO;
+import static no.flette.platform.fs.InotifyEvent.IN_OPEN;
 
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -16,7 +17,6 @@ import java.util.function.Consumer;
 import java.util.function.Predicate;
 import no.flette.core.PathKeys;
 import no.flette.platform.Scheduler;
-import no.flette.platform.fs.LinuxFileHandle.Read;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,7 +25,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class InotifyReadMonitor implements ReadMonitor {
   private static final int EVENT_MASK =
-      IN_ACCESS | IN_MODIFY | IN_MOVED_TO | IN_CREATE | IN_EXCL_UNLINK;
+      IN_ACCESS | IN_OPEN | IN_MODIFY | IN_MOVED_TO | IN_CREATE | IN_EXCL_UNLINK;
   private static final Duration POLL_INTERVAL = Duration.ofMillis(500);
 
   private record Queue(Descriptor descriptor, InotifyWatches watches) {}
@@ -35,8 +35,13 @@ final class InotifyReadMonitor implements ReadMonitor {
   private final Predicate<String> pathFilter;
   private final Consumer<Event> listener;
 
-  /** One element per read of this process that is in progress. */
-  private final List<String> ownReadPaths = new ArrayList<>();
+  /** A system call of this process that causes an event. */
+  interface OwnCall<T extends @Nullable Object> {
+    T execute() throws IOException;
+  }
+
+  /** One element per read or open of this process that is in progress. */
+  private final List<Event> ownEvents = new ArrayList<>();
 
   private List<Event> pendingEvents = new ArrayList<>();
   private @Nullable Queue queue;
@@ -70,23 +75,25 @@ final class InotifyReadMonitor implements ReadMonitor {
     }
   }
 
-  /**
-   * An event does not name its process, so those of {@code path} are dropped during {@code read}.
-   */
-  int runOwnRead(String path, Read read) throws IOException {
-    if (!pathFilter.test(path)) {
-      return read.readBytes();
+  boolean isMonitored(String path) {
+    return pathFilter.test(path);
+  }
+
+  /** An event does not name its process, so each that equals {@code event} is dropped meanwhile. */
+  <T extends @Nullable Object> T runOwnCall(Event event, OwnCall<T> call) throws IOException {
+    if (!isMonitored(event.path())) {
+      return call.execute();
     }
     synchronized (this) {
       drainQueue();
-      ownReadPaths.add(path);
+      ownEvents.add(event);
     }
     try {
-      return read.readBytes();
+      return call.execute();
     } finally {
       synchronized (this) {
         drainQueue();
-        ownReadPaths.remove(path);
+        ownEvents.remove(event);
       }
     }
   }
@@ -147,8 +154,11 @@ final class InotifyReadMonitor implements ReadMonitor {
       watches.forgetWatch(event.watchNumber());
     } else if (directory != null) {
       String path = PathKeys.joinPath(directory, event.name());
-      Kind kind = (event.mask() & IN_ACCESS) != 0 ? Kind.READ : Kind.WRITTEN;
-      if (pathFilter.test(path) && !(kind == Kind.READ && ownReadPaths.contains(path))) {
+      Kind kind =
+          (event.mask() & IN_ACCESS) != 0
+              ? Kind.READ
+              : (event.mask() & IN_OPEN) != 0 ? Kind.OPENED : Kind.WRITTEN;
+      if (pathFilter.test(path) && !ownEvents.contains(new Event(kind, path))) {
         pendingEvents.add(new Event(kind, path));
       }
     }

@@ -31,6 +31,8 @@ import org.jspecify.annotations.Nullable;
  */
 final class LinuxFileSystem implements FileSystem {
   private static final int AT_REMOVEDIR = 0x200;
+  private static final int F_SETFL = 4;
+  private static final int O_NOATIME = 01000000;
   private static final int F_SETSIG = 10;
   private static final int F_SETLEASE = 1024;
   private static final int F_RDLCK = 0;
@@ -38,7 +40,6 @@ final class LinuxFileSystem implements FileSystem {
   private static final int SIGURG = 23;
 
   private final LinuxRoot root;
-  private volatile @Nullable InotifyReadMonitor readMonitor;
 
   LinuxFileSystem(String canonicalRoot) {
     root = new LinuxRoot(canonicalRoot);
@@ -108,7 +109,12 @@ final class LinuxFileSystem implements FileSystem {
       if (file.getStat().getType() != FileStat.Type.FILE) {
         throw FileErrors.createNotRegularFile(file.path());
       }
-      return new LinuxFileHandle(root, file, read -> runOwnRead(path, read));
+      if (root.isMonitored(path)) {
+        // The access time shows another process's mapping. This fails for another user's file.
+        Syscall.FCNTL.invoke(file.number(), F_SETFL, O_NOATIME | Descriptor.O_NONBLOCK);
+      }
+      return new LinuxFileHandle(
+          root, file, read -> root.runOwnCall(ReadMonitor.Kind.READ, path, read::readBytes));
     } catch (IOException e) {
       file.close();
       throw e;
@@ -250,6 +256,11 @@ final class LinuxFileSystem implements FileSystem {
   }
 
   @Override
+  public boolean isNetworkDrive() throws IOException {
+    return root.getMount().type().isNetwork();
+  }
+
+  @Override
   public Set<String> selectClosedFiles(Collection<String> paths) throws IOException {
     Set<String> closedPaths = new HashSet<>();
     boolean isLocal = root.getMount().type().isLocal();
@@ -325,18 +336,13 @@ final class LinuxFileSystem implements FileSystem {
   public ReadMonitor createReadMonitor(
       Scheduler scheduler, Predicate<String> pathFilter, Consumer<ReadMonitor.Event> listener) {
     var monitor = new InotifyReadMonitor(root, scheduler, pathFilter, listener);
-    readMonitor = monitor;
+    root.setReadMonitor(monitor);
     return monitor;
   }
 
   @Override
   public Set<String> listMappedFiles(Duration maxAge) throws IOException {
     return LinuxMappings.listFilesBelow(root.resolvePath(""), maxAge);
-  }
-
-  private int runOwnRead(String path, Read read) throws IOException {
-    InotifyReadMonitor monitor = readMonitor;
-    return monitor == null ? read.readBytes() : monitor.runOwnRead(path, read);
   }
 
   private boolean hasWindowsNames() {

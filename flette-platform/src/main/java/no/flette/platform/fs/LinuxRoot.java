@@ -22,6 +22,7 @@ final class LinuxRoot {
 
   private final String rootPath;
   private volatile @Nullable Mount cachedMount;
+  private volatile @Nullable InotifyReadMonitor readMonitor;
 
   LinuxRoot(String rootPath) {
     this.rootPath = rootPath;
@@ -34,7 +35,7 @@ final class LinuxRoot {
 
   Descriptor openPath(String path, int flags) throws IOException {
     String absolutePath = resolvePath(path);
-    Descriptor descriptor = Descriptor.openIfPresent(absolutePath, flags);
+    Descriptor descriptor = openIfPresent(path, flags);
     if (descriptor != null) {
       return descriptor;
     }
@@ -46,7 +47,31 @@ final class LinuxRoot {
   }
 
   @Nullable Descriptor openIfPresent(String path, int flags) throws IOException {
-    return Descriptor.openIfPresent(resolvePath(path), flags);
+    String absolutePath = resolvePath(path);
+    if (flags == Descriptor.LIST_FLAGS || flags == Descriptor.LOOKUP_FLAGS) {
+      // The monitor opens directories itself, under a lock that its events need.
+      return Descriptor.openIfPresent(absolutePath, flags);
+    }
+    return this.<@Nullable Descriptor>runOwnCall(
+        ReadMonitor.Kind.OPENED, path, () -> Descriptor.openIfPresent(absolutePath, flags));
+  }
+
+  void setReadMonitor(InotifyReadMonitor monitor) {
+    readMonitor = monitor;
+  }
+
+  boolean isMonitored(String path) {
+    InotifyReadMonitor monitor = readMonitor;
+    return monitor != null && monitor.isMonitored(path);
+  }
+
+  /** Hides the event that {@code call} causes from the read monitor. */
+  <T extends @Nullable Object> T runOwnCall(
+      ReadMonitor.Kind kind, String path, InotifyReadMonitor.OwnCall<T> call) throws IOException {
+    InotifyReadMonitor monitor = readMonitor;
+    return monitor == null
+        ? call.execute()
+        : monitor.runOwnCall(new ReadMonitor.Event(kind, path), call);
   }
 
   /** Validates the path of an entry below the root, and returns its parent's absolute path. */

@@ -216,6 +216,11 @@ final class NioFileSystem implements FileSystem {
   }
 
   @Override
+  public boolean isNetworkDrive() throws IOException {
+    return host.isNetworkDrive(root);
+  }
+
+  @Override
   public Set<String> selectClosedFiles(Collection<String> paths) throws IOException {
     Map<Path, String> pathsByFile = new HashMap<>();
     for (String path : paths) {

@@ -68,6 +68,11 @@ interface NioHost {
 
   WriterState probeWriters(Path file, FileStat stat) throws IOException;
 
+  /** Implements {@link FileSystem#isNetworkDrive}. The types are those of macOS. */
+  default boolean isNetworkDrive(Path root) throws IOException {
+    return Set.of("smbfs", "nfs", "afpfs", "webdav").contains(Files.getFileStore(root).type());
+  }
+
   /** Implements {@link FileSystem#selectClosedFiles} for existing {@code files}. */
   default Set<Path> selectClosedFiles(Path root, Set<Path> files) throws IOException {
     Set<Path> closedFiles = new HashSet<>();

@@ -12,6 +12,8 @@ public interface ReadMonitor extends Closeable {
   enum Kind {
     /** Another process has read the file. */
     READ,
+    /** Another process has opened the file, and may read it through a mapping. */
+    OPENED,
     /** Any process has created or written the file, or renamed another one to its path. */
     WRITTEN,
     /** Events of any path were lost. The path of this event is empty. */

@@ -20,6 +20,8 @@ record Statfs(int magic, long usableBytes) {
   private static final int NTFS3 = 0x7366746E;
   private static final int ZFS = 0x2FC12FC1;
   private static final int BCACHEFS = 0xCA451A4E;
+  private static final int CEPH = 0x00C36400;
+  private static final int V9FS = 0x01021997;
   private static final int ECRYPTFS = 0xF15F;
 
   /** With fewer free inodes no space is usable, because opening one store takes several. */
@@ -57,6 +59,10 @@ record Statfs(int magic, long usableBytes) {
       case VFAT, EXFAT, NTFS3, ZFS, BCACHEFS, ECRYPTFS -> true;
       default -> isNative();
     };
+  }
+
+  boolean isNetwork() {
+    return !hasReliableLeases() || magic == CEPH || magic == V9FS;
   }
 
   /** Network file systems refuse a lease whenever the server has not delegated the file. */

@@ -165,6 +165,11 @@ final class WindowsHost implements NioHost {
 
   /** An open that does not share write access fails while another handle has that access. */
   @Override
+  public boolean isNetworkDrive(Path root) {
+    return Win32.isOnNetworkDrive(root);
+  }
+
+  @Override
   public WriterState probeWriters(Path file, FileStat stat) throws IOException {
     if (hasSharingViolation(
         file,

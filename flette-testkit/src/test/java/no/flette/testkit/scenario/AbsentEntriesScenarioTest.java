@@ -8,6 +8,9 @@ import java.util.List;
 import java.util.Map;
 import no.flette.device.ondemand.AbsentEntries.AbsentEntry;
 import no.flette.device.ondemand.AbsentEntries.RenameCheck;
+import no.flette.device.ondemand.OnDemandFiles;
+import no.flette.platform.Futures;
+import no.flette.testkit.simulator.SimulatedCluster;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -69,7 +72,7 @@ class AbsentEntriesScenarioTest extends BaseOnDemandScenarioTest {
       throws IOException {
     writeAndSync(alpha, ".fletteignore", rule + "\n");
 
-    RenameCheck check = runCommand(files -> files.getAbsentEntries().checkRename("d", "r"));
+    RenameCheck check = runCommand(files -> files.prepareRename("d", "r"));
 
     assertThat(check).isEqualTo(new RenameCheck(true, canFollow));
   }
@@ -87,6 +90,59 @@ class AbsentEntriesScenarioTest extends BaseOnDemandScenarioTest {
     setPaused(beta, false);
     syncAfterDelay();
     assertThat(listEntries("")).extracting(AbsentEntry::path).containsExactly("d");
+  }
+
+  @Test
+  void cacheKeepsATreeThatIsDownloadedForItsMove() throws IOException {
+    List<String> paths = List.of("t/0", "t/1", "t/2", "t/3");
+    for (String path : paths) {
+      writeAndSync(alpha, path, path.repeat(300));
+    }
+    runCommand(files -> files.prepareRename("t", ".Trash-1000/t"));
+    for (String path : paths) {
+      fetchPath(path);
+      runFor(50);
+    }
+    assertThat(beta.readAllTexts()).containsOnlyKeys(paths);
+
+    runFor(130);
+    assertThat(beta.readAllTexts()).hasSize(1);
+  }
+
+  @Test
+  void fileIsListedAfterAnInterruptedEviction() throws IOException {
+    for (int step = 1; step <= 40; step++) {
+      fetchPath("d/a.dwg");
+      runFor(5);
+      losePowerAtStep(beta, step);
+      OnDemandFiles running = beta.getProgram().getOnDemandFiles(SimulatedCluster.FOLDER);
+      beta.getEnvironment()
+          .scheduler()
+          .execute(() -> {
+            var _ = Futures.startOperation(() -> running.freePath("d/a.dwg"));
+          });
+      runFor(1);
+      beta.getNode().setOperationHook((_, _, _) -> {});
+      beta.getNode().losePower();
+      beta.startProcess();
+      waitUntil(this::isFolderRunning);
+
+      boolean isListed =
+          listEntries("d").stream().anyMatch(entry -> entry.path().equals("d/a.dwg"));
+      assertThat(isListed || beta.listEntries().containsKey("d/a.dwg"))
+          .as("step %d", step)
+          .isTrue();
+      syncAfterDelay();
+    }
+  }
+
+  private boolean isFolderRunning() {
+    try {
+      var _ = beta.getProgram().getOnDemandFiles(SimulatedCluster.FOLDER);
+      return true;
+    } catch (IOException _) {
+      return false;
+    }
   }
 
   private List<AbsentEntry> listEntries(String directory) throws IOException {

@@ -6,9 +6,11 @@ import java.io.IOException;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.atomic.AtomicBoolean;
 import no.flette.core.Permissions;
 import no.flette.platform.fs.FileHandle;
 import no.flette.platform.fs.FileSystem;
+import no.flette.simulation.OperationHook;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -109,6 +111,27 @@ class EvictedSaveScenarioTest extends BaseOnDemandScenarioTest {
     writeAndSync(beta, PATH, "second");
 
     assertEverywhere(Map.of(PATH, "second"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void changeDuringAnEvictionIsPublished(boolean isRename) throws IOException {
+    // The eviction first examines the file after it has marked the row.
+    AtomicBoolean isChanged = new AtomicBoolean();
+    beta.getNode()
+        .setOperationHook((operation, _, path) -> {
+          if (operation == OperationHook.Operation.STAT
+              && path.equals(PATH)
+              && !isChanged.getAndSet(true)) {
+            beta.getDisk().renamePath(PATH, isRename ? "d/north.psd" : "d/deleted.tmp");
+          }
+        });
+    runCommand(files -> files.freePath(PATH));
+    syncAfterDelay();
+
+    assertThat(isChanged).isTrue();
+    assertThat(alpha.readAllTexts())
+        .isEqualTo(isRename ? Map.of("d/north.psd", "loaded") : Map.of());
   }
 
   private void assertPermissions(String path, int bits) {

@@ -148,7 +148,7 @@ class OnDemandScenarioTest extends BaseOnDemandScenarioTest {
 
     assertThat(beta.readAllTexts()).containsOnlyKeys("r/e/c.dwg", "r/e/new.dwg");
     OnDemandFiles.Usage usage = runCommand(files -> files.computeUsage("r"));
-    assertThat(usage).isEqualTo(new OnDemandFiles.Usage(4, 6, 2, 2));
+    assertThat(usage).isEqualTo(new OnDemandFiles.Usage(4, 6, 2, 2, 0));
     assertThatThrownBy(() -> runCommand(files -> files.freePath("r/e/c.dwg")))
         .hasMessageContaining("pinned directory 'a/r/e'");
   }

@@ -200,32 +200,46 @@ class RetainedFileLimitScenarioTest extends BaseScenarioTest {
         .anyMatch(path -> path.endsWith(".link"));
   }
 
-  /**
-   * Undecidable: another machine has one replaced version open on a network drive, or none. The
-   * versions exceed the disk, so one of them has to be deleted for the last to arrive.
-   */
+  /** The versions exceed the disk, and none of them is known to be closed. */
   @Test
-  void handleOfAnotherMachineEqualsNoHandle() throws IOException {
-    assertThat(installMoreThanTheDiskHolds(/* hasHandle= */ true))
-        .isEqualTo(installMoreThanTheDiskHolds(/* hasHandle= */ false));
-  }
-
-  /** Returns the digest of every event, frame and disk operation of the daemons. */
-  private Object installMoreThanTheDiskHolds(boolean hasHandle) throws IOException {
-    startCluster(1, SERVER_COUNT, FileSystemProfile.LINUX);
+  void handleOfAnotherMachineOutlastsAFullDiskAndAReboot() throws IOException {
     writeAndSync(alpha, "plan", "x".repeat(1_000_000));
     runFor(5);
-    beta.getDisk().setWritersUnlisted(true);
+    beta.getDisk().shareOverNetwork();
     beta.getDisk().setUsableBytes(80_000_000);
-    try (var _ =
-        hasHandle ? beta.getDisk().openFile("plan", FileSystem.OpenMode.READ_WRITE) : null) {
-      for (int index = 0; index <= 80; index++) {
-        writeAndSync(alpha, "plan", "x".repeat(1_000_000) + index);
-        runFor(10);
-      }
-      assertThat(beta.readAllTexts().get("plan")).endsWith("x80");
-      return cluster.getWorld().getTraceDigest();
+    writeAndSync(alpha, "plan", "second");
+    String replacedPath = listReplacedPaths().getFirst();
+    for (int index = 0; index <= 80; index++) {
+      alpha.writeText("plan", "x".repeat(1_000_000) + index);
+      runFor(10);
     }
+    beta.getNode().losePower();
+    beta.startProcess();
+    runFor(60);
+    assertThat(beta.readText("plan")).as("the installs wait").doesNotEndWith("x80");
+    assertThat(beta.getFolderStatus().warnings())
+        .singleElement()
+        .asString()
+        .contains("network drive");
+
+    // A handle refers to the inode, which now has this name.
+    beta.writeText(replacedPath, "from beta");
+    runFor(60);
+    for (String path : listReplacedPaths()) {
+      beta.getDisk().deleteFile(path);
+    }
+    runFor(120);
+
+    assertThat(beta.readAllTexts().values())
+        .contains("from beta")
+        .anyMatch(text -> text.endsWith("x80"));
+    assertThat(beta.getFolderStatus().warnings()).isEmpty();
+  }
+
+  private List<String> listReplacedPaths() {
+    return beta.getDisk().listRecursively().keySet().stream()
+        .filter(path -> path.startsWith(".flette/files/") && path.endsWith(".old"))
+        .toList();
   }
 
   @Test

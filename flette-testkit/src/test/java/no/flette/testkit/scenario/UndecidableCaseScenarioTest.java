@@ -69,13 +69,13 @@ class UndecidableCaseScenarioTest extends BaseHistoryScenarioTest {
     profile = FileSystemProfile.WINDOWS;
     compareHistories(
         () -> installAfterRead("a.psd"),
+        new UserHistory(() -> saveBuffer("a.psd"), "a.psd=second", "a.psd=third"),
         new UserHistory(
             () -> {
               readFile("a.psd");
               saveBuffer("a.psd");
             },
-            "a.psd=third"),
-        new UserHistory(() -> saveBuffer("a.psd"), "a.psd=second", "a.psd=third"));
+            "a.psd=third"));
   }
 
   @Test
@@ -88,8 +88,8 @@ class UndecidableCaseScenarioTest extends BaseHistoryScenarioTest {
         };
     compareHistories(
         () -> installAfterRead("a.psd"),
-        new UserHistory(deleteAndSave, "a.psd=third"),
-        new UserHistory(deleteAndSave, "a.psd=second", "a.psd=third"));
+        new UserHistory(deleteAndSave, "a.psd=second", "a.psd=third"),
+        new UserHistory(deleteAndSave, "a.psd=third"));
   }
 
   @Test
@@ -109,13 +109,13 @@ class UndecidableCaseScenarioTest extends BaseHistoryScenarioTest {
           beta.getDisk().deleteFile("a.dwl");
           runFor(61);
         },
+        new UserHistory(lockAndSave, "a.dwg=second", "a.dwg=third"),
         new UserHistory(
             () -> {
               readFile("a.dwg");
               lockAndSave.run();
             },
-            "a.dwg=third"),
-        new UserHistory(lockAndSave, "a.dwg=second", "a.dwg=third"));
+            "a.dwg=third"));
   }
 
   @Test
@@ -221,16 +221,16 @@ class UndecidableCaseScenarioTest extends BaseHistoryScenarioTest {
         },
         new UserHistory(
             () -> {
-              beta.getDisk().deleteFile("a.psd");
-              saveByRenameAndStart("b.psd");
-            },
-            "b.psd=third"),
-        new UserHistory(
-            () -> {
               beta.getDisk().renamePath("a.psd", "b.psd");
               saveByRenameAndStart("b.psd");
             },
-            "b.psd=second",
+            "a.psd=second",
+            "b.psd=third"),
+        new UserHistory(
+            () -> {
+              beta.getDisk().deleteFile("a.psd");
+              saveByRenameAndStart("b.psd");
+            },
             "b.psd=third"));
   }
 

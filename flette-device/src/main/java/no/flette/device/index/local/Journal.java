@@ -140,6 +140,10 @@ public final class Journal {
   }
 
   public List<LoadedDocument> listLoaded() {
+    return readLoaded(store);
+  }
+
+  public static List<LoadedDocument> readLoaded(KeyValueStore store) {
     return Table.LOADED_DOCUMENTS.scanAll(store).stream()
         .map(row ->
             RowCodec.parseRow(

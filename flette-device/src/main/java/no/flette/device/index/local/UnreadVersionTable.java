@@ -26,7 +26,13 @@ public final class UnreadVersionTable {
     this.transactions = transactions;
   }
 
-  public static String readPath(byte[] key) {
+  public static List<UnreadVersion> readVersions(KeyValueStore store) {
+    return TABLE.scanAll(store).stream()
+        .map(row -> decodeVersion(readPath(row.key()), row.value()))
+        .toList();
+  }
+
+  private static String readPath(byte[] key) {
     return Table.readText(key, 1 + Hash.BYTES);
   }
 

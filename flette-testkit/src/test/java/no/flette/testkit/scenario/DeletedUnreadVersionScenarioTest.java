@@ -1,0 +1,77 @@
+package no.flette.testkit.scenario;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.util.List;
+import no.flette.platform.fs.FileHandle;
+import no.flette.platform.fs.FileSystem;
+import no.flette.simulation.FileSystemProfile;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Beta has loaded a.psd, and removes its unread successor before it saves. */
+class DeletedUnreadVersionScenarioTest extends BaseScenarioTest {
+  @ParameterizedTest
+  @CsvSource({
+    "delete wait save:a.psd, unread saved",
+    "delete wait save:a.psd wait save:a.psd, unread saved",
+    "stop rename replace start, unread saved",
+    "rename wait save:a.psd, unread saved",
+    "stop rename start, unread",
+    "read delete wait save:a.psd, saved",
+    "delete wait save:b.psd, saved",
+    "stop delete save:b.blend start, saved",
+    "stop delete start wait save:b.psd, saved",
+    "delete wait, ''"
+  })
+  void unreadVersionReturnsOnlyForAStaleSave(String script, String expectedTexts)
+      throws IOException {
+    for (FileSystemProfile profile : List.of(FileSystemProfile.LINUX, FileSystemProfile.MACOS)) {
+      startCluster(1, SERVER_COUNT, profile);
+      writeAndSync(alpha, "a.psd", "loaded");
+      runAction("read");
+      writeAndSync(alpha, "a.psd", "unread");
+      for (String action : script.split(" ", -1)) {
+        runAction(action);
+      }
+      runFor(60);
+      syncAfterDelay();
+
+      assertThat(
+              String.join(" ", gamma.readAllTexts().values().stream().sorted().toList().reversed()))
+          .as("%s", profile)
+          .isEqualTo(expectedTexts);
+      if (script.endsWith("save:a.psd")) {
+        assertThat(beta.readText("a.psd")).isEqualTo("saved");
+      }
+    }
+  }
+
+  private void runAction(String action) throws IOException {
+    switch (action) {
+      case "read" -> {
+        try (FileHandle file = beta.getDisk().openFile("a.psd", FileSystem.OpenMode.READ)) {
+          file.readBytes(0, new byte[1], 0, 1);
+        }
+        runFor(1);
+      }
+      case "delete" -> beta.getDisk().deleteFile("a.psd");
+      case "rename" -> beta.getDisk().renamePath("a.psd", "b.psd");
+      case "replace" -> {
+        beta.writeText("new.tmp", "saved");
+        beta.getDisk().renameReplacing("new.tmp", "b.psd");
+      }
+      case "wait" -> runFor(90);
+      case "stop" -> {
+        runFor(10);
+        beta.getNode().crashNode();
+      }
+      case "start" -> {
+        runFor(5);
+        beta.startProcess();
+      }
+      default -> beta.writeText(action.substring("save:".length()), "saved");
+    }
+  }
+}

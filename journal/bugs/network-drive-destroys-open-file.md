@@ -1,0 +1,15 @@
+# On a network drive, a replaced file was deleted under another machine's handle
+
+**Found by.** A review by a model of the cases that had been called undecidable.
+
+**Symptom.** Beyond the budget of the retained files, a save through that handle was destroyed (E1).
+
+**Cause.** A listing of local descriptors, or a local reboot, passed for a proof.
+
+**Fix.** On NFS, SMB, Ceph, 9P, AFP and WebDAV no retained file is deleted. The warning tells the user how to free the space. The test that required the last version to
+arrive on a full drive is replaced by one that requires the save to survive.
+
+**Cost.** Every replaced version stays on such a drive until a user deletes it, and installs wait once it is full. FUSE keeps the former rule, because local disks use it
+too.
+
+**Tests.** `RetainedFileLimitScenarioTest#handleOfAnotherMachine*`. Never run on a network drive.
