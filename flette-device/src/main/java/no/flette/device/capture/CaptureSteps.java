@@ -259,7 +259,7 @@ public record CaptureSteps(
     RowCapture action = beginAction(context.environment().clock().getWallMillis(), _ -> false);
     action
         .getCapture()
-        .createNode(ownerPath, version.withPermissions(permissions).item(), copy.view());
+        .createConflictCopy(ownerPath, version.withPermissions(permissions).item(), copy.view());
     PathView view = action.getView(ownerPath).selectVersions(action.getSavedDots());
     table.setRow(path, copy.withView(view, view.listVersions().getFirst()));
     commitAction(action, Lane.BULK, Generations.OLDEST);

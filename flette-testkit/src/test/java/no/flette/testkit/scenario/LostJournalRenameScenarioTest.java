@@ -7,6 +7,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicBoolean;
 import no.flette.grid.proto.Frame;
+import no.flette.simulation.FileSystemProfile;
 import no.flette.testkit.simulator.SimulatedDevice;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -58,6 +59,14 @@ class LostJournalRenameScenarioTest extends BaseScenarioTest {
       assertThat(device.readText("E/plan.txt")).isEqualTo(mainText);
       assertThat(device.listConflicts()).hasSize(isResolved ? 1 : 2);
     }
+  }
+
+  /** The seed decides whether the main file or its copy is captured first. */
+  @ParameterizedTest
+  @ValueSource(longs = {2, 3, 4, 5, 6, 7, 8, 9})
+  void republishedConflictKeepsItsMainFile(long seed) throws IOException {
+    startCluster(seed, SERVER_COUNT, FileSystemProfile.LINUX);
+    conflictExistsUnderBothNamesOfAnUnpublishedRename(false);
   }
 
   private void crashAlphaAfterFirstCommit() {
