@@ -70,6 +70,9 @@ final class BackupRestoreCommand extends BackupReadCommand {
     String root = PathKeys.normalizePath(path).replaceAll("^\\.?/+|/+$", "");
     BackupCatalog catalog = loadCatalog(findFolder());
     catalog.listDamage(/* isRepaired= */ false).forEach(this::printWarning);
+    if (milestone == null) {
+      checkGap(catalog.findUnreadableRun(timeMillis));
+    }
     String selector = milestone != null ? milestone : selectArchive(catalog, timeMillis);
     RestoreStatus status;
     try (CommandLoop loop = new CommandLoop();
@@ -105,12 +108,15 @@ final class BackupRestoreCommand extends BackupReadCommand {
     if (archive == null) {
       return null;
     }
-    Optional<String> gap = milestones.findGap(archive, timeMillis);
+    checkGap(milestones.findGap(archive, timeMillis));
+    return archive.id();
+  }
+
+  private void checkGap(Optional<String> gap) throws IOException {
     if (gap.isPresent() && !allowsPartialView) {
-      throw new IOException(gap.get() + "; restore one with --milestone, or add --allow-partial");
+      throw new IOException(gap.get() + "; --allow-partial restores the earlier tree");
     }
     gap.ifPresent(this::printWarning);
-    return archive.id();
   }
 
   /** A retired folder and a later one can have the same name. */

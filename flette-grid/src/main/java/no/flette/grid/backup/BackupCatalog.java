@@ -9,6 +9,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -22,6 +23,7 @@ import no.flette.core.PackId;
 import no.flette.core.PackRange;
 import no.flette.grid.FolderId;
 import no.flette.grid.coding.FolderKeys;
+import no.flette.grid.coding.MissingKeyException;
 import no.flette.grid.coding.ReedSolomon;
 import no.flette.grid.format.FormatException;
 import no.flette.grid.format.SignedCheckpoint;
@@ -86,6 +88,8 @@ public final class BackupCatalog {
   private int nextVolumeNumber;
   private long chunkCount;
   private boolean isRegistered;
+  private int lastRunVolumeNumber = -1;
+  private @Nullable IOException missingKeyError;
   private boolean isFolderPurged;
 
   private BackupCatalog(FileSystem directory, FolderId folderId, FolderKeys keys) {
@@ -144,6 +148,26 @@ public final class BackupCatalog {
   /** Returns whether the backup has volumes, but the keys open none of them. */
   public boolean isUnreadable() {
     return knownVolumes.isEmpty() && !damageByVolume.isEmpty();
+  }
+
+  /** Returns why some volumes cannot be judged, if the keys are older than the backup. */
+  Optional<String> findKeyProblem() {
+    return Optional.ofNullable(missingKeyError)
+        .map(error -> Errors.describeError(error) + "; use --key, or a home that has synced since");
+  }
+
+  /** Returns why the backup may have a run for {@code timeMillis} that it cannot read. */
+  public Optional<String> findUnreadableRun(long timeMillis) {
+    if (runs.stream().anyMatch(run -> !run.isPartial() && run.timeMillis() >= timeMillis)) {
+      return Optional.empty();
+    }
+    return damageByVolume.tailMap(lastRunVolumeNumber + 1).keySet().stream()
+        .filter(number -> !knownVolumes.contains(number))
+        .findFirst()
+        .map(number ->
+            "%s may have a later run, and is unreadable: %s"
+                .formatted(
+                    getVolumePath(number), findKeyProblem().orElse(damageByVolume.get(number))));
   }
 
   /** Returns whether a volume is lost together with its summary. */
@@ -314,6 +338,9 @@ public final class BackupCatalog {
   }
 
   private void recordDamage(int number, IOException error) {
+    if (Errors.findCause(error, MissingKeyException.class).isPresent()) {
+      missingKeyError = error;
+    }
     damageByVolume.put(
         number, error instanceof NoSuchFileException ? "missing" : Errors.describeError(error));
   }
@@ -362,6 +389,7 @@ public final class BackupCatalog {
       BackupRun run = contents.getRun();
       DotSet vector = WireTypes.fromProto(run.getVector());
       runs.add(new Run(run.getTimeMillis(), vector, run.getIsPartial(), bases.size()));
+      lastRunVolumeNumber = contents.getNumber();
       folderName = run.getFolderName();
       isFolderPurged |= run.getIsPurged();
       repairedVolumes.addAll(run.getRepairedVolumesList());

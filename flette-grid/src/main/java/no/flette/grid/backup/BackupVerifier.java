@@ -52,6 +52,10 @@ public final class BackupVerifier {
 
   /** {@code onProgress} receives the bytes that have been read so far. */
   public CompletableFuture<Report> verifyBackup(LongConsumer onProgress) {
+    if (catalog.findKeyProblem().isPresent()) {
+      return completedFuture(
+          new Report(0, null, List.of(), catalog.findKeyProblem().stream().toList()));
+    }
     if (catalog.isUnreadable()) {
       problems.addProblem("no volume is readable; the key may belong to another grid");
     } else if (catalog.readableVolumes.isEmpty() && !catalog.damageByVolume.isEmpty()) {

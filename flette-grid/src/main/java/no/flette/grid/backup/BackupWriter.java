@@ -91,6 +91,10 @@ public final class BackupWriter {
 
   /** Fails if no server answers or a volume cannot be written. The next run then continues. */
   public CompletableFuture<Report> runBackup(String folderName) {
+    if (catalog.findKeyProblem().isPresent()) {
+      return CompletableFuture.failedFuture(
+          new IOException(catalog.findKeyProblem().orElseThrow()));
+    }
     CompletableFuture<Void> scrub =
         settings.scrubsVolumes()
             ? new BackupChunks(scheduler, catalog).scrubVolumes(_ -> {})

@@ -5,6 +5,7 @@ import java.io.IOException;
 import java.util.NavigableMap;
 import no.flette.grid.FolderId;
 import no.flette.grid.coding.FolderKeys;
+import no.flette.grid.coding.MissingKeyException;
 
 /** The keys of one folder by epoch. */
 record KeyChain(FolderId folder, NavigableMap<Integer, ByteString> keys) implements FolderKeys {
@@ -17,7 +18,8 @@ record KeyChain(FolderId folder, NavigableMap<Integer, ByteString> keys) impleme
   public byte[] getKey(int epoch) throws IOException {
     ByteString key = keys.get(epoch);
     if (key == null) {
-      throw new IOException("this device has no key for epoch " + epoch + " of folder " + folder);
+      throw new MissingKeyException(
+          "this device has no key for epoch " + epoch + " of folder " + folder);
     }
     return key.toByteArray();
   }

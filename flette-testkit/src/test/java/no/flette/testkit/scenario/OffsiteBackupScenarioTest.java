@@ -349,6 +349,29 @@ class OffsiteBackupScenarioTest extends BaseScenarioTest {
   }
 
   @Test
+  void outdatedKeysHideNoRunAndShowNoDamage() throws IOException {
+    FolderKeys keys =
+        cluster.getAdministrator().listFolders(cluster.getInitialMembership()).getFirst().keys();
+    saveFiles(1);
+    long firstMillis = getWallMillis();
+    runBackup();
+    changeMembership(edit -> edit.rotateKey(getFolderId()));
+    saveFiles(2);
+    runBackup();
+
+    BackupCatalog catalog = BackupCatalog.loadCatalog(getBackupDisk(), getFolderId(), keys);
+    BackupVerifier verifier = new BackupVerifier(gamma.getEnvironment().scheduler(), catalog);
+
+    assertThat(catalog.findUnreadableRun(LAST_RUN)).get().asString().contains("use --key");
+    assertThat(catalog.findUnreadableRun(firstMillis)).isEmpty();
+    assertThat(loadCatalog().findUnreadableRun(LAST_RUN)).isEmpty();
+    assertThat(gamma.awaitResult(() -> verifier.verifyBackup(_ -> {})).problems())
+        .singleElement()
+        .asString()
+        .contains("no key for epoch 1");
+  }
+
+  @Test
   void keyOfAnotherGridOpensNothing() throws IOException {
     saveFiles(1);
     runBackup();
