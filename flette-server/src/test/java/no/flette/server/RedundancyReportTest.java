@@ -114,8 +114,12 @@ class RedundancyReportTest {
         .isEqualTo(GridStatus.Rebalancing.Phase.MOVING);
 
     grid.wipeAndStartServers(List.of(0));
-    moving.setCapacity(0, 1L << 30);
+    moving.setCapacity(0, 40L * MovingGrid.SHARE_BYTES);
+    grid.runForSeconds(2);
+
     assertThat(countMinShares()).isEqualTo(9);
+    // The donor reports its loss only if it pins the base before it learns of the move.
+    assertThat(grid.readStatus().servers().get(10).state()).isEqualTo(GridStatus.State.REPAIRING);
 
     for (int second = 0; second < 120; second++) {
       grid.runForSeconds(1);
