@@ -13,7 +13,9 @@ import no.flette.core.CheckpointEntry;
 import no.flette.core.CommittedSegment;
 import no.flette.core.Dot;
 import no.flette.core.DotSet;
+import no.flette.core.LiveRecord;
 import no.flette.core.LogRecord;
+import no.flette.platform.Futures;
 import org.jspecify.annotations.Nullable;
 
 /** Collects the newest changes at or below a path, and those of the files that moved there. */
@@ -91,14 +93,37 @@ public final class RecentChanges implements LogSearch.Visitor {
 
   private static CompletableFuture<Result> runQuery(LogSearch search, Query query) {
     return RetainedHistory.runQuery(
-        search, query.scope(), history -> new RecentChanges(history, query).computeResult());
+        search, query.scope(), history -> new RecentChanges(history, query).computeResult(search));
   }
 
-  private CompletableFuture<Result> computeResult() {
+  private CompletableFuture<Result> computeResult(LogSearch search) {
     return history
         .readBaseEntries(this::addBaseEntry)
         .thenCompose(_ -> history.searchSegments(this))
-        .thenApply(_ -> new Result(List.copyOf(changes), omittedCount, history.listProblems()));
+        .thenCompose(_ ->
+            Futures.collectResults(
+                changes.stream().map(change -> updateHolders(search, change)).toList()))
+        .thenApply(updated -> new Result(updated, omittedCount, history.listProblems()));
+  }
+
+  /** A base lists the original holders, and a search of the log the present ones. */
+  private CompletableFuture<PathChange> updateHolders(LogSearch search, PathChange change) {
+    LiveRecord record = change.record();
+    if (!isInBase(record.dot())) {
+      return CompletableFuture.completedFuture(change);
+    }
+    return search
+        .resolveHolders(record.holders())
+        .thenApply(holders ->
+            new PathChange(
+                new LiveRecord(
+                    record.dot(),
+                    record.author(),
+                    record.timeMillis(),
+                    holders,
+                    record.chain(),
+                    record.change()),
+                change.sourcePath()));
   }
 
   private void addBaseEntry(CheckpointEntry entry) {

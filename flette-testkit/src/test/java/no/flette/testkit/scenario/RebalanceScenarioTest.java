@@ -3,6 +3,7 @@ package no.flette.testkit.scenario;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import no.flette.grid.proto.Frame;
@@ -64,6 +65,17 @@ class RebalanceScenarioTest extends BaseScenarioTest {
 
     waitUntil(() -> gamma.listEntries().containsKey("model.rvt"));
     assertThat(gamma.getDisk().readFile("model.rvt")).isEqualTo(content);
+  }
+
+  @Test
+  void historyListsTheNewHoldersOfAVersionInTheBase() throws IOException {
+    moveEveryShare();
+    changeMembership(edit -> edit.setRetention(getFolderId(), Duration.ofSeconds(8)));
+    runFor(90);
+
+    assertThat(BaseHistoryScenarioTest.listVersions(alpha, "model.rvt").getFirst().servers())
+        .hasSize(10)
+        .allMatch(number -> number >= 10);
   }
 
   @Test
