@@ -1,13 +1,15 @@
-# The cache evicts a file whose servers are unreachable
+# The cache evicted a file whose holders were unreachable
 
-**Found by:** an independent tester (a model).
+**Found by.** An independent tester (a model), with `eviction_during_outage_removes_unreadable_file.py`.
 
-**Symptom:** A laptop reached 3 of 14 servers, none of which held a cached file. A new save filled the cache, and the file was
-evicted. `flette open` could not fetch it.
+**Symptom.** A laptop that reached 3 of 14 servers evicted a file, and could not fetch it again.
 
-**Cause:** From reading: the `canDownload` that `Folder` passes to `createOnDemandFiles` is true with any 3 reachable servers,
-whichever hold the file.
+**Cause.** Any 3 reachable servers counted as online.
 
-**Fix.** Open.
+**Fix.** The cache evicts only while at most 7 servers are unreachable, so that 3 holders of every version remain.
 
-**Tests:** `regressions/files/eviction_during_outage_removes_unreadable_file.py`.
+**Rejected.** Testing the version's recorded holders: repair and rebalancing move its shares.
+
+**Cost.** The cache grows beyond its size while more servers are unreachable.
+
+**Tests.** `PinScenarioTest#cacheKeepsFilesWhile*`; the script.

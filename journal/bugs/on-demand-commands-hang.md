@@ -1,13 +1,13 @@
-# Pin and free do not return in a folder that cannot sync
+# `pin` and `free` waited without a message
 
-**Found by:** an independent tester (a model).
+**Found by.** An independent tester (a model), with `on_demand_commands_hang.py`.
 
-**Symptom:** `flette pin` in an unshared folder, and `flette free` while the root was missing, printed nothing and had not
-returned after 40 s. In an exploratory run, the interrupted `free` removed the pin and the files once the root was back.
+**Symptom.** `pin` in an unshared folder, and `free` with a missing root, did not return.
 
-**Cause:** From reading: `Pin.awaitDownloads` checks only for a pause and the count of reachable servers. `Evictions.evictPaths`
-waits for a listing, which a paused folder does not complete.
+**Cause.** They waited for the log and for a scan, which such a folder never completes.
 
-**Fix.** Open.
+**Fix.** Both first check the access and the root marker, as does each count of a waiting `pin`, and fail before any change.
 
-**Tests:** `regressions/files/on_demand_commands_hang.py`.
+**Cost.** None. A root that vanishes during a `free` still makes it wait.
+
+**Tests.** `PinScenarioTest#commandsFailWithoutTheRootMarker`, `#retiredFolder*`; the script.

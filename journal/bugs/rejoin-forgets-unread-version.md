@@ -8,6 +8,8 @@
 
 **Fix.** A join imports them, without their bases, unless the file was saved meanwhile.
 
+**Wrong guess.** The import alone changed nothing: the join's first read of the file passed for a save, and ended the pin.
+
 **Cost.** A reload between the leave and the join is not seen, so its save conflicts.
 
 **Tests.** The script.

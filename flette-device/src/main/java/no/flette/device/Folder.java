@@ -358,6 +358,7 @@ final class Folder implements Closeable {
       onDemandFiles =
           sync.createOnDemandFiles(
               () -> shared.grid().getReachableServerCount() >= ReedSolomon.FRAGMENT_COUNT,
+              shared.grid()::canReadEveryVersion,
               cacheBytes);
       onDemandFiles.startTracking();
     }

@@ -138,9 +138,17 @@ final class FolderSync implements Closeable {
     return waits;
   }
 
-  OnDemandFiles createOnDemandFiles(BooleanSupplier canDownload, long cacheBytes) {
+  OnDemandFiles createOnDemandFiles(
+      BooleanSupplier canDownload, BooleanSupplier canDownloadAll, long cacheBytes) {
     return new OnDemandFiles(
-        context, engine, scans, protection, monitor::flushWatcher, canDownload, cacheBytes);
+        context,
+        engine,
+        scans,
+        protection,
+        monitor::flushWatcher,
+        canDownload,
+        canDownloadAll,
+        cacheBytes);
   }
 
   MilestoneCapture createMilestoneCapture() {

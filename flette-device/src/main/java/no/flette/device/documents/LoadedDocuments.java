@@ -436,6 +436,12 @@ public final class LoadedDocuments implements Closeable {
     }
     LocalFile pinned = findPinned(task.path);
     boolean isOverwritten = phasesByPath.get(task.path) == Phase.OVERWRITTEN;
+    if (pinned != null
+        && installed == null
+        && !isOverwritten
+        && context.index().getMetadata().isRebuilding()) {
+      return; // A join finds the unread version that the former index had installed.
+    }
     if (pinned != null && installed != null) {
       if (isOverwritten && hasUnreadVersion(task.path)) {
         table.setRow(task, createConcurrentRow(task.path, pinned, installed));

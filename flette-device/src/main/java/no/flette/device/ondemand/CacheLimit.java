@@ -42,7 +42,7 @@ final class CacheLimit {
   private final Evictions evictions;
   private final Fetches fetches;
   private final Subtrees subtrees;
-  private final BooleanSupplier canDownload;
+  private final BooleanSupplier canDownloadAll;
   private final long limitBytes;
 
   /** A file system may update an access time only once a day. */
@@ -62,14 +62,14 @@ final class CacheLimit {
       Evictions evictions,
       Fetches fetches,
       Subtrees subtrees,
-      BooleanSupplier canDownload,
+      BooleanSupplier canDownloadAll,
       long limitBytes) {
     this.context = context;
     this.pins = pins;
     this.evictions = evictions;
     this.fetches = fetches;
     this.subtrees = subtrees;
-    this.canDownload = canDownload;
+    this.canDownloadAll = canDownloadAll;
     this.limitBytes = limitBytes;
   }
 
@@ -154,8 +154,8 @@ final class CacheLimit {
               }
             })
         .thenCompose(_ ->
-            // An offline device could not fetch an evicted file again.
-            cachedBytes <= limitBytes || !canDownload.getAsBoolean()
+            // The holders of an evicted file may be among the unreachable servers.
+            cachedBytes <= limitBytes || !canDownloadAll.getAsBoolean()
                 ? CompletableFuture.completedFuture(null)
                 : context
                     .getScheduler()

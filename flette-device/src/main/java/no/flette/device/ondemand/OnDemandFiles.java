@@ -34,6 +34,7 @@ import no.flette.device.work.Generations;
 import no.flette.device.work.ScanQueue;
 import no.flette.platform.Futures;
 import no.flette.platform.Lane;
+import no.flette.platform.Workers;
 
 /** Fetches, pins and frees the files of one folder. Call on the event loop. */
 public final class OnDemandFiles {
@@ -72,6 +73,7 @@ public final class OnDemandFiles {
       ClaimProtection protection,
       Supplier<CompletableFuture<Void>> flushEvents,
       BooleanSupplier canDownload,
+      BooleanSupplier canDownloadAll,
       long cacheBytes) {
     ResidentPaths residentPaths = Objects.requireNonNull(context.filterLoader().getResidentPaths());
     this.context = context;
@@ -85,7 +87,7 @@ public final class OnDemandFiles {
     this.fetches = new Fetches(context, engine, residentPaths, canDownload);
     this.evictions = new Evictions(context, engine, scans, residentPaths, flushEvents);
     this.cache =
-        new CacheLimit(context, pins, evictions, fetches, subtrees, canDownload, cacheBytes);
+        new CacheLimit(context, pins, evictions, fetches, subtrees, canDownloadAll, cacheBytes);
   }
 
   public void startTracking() {
@@ -134,9 +136,11 @@ public final class OnDemandFiles {
     if (problem.isPresent()) {
       throw problem.get();
     }
-    return context
-        .getScheduler()
-        .offloadWork(Lane.INTERACTIVE, context.getFileSystem()::getUsableBytes)
+    return requireUsableFolder()
+        .thenCompose(_ ->
+            context
+                .getScheduler()
+                .offloadWork(Lane.INTERACTIVE, context.getFileSystem()::getUsableBytes))
         .thenCompose(usableBytes ->
             computeUsage(path)
                 .thenCompose(usage ->
@@ -177,7 +181,7 @@ public final class OnDemandFiles {
    */
   public CompletableFuture<Usage> computeCurrentUsage(String path) {
     return Futures.composeCancellable(
-        context.log().awaitBarrier(),
+        Futures.composeCancellable(requireUsableFolder(), _ -> context.log().awaitBarrier()),
         _ ->
             flushEvents
                 .get()
@@ -262,12 +266,22 @@ public final class OnDemandFiles {
   }
 
   /** Removes the pins at and below {@code path}, and every entry there that is not in use. */
-  public CompletableFuture<FreeResult> freePath(String path) throws IOException {
-    if (!context.writeAccess().canRead()) {
-      throw new IOException(
-          "folder '%s' is retired or no longer shared with this device, so its files could not be downloaded again"
-              .formatted(context.folderName()));
-    }
+  public CompletableFuture<FreeResult> freePath(String path) {
+    return requireUsableFolder().thenCompose(_ -> Futures.startOperation(() -> startFree(path)));
+  }
+
+  /** Without its root no scan ends, and without access no file could be downloaded again. */
+  private CompletableFuture<Void> requireUsableFolder() {
+    return context.writeAccess().canRead()
+        ? Workers.runAction(
+            context.getScheduler(), Lane.INTERACTIVE, context.workingCopy()::verifyRoot)
+        : CompletableFuture.failedFuture(
+            new IOException(
+                "folder '%s' is retired or no longer shared with this device, so no file can be downloaded"
+                    .formatted(context.folderName())));
+  }
+
+  private CompletableFuture<FreeResult> startFree(String path) throws IOException {
     String pinnedPath = path.isEmpty() ? null : pins.findPinnedPath(PathKeys.getParent(path));
     if (pinnedPath != null) {
       throw new IOException(

@@ -1,11 +1,14 @@
 package no.flette.grid.client;
 
+import static no.flette.grid.placement.Placement.HOLDER_COUNT;
+
 import java.io.Closeable;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Optional;
 import no.flette.core.SharedBudget;
 import no.flette.grid.FolderId;
+import no.flette.grid.coding.ReedSolomon;
 import no.flette.grid.content.BlockMemory;
 import no.flette.grid.content.ChunkStore;
 import no.flette.grid.content.FolderContent;
@@ -81,6 +84,12 @@ public final class GridClient implements Closeable {
   /** Returns the size of a batch of small files that suits the uplink now. */
   public int getUploadBatchBytes() {
     return pool.getScheduler(Direction.UPLOAD).getUnitBytes();
+  }
+
+  /** Returns whether enough holders of every version are reachable, whichever servers they are. */
+  public boolean canReadEveryVersion() {
+    return pool.getServerCount() - getReachableServerCount()
+        <= HOLDER_COUNT - ReedSolomon.FRAGMENT_COUNT;
   }
 
   public int getReachableServerCount() {

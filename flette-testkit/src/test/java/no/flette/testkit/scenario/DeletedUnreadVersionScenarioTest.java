@@ -7,6 +7,8 @@ import java.util.List;
 import no.flette.platform.fs.FileHandle;
 import no.flette.platform.fs.FileSystem;
 import no.flette.simulation.FileSystemProfile;
+import no.flette.testkit.ExpectedFailure;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -46,6 +48,23 @@ class DeletedUnreadVersionScenarioTest extends BaseScenarioTest {
         assertThat(beta.readText("a.psd")).isEqualTo("saved");
       }
     }
+  }
+
+  @Test
+  @ExpectedFailure(messagePart = "versions after the stale save")
+  void documentWhoseFirstLockFileVanishedDuringAStopIsProtected() throws IOException {
+    writeAndSync(alpha, "a.dwg", "loaded");
+    runAction("stop");
+    beta.writeText("a.dwl", "lock");
+    beta.getDisk().deleteFile("a.dwl");
+    runAction("start");
+    writeAndSync(alpha, "a.dwg", "unread");
+    writeAndSync(beta, "a.dwl", "lock");
+    writeAndSync(beta, "a.dwg", "saved");
+
+    assertThat(gamma.readAllTexts().values())
+        .as("versions after the stale save")
+        .containsExactlyInAnyOrder("unread", "saved");
   }
 
   private void runAction(String action) throws IOException {

@@ -111,6 +111,28 @@ class PinScenarioTest extends BaseOnDemandScenarioTest {
   }
 
   @Test
+  void cacheKeepsFilesWhileTheirHoldersMayBeUnreachable() throws IOException {
+    writeFiles(alpha, Map.of("large", "l".repeat(2000)));
+    fetchPath("large");
+    cluster.getServers().stream().skip(3).forEach(server -> server.getNode().crashNode());
+    runFor(200);
+
+    assertThat(beta.readAllTexts()).containsOnlyKeys("large");
+  }
+
+  @Test
+  void commandsFailWithoutTheRootMarker() throws IOException {
+    pinPaths("d");
+    beta.getDisk().renamePath(".flette", "unplugged");
+
+    assertThatThrownBy(() -> runCommand(files -> files.freePath("d")))
+        .hasMessageContaining("root marker");
+    assertThatThrownBy(() -> runCommand(files -> files.pinPath("x")))
+        .hasMessageContaining("root marker");
+    assertThat(listPins()).containsExactly("d");
+  }
+
+  @Test
   void retiredFolderIsNeitherFreedNorEvicted() throws IOException {
     writeFiles(alpha, Map.of("large", "l".repeat(2000)));
     fetchPath("large");
@@ -119,6 +141,8 @@ class PinScenarioTest extends BaseOnDemandScenarioTest {
     runFor(200);
 
     assertThatThrownBy(() -> runCommand(files -> files.freePath("")))
+        .hasMessageContaining("retired");
+    assertThatThrownBy(() -> runCommand(files -> files.pinPath("d")))
         .hasMessageContaining("retired");
     assertThat(beta.readAllTexts()).containsOnlyKeys("large");
   }
