@@ -36,6 +36,12 @@ public record SaveTimes(FolderContext context, PathTable table) {
     long arrivalMillis =
         TimeUnit.NANOSECONDS.toMillis(
             context.index().getMoves().inodes().getReplacementNanos(directory));
+    if (arrivalMillis == 0
+        && change.renamedFrom != null
+        && change.renamedFrom.file().snapshot().stat().changeNanos() == stat.changeNanos()) {
+      // It has moved with a directory, and its change time is from before that.
+      return Math.max(changeMillis, detectionMillis);
+    }
     if (file == null || !file.isPublished() || change.renamedFrom != null) {
       arrivalMillis = Math.max(arrivalMillis, estimateArrivalMillis(directory));
     }

@@ -108,7 +108,7 @@ abstract class BaseHistoryScenarioTest extends BaseScenarioTest {
     }
   }
 
-  private void runCommand(String command) throws IOException {
+  final void runCommand(String command) throws IOException {
     SimulatedDevice device =
         command.startsWith("beta ") ? beta : command.startsWith("alpha ") ? alpha : gamma;
     String[] words = command.replaceFirst("^(alpha|beta) ", "").split(" ", -1);
