@@ -14,6 +14,7 @@ write for a user's rename. A milestone names no nodes, so nothing was protected.
 - For a milestone, the history of its time supplies the nodes. If that has expired, a moved file stays unless its content or its first path was restored.
 - `TreeSnapshot` has the nodes at the start. Any other node is neither replaced nor removed, and a path that has vanished since is not written.
 - A later version that stays in conflict is reported, and so is a file where a directory was.
+- A file that is older than a milestone that lacks it, as an ignored one, stays (`milestone_remove_new_deletes_ignored_file.py`).
 
 **Failed attempt.** Leaving a path with a later conflict entirely as it is. `BackdatedChangeScenarioTest` needs the former version under the name.
 

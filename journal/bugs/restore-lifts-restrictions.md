@@ -10,6 +10,9 @@ The manual named the directories above a milestone.
 | Above 150,000 paths a directory got the default mode, or lost its name to a file. | A moved file can be on an earlier page than its directory. | `PagedRestore` restores all directories in a first pass. |
 | A deleted directory above a milestone's root got the default mode. | Neither the milestone nor the retained history has it. | It is created owner-only, with a warning. |
 
+A second model showed with `restore_lifts_later_restriction.py` that the first row missed milestones and changed extensions. Every milestone restore into a working copy now
+reads the history of its time, and a deleted version is restricted if an owner-only file below the root has its content.
+
 **Remainder.** A milestone that was created before this fix lacks the mode of an implied directory.
 
 **Cost.** A restore of more than 150,000 paths reads the history twice; not measured. No format change.

@@ -12,6 +12,14 @@ and a rename never had the latter.
 Each attempt at a write checks that the node is still at the planned path. `Restorations` asks `OpenDocuments` before a rename and in a dry run.
 A new file with the content of a deleted one, as after `mv a.dwg a.bak`, is removed only once that content has returned, unless its path is needed first.
 
+`RestoreModelTest` found two more causes. A move from `D` to `E` counted as following a later rename of `D` to `E`; that is now decided by the parent's node.
+And a rename was skipped because of a new directory that a later rename emptied; it now waits. An exchange gets no temporary name unless all its renames can run.
+
+**Regression,** found by a second model with `undo_skips_truncated_files.py`. All empty files counted as one content, so one that could not return blocked every truncated file.
+
+**Open.** The dry run does not know that a rename or a restore gives a file the name of a directory that must return too. It lists that directory's files as restored, and the
+undo skips them (`#dryRunKnowsTheTargetsOfItsRenames`). No attempt was made: the dry run has present paths, in which those two names can coincide by chance.
+
 **Rejected on paper.** Refusing whenever the device has made any further change: a device that is still writing could never be undone from the page.
 
 **Cost.** A confirmed undo reads the log again and makes one more dry run; not measured.

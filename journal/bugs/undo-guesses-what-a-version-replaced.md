@@ -13,6 +13,8 @@ for proof of succession. And it read only the undone device's predecessors, so i
 or a save derived from it. Renames are ordered by the size of their segment's context. A conflict is resolved only if every former version is superseded, and a path is
 renamed only if all its nodes came from the same source. Otherwise the path is skipped.
 
+The same mistake for renames: a colleague's concurrent rename that had lost now decides the position, and a file that only the undone rename kept from a delete is listed.
+
 **Rejected on paper.**
 - Counting every delete by a colleague. One that lost to a concurrent rename would make the undo remove a live file. So a KEEP that the delete did not replace cancels it.
 - Asking the context whether the delete was concurrent with the undone save. An offline save has the context of its publication.
@@ -20,4 +22,5 @@ renamed only if all its nodes came from the same source. Otherwise the path is s
 
 **Cost.** The pass over all devices' records now also runs for an undo of only creations; not measured. No format change.
 
-**Tests.** `UndoPredecessorScenarioTest`: `#restoresWhatWouldBeShownWithoutTheDevice`, `#skipsWhatWouldChangeTheFileOfAColleague`, `#followsVersionsAcrossLanes`.
+**Tests.** `UndoPredecessorScenarioTest`: `#restoresWhatWouldBeShownWithoutTheDevice`, `#skipsWhatWouldChangeTheFileOfAColleague`, `#followsVersionsAcrossLanes`,
+`#concurrentRename*`, `#listsWhatOnly*`; `UndoModelTest`.

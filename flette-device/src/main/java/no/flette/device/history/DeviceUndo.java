@@ -122,7 +122,13 @@ final class DeviceUndo {
         .thenCompose(_ -> removeDirectories(_ -> {}))
         .thenCompose(_ -> tree.visitInPages(tree.listMoves(), move -> selectMove(move, moves)))
         .thenCompose(_ ->
-            new UndoMoves(context, restorations, tree, report, awaitSynced)
+            new UndoMoves(
+                    context,
+                    restorations,
+                    tree,
+                    report,
+                    awaitSynced,
+                    () -> removeDirectories(_ -> {}))
                 .undoMoves(moves, isDryRun))
         .thenCompose(_ -> removeDirectories(_ -> {}))
         .thenCompose(_ -> tree.visitInPages(overwrites, this::addOverwrite))
@@ -382,6 +388,11 @@ final class DeviceUndo {
     }
     if (tree.hasLink(move.chain().link())) {
       selected.add(move);
+      if (!plan.deletedDots()
+          .intersect(context.index().getEntry(path).view().getVersionDots())
+          .isEmpty()) {
+        return markChanged(node, "another device has deleted it, and a rename has kept it");
+      }
     } else if (!path.equals(tree.resolveLocation(move.source()))) {
       return markChanged(node, "renamed since");
     }

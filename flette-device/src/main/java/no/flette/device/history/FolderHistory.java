@@ -432,10 +432,7 @@ public final class FolderHistory implements HistoryApi {
                       .formatted(ancestor));
             }
           }
-          if (!source.removesNewPaths()) {
-            return completedFuture(null);
-          }
-          return PathKeys.isWithin(path, milestone.path())
+          return !source.removesNewPaths() || PathKeys.isWithin(path, milestone.path())
               ? movedFiles
                   .createScope(path)
                   .thenCompose(scope -> readFormerPaths(guard, scope, milestone.timeMillis(), ""))
@@ -446,12 +443,17 @@ public final class FolderHistory implements HistoryApi {
         });
   }
 
-  /** A milestone names no nodes, so only the history tells which files have moved since. */
+  /**
+   * A milestone names no nodes, so only the history tells which files have moved or been restricted
+   * since.
+   */
   private CompletableFuture<Void> readFormerPaths(
       RestoreGuard guard, FileScope scope, long timeMillis, String firstPath) {
-    return PointInTime.readPage(search, scope, timeMillis, null, firstPath, MAX_PAGE_PATH_COUNT)
+    FileLifetimes modes = FileLifetimes.ofModes(tree);
+    return PointInTime.readPage(
+            search, scope, timeMillis, null, modes, firstPath, MAX_PAGE_PATH_COUNT)
         .thenCompose(page -> {
-          guard.addMilestonePage(page);
+          guard.addMilestonePage(page, timeMillis, modes);
           String nextPath = page.nextPath();
           return nextPath == null
               ? completedFuture(null)

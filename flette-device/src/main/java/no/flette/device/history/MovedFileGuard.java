@@ -1,6 +1,8 @@
 package no.flette.device.history;
 
 import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -42,6 +44,11 @@ final class MovedFileGuard {
   private final Set<String> writtenPaths = new HashSet<>();
 
   private final Set<Hash> writtenHashes = new HashSet<>();
+
+  /** The sorted hashes of the unmoved nodes of each page of the history at a milestone's time. */
+  private final List<long[]> unmovedNodeHashes = new ArrayList<>();
+
+  private long milestoneMillis;
   private boolean isMilestone;
   private boolean hasCompleteHistory = true;
 
@@ -50,7 +57,17 @@ final class MovedFileGuard {
   }
 
   /** Adds where the history has the nodes at the time of a milestone. Call before any write. */
-  void addMilestonePage(PointInTime.Page page) {
+  void addMilestonePage(PointInTime.Page page, long timeMillis) {
+    milestoneMillis = timeMillis;
+    unmovedNodeHashes.add(
+        page.versionsByPath().entrySet().stream()
+            .flatMap(former ->
+                former.getValue().stream()
+                    .map(Version::node)
+                    .filter(node -> former.getKey().equals(node.homePath())))
+            .mapToLong(MovedFileGuard::hashNode)
+            .sorted()
+            .toArray());
     isMilestone = true;
     hasCompleteHistory &= page.problems().isEmpty();
     page.outsidePathsByFile().forEach(this::keepFile);
@@ -132,6 +149,8 @@ final class MovedFileGuard {
         throw new IOException(
             "the file was '%s' at that time, which this restore does not write"
                 .formatted(formerPath));
+      } else if (isMilestone && isRemoval && predatesMilestone(entry, live)) {
+        throw new IOException("the file is older than the milestone, which does not have it");
       } else if (isMilestone && hasUnknownFormerPath(entry, live, isRemoval)) {
         throw new IOException(
             "the file was created as '%s', and the history does not show where the milestone has it"
@@ -177,6 +196,21 @@ final class MovedFileGuard {
     return node != null && node.link().moveCount() > 0;
   }
 
+  /** A milestone lacks a file that was ignored, or not published yet. */
+  private boolean predatesMilestone(Entry entry, Version live) {
+    if (!hasCompleteHistory) {
+      return !hasMoved(entry, live) && live.timeMillis() <= milestoneMillis;
+    }
+    return !hasMoved(entry, live)
+        && !formerPathsByNode.containsKey(live.node())
+        && unmovedNodeHashes.stream()
+            .anyMatch(hashes -> Arrays.binarySearch(hashes, hashNode(live.node())) >= 0);
+  }
+
+  private static long hashNode(FileId node) {
+    return NewPathRemover.hashPath(node.toString());
+  }
+
   private boolean hasUnknownFormerPath(Entry entry, Version live, boolean isRemoval) {
     // The time of a move can precede a milestone that lacks it.
     boolean isUnexplained =
@@ -204,7 +238,7 @@ final class MovedFileGuard {
   }
 
   /** Empty files are alike without being related. */
-  private static Optional<Hash> findHash(Version version) {
+  static Optional<Hash> findHash(Version version) {
     return version.item() instanceof Item.File file && file.getFileSize() > 0
         ? Optional.of(file.content().hash())
         : Optional.empty();

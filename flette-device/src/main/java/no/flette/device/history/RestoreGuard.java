@@ -5,7 +5,6 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -50,7 +49,7 @@ final class RestoreGuard {
   /** The new directories that this restore removes, because a file needs their name. */
   private final Set<String> removedTrees = new HashSet<>();
 
-  /** The paths of a milestone whose entries have become owner-only under another name. */
+  /** The paths of a milestone whose entries have become owner-only since. */
   private final Set<String> restrictedPaths = new HashSet<>();
 
   /** The deleted directories above a milestone's root whose permissions are unknown. */
@@ -94,15 +93,26 @@ final class RestoreGuard {
     removedTrees.add(directory);
   }
 
-  /** Adds where the history has the nodes at the time of a milestone. */
-  void addMilestonePage(PointInTime.Page page) {
-    Objects.requireNonNull(movedFiles).addMilestonePage(page);
+  /**
+   * Adds where the history has the nodes at {@code timeMillis}, the time of a milestone.
+   *
+   * @param modes has the changes of that page
+   */
+  void addMilestonePage(PointInTime.Page page, long timeMillis, FileLifetimes modes) {
+    if (movedFiles != null) {
+      movedFiles.addMilestonePage(page, timeMillis);
+    }
     page.versionsByPath()
         .forEach((path, versions) -> {
-          if (versions.stream().anyMatch(version -> tree.isOwnerOnly(version.node()))) {
+          if (versions.stream()
+              .map(Version::node)
+              .anyMatch(node -> tree.isOwnerOnly(node) || modes.isOwnerOnly(node))) {
             restrictedPaths.add(path);
           }
         });
+    if (!page.problems().isEmpty()) {
+      modes.listOwnerOnlyNodes().forEach(node -> restrictedPaths.add(node.homePath()));
+    }
   }
 
   /** Makes {@code directory} owner-only, and returns true, unless the history has its modes. */
@@ -113,10 +123,16 @@ final class RestoreGuard {
   /** Only a chmod lifts a restriction, also that of an entry which has moved or is deleted. */
   Version applyRestriction(String path, Version version) {
     FileId node = version.node();
+    // A rename that changes the extension ends the node, so only the content leads to its file.
+    boolean hasRestrictedSuccessor =
+        (restrictedPaths.contains(path)
+                || (tree.findPath(node) == null && snapshot.isRestrictedContent(version)))
+            && tree.listVersions(path).stream().noneMatch(version::hasContentOf);
     boolean isOwnerOnly =
-        restrictedPaths.contains(path)
+        hasRestrictedSuccessor
             || (!ignoresIdentities
                 && (tree.isOwnerOnly(node) || (lifetimes != null && lifetimes.isOwnerOnly(node))));
+
     return isOwnerOnly ? restrictVersion(version) : version;
   }
 

@@ -3,10 +3,14 @@ package no.flette.device.history;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import java.util.Arrays;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.LongStream;
+import no.flette.core.Hash;
 import no.flette.core.NodeView;
+import no.flette.core.Version;
 import no.flette.device.index.FolderIndex;
 import no.flette.device.index.rows.Entry;
 import no.flette.device.work.FolderContext;
@@ -18,6 +22,7 @@ import no.flette.platform.Scheduler;
 final class TreeSnapshot {
 
   private final LongStream.Builder hashes = LongStream.builder();
+  private final Set<Hash> restrictedHashes = new HashSet<>();
   private long[] sortedHashes = {};
   private String lastPath = "";
 
@@ -42,6 +47,11 @@ final class TreeSnapshot {
     return entry.view().nodes().stream().anyMatch(node -> !containsKey(toKey(entry, node)));
   }
 
+  /** Returns whether an owner-only file had the content of {@code version}. */
+  boolean isRestrictedContent(Version version) {
+    return MovedFileGuard.findHash(version).filter(restrictedHashes::contains).isPresent();
+  }
+
   private boolean containsKey(String key) {
     return Arrays.binarySearch(sortedHashes, NewPathRemover.hashPath(key)) >= 0;
   }
@@ -56,6 +66,11 @@ final class TreeSnapshot {
   }
 
   private void addEntry(Entry entry) {
+    for (Version version : entry.getLive()) {
+      if (version.item().permissions().isOwnerOnly()) {
+        MovedFileGuard.findHash(version).ifPresent(restrictedHashes::add);
+      }
+    }
     if (entry.isLive()) {
       hashes.add(NewPathRemover.hashPath(entry.path()));
       entry.view().nodes().forEach(node -> hashes.add(NewPathRemover.hashPath(toKey(entry, node))));

@@ -5,8 +5,10 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Deque;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -15,6 +17,7 @@ import java.util.NavigableSet;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -43,17 +46,21 @@ final class UndoMoves {
   private final UndoTree tree;
   private final UndoReport report;
   private final Supplier<CompletableFuture<Void>> awaitSynced;
+  private final Supplier<CompletableFuture<Void>> removeNewDirectories;
   private final Map<FileId, Move> pendingMoves = new LinkedHashMap<>();
 
   /** The paths that nodes had before they got a temporary name. */
   private final Map<FileId, String> firstPaths = new HashMap<>();
 
+  /** {@code removeNewDirectories} removes those that the renames so far have emptied. */
   UndoMoves(
       FolderContext context,
       Restorations restorations,
       UndoTree tree,
       UndoReport report,
-      Supplier<CompletableFuture<Void>> awaitSynced) {
+      Supplier<CompletableFuture<Void>> awaitSynced,
+      Supplier<CompletableFuture<Void>> removeNewDirectories) {
+    this.removeNewDirectories = removeNewDirectories;
     this.context = context;
     this.restorations = restorations;
     this.tree = tree;
@@ -63,10 +70,12 @@ final class UndoMoves {
 
   CompletableFuture<Void> undoMoves(List<Move> moves, boolean isDryRun) {
     moves.forEach(move -> pendingMoves.put(move.chain().getNode(), move));
-    return isDryRun
-        ? listSteps().thenCompose(this::previewSteps)
-        : AsyncLoop.repeatStep(
-            context.getScheduler(), () -> listSteps().thenCompose(this::runRound));
+    return isDryRun ? listSteps().thenCompose(this::previewSteps) : runRounds();
+  }
+
+  private CompletableFuture<Void> runRounds() {
+    return AsyncLoop.repeatStep(
+        context.getScheduler(), () -> listSteps().thenCompose(this::runRound));
   }
 
   /** A rename succeeds if its target is vacant, or is vacated by another one that succeeds. */
@@ -75,6 +84,7 @@ final class UndoMoves {
     Map<String, List<Step>> waitingStepsByPath = new HashMap<>();
     Deque<Step> blocked = new ArrayDeque<>();
     Set<Step> allowed = new LinkedHashSet<>();
+    List<Step> postponed = new ArrayList<>();
     Restorations probe = restorations.createDryRun();
     return tree.visitInPages(
             stepsByPath.values(),
@@ -85,7 +95,7 @@ final class UndoMoves {
                     .computeIfAbsent(occupant.path(), _ -> new ArrayList<>(1))
                     .add(step);
               } else if (isInUse(step.targetPath())) {
-                report.skipRename(step.path(), step.targetPath());
+                postponed.add(step);
                 blocked.add(step);
                 return completedFuture(null);
               }
@@ -100,13 +110,32 @@ final class UndoMoves {
           while (!blocked.isEmpty()) {
             for (Step waiting : waitingStepsByPath.getOrDefault(blocked.pop().path(), List.of())) {
               if (isInUse(waiting.targetPath()) && allowed.remove(waiting)) {
-                report.skipRename(waiting.path(), waiting.targetPath());
+                postponed.add(waiting);
                 blocked.add(waiting);
               }
             }
           }
           return tree.visitInPages(
               allowed, step -> reportStep(step, renameNode(restorations, step, step.targetPath())));
+        })
+        .thenCompose(_ ->
+            postponed.isEmpty()
+                ? completedFuture(null)
+                : retrySteps(postponed, this::previewSteps));
+  }
+
+  /** A new directory can have a target's name, and contain entries that had to leave it first. */
+  private CompletableFuture<Void> retrySteps(
+      List<Step> steps, Function<List<Step>, CompletableFuture<Void>> retry) {
+    List<Step> occupied = steps.stream().filter(step -> isInUse(step.targetPath())).toList();
+    return removeNewDirectories
+        .get()
+        .thenCompose(_ -> {
+          if (occupied.stream().anyMatch(step -> !isInUse(step.targetPath()))) {
+            return retry.apply(steps);
+          }
+          steps.forEach(step -> report.skipRename(step.path(), step.targetPath()));
+          return completedFuture(null);
         });
   }
 
@@ -148,23 +177,66 @@ final class UndoMoves {
             stepsByPath.values().stream()
                 .filter(step ->
                     findOccupant(step, stepsByPath) == null
+                        && !isInUse(step.targetPath())
                         && !PathKeys.isWithin(step.targetPath(), step.path()))
                 .toList());
     if (!ready.isEmpty()) {
       return finishRound(tree.visitInPages(ready, this::runStep));
     }
     // The remaining renames wait for each other, as those of a swap do.
+    Map<Step, Boolean> isBlockedByStep = new HashMap<>();
     List<Step> occupants =
         selectIndependent(
             stepsByPath.values().stream()
                 .flatMap(step -> Stream.ofNullable(findOccupant(step, stepsByPath)))
+                .filter(step -> !isBlocked(step, stepsByPath, isBlockedByStep))
                 .filter(step -> !firstPaths.containsKey(step.move().chain().getNode()))
                 .toList());
     if (!occupants.isEmpty()) {
-      return finishRound(tree.visitInPages(occupants, this::vacatePath));
+      return finishRound(vacatePaths(occupants, stepsByPath.values()));
     }
-    stepsByPath.values().forEach(step -> report.skipRename(step.path(), step.targetPath()));
-    return completedFuture(false);
+    return steps.isEmpty()
+        ? completedFuture(false)
+        : retrySteps(List.copyOf(stepsByPath.values()), _ -> runRounds()).thenApply(_ -> false);
+  }
+
+  /**
+   * Returns whether {@code step} waits, perhaps through others, for an entry that does not move.
+   */
+  private boolean isBlocked(
+      Step step, Map<String, Step> stepsByPath, Map<Step, Boolean> knownResults) {
+    Set<Step> visited = new HashSet<>();
+    Step last = step;
+    Step next = step;
+    while (next != null && !knownResults.containsKey(next) && visited.add(next)) {
+      last = next;
+      next = findOccupant(next, stepsByPath);
+    }
+    boolean isBlocked =
+        next == null ? isInUse(last.targetPath()) : knownResults.getOrDefault(next, false);
+    visited.forEach(member -> knownResults.put(member, isBlocked));
+    return isBlocked;
+  }
+
+  /** Gives no temporary name while a rename of {@code steps} would fail, as the name would stay. */
+  private CompletableFuture<Void> vacatePaths(List<Step> occupants, Collection<Step> steps) {
+    int pendingCount = pendingMoves.size();
+    Restorations probe = restorations.createDryRun();
+    return tree.visitInPages(
+            steps, step -> skipOnFailure(step, renameNode(probe, step, step.targetPath())))
+        .thenCompose(_ ->
+            pendingMoves.size() < pendingCount
+                ? completedFuture(null)
+                : tree.visitInPages(occupants, this::vacatePath));
+  }
+
+  private CompletableFuture<Void> skipOnFailure(Step step, CompletableFuture<Boolean> rename) {
+    return FolderContext.recoverFromFailure(
+        rename.thenAccept(_ -> {}),
+        error -> {
+          pendingMoves.remove(step.move().chain().getNode());
+          report.skipPath(step.path(), Errors.describeError(error));
+        });
   }
 
   private CompletableFuture<Boolean> finishRound(CompletableFuture<Void> renames) {
@@ -224,13 +296,9 @@ final class UndoMoves {
     String name =
         "undo-%08x-%s"
             .formatted(context.environment().random().nextInt(), PathKeys.getName(step.path()));
-    return FolderContext.recoverFromFailure(
-        renameNode(restorations, step, PathKeys.joinPath(PathKeys.getParent(step.path()), name))
-            .thenAccept(_ -> {}),
-        error -> {
-          pendingMoves.remove(node);
-          report.skipPath(step.path(), Errors.describeError(error));
-        });
+    return skipOnFailure(
+        step,
+        renameNode(restorations, step, PathKeys.joinPath(PathKeys.getParent(step.path()), name)));
   }
 
   private CompletableFuture<Void> reportStep(Step step, CompletableFuture<Boolean> isRenamed) {

@@ -22,7 +22,7 @@ final class UndoRenamedFiles {
 
   /** Records that the undo is to restore the deleted {@code version}. */
   void addDeletedVersion(Version version) {
-    if (version.item() instanceof Item.File file) {
+    if (version.item() instanceof Item.File file && file.getFileSize() > 0) {
       deletedHashes.add(file.content().hash());
     }
   }
@@ -34,7 +34,8 @@ final class UndoRenamedFiles {
 
   /** Records that {@code version} does not return to {@code path}, which has {@code problem}. */
   void addBlockedVersion(Version version, String path, String problem) {
-    if (version.item() instanceof Item.File file) {
+    // Empty files are alike without being related.
+    if (version.item() instanceof Item.File file && file.getFileSize() > 0) {
       reasonsByBlockedHash.put(
           file.content().hash(), "its former path '%s' %s".formatted(path, problem));
     }

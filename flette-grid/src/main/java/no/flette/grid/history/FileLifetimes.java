@@ -122,6 +122,10 @@ public final class FileLifetimes {
     return modesByNode.getOrDefault(id, ModeCounts.ZERO).getPermissions().isOwnerOnly();
   }
 
+  public List<FileId> listOwnerOnlyNodes() {
+    return modesByNode.keySet().stream().filter(this::isOwnerOnly).toList();
+  }
+
   /** The later records of a directory of log format 2 have the ID of its path. */
   private ModeCounts getDirectoryModes(FileId id) {
     FileId laterId = id.hasCreationDot() ? FileId.ofLegacyDirectory(id.homePath()) : id;

@@ -63,6 +63,24 @@ final class UndoLinkReader {
       }
       isDirectory = true;
     }
+    addConcurrentRename(change);
+  }
+
+  /**
+   * Without the undone renames, a colleague's rename that has lost to them decides the position.
+   */
+  private void addConcurrentRename(PathChange change) {
+    Move move = movesByNode.get(change.getNode());
+    Link link = change.record().chain().link();
+    if (move != null
+        && change.sourcePath() != null
+        && !change.record().author().equals(device)
+        && change.record().getGuard().isEmpty()
+        && link.moveCount() >= move.firstMoveCount()
+        && Link.MOVE_ORDER.compare(link, move.chain().link()) < 0) {
+      formerChainsByNode.merge(
+          change.getNode(), change.record().chain(), UndoLinkReader::selectLaterChain);
+    }
   }
 
   private void addRestriction(Link link, LiveRecord record) {
@@ -116,6 +134,7 @@ final class UndoLinkReader {
         plan.undoneDots(),
         plan.chosenDots(),
         plan.overwrittenDots(),
+        plan.deletedDots(),
         plan.edits(),
         plan.removals(),
         moves,

@@ -17,12 +17,14 @@ import org.jspecify.annotations.Nullable;
  * @param chosenDots those of their versions that a colleague has chosen in a conflict, which stay
  * @param overwrittenDots the former versions that a colleague has saved over, and that a concurrent
  *     KEEP shows if that save is gone
+ * @param deletedDots the versions of the renamed nodes that a colleague has deleted
  * @param locations for each node in their chains and sources, where it belongs if no path shows it
  */
 public record UndoPlan(
     DotSet undoneDots,
     DotSet chosenDots,
     DotSet overwrittenDots,
+    DotSet deletedDots,
     List<Edit> edits,
     List<Removal> removals,
     List<Move> moves,

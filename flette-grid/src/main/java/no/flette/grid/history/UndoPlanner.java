@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Reduces one device's actions to their net effect on names and positions. Pure. */
 final class UndoPlanner {
-  private record Rename(String sourcePath, String targetPath) {}
+  private record Rename(FileId directory, String sourcePath, String targetPath) {}
 
   private final Set<Rename> directoryRenames = new HashSet<>();
 
@@ -42,12 +42,14 @@ final class UndoPlanner {
     UndoPlanner planner = new UndoPlanner();
     for (DeviceAction action : actions) {
       if (action.isDirectory() && action.sourcePath() != null) {
-        planner.directoryRenames.add(new Rename(action.sourcePath(), action.chain().getPath()));
+        planner.directoryRenames.add(
+            new Rename(action.getNode(), action.sourcePath(), action.chain().getPath()));
       }
     }
     actions.forEach(planner::addAction);
     return new UndoPlan(
         DotSet.ofDots(actions.stream().map(DeviceAction::dot).toList()),
+        DotSet.EMPTY,
         DotSet.EMPTY,
         DotSet.EMPTY,
         List.of(),
@@ -60,8 +62,7 @@ final class UndoPlanner {
 
     Move move = moves.get(action.getNode());
     boolean isRename =
-        action.sourcePath() != null
-            && !followsAncestor(action.sourcePath(), action.chain().getPath());
+        action.sourcePath() != null && !followsAncestor(action.sourcePath(), action.chain());
     if (move != null && !isConsecutive(move.chain().link(), action.chain().link(), isRename)) {
       moves.remove(action.getNode());
     }
@@ -90,14 +91,17 @@ final class UndoPlanner {
         : next.moveId() == previous.moveId();
   }
 
-  private boolean followsAncestor(String sourcePath, String targetPath) {
-    if (sourcePath.isEmpty()
-        || !PathKeys.getName(sourcePath).equals(PathKeys.getName(targetPath))) {
+  private boolean followsAncestor(String sourcePath, Chain target) {
+    Chain parent = target.parent();
+    if (parent == null
+        || sourcePath.isEmpty()
+        || !PathKeys.getName(sourcePath).equals(target.link().name())) {
       return false;
     }
-    Rename parents = new Rename(PathKeys.getParent(sourcePath), PathKeys.getParent(targetPath));
-    return directoryRenames.contains(parents)
-        || followsAncestor(parents.sourcePath(), parents.targetPath());
+    String sourceDirectory = PathKeys.getParent(sourcePath);
+    return directoryRenames.contains(
+            new Rename(parent.getNode(), sourceDirectory, parent.getPath()))
+        || followsAncestor(sourceDirectory, parent);
   }
 
   private void addRename(DeviceAction action, String sourcePath) {

@@ -41,6 +41,8 @@ final class UndoVersionGraph {
   private final Map<Dot, Set<Dot>> keepsByVersion = new HashMap<>();
   private final Set<Dot> overwrittenDots = new HashSet<>();
   private final Set<Dot> restoredDots = new HashSet<>();
+  private final Set<Dot> deletedDots = new HashSet<>();
+  private final Set<FileId> renamedNodes = new HashSet<>();
 
   /** The undone versions for which a colleague has removed another version of a conflict. */
   private final Set<Dot> chosenDots = new HashSet<>();
@@ -53,6 +55,9 @@ final class UndoVersionGraph {
       lastChains.put(action.getNode(), action.chain());
       if (action.kind() != DeviceAction.Kind.KEEP) {
         lastWritesByNode.put(action.getNode(), action.dot());
+      }
+      if (action.sourcePath() != null) {
+        renamedNodes.add(action.getNode());
       }
       if (action.isSave()) {
         savesByDot.put(action.dot(), action);
@@ -104,6 +109,7 @@ final class UndoVersionGraph {
         undoneDots,
         DotSet.ofDots(chosenDots),
         DotSet.ofDots(overwrittenDots),
+        DotSet.ofDots(deletedDots),
         List.copyOf(editsByNode.values()),
         removals,
         plan.moves(),
@@ -123,6 +129,9 @@ final class UndoVersionGraph {
     if (record.change() instanceof Change.Keep keep
         && savesByDot.containsKey(keep.version().dot())) {
       chosenDots.add(keep.version().dot());
+    }
+    if (record.isDelete() && renamedNodes.contains(record.getNode())) {
+      deletedDots.addAll(record.predecessors().listDots());
     }
     for (Dot dot : record.predecessors().listDots()) {
       if (!isRelevant(dot)) {

@@ -17,6 +17,7 @@ import no.flette.core.CopyNames;
 import no.flette.core.PathKeys;
 import no.flette.device.history.HistoryApi;
 import no.flette.device.history.HistoryApi.RestoreStatus;
+import no.flette.device.history.UndoStatus;
 import no.flette.platform.fs.FileStat;
 import no.flette.server.config.ServerConfig;
 import org.junit.jupiter.api.BeforeEach;
@@ -42,17 +43,14 @@ class RestoreModelTest extends BaseMilestoneScenarioTest {
   @ParameterizedTest
   @MethodSource("no.flette.testkit.scenario.UndoModelTest#listSeeds")
   void restoreGivesTheRecordedTreeOrNamesEachDifference(long seed) throws IOException {
-    random = new SplittableRandom(seed);
-    writeFiles(
-        alpha,
-        Map.of("a.dwg", "a", "b.dwg", "b", "D/a.dwg", "da", "D/b.dwg", "db", "E/a.dwg", "ea"));
-    runActions(6);
+    writeFirstTree(seed);
+
     createMilestone(alpha, "", "issued", YEAR);
     long timeMillis = markTime().timeMillis();
     Map<String, String> recorded = alpha.readAllTexts();
     Map<String, FileStat> recordedEntries = alpha.listEntries();
     commands.add("MARK");
-    runActions(14);
+    runActions(14, true);
     Set<String> survivors = new TreeSet<>(alpha.readAllTexts().values());
     survivors.retainAll(recorded.values());
     if (random.nextInt(3) == 0) {
@@ -96,11 +94,52 @@ class RestoreModelTest extends BaseMilestoneScenarioTest {
     }
   }
 
+  @ParameterizedTest
+  @MethodSource("no.flette.testkit.scenario.UndoModelTest#listSeeds")
+  void undoLosesNoTextOfOthersAndRevertsASingleWriter(long seed) throws IOException {
+    writeFirstTree(seed);
+    long timeMillis = markTime().timeMillis();
+    Map<String, String> recorded = alpha.readAllTexts();
+    commands.add("MARK");
+    boolean hasColleague = random.nextBoolean();
+    runActions(14, hasColleague);
+    Set<String> survivors = new TreeSet<>(alpha.readAllTexts().values());
+    survivors.removeIf(text ->
+        !recorded.containsValue(text)
+            && commands.stream()
+                .noneMatch(
+                    command -> command.startsWith("beta write") && command.endsWith(" " + text)));
+
+    UndoStatus preview = undoGamma(alpha, timeMillis, true);
+    UndoStatus status = undoGamma(alpha, timeMillis, false);
+
+    cluster.awaitSynced();
+    String description =
+        "%s\n%s\n%s".formatted(String.join("; ", commands), preview.paths(), status.paths());
+    assertThat(beta.readAllTexts().values()).as("%s", description).containsAll(survivors);
+    if (!hasColleague) {
+      assertThat(preview.counts().skipped() > 0)
+          .as("%s", description)
+          .isEqualTo(status.counts().skipped() > 0);
+      assertThat(status.counts().skipped() > 0 || beta.readAllTexts().equals(recorded))
+          .as("%s in %s", description, beta.readAllTexts())
+          .isTrue();
+    }
+  }
+
+  private void writeFirstTree(long seed) throws IOException {
+    random = new SplittableRandom(seed);
+    writeFiles(
+        alpha,
+        Map.of("a.dwg", "a", "b.dwg", "b", "D/a.dwg", "da", "D/b.dwg", "db", "E/a.dwg", "ea"));
+    runActions(6, true);
+  }
+
   private static List<String> listSkippedPaths(RestoreStatus status) {
     return status.skipped().stream().map(HistoryApi.SkippedPath::path).sorted().toList();
   }
 
-  private void runActions(int count) throws IOException {
+  private void runActions(int count, boolean hasColleague) throws IOException {
     for (int index = 0; index < count; index++) {
       Map<String, FileStat> entries = alpha.listEntries();
       List<String> paths = List.copyOf(entries.keySet());
@@ -131,7 +170,10 @@ class RestoreModelTest extends BaseMilestoneScenarioTest {
                 isRelated ? "" : createMove(source, target, entries.containsKey(target), files);
           };
       if (!command.isEmpty()) {
-        commands.add(random.nextBoolean() ? command : "beta " + command.replace("; ", "; beta "));
+        commands.add(
+            !hasColleague || random.nextBoolean()
+                ? command
+                : "beta " + command.replace("; ", "; beta "));
         runCommands(commands.getLast());
       }
     }

@@ -154,7 +154,11 @@ class RestorePlanScenarioTest extends BaseMilestoneScenarioTest {
     "restrict A/a.dwg; rm A/a.dwg, time, A/a.dwg",
     "restrict A/a.dwg; mv A/a.dwg A/z.dwg, time, A/a.dwg",
     "restrict A/a.dwg; mv A/a.dwg A/z.dwg, milestone, A/a.dwg",
-    "restrict B; mv B C, time, B"
+    "restrict B; mv B C, time, B",
+    "restrict A/a.dwg; rm A/a.dwg, milestone, A/a.dwg",
+    "restrict B; rm B, milestone, B",
+    "mv A/a.dwg A/a.old; restrict A/a.old, time, A/a.dwg",
+    "mv A/a.dwg A/a.old; restrict A/a.old, milestone, A/a.dwg"
   })
   void restoredEntryKeepsALaterRestriction(String commands, String kind, String path)
       throws IOException {
@@ -169,6 +173,22 @@ class RestorePlanScenarioTest extends BaseMilestoneScenarioTest {
 
     assertEverywhere(FILES);
     assertOwnerOnly(beta.listEntries(), path);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void fileThatTheMilestoneLacksIsNotNew(boolean isExpired) throws IOException {
+    if (isExpired) {
+      startGrid(1, SERVER_COUNT, RETENTION, ServerConfig.DEFAULT);
+    }
+    runCommands("write A/a.dwg a; write A/fees.xlsx fees; write .fletteignore *.xlsx");
+    createMilestone(gamma, "A", "issued", YEAR);
+    runCommands("write .fletteignore *.log; write A/n.dwg new");
+    runFor(COLLECTION_SECONDS);
+
+    restorePath(alpha, "A", MILESTONE);
+
+    assertEverywhere(Map.of(".fletteignore", "*.log", "A/a.dwg", "a", "A/fees.xlsx", "fees"));
   }
 
   @Test

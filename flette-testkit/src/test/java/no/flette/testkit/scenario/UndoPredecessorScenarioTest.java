@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import no.flette.device.history.UndoStatus;
+import no.flette.testkit.ExpectedFailure;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -72,6 +73,57 @@ class UndoPredecessorScenarioTest extends BaseHistoryScenarioTest {
     assertThat(beta.readAllTexts()).isEqualTo(before);
   }
 
+  /** The second rename of {@code gamma} makes it win. */
+  @ParameterizedTest
+  @CsvSource({
+    "pause; beta mv a.dwg b.dwg; mv a.dwg x.dwg; mv x.dwg y.dwg; resume, b.dwg, D/d.dwg",
+    "pause; beta mv D E; mv D X; mv X Y; resume, a.dwg, E/d.dwg"
+  })
+  void concurrentRenameOfAColleagueTakesEffect(String commands, String firstPath, String secondPath)
+      throws IOException {
+    undoCommands(null, commands);
+
+    assertEverywhere(Map.of(firstPath, "a", secondPath, "d"));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"a.dwg, b.dwg", "D, E"})
+  void listsWhatOnlyTheRenameHasKeptFromADelete(String path, String target) throws IOException {
+    UndoStatus status =
+        undoCommands(null, "pause; beta rm %s; mv %s %s; resume".formatted(path, path, target));
+
+    assertThat(status.paths())
+        .filteredOn(outcome -> outcome.outcome() == UndoStatus.Outcome.CHANGED_SINCE)
+        .extracting(UndoStatus.PathOutcome::path)
+        .containsExactly(path);
+    assertEverywhere(Map.of("a.dwg", "a", "D/d.dwg", "d"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "mv D E; write D/n.dwg x; mv a.dwg D/a.dwg",
+        "write E/e.dwg x; mv D/d.dwg E/d.dwg; mv E F; mv D E"
+      })
+  void revertsRenamesThatReuseNames(String commands) throws IOException {
+    undoCommands(null, commands);
+
+    assertEverywhere(Map.of("a.dwg", "a", "D/d.dwg", "d"));
+  }
+
+  @Test
+  void emptyFilesAreUnrelated() throws IOException {
+    undoCommands("write empty ", "write a.dwg ; rm empty; beta write empty y");
+
+    assertEverywhere(Map.of("a.dwg", "a", "D/d.dwg", "d", "empty", "y"));
+  }
+
+  @Test
+  @ExpectedFailure(messagePart = "is now a file")
+  void dryRunKnowsTheTargetsOfItsRenames() throws IOException {
+    undoCommands(null, "rm D; beta write D y; mv D E");
+  }
+
   /** An import and single saves are in two replicas, whose dots do not show their order. */
   @Test
   void followsVersionsAcrossLanes() throws IOException {
@@ -110,6 +162,18 @@ class UndoPredecessorScenarioTest extends BaseHistoryScenarioTest {
     assertThat(undoAfterDryRun(sinceMillis).counts().skipped()).isOne();
 
     assertThat(alpha.listEntries()).containsKey("b.dwg");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"a.dwl", "D/d.dwl"})
+  void exchangeWithAnOpenDocumentLeavesNoTemporaryName(String lockPath) throws IOException {
+    long sinceMillis = runHistory(null, "mv a.dwg t.dwg; mv D/d.dwg a.dwg; mv t.dwg D/d.dwg");
+    alpha.writeText(lockPath, "lock");
+
+    assertThat(undoAfterDryRun(sinceMillis).counts().skipped()).isEqualTo(2);
+
+    cluster.awaitSynced();
+    assertThat(beta.readAllTexts()).isEqualTo(Map.of("a.dwg", "d", "D/d.dwg", "a"));
   }
 
   @Test
