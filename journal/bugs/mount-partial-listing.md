@@ -11,6 +11,9 @@ a minute. That covers renames in the working copy too. A rename that has taken e
 
 **Rejected.** Waiting for the suspension of the looked-up path itself: a backup rename's old name would stay vacant for 1 s, and the save would become a new file.
 
+**Wrong guess.** The first fix waited for the directory's own entry, which a colleague's rename makes final before its children. A listing then had 11 of 300 files.
+It now waits for the last possible child, which `#listingIsWholeWhileAColleaguesRenameIsMerged` tests.
+
 **Cost.** One `stat` on a worker per lookup of an absent path. Not measured.
 
 **Tests.** `AbsentEntriesScenarioTest#listingWaitsForTheCaptureOfARename`; the script.

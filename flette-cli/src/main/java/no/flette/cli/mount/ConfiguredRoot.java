@@ -25,8 +25,12 @@ final class ConfiguredRoot {
   synchronized void requireCurrent() throws IOException {
     FileStatus status = FileStatus.readStatus(home.getConfigFile(NodeKind.DEVICE));
     if (status == null || !status.equals(checkedStatus)) {
-      isCurrent =
-          root.equals(DeviceSettings.readSettings(home).rootsByFolderName().get(folderName));
+      try {
+        isCurrent =
+            root.equals(DeviceSettings.readSettings(home).rootsByFolderName().get(folderName));
+      } catch (IOException _) {
+        // The daemon also keeps its settings while the file is invalid.
+      }
       checkedStatus = status;
     }
     if (!isCurrent) {

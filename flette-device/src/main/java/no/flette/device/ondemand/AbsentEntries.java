@@ -82,7 +82,7 @@ public final class AbsentEntries {
   public CompletableFuture<Listing> listChildren(String directory, String cursor) {
     return stableDirectories.readWhenStable(
         directory,
-        directory,
+        getLastChildPath(directory),
         () -> {
           List<Entry> children = index.listChildren(directory, cursor, PAGE_ROW_COUNT);
           return new Listing(
@@ -99,7 +99,8 @@ public final class AbsentEntries {
           && !index.getMetadata().isRebuilding()
     };
     return stableDirectories
-        .readWhenStable(source, source, () -> new Subtrees(context.getScheduler(), index))
+        .readWhenStable(
+            source, getLastChildPath(source), () -> new Subtrees(context.getScheduler(), index))
         .thenCompose(subtrees ->
             subtrees.visitLiveEntries(
                 source,
@@ -128,6 +129,11 @@ public final class AbsentEntries {
             .map(Entry::path)
             .findFirst()
             .orElse(path);
+  }
+
+  /** A move is projected in the order of the paths, so a directory is final before its children. */
+  private static String getLastChildPath(String directory) {
+    return PathKeys.joinPath(directory, Character.toString(Character.MAX_CODE_POINT));
   }
 
   private Lookup lookUpPath(String path) {

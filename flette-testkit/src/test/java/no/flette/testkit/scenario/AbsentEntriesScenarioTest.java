@@ -4,12 +4,16 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
 import no.flette.device.ondemand.AbsentEntries.AbsentEntry;
 import no.flette.device.ondemand.AbsentEntries.RenameCheck;
 import no.flette.device.ondemand.OnDemandFiles;
 import no.flette.platform.Futures;
+import no.flette.platform.Scheduler;
 import no.flette.testkit.simulator.SimulatedCluster;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -134,6 +138,32 @@ class AbsentEntriesScenarioTest extends BaseOnDemandScenarioTest {
           .isTrue();
       syncAfterDelay();
     }
+  }
+
+  @Test
+  void listingIsWholeWhileAColleaguesRenameIsMerged() throws IOException {
+    for (int index = 0; index < 1500; index++) {
+      alpha.writeText("big/%d/%d".formatted(index % 5, index), "text");
+    }
+    syncAfterDelay();
+    runFor(30);
+    OnDemandFiles files = beta.getProgram().getOnDemandFiles(SimulatedCluster.FOLDER);
+    Set<Integer> sizes = new TreeSet<>();
+    Scheduler scheduler = beta.getEnvironment().scheduler();
+    alpha.getDisk().renamePath("big", "moved");
+    runFor(1);
+
+    for (int micros = 0; micros < 500_000; micros += 100) {
+      for (String directory : List.of("big/0", "moved/0", "moved/4")) {
+        scheduler.execute(() ->
+            scheduler.observeFuture(
+                files.getAbsentEntries().listChildren(directory, ""),
+                page -> sizes.add(page.entries().size())));
+      }
+      cluster.getWorld().runFor(Duration.ofNanos(100_000));
+    }
+
+    assertThat(sizes).containsOnly(0, 300);
   }
 
   private boolean isFolderRunning() {
