@@ -7,8 +7,11 @@ archive, with exit code 0 and no warning.
 
 **Cause.** An archive counted as the tree of every later time without a complete run.
 
-**Fix.** If a later archive follows with no complete run, the time in between needs `--allow-partial`.
+**Fix.** If an archive of another retirement follows with no complete run, the time in between needs `--allow-partial`.
 
-**Cost.** That also applies between two archives of a folder that was never reopened, which a backup cannot tell apart.
+**Attempts.** The first fix also refused between two archives of a folder that was never reopened
+(`regressions/files/backup_restore_invents_gap_between_archives.py`, by an independent tester, a model).
+
+**Cost.** The optional `MilestoneLabel.retirement_millis`. Between archives without it, a reopening is assumed.
 
 **Tests.** `ArchiveCommandTest.earlierArchiveDoesNotCoverAnInterruptedArchiving`.

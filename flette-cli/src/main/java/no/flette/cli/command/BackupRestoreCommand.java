@@ -108,7 +108,7 @@ final class BackupRestoreCommand extends BackupReadCommand {
     if (archive == null) {
       return null;
     }
-    checkGap(milestones.findGap(archive, timeMillis));
+    checkGap(milestones.findGap(timeMillis));
     return archive.id();
   }
 

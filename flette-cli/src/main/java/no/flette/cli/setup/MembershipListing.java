@@ -42,7 +42,8 @@ public record MembershipListing(
   /**
    * A folder with the names of its read-write and its read-only devices.
    *
-   * @param hasArchive whether an archived folder's archive is kept; null if no server was reached
+   * @param hasArchive whether an archived folder's archive is kept; null unless most servers were
+   *     reached
    */
   public record Folder(
       String name,
@@ -60,7 +61,10 @@ public record MembershipListing(
   public static MembershipListing createListing(AdminSession session) throws IOException {
     Membership membership = session.getMembership();
     List<ServerInfo> reached = session.getLastExchange().reachedServers();
-    AdminMilestones milestones = reached.isEmpty() ? null : session.openMilestones();
+    AdminMilestones milestones =
+        (reached.isEmpty() || !session.getLastExchange().hasMajority())
+            ? null
+            : session.openMilestones();
     List<Folder> folders = new ArrayList<>();
     for (FolderAccess folder : session.getAdministrator().listFolders(membership)) {
       Boolean hasArchive =

@@ -93,6 +93,11 @@ public final class PathFilter {
     return new PathFilter(Selection.ALL, true, files, false);
   }
 
+  /** Returns the filter of the shared rules alone, without this device's withheld paths. */
+  public PathFilter toSharedRules() {
+    return ofIgnoreFiles(ignoreFiles);
+  }
+
   public boolean hasOnlyDefaults() {
     return ignoreFiles.isEmpty() && withheldPaths.isEmpty() && selection.isAll();
   }

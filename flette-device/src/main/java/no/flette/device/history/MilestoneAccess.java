@@ -126,6 +126,7 @@ public final class MilestoneAccess {
   static CompletableFuture<Void> restoreBatches(
       Scheduler scheduler, RestoreRun run, MilestoneReader reader, String path) {
     NavigableMap<String, List<Version>> versionsByPath = new TreeMap<>();
+    reader.setIgnoredPathListener(run::keepPath);
     return AsyncLoop.repeatStep(
         scheduler,
         () ->

@@ -43,7 +43,7 @@ public record MilestoneCapture(
         Futures.composeCancellable(
             Futures.composeCancellable(scope, _ -> awaitMerged(path)), _ -> readKnowledge(path)),
         knowledge -> {
-          PathFilter filter = context.filter();
+          PathFilter filter = context.filter().toSharedRules();
           return milestones.createMilestone(
               normalizedName,
               scope.resultNow(),
@@ -78,10 +78,18 @@ public record MilestoneCapture(
   private CompletableFuture<DotSet> readKnowledge(String path) {
     if (!path.isEmpty()
         && (!context.index().getEntry(path).isLive()
-            || context.filter().classifyEntry(context.index().getEntry(path))
+            || context.filter().toSharedRules().classifyEntry(context.index().getEntry(path))
                 == PathFilter.Verdict.IGNORED)) {
       return failedFuture(
           new IOException("the folder has no synced file or directory at '%s'".formatted(path)));
+    }
+    if (context.filter().getProblem().isPresent() || context.filter().isAwaitingRules()) {
+      return failedFuture(
+          new IOException(
+              context
+                  .filter()
+                  .getProblem()
+                  .orElse("the current ignore rules have not arrived yet")));
     }
     DotSet knowledge = context.index().getKnowledge();
     return context

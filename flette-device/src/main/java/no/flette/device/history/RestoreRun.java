@@ -175,6 +175,13 @@ final class RestoreRun implements HistoryApi.Restore {
     return startPaths(versionsByPath);
   }
 
+  /** Records that {@code path} and its ancestors are not new, although nothing is written there. */
+  void keepPath(String path) {
+    for (String kept = path; !kept.isEmpty(); kept = PathKeys.getParent(kept)) {
+      targetListener.accept(kept);
+    }
+  }
+
   private CompletableFuture<Void> startPaths(NavigableMap<String, List<Version>> versionsByPath) {
     remaining = versionsByPath;
     pageDone = new CompletableFuture<>();

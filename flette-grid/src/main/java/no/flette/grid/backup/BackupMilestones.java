@@ -2,13 +2,13 @@ package no.flette.grid.backup;
 
 import java.io.IOException;
 import java.time.Instant;
-import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import no.flette.grid.milestone.Milestone;
 import no.flette.grid.milestone.MilestoneReader;
@@ -22,35 +22,47 @@ public record BackupMilestones(BackupCatalog catalog) {
    * Returns the newest archive up to {@code timeMillis} that follows every complete run. No run can
    * read an archived folder's log, so only that archive has the last changes.
    */
-  public Optional<Milestone> findFinalArchive(long timeMillis) throws IOException {
-    List<Milestone> archives = new ArrayList<>();
-    for (BackupCatalog.MilestoneCopy copy : catalog.milestonesById.values()) {
-      long archiveMillis = copy.pages().checkpoint().timeMillis();
-      if (copy.pages().checkpoint().device().equals(Checkpoints.ADMINISTRATOR_NAME)
-          && archiveMillis <= timeMillis
-          && catalog.runs.stream()
-              .allMatch(run -> run.isPartial() || run.timeMillis() < archiveMillis)) {
-        archives.add(
-            Milestone.describeMilestone(copy.pages().checkpoint(), copy.label(), null, null));
-      }
-    }
-    return archives.stream().max(Comparator.comparingLong(Milestone::timeMillis));
+  public Optional<Milestone> findFinalArchive(long timeMillis) {
+    return Optional.ofNullable(indexFinalArchives().floorEntry(timeMillis))
+        .map(entry -> describeCopy(entry.getValue()));
   }
 
   /**
-   * Returns why {@code archive} may not be the tree of {@code timeMillis}: the folder was archived
-   * again later, and no run has its changes in between.
+   * Returns why that archive may not be the tree of {@code timeMillis}: the folder was reopened
+   * before its next archive, and no run has the changes in between.
    */
-  public Optional<String> findGap(Milestone archive, long timeMillis) throws IOException {
-    return findFinalArchive(Long.MAX_VALUE)
-        .filter(last -> timeMillis > archive.timeMillis() && !last.id().equals(archive.id()))
-        .map(last ->
-            "the backup lacks the changes between the archives %s of %s and %s of %s"
+  public Optional<String> findGap(long timeMillis) {
+    NavigableMap<Long, BackupCatalog.MilestoneCopy> archives = indexFinalArchives();
+    Map.Entry<Long, BackupCatalog.MilestoneCopy> previous = archives.floorEntry(timeMillis);
+    Map.Entry<Long, BackupCatalog.MilestoneCopy> next = archives.higherEntry(timeMillis);
+    if (previous == null || next == null || previous.getKey() == timeMillis) {
+      return Optional.empty();
+    }
+    long retirementMillis = previous.getValue().label().getRetirementMillis();
+    return retirementMillis != 0
+            && retirementMillis == next.getValue().label().getRetirementMillis()
+        ? Optional.empty()
+        : Optional.of(
+            "the backup lacks the changes between the archives of %s and %s"
                 .formatted(
-                    archive.id(),
-                    Instant.ofEpochMilli(archive.timeMillis()),
-                    last.id(),
-                    Instant.ofEpochMilli(last.timeMillis())));
+                    Instant.ofEpochMilli(previous.getKey()), Instant.ofEpochMilli(next.getKey())));
+  }
+
+  private NavigableMap<Long, BackupCatalog.MilestoneCopy> indexFinalArchives() {
+    NavigableMap<Long, BackupCatalog.MilestoneCopy> archivesByTime = new TreeMap<>();
+    for (BackupCatalog.MilestoneCopy copy : catalog.milestonesById.values()) {
+      long archiveMillis = copy.pages().checkpoint().timeMillis();
+      if (copy.pages().checkpoint().device().equals(Checkpoints.ADMINISTRATOR_NAME)
+          && catalog.runs.stream()
+              .allMatch(run -> run.isPartial() || run.timeMillis() < archiveMillis)) {
+        archivesByTime.put(archiveMillis, copy);
+      }
+    }
+    return archivesByTime;
+  }
+
+  private static Milestone describeCopy(BackupCatalog.MilestoneCopy copy) {
+    return Milestone.describeMilestone(copy.pages().checkpoint(), copy.label(), null, null);
   }
 
   /** Opens the subtree at {@code path} of the milestone with the name or ID {@code selector}. */
@@ -58,8 +70,7 @@ public record BackupMilestones(BackupCatalog catalog) {
       Scheduler scheduler, String selector, String path) throws IOException {
     Map<Milestone, BackupCatalog.MilestoneCopy> copies = new LinkedHashMap<>();
     for (BackupCatalog.MilestoneCopy copy : catalog.milestonesById.values()) {
-      copies.put(
-          Milestone.describeMilestone(copy.pages().checkpoint(), copy.label(), null, null), copy);
+      copies.put(describeCopy(copy), copy);
     }
     List<Milestone> candidates =
         copies.keySet().stream().filter(milestone -> milestone.overlapsPath(path)).toList();

@@ -10,6 +10,7 @@ import java.util.NavigableMap;
 import java.util.Queue;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.function.IntFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -62,6 +63,7 @@ public final class MilestoneReader {
   private final Query query;
   private final IntFunction<CompletableFuture<List<CheckpointEntry>>> readPage;
   private final Queue<Integer> pageIndexes;
+  private Consumer<String> ignoredPathListener = _ -> {};
   private final NavigableMap<String, List<Version>> bufferedVersions = new TreeMap<>(INDEX_ORDER);
 
   public MilestoneReader(
@@ -120,11 +122,19 @@ public final class MilestoneReader {
         });
   }
 
+  /** Sets what receives the paths that existed but were ignored. No batch has them. */
+  public void setIgnoredPathListener(Consumer<String> listener) {
+    ignoredPathListener = listener;
+  }
+
   public boolean hasUnreadPages() {
     return !pageIndexes.isEmpty();
   }
 
   private void addEntry(CheckpointEntry entry) {
+    if (entry.state().live().isEmpty()) {
+      ignoredPathListener.accept(entry.path());
+    }
     for (LiveRecord record : entry.state().live()) {
       Version version = record.findVersion();
       if (version != null) {

@@ -78,7 +78,13 @@ final class MilestoneUpload {
         keepDuration.toSeconds(),
         1,
         Checkpoints.MAX_KEEP_DURATION.toSeconds());
-    label.setName(Milestone.normalizeName(name));
+    label
+        .setName(Milestone.normalizeName(name))
+        .setRetirementMillis(
+            context
+                .permissions()
+                .getMembership()
+                .getRetirementMillis(context.permissions().getFolderId()));
     this.context = context;
     this.isIgnored = isIgnored;
     this.environment = context.pool().getEnvironment();
@@ -107,7 +113,7 @@ final class MilestoneUpload {
             () -> {
               versionsByPath.forEach(
                   (path, versions) -> versions.removeIf(version -> isIgnored.test(path, version)));
-              versionsByPath.values().removeIf(List::isEmpty);
+
               return sortPaths(versionsByPath);
             })
         .thenCompose(
@@ -123,6 +129,7 @@ final class MilestoneUpload {
     versionsByPath.forEach((path, versions) -> {
       String next = versionsByPath.ceilingKey(path + "/");
       if (next != null
+          && !versions.isEmpty()
           && PathKeys.isWithin(next, path)
           && versions.stream().noneMatch(version -> version.item() instanceof Item.Directory)) {
         versions.add(

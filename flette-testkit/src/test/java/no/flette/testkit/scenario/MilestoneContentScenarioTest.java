@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
 import java.util.Map;
+import no.flette.device.history.HistoryApi;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -34,5 +35,38 @@ class MilestoneContentScenarioTest extends BaseMilestoneScenarioTest {
     assertThat(readMilestone(alpha, "set", "permit")).containsOnlyKeys("plan");
     assertThatThrownBy(() -> createMilestone(alpha, "set/cache", "cache", YEAR))
         .hasMessageContaining("no synced file");
+  }
+
+  @Test
+  void omittedFileIsNotNewOnceItsRuleEnds() throws IOException {
+    Map<String, String> files =
+        Map.of("set/fees", "fees", "set/cache/file", "cache", "set/plan", "plan");
+    writeFiles(alpha, files);
+    writeAndSync(alpha, ".fletteignore", "fees\nfile\n");
+    createMilestone(alpha, "set", "permit", YEAR);
+    writeAndSync(alpha, ".fletteignore", "other\n");
+    writeAndSync(alpha, "set/new", "new");
+    runFor(COLLECTION_SECONDS);
+
+    assertThat(
+            restorePath(alpha, "set", new HistoryApi.MilestoneName("permit", false, true, false))
+                .skipped())
+        .isEmpty();
+
+    cluster.awaitSynced();
+    assertThat(beta.readAllTexts()).containsAllEntriesOf(files).doesNotContainKey("set/new");
+  }
+
+  @Test
+  void hasAColleaguesSaveInADirectoryThatThisDeviceWithholds() throws IOException {
+    writeAndSync(alpha, ".fletteignore", "render/\n");
+    writeFiles(alpha, Map.of("set/render/draft", "draft", "set/plan", "plan"));
+    alpha.getDisk().deleteFile(".fletteignore");
+    cluster.awaitSynced();
+    writeAndSync(beta, "set/render/final", "final");
+
+    createMilestone(alpha, "set", "permit", YEAR);
+
+    assertThat(readMilestone(beta, "set", "permit")).containsOnlyKeys("plan", "render/final");
   }
 }

@@ -55,12 +55,17 @@ class ArchiveCommandTest extends SharedGridTest {
 
     grid.runAdmin("archive-folder", folder, "--keep", "1y");
     assertThat(grid.runAdmin("list")).doesNotContain("it has no archive");
+    String closedTime = Instant.now().toString();
+    grid.runAdmin("archive-folder", folder, "--keep", "2y");
     grid.runCommand(OWNER, "backup", "run", backup);
     String output = directory.resolve("output").toString();
     assertFailure(
         grid.tryRun(
             OWNER, "backup", "restore", backup, folder, "--at", reopenedTime, "--output", output),
         "lacks the changes between the archives");
+    grid.runCommand(
+        OWNER, "backup", "restore", backup, folder, "--at", closedTime, "--output", output);
+    assertThat(Path.of(output, "plan.txt")).hasContent("final");
     grid.runAdmin("purge-folder", folder, "--force");
   }
 
