@@ -8,6 +8,9 @@ to make room. The delete is never published, so the space never returns. 045537e
 **Cause.** The refused saves and the operations that depend on them take all 65,536 slots of the `UnitBacklog`, which admits in capture order.
 `hasFreeSlot` allows for blocked units only: neither for those that full servers have deferred, nor for their dependents.
 
-**Fix.** Open.
+**Fix.** The backlog, a fix for [the heap](offline-renames-exhaust-heap.md), had caused this. While a folder that can write has refused or blocked units, and less than a segment's worth
+of others in progress, units are admitted beyond the limit. Those that must wait keep their rows in the index.
 
-**Tests.** `full_grid_backlog_blocks_deletes.py`.
+**Cost.** In that state, each operation also has its edges in memory.
+
+**Tests.** `FullGridScenarioTest#deletePassesMoreRefusedSavesThanTheQueueSchedules`, `full_grid_backlog_blocks_deletes.py`.

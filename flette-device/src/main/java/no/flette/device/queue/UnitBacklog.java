@@ -52,6 +52,13 @@ final class UnitBacklog {
     return null;
   }
 
+  /** Evicts the rows of a {@code unit} that has its slot only because of a stall. */
+  void trimUnit(Unit unit) {
+    if (slots.isExhausted() && states.isStalled()) {
+      unit.entries.forEach(QueueEntry::evictRow);
+    }
+  }
+
   void releaseSlot(Unit unit) {
     if (unit.hasSlot) {
       unit.hasSlot = false;
@@ -69,8 +76,8 @@ final class UnitBacklog {
     slots.addUsage(1);
   }
 
-  /** Blocked units must not stop the changes of other paths. */
+  /** Stalled units must not stop the changes of other paths, such as deletes on a full grid. */
   private boolean hasFreeSlot() {
-    return !slots.isExhausted() || slots.getUsage() <= 2L * states.listBlocked().size();
+    return !slots.isExhausted() || states.isStalled();
   }
 }

@@ -145,7 +145,9 @@ final class UnitScheduler implements SegmentLane.Listener, Outbox.Listener {
       unit.entries.forEach(largeUploads::addEntry);
       states.setState(unit, Unit.State.WAITING);
     }
-    if (backlog.tryAdmitUnit(unit) && scheduleUnit(unit)) {
+    if (!backlog.tryAdmitUnit(unit)) {
+      scheduleAdmissions();
+    } else if (scheduleUnit(unit)) {
       startUnit(unit);
     }
   }
@@ -156,6 +158,7 @@ final class UnitScheduler implements SegmentLane.Listener, Outbox.Listener {
     unit.entries.stream().filter(QueueEntry::isUnsealed).forEach(guardedKeeps::addEntry);
     if (unit.state == Unit.State.WAITING && unit.prerequisiteCount > 0) {
       promotePrerequisites(unit);
+      backlog.trimUnit(unit);
     }
     return unit.state == Unit.State.WAITING && unit.prerequisiteCount == 0;
   }
@@ -383,8 +386,8 @@ final class UnitScheduler implements SegmentLane.Listener, Outbox.Listener {
       withdrawAutomatically(obstructing);
     } else if (error instanceof FileSystemException && unit.failureCount >= BLOCKED_FAILURE_COUNT) {
       states.blockUnit(unit, Errors.describeError(error));
-      scheduleAdmissions();
     }
+    scheduleAdmissions();
   }
 
   @Override
@@ -457,7 +460,6 @@ final class UnitScheduler implements SegmentLane.Listener, Outbox.Listener {
       if (unit.entries.isEmpty()) {
         states.setState(unit, Unit.State.FINISHED);
         backlog.releaseSlot(unit);
-        scheduleAdmissions();
         graph.removeUnit(unit).stream()
             .filter(next -> next.state == Unit.State.WAITING)
             .forEach(units::add);
@@ -472,6 +474,7 @@ final class UnitScheduler implements SegmentLane.Listener, Outbox.Listener {
         }
       }
     }
+    scheduleAdmissions();
   }
 
   private void storeContents(Unit unit) {

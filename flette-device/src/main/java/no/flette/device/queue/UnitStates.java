@@ -4,6 +4,7 @@ import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Collection;
 import java.util.Deque;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -22,6 +23,11 @@ final class UnitStates {
   private final Set<Unit> deferredUnits = new LinkedHashSet<>();
   private final Map<Unit, BlockedPath> blockagesByUnit = new LinkedHashMap<>();
 
+  /** The units that are being published, and that full servers have not refused. */
+  private final Set<Unit> progressingUnits = new HashSet<>();
+
+  private final Set<Unit> refusedUnits = new HashSet<>();
+
   UnitStates(FolderContext context, Consumer<Unit> onTimer) {
     this.context = context;
     this.onTimer = onTimer;
@@ -33,6 +39,13 @@ final class UnitStates {
 
   Collection<BlockedPath> listBlocked() {
     return blockagesByUnit.values();
+  }
+
+  /** Returns whether the scheduled units may all wait for a user, or for space on the servers. */
+  boolean isStalled() {
+    return !(refusedUnits.isEmpty() && blockagesByUnit.isEmpty())
+        && progressingUnits.size() < SealQueue.MAX_RECORD_COUNT
+        && context.log().findWriteProblem().isEmpty();
   }
 
   void deferUnit(Unit unit, @Nullable Duration retryDelay) {
@@ -69,6 +82,13 @@ final class UnitStates {
       deferredUnits.remove(unit);
     }
     unit.state = state;
+    progressingUnits.remove(unit);
+    refusedUnits.remove(unit);
+    if (state != Unit.State.FINISHED && unit.isGridFull) {
+      refusedUnits.add(unit);
+    } else if (state != Unit.State.FINISHED && !unit.isIdle()) {
+      progressingUnits.add(unit);
+    }
     if (blockagesByUnit.containsKey(unit)) {
       unblockUnit(unit);
     }

@@ -10,6 +10,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.concurrent.atomic.AtomicBoolean;
+import no.flette.device.DeviceConfig;
+import no.flette.device.filter.LocklessTypes;
 import no.flette.server.config.ServerConfig;
 import no.flette.simulation.SimulatedDisk;
 import no.flette.testkit.simulator.SimulatedCluster;
@@ -60,6 +62,30 @@ class FullGridScenarioTest {
     assertThat(trySave(bulkWriter, "refused.bin", 150_000)).isFalse();
     assertThat(bulkWriter.getFolderStatus().toString()).contains("the disk is full");
     assertThat(trySave(otherWriter, "plan.dwg", 150_000)).isTrue();
+  }
+
+  @Test
+  void deletePassesMoreRefusedSavesThanTheQueueSchedules() throws IOException {
+    int unitLimit = 40;
+    otherWriter.setConfig(
+        new DeviceConfig(Map.of(), LocklessTypes.DEFAULT, (_, _) -> {}, unitLimit));
+    otherWriter.restartProcess();
+    cluster.awaitSynced();
+    cluster.getServers().forEach(server -> server.getDisk().setUsableBytes(RESERVED_BYTES * 3 / 4));
+    for (int fileIndex = 0; fileIndex < 30; fileIndex++) {
+      otherWriter.writeText("name0/" + fileIndex, "refused " + fileIndex);
+    }
+    for (int number = 0; number < 3; number++) {
+      cluster.getWorld().runFor(Duration.ofSeconds(10));
+      otherWriter.getDisk().renamePath("name" + number, "name" + (number + 1));
+    }
+    cluster.getWorld().runFor(Duration.ofSeconds(10));
+
+    otherWriter.getDisk().deleteFile(paths.getFirst());
+    cluster.getWorld().runFor(Duration.ofSeconds(60));
+
+    assertThat(bulkWriter.getDisk().statPath(paths.getFirst())).isNull();
+    assertThat(bulkWriter.getDisk().statPath("name3/0")).isNull();
   }
 
   @Test
