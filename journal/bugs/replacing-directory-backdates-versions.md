@@ -10,4 +10,4 @@
 
 **Cost.** After a stop, such a move gets the time of the start.
 
-**Tests.** `ReplacingDirectoryTimeScenarioTest`. Its `Old` rows passed before the fix too.
+**Tests.** `ReplacingDirectoryTimeScenarioTest`. Its `Old` rows passed before the fix too, so the script with `nested` is the test of that case.

@@ -15,6 +15,9 @@ renamed only if all its nodes came from the same source. Otherwise the path is s
 
 The same mistake for renames: a colleague's concurrent rename that had lost now decides the position, and a file that only the undone rename kept from a delete is listed.
 
+**Regression,** found by a second model with `undo_hides_damage_in_renamed_file.py`. A colleague's change of the extension is a delete, so the undo removed the device's
+concurrent edit and named no file, although the new name had the damage. Such a file is now listed.
+
 **Rejected on paper.**
 - Counting every delete by a colleague. One that lost to a concurrent rename would make the undo remove a live file. So a KEEP that the delete did not replace cancels it.
 - Asking the context whether the delete was concurrent with the undone save. An offline save has the context of its publication.

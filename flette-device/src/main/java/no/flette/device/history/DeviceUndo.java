@@ -203,6 +203,11 @@ final class DeviceUndo {
     }
     // Without the edit, the file would not exist.
     newNodes.add(node);
+    if (!edit.isCreation()) {
+      // A rename that changes the extension is a delete too, and may have taken the damage along.
+      reasonsByChangedNode.putIfAbsent(
+          node, "another device has deleted or renamed it at the same time");
+    }
     if (entry.view().getPermissions().isOwnerOnly()) {
       entry.getLive().forEach(renamedFiles::addRestriction);
     }

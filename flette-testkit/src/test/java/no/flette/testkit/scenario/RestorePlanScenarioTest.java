@@ -106,24 +106,29 @@ class RestorePlanScenarioTest extends BaseMilestoneScenarioTest {
   void laterConflictIsReported() throws IOException {
     HistoryApi.Source time = markFormerTree();
     runCommands("pause; beta write A/a.dwg y; write A/a.dwg x; resume");
+    String copyText = alpha.readText("A/a.dwg").equals("x") ? "y" : "x";
 
     assertThat(restorePath(alpha, "", time).skipped())
         .extracting(HistoryApi.SkippedPath::path)
         .containsExactly("A/a.dwg");
 
     assertThat(alpha.readText("A/a.dwg")).isEqualTo("a");
+    cluster.awaitSynced();
+    assertThat(beta.readAllTexts().values())
+        .containsExactlyInAnyOrder("a", "b", "c", "d", copyText);
   }
 
   @Test
   void fileInPlaceOfADirectoryIsReported() throws IOException {
     HistoryApi.Source time = markFormerTree();
     runCommands("rm B; write B x");
+    Map<String, String> before = beta.readAllTexts();
 
     RestoreStatus status = restorePath(alpha, "", time);
 
     assertThat(status.skipped()).extracting(HistoryApi.SkippedPath::path).contains("B");
     assertThat(status.restoredCount()).isZero();
-    assertThat(alpha.readText("B")).isEqualTo("x");
+    assertEverywhere(before);
   }
 
   @ParameterizedTest

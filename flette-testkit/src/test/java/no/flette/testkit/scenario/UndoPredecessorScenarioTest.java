@@ -124,6 +124,14 @@ class UndoPredecessorScenarioTest extends BaseHistoryScenarioTest {
     undoCommands(null, "rm D; beta write D y; mv D E");
   }
 
+  @Test
+  void listsADamagedFileThatAColleagueGaveAnotherExtension() throws IOException {
+    UndoStatus status =
+        undoCommands(null, "write a.dwg x; pause; beta mv a.dwg a.dxf; write a.dwg y; resume");
+
+    assertThat(status.counts().changedSince()).isOne();
+  }
+
   /** An import and single saves are in two replicas, whose dots do not show their order. */
   @Test
   void followsVersionsAcrossLanes() throws IOException {
