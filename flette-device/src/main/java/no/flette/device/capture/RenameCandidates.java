@@ -381,10 +381,7 @@ public final class RenameCandidates {
   List<RenameProbe.Source> listDirectorySources(String targetPath, FileStat stat, long nowNanos) {
     DirectoryInodes.Directory known = index.getMoves().inodes().findDirectory(stat.inode());
     if (known != null && index.isLocalDirectory(known.path())) {
-      FileStat before =
-          new FileStat(stat.type(), 0, 0, known.changeNanos(), stat.inode(), false, false)
-              .withGeneration(known.generation());
-      return findSource(known.path(), before).stream().toList();
+      return describeDirectory(known, stat);
     }
     return vanishedDirectories.entrySet().stream()
         .filter(vanished -> nowNanos - vanished.getValue() < MAX_VANISHED_AGE.toNanos())
@@ -393,6 +390,14 @@ public final class RenameCandidates {
         .sorted(orderByLikelihood(targetPath))
         .flatMap(path -> findSource(path, null).stream())
         .toList();
+  }
+
+  /** Describes the indexed directory {@code known}, whose inode is that of {@code stat}. */
+  List<RenameProbe.Source> describeDirectory(DirectoryInodes.Directory known, FileStat stat) {
+    FileStat before =
+        new FileStat(stat.type(), 0, 0, known.changeNanos(), stat.inode(), false, false)
+            .withGeneration(known.generation());
+    return findSource(known.path(), before).stream().toList();
   }
 
   List<RenameProbe.Source> describeSources(List<String> paths) {

@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.HexFormat;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -74,6 +75,10 @@ public final class RenameDetector {
   private final class Rename {
     final String targetPath;
     final @Nullable String diskName;
+
+    /** Where the entry is on disk. It differs from {@code targetPath} only in a detour. */
+    final String foundPath;
+
     final boolean isDirectory;
     final Suspensions.Suspension suspension;
     final DotSet knowledge = index.getKnowledge();
@@ -85,7 +90,7 @@ public final class RenameDetector {
     boolean survivesSave;
 
     /** Cleared once the directory at the old name is known to be another indexed one. */
-    boolean mayBeBundle = true;
+    boolean mayBeBundle;
 
     /** What the last probe has found at the old and at the new name. */
     @Nullable FileStat sourceStat;
@@ -97,17 +102,30 @@ public final class RenameDetector {
 
     Rename(
         String targetPath,
+        String foundPath,
         @Nullable String diskName,
         List<RenameProbe.Source> sources,
         long generation) {
       this.targetPath = targetPath;
+      this.foundPath = foundPath;
+      this.mayBeBundle = !isDetour();
       this.diskName = diskName;
       this.isDirectory = sources.getFirst().stat().type() == FileStat.Type.DIRECTORY;
       this.sources = sources;
       List<String> roots =
-          Stream.concat(sources.stream().map(RenameProbe.Source::path), Stream.of(targetPath))
+          Stream.concat(
+                  sources.stream().map(RenameProbe.Source::path), Stream.of(targetPath, foundPath))
+              .distinct()
               .toList();
       this.suspension = suspensions.suspendRoots(roots, isDirectory, generation);
+    }
+
+    boolean isDetour() {
+      return !foundPath.equals(targetPath);
+    }
+
+    String getFoundDiskPath() {
+      return index.getDiskPath(foundPath, diskName);
     }
   }
 
@@ -178,7 +196,9 @@ public final class RenameDetector {
       RenameProbe.Source source =
           new RenameProbe.Source(
               move.sourcePath(), move.sourcePath(), stat, Snapshot.DIRECTORY_HASH, Map.of(), false);
-      Rename rename = new Rename(move.targetPath(), null, List.of(source), Generations.OLDEST);
+      Rename rename =
+          new Rename(
+              move.targetPath(), move.targetPath(), null, List.of(source), Generations.OLDEST);
 
       awaitIdlePaths(rename, () -> moveRows(rename));
     }
@@ -191,7 +211,8 @@ public final class RenameDetector {
     if (inodes.isReplaced(path, stat)
         && inodes.findDirectory(stat.inode()) != null
         && !suspensions.containsPath(path)
-        && !table.isSwapping(path)) {
+        && !table.isSwapping(path)
+        && !tryStartDetour(path, stat, null, context.getGeneration())) {
       observeDirectory(path, stat);
     }
   }
@@ -289,6 +310,7 @@ public final class RenameDetector {
               && !suspensions.containsPath(sourcePath)) {
             Rename rename =
                 createRename(
+                    path,
                     path,
                     diskName.equals(PathKeys.getName(path)) ? null : diskName,
                     renameCandidates.describeSources(List.of(sourcePath)),
@@ -421,6 +443,9 @@ public final class RenameDetector {
   /** Returns true, and scans {@code path} again later, if the directory may be a renamed one. */
   public boolean claimDirectory(
       String path, FileStat stat, @Nullable String diskName, long generation) {
+    if (tryStartDetour(path, stat, diskName, generation)) {
+      return true;
+    }
     LocalFile row = index.getEntry(path).local();
     if (!(row == null
             || (row.isDirectory() && row.isRemoved() && row.view().isEmpty())
@@ -445,11 +470,62 @@ public final class RenameDetector {
   }
 
   /**
+   * No single rename moves a directory below its own name, or exchanges it with another. Its user
+   * has used a third name, and so does the capture. The scans then find the remaining renames.
+   */
+  private boolean tryStartDetour(
+      String path, FileStat stat, @Nullable String diskName, long generation) {
+    DirectoryInodes.Directory origin = index.getMoves().inodes().findDirectory(stat.inode());
+    if (origin == null
+        || origin.path().equals(path)
+        || findOrigin(stat, path) == null
+        || rejectedDirectories.contains(path)
+        || suspensions.containsPath(path)
+        || context.filter().classifyPath(path, true) == PathFilter.Verdict.IGNORED
+        || !(PathKeys.isWithin(path, origin.path()) || isExchanged(origin.path(), path))) {
+      return false;
+    }
+    String name =
+        "flette-rename-" + HexFormat.of().toHexDigits(context.environment().random().nextInt());
+    String detourPath = PathKeys.joinPath(PathKeys.getParent(origin.path()), name);
+    Rename rename =
+        PathKeys.findProblem(detourPath).isPresent()
+            ? null
+            : createRename(
+                detourPath,
+                path,
+                diskName,
+                renameCandidates.describeDirectory(origin, stat),
+                generation);
+    if (rename != null) {
+      probes.addValue(rename);
+    }
+    return rename != null;
+  }
+
+  /**
+   * Blocking. Returns whether {@code path} has the directory that is indexed at {@code otherPath}.
+   */
+  private boolean isExchanged(String path, String otherPath) {
+    try {
+      FileStat stat =
+          index.isLocalDirectory(otherPath)
+              ? context.getFileSystem().statPath(index.getDiskPath(path))
+              : null;
+      DirectoryInodes.Directory origin = stat == null ? null : findOrigin(stat, path);
+      return origin != null && origin.path().equals(otherPath);
+    } catch (IOException _) {
+      return false; // The scan of that path reports the error.
+    }
+  }
+
+  /**
    * Suspends the paths of a rename, or returns null if none of {@code candidates} can be its
    * source.
    */
   private @Nullable Rename createRename(
       String targetPath,
+      String foundPath,
       @Nullable String diskName,
       List<RenameProbe.Source> candidates,
       long generation) {
@@ -467,7 +543,7 @@ public final class RenameDetector {
         || !context.writeAccess().isContinuousSince(generation)) {
       return null;
     }
-    return new Rename(targetPath, diskName, sources, generation);
+    return new Rename(targetPath, foundPath, diskName, sources, generation);
   }
 
   private boolean startRename(
@@ -476,7 +552,7 @@ public final class RenameDetector {
       @Nullable String diskName,
       List<RenameProbe.Source> candidates,
       long generation) {
-    Rename rename = createRename(targetPath, diskName, candidates, generation);
+    Rename rename = createRename(targetPath, targetPath, diskName, candidates, generation);
     if (rename == null) {
       return false;
     }
@@ -539,10 +615,7 @@ public final class RenameDetector {
   }
 
   private CompletableFuture<Void> probeBatch(List<Rename> renames) {
-    List<String> diskPaths =
-        renames.stream()
-            .map(rename -> index.getDiskPath(rename.targetPath, rename.diskName))
-            .toList();
+    List<String> diskPaths = renames.stream().map(Rename::getFoundDiskPath).toList();
     RenameProbe probe =
         new RenameProbe(
             context.workingCopy(),
@@ -676,7 +749,9 @@ public final class RenameDetector {
   private void rejectRename(Rename rename) {
     SaveTrace.recordStep(context, rename.targetPath, "no rename among " + rename.suspension.roots);
     LocalFile target = index.getEntry(rename.targetPath).local();
-    if (rename.isDirectory
+    if (rename.isDetour()) {
+      rejectedDirectories.add(rename.foundPath);
+    } else if (rename.isDirectory
         && rename.targetStat != null
         && rename.sources.stream()
             .allMatch(source -> index.getEntry(source.path()).getMain() != null)
@@ -712,11 +787,7 @@ public final class RenameDetector {
     SuccessorRows successorRows =
         successor == null
             ? null
-            : new SuccessorRows(
-                context,
-                move.sourcePath(),
-                index.getDiskPath(rename.targetPath, rename.diskName),
-                successor);
+            : new SuccessorRows(context, move.sourcePath(), rename.getFoundDiskPath(), successor);
     // A successor whose children are indexed under its new name has no rows left to bring.
     DirectoryInodes.Directory successorOrigin =
         successor == null || Objects.requireNonNull(successorRows).hasLocalRow()
@@ -728,12 +799,13 @@ public final class RenameDetector {
     rowMover.moveRows(
         new RowMover.Request(
             move,
-            rename.diskName,
+            rename.isDetour() ? null : rename.diskName,
             rename.isDirectory,
             successorOrigin == null ? successorRows : null,
             rename.sourceStat != null,
             new SaveTimes(context, table)
-                .estimateRenameMillis(rename.targetPath, rename.targetStat),
+                .estimateRenameMillis(
+                    rename.targetPath, rename.isDetour() ? rename.sourceStat : rename.targetStat),
             rename.knowledge,
             rename.suspension.generation),
         () -> {
@@ -762,6 +834,16 @@ public final class RenameDetector {
                         successorOrigin,
                         new DirectoryInodes.Directory(
                             move.sourcePath(), stat.changeNanos(), stat.generation())));
+          }
+          if (rename.isDetour()) {
+            FileStat stat = Objects.requireNonNull(rename.targetStat);
+            index
+                .getMoves()
+                .inodes()
+                .putDirectory(
+                    stat.inode(),
+                    new DirectoryInodes.Directory(
+                        rename.targetPath, stat.changeNanos(), stat.generation()));
           }
           // An offline device makes no commit, and a scan has less evidence than the watcher had.
           context.syncIndex(Lane.BULK, () -> {});

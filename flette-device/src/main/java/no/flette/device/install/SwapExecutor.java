@@ -91,12 +91,14 @@ public final class SwapExecutor {
    *
    * @param conflictCopies by intent path, the conflict copies that must be unchanged
    * @param owners by the intent path of a new conflict copy
+   * @param movedPaths the intent paths whose files belong at other paths
    * @throws IOException if no outcome is known
    */
   public List<Result> executeIntents(
       List<Intent> intents,
       Map<String, List<ConflictCopy>> conflictCopies,
       Map<String, Owner> owners,
+      Set<String> movedPaths,
       boolean isRecovery)
       throws IOException {
     workingCopy.verifyRoot();
@@ -107,7 +109,9 @@ public final class SwapExecutor {
         results.add(
             isRecovery
                 ? recoverIntent(intent, Outcome.of(Kind.OBSOLETE))
-                : checkOwner(applyIntent(intent, copies), owners.get(intent.path())));
+                : checkOwner(
+                    applyIntent(intent, copies, movedPaths.contains(intent.path())),
+                    owners.get(intent.path())));
       } catch (IOException e) {
         results.add(new Result(Outcome.of(Kind.UNKNOWN, e)));
       }
@@ -117,7 +121,8 @@ public final class SwapExecutor {
     return results;
   }
 
-  private Result applyIntent(Intent intent, List<ConflictCopy> conflictCopies) throws IOException {
+  private Result applyIntent(Intent intent, List<ConflictCopy> conflictCopies, boolean hasMoved)
+      throws IOException {
     try {
       for (ConflictCopy copy : conflictCopies) {
         FileStat stat = fileSystem.statPath(copy.diskPath());
@@ -127,7 +132,7 @@ public final class SwapExecutor {
           return new Result(Outcome.of(Kind.CHANGED));
         }
       }
-      Outcome failure = findFailedPrecondition(intent);
+      Outcome failure = findFailedPrecondition(intent, hasMoved);
       if (failure != null) {
         return new Result(failure);
       }
@@ -174,7 +179,8 @@ public final class SwapExecutor {
   }
 
   /** A new path need not be examined, because the rename and mkdir never replace anything. */
-  private @Nullable Outcome findFailedPrecondition(Intent intent) throws IOException {
+  private @Nullable Outcome findFailedPrecondition(Intent intent, boolean hasMoved)
+      throws IOException {
     LocalFile previous = intent.previous();
     if (previous == null) {
       LocalFile next = Objects.requireNonNull(intent.next());
@@ -189,8 +195,9 @@ public final class SwapExecutor {
         || WorkingCopy.findTypeProblem(stat).isPresent()) {
       return Outcome.of(Kind.CHANGED);
     }
+    // The saves of an open document follow its move, even if its successor has equal bytes.
     Optional<Outcome> hold =
-        expected.isFile() && !intent.isRebase()
+        expected.isFile() && (hasMoved || !intent.isRebase())
             ? openDocuments.findReplacementHold(intent.diskPath())
             : Optional.empty();
     if (hold.isPresent()) {

@@ -8,7 +8,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import no.flette.core.FileId;
 import no.flette.core.Permissions;
@@ -162,6 +164,11 @@ public final class SwapSteps {
       modelPaths.compute(
           swap.intent().diskPath(), (_, _) -> replacedDirectories.reserveModel(swap.intent()));
     }
+    Set<String> movedPaths =
+        intents.stream()
+            .filter(intent -> intent.isRebase() && index.findTarget(intent.path()) != null)
+            .map(Intent::path)
+            .collect(Collectors.toSet());
     UnreadVersions unreadVersions = documents.getUnreadVersions();
     Map<String, UnreadVersions.Pin> pins =
         unreadVersions.findPins(intents.stream().map(Intent::path));
@@ -186,7 +193,7 @@ public final class SwapSteps {
                               context.lockNames(),
                               new InstallAccess(
                                   context.getFileSystem(), predecessors, modelPaths, sources))
-                          .executeIntents(intents, conflictCopies, owners, isRecovery);
+                          .executeIntents(intents, conflictCopies, owners, movedPaths, isRecovery);
                   for (int position = 0; position < intents.size(); position++) {
                     Outcome.Kind kind = results.get(position).outcome().kind();
                     UnreadVersion unread = unreadByPath.get(intents.get(position).path());

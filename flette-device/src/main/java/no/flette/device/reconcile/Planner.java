@@ -37,6 +37,8 @@ public final class Planner {
     NONE,
     /** It may still be unchanged, so a newer version appears as an incoming copy. */
     IN_USE,
+    /** The same for a file that has moved. It stays that file, whatever its successor's bytes. */
+    IN_USE_AND_MOVED,
     /** It has new content, so every other version appears as a conflict copy. */
     MODIFIED
   }
@@ -184,7 +186,10 @@ public final class Planner {
     }
     LocalFile.Copy copy =
         new LocalFile.Copy(
-            input.entry().path(), input.hold() == HoldReason.IN_USE && !projection.isConflict());
+            input.entry().path(),
+            input.hold() != HoldReason.NONE
+                && input.hold() != HoldReason.MODIFIED
+                && !projection.isConflict());
     Map<String, Target> targets = new LinkedHashMap<>();
     PathView view = input.entry().view();
     DotSet shownDots = siblings.isEmpty() ? DotSet.EMPTY : view.getVersionDots();

@@ -200,12 +200,17 @@ public final class PathPlans {
         || (task != null && task.install.hasFailed(Outcome.Kind.NOT_EMPTY))) {
       return Planner.HoldReason.MODIFIED;
     }
-    return isChanging(entry)
+    boolean isInUse =
+        isChanging(entry)
             || index.hasDeparted(main)
             || (main != null && main.isWithheld())
-            || (task != null && task.install.hasFailed(Outcome.Kind.OPEN))
+            || (task != null && task.install.hasFailed(Outcome.Kind.OPEN));
+    if (!isInUse) {
+      return Planner.HoldReason.NONE;
+    }
+    return index.findTarget(entry.path()) == null
         ? Planner.HoldReason.IN_USE
-        : Planner.HoldReason.NONE;
+        : Planner.HoldReason.IN_USE_AND_MOVED;
   }
 
   private @Nullable Hash findHeldHash(Entry entry) {

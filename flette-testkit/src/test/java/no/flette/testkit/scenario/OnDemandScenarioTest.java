@@ -11,7 +11,6 @@ import java.util.TreeMap;
 import no.flette.device.history.HistoryApi;
 import no.flette.device.ondemand.OnDemandFiles;
 import no.flette.platform.Futures;
-import no.flette.testkit.ExpectedFailure;
 import no.flette.testkit.simulator.SimulatedCluster;
 import no.flette.testkit.simulator.SimulatedDevice;
 import org.junit.jupiter.api.BeforeEach;
@@ -287,7 +286,6 @@ class OnDemandScenarioTest extends BaseOnDemandScenarioTest {
   }
 
   @Test
-  @ExpectedFailure(messagePart = "a conflict is flagged")
   void exchangeOfAbsentFilesWithOneNameFlagsNoConflict() throws IOException {
     writeFiles(alpha, Map.of("x/x.dwg", "x", "x/b.dwg", "other b"));
     fetchPath("d/a.dwg");
