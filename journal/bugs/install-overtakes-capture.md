@@ -19,9 +19,12 @@ of a change that the first scan had yet to find.
 
 1. Nothing is installed until the first scan has listed the folder and captured its renames.
 2. No install proceeds while another row of its nodes, or of their conflicts, is suspended, has vanished or is left to a later scan by a full queue.
-3. A directory gains or loses a node only after a `DetectionBarrier`, and after the new entries that precede this barrier are captured.
+3. A directory gains or loses a node only after a `DetectionBarrier`. The new files that precede it remember the former nodes as their parent, until a restart.
 
 After 30 s the path is reported, and `flette wait` still covers it. It is exempt only if the local change is itself blocked.
+
+**Failed attempt.** The first fix let the directory wait for its new files. One unreadable file then kept the renamed node at the reused name for good, so
+later files left that directory. A reviewer (a model) found it: `blocked_file_misdirects_directory.py`.
 
 **Considered.** The prototype checked suspensions and pending listings, and installed anyway after 30 s. Exempting plain content updates from
 rule 1 would shorten the first installs, but after `mv D F; cp -a F D` such an update passes the swap's check in the wrong directory.

@@ -12,9 +12,15 @@ old name has an old birth time, so it looked like the save of a bundle, and ever
 **Fix.**
 
 - A successor's time is that of its arrival: its change time if it is older than the rename, and else its birth time.
-- A file's rename is a move if its successor arrived over 1 s later, as on a running device. A replaced file that the first scan finds waits for that scan's end.
+- A file's rename is a move if its successor arrived over 1 s later, as on a running device, and its new name lacks the old stem. A replaced file that the first scan finds waits for that scan's end.
 - A successor that is another indexed directory is no bundle, unless it has the name of a temporary one.
 - A row moves with its directory if its entry is found at the new path, or another entry has its old one. Names and times decide only without such evidence.
+
+**Failed attempt.** The first fix ignored the new name, and changed a test's expectation for a locked document. A reviewer (a model) showed that the arrival is
+only an upper bound: two saves that each move the old file to `Backup/` leave the same disk, and their conflict was hidden (`stopped_backup_save_hides_conflict.py`).
+The expectation is restored.
+
+**Remains.** So during a stop, `mv plan.dwg Issued/` and a later new `plan.dwg` count as one save. A colleague's edit conflicts with the new file, and every version stays in the working copies.
 
 **Cost.** Up to two blocking `stat` calls for each row that would otherwise stay in the successor. An atomic save from before a start is published after the first
 scan. Not measured. No format change.

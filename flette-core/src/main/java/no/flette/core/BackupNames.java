@@ -19,4 +19,11 @@ public final class BackupNames {
         || (target.length() > source.length()
             && (target.startsWith(stem + ".") || target.startsWith(stem + "~")));
   }
+
+  /** Returns whether the new name has the old one's stem, as any backup of an application has. */
+  public static boolean containsStem(String sourcePath, String targetPath) {
+    String source = PathKeys.getName(sourcePath).toLowerCase(Locale.ROOT);
+    String stem = source.substring(0, source.length() - PathKeys.getExtension(source).length());
+    return PathKeys.getName(targetPath).toLowerCase(Locale.ROOT).contains(stem);
+  }
 }

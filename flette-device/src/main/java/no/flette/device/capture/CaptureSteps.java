@@ -343,6 +343,12 @@ public record CaptureSteps(
         beginAction(
             draft.saveMillis(),
             path -> path.equals(task.path) || (source != null && path.equals(source.path)));
+    PathView parentView = task.getChange().parentView;
+    if (parentView != null) {
+      action
+          .getTree()
+          .overrideView(PathKeys.getParent(task.path), parentView.mapDots(queue::resolveDot));
+    }
     LocalFile row = getRow(task.path);
     RecreatedDirectories recreations = new RecreatedDirectories(context, table);
     boolean isReplacedFile =

@@ -8,6 +8,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
+import no.flette.core.BackupNames;
 import no.flette.core.Content;
 import no.flette.core.Hash;
 import no.flette.core.PathKeys;
@@ -105,7 +106,7 @@ public final class RenameProbe {
         stat,
         childNames,
         renamedChildNames,
-        isLateSuccessor(source, stat, target),
+        isLateSuccessor(source, stat, target, targetDiskPath),
         TimeUnit.NANOSECONDS.toMillis(readArrivalNanos(source, stat, target)));
   }
 
@@ -196,11 +197,15 @@ public final class RenameProbe {
     FileStat successor = fileSystem.statPath(source.diskPath());
     if (target.type() != FileStat.Type.DIRECTORY) {
       return (successor == null
-              || (hasRenameTime(target) && isLateSuccessor(source, successor, target)))
+              || (hasRenameTime(target)
+                  && !mayBeBackup(source, targetDiskPath)
+                  && isLateSuccessor(source, successor, target, targetDiskPath)))
           && (fileSystem.statPath(PathKeys.getParent(source.diskPath())) == null
               || openDocuments.findLockName(source.diskPath()).isEmpty());
     }
-    if (successor == null || !mayBeBundle || isLateSuccessor(source, successor, target)) {
+    if (successor == null
+        || !mayBeBundle
+        || isLateSuccessor(source, successor, target, targetDiskPath)) {
       return true;
     }
     if (source.stat().inode() == 0
@@ -219,12 +224,24 @@ public final class RenameProbe {
   }
 
   /** A running daemon would have accepted the rename before the old name was used again. */
-  private boolean isLateSuccessor(Source source, FileStat successor, @Nullable FileStat target)
+  private boolean isLateSuccessor(
+      Source source, FileStat successor, @Nullable FileStat target, String targetDiskPath)
       throws IOException {
+    long arrivalNanos =
+        mayBeBackup(source, targetDiskPath)
+            ? fileSystem.readBirthNanos(source.diskPath())
+            : readArrivalNanos(source, successor, target);
     return target != null
         && target.changeNanos() != 0
-        && readArrivalNanos(source, successor, target)
-            > target.changeNanos() + DeleteRules.SETTLE_DELAY.toNanos();
+        && arrivalNanos > target.changeNanos() + DeleteRules.SETTLE_DELAY.toNanos();
+  }
+
+  /**
+   * A second save or a chmod makes the successor of a backup look late. Taking that for a move
+   * would hide a conflict, so the times count only if the new name is unrelated.
+   */
+  private static boolean mayBeBackup(Source source, String targetDiskPath) {
+    return BackupNames.containsStem(source.path(), PathKeys.normalizePath(targetDiskPath));
   }
 
   /** An entry that is older than the rename of {@code source} got its name by another rename. */

@@ -393,7 +393,8 @@ public final class RowMover {
     LocalFile row = getRow(path);
     String targetPath = request.mapPath(path);
     // A recorded inode may be the successor's, which would then look like a rename back.
-    if (row.isDirectory() && request.successor() == null) {
+    if (row.isDirectory()
+        && (request.successor() == null || !request.successor().mayHavePath(path))) {
       index.getMoves().inodes().movePath(path, targetPath);
     }
     index.setLocal(path, null);

@@ -64,17 +64,20 @@ final class SuccessorRows {
     return rootPaths.stream().anyMatch(path -> context.index().getEntry(path).local() != null);
   }
 
+  /** Returns whether the successor may have an entry at {@code path} on disk. */
+  boolean mayHavePath(String path) {
+    int depth = PathKeys.countLevels(path) - PathKeys.countLevels(directory);
+    return depth == 0
+        || successor.childNames().contains(PathKeys.getName(PathKeys.getAncestor(path, depth - 1)));
+  }
+
   boolean containsPath(String path) {
     return PathKeys.findAncestor(path, rootPaths::contains) != null;
   }
 
   /** Adds {@code entry} if it is the successor's, below a name that both directories have. */
   void examineEntry(Entry entry) {
-    int depth = PathKeys.countLevels(entry.path()) - PathKeys.countLevels(directory);
-    String childName = PathKeys.getName(PathKeys.getAncestor(entry.path(), depth - 1));
-    if (successor.childNames().contains(childName)
-        && !containsPath(entry.path())
-        && postdatesSuccessor(entry)) {
+    if (mayHavePath(entry.path()) && !containsPath(entry.path()) && postdatesSuccessor(entry)) {
       addUnlessMoved(entry);
     }
   }

@@ -311,11 +311,13 @@ final class StepRunner {
         switch (step) {
           case Step.Fetch _, Step.Swap _, Step.Move _ ->
               uncapturedChanges.findChange(task, Objects.requireNonNull(facts.operation()));
-          case Step.DetachDirectory _ -> uncapturedChanges.findNewEntry(task);
+          case Step.DetachDirectory _ -> uncapturedChanges.findNewEntry(task, _ -> true);
           default -> null;
         };
     if (change != null) {
       return InstallRules.decideCaptureWait(facts, change);
+    } else if (step instanceof Step.Swap(Operation operation)) {
+      uncapturedChanges.recordParents(task, operation);
     }
     task.install.listedGeneration = null;
     return step;

@@ -5,9 +5,12 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
 import no.flette.core.FileId;
 import no.flette.core.NodeView;
 import no.flette.core.PathKeys;
+import no.flette.core.PathView;
 import no.flette.device.capture.DetectionBarrier;
 import no.flette.device.filter.PathFilter;
 import no.flette.device.index.FolderIndex;
@@ -42,7 +45,10 @@ public record UncapturedChanges(
     } else if (!barrier.hasListedFolder()) {
       return new Uncaptured.Unlisted();
     } else if (operation.changesDirectoryNodes()) {
-      Uncaptured entry = findNewEntry(task);
+      // A file can take hours, so it gets its parent from recordParents. A subdirectory cannot.
+      Uncaptured entry =
+          findNewEntry(
+              task, child -> !child.isStalled() && context.index().isLocalDirectory(child.path));
       if (entry != null) {
         return entry;
       }
@@ -56,22 +62,38 @@ public record UncapturedChanges(
     return null;
   }
 
-  /**
-   * Returns a new entry of the task's directory, whose capture takes its parent from that row.
-   * Entries that follow the barrier are not awaited, or steady work would starve the install.
-   */
-  public @Nullable Uncaptured findNewEntry(PathTask task) {
-    Long generation = barrier.requestGeneration(task);
-    if (generation == null || scans.isDeferred(task.path, ScanQueue.ChangeType.PRESENT)) {
+  /** Returns a new entry of the task's directory, whose capture takes its parent from that row. */
+  public @Nullable Uncaptured findNewEntry(PathTask task, Predicate<PathTask> isAwaited) {
+    if (barrier.requestGeneration(task) == null
+        || scans.isDeferred(task.path, ScanQueue.ChangeType.PRESENT)) {
       return new Uncaptured.Unlisted();
     }
-    for (PathTask child : table.getRowChanges().listTasks(task.path)) {
-      LocalChange change = child.change;
-      if (change != null && change.generation <= generation && mayCreateNode(child.path, change)) {
-        return new Uncaptured.NewEntry(child.path, child.isStalled());
-      }
+    return streamNewEntries(task)
+        .filter(isAwaited)
+        .findFirst()
+        .map(child -> new Uncaptured.NewEntry(child.path, child.isStalled()))
+        .orElse(null);
+  }
+
+  /** Call before {@code operation} starts, so that no new entry changes its directory with it. */
+  public void recordParents(PathTask task, Operation operation) {
+    if (task.install.command == null && operation.changesDirectoryNodes()) {
+      PathView parent = Objects.requireNonNull(operation.previous()).view();
+      streamNewEntries(task)
+          .map(PathTask::getChange)
+          .filter(change -> change.parentView == null)
+          .forEach(change -> change.parentView = parent);
     }
-    return null;
+  }
+
+  /** Omits the entries that follow the barrier, or steady work would starve the install. */
+  private Stream<PathTask> streamNewEntries(PathTask task) {
+    long generation = Objects.requireNonNull(barrier.requestGeneration(task));
+    return table.getRowChanges().listTasks(task.path).stream()
+        .filter(child ->
+            child.change != null
+                && child.change.generation <= generation
+                && mayCreateNode(child.path, child.change));
   }
 
   private boolean mayCreateNode(String path, LocalChange change) {

@@ -4,6 +4,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.stream.Stream;
 import no.flette.core.Hash;
+import no.flette.core.PathView;
 import no.flette.core.Version;
 import no.flette.device.index.rows.LocalFile;
 import no.flette.device.index.rows.Snapshot;
@@ -62,6 +63,9 @@ public final class LocalChange {
 
   /** Whether the row was created for this change, and so does not predate it. */
   public boolean hasCreatedRow;
+
+  /** The nodes of its directory when it was made, if an install has changed them since. */
+  public @Nullable PathView parentView;
 
   /** The other half of a rename. */
   public @Nullable PathTask partner;

@@ -18,7 +18,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.MethodSource;
 
 /** The outcomes of a rename and a concurrent change, whichever device publishes first. */
@@ -50,6 +49,8 @@ class ConcurrentRenameScenarioTest extends BaseScenarioTest {
       D/p.dwg=v1|v2
       mv D/p.dwg D/p.0001.dwg; sleep; write D/p.dwg v1 # write D/p.dwg v2 # D/n.txt=n0 \
       D/p.0001.dwg=v0 D/p.dwg=v1|v2
+      write D/p.dwl x; mv D/p.dwg E/p.dwg; sleep; write D/p.dwg v1; rm D/p.dwl # write D/p.dwg \
+      v2 # D/n.txt=n0 D/p.dwg=v1|v2 E/p.dwg=v0
       write 1.dwg b; sync; mv 1.dwg 2.dwg; mv D/p.dwg 1.dwg; write D/p.dwg v1 # write D/p.dwg v2 \
       # 1.dwg=v0 2.dwg=b D/n.txt=n0 D/p.dwg=v1|v2
       write q.dwg q; sync; mv q.dwg x.tmp; mv D/p.dwg q.dwg; mv x.tmp D/p.dwg # write D/p.dwg v2 \
@@ -107,31 +108,6 @@ class ConcurrentRenameScenarioTest extends BaseScenarioTest {
     assertThat(List.of(describeTree(alpha), describeTree(beta)))
         .as("%s, %s", line, separation)
         .containsOnly(describeTree(gamma));
-  }
-
-  /** A stopped daemon never sees a lock file that vanishes, so it has only the plain rename. */
-  @ParameterizedTest
-  @EnumSource
-  void lockFileMakesARenameAndALaterCreationOneSave(Separation separation) throws IOException {
-    String steps = "write D/p.dwl x; mv D/p.dwg E/p.dwg; sleep; write D/p.dwg v1; rm D/p.dwl";
-    String expected =
-        separation == Separation.FIRST_STOPPED
-            ? "D/n.txt=n0 D/p.dwg=v1 E/p.dwg=v2"
-            : "D/n.txt=n0 D/p.dwg=v1|v2 E/p.dwg=v0";
-
-    concurrentChangesHaveTheirOutcome(steps + " # write D/p.dwg v2 # " + expected, separation);
-  }
-
-  @Test
-  void lockFileThatOutlastsAStopMakesThemOneSaveToo() throws IOException {
-    runSteps(alpha, "write D/p.dwg v0; mkdir E; sleep");
-    beta.getNode().crashNode();
-    runSteps(beta, "write D/p.dwl x; mv D/p.dwg E/p.dwg; sleep; write D/p.dwg v1");
-    runSteps(alpha, "write D/p.dwg v2; sleep");
-    beta.startProcess();
-    syncAfterDelay();
-
-    assertThat(describeTree(gamma)).isEqualTo("D/p.dwg=v1|v2 E/p.dwg=v0");
   }
 
   @Test

@@ -157,4 +157,30 @@ class DirectoryIdentityScenarioTest extends BaseScenarioTest {
 
     assertEverywhere(Map.of("Draft/minutes.odt", "first", "Final/minutes.odt", "save"));
   }
+
+  @Test
+  void unreadableNewFileFollowsTheRenameAndHoldsBackNoOtherEntry() throws IOException {
+    writeAndSync(alpha, "Draft/plan.dwg", "issued");
+    beta.writeText("Draft/private.dat", "private");
+    beta.getDisk().makeUnreadable("Draft/private.dat");
+    runFor(5);
+    alpha.getDisk().renamePath("Draft", "Issued");
+    alpha.writeText("Draft/next.dwg", "next");
+    runFor(15);
+    beta.writeText("Draft/notes.txt", "notes");
+    runFor(15);
+    beta.getDisk().makeAllReadable();
+    syncAfterDelay();
+
+    assertEverywhere(
+        Map.of(
+            "Draft/next.dwg",
+            "next",
+            "Draft/notes.txt",
+            "notes",
+            "Issued/plan.dwg",
+            "issued",
+            "Issued/private.dat",
+            "private"));
+  }
 }

@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import no.flette.core.PathKeys;
+import no.flette.device.DeviceApi;
 import no.flette.simulation.DelayRange;
 import no.flette.simulation.FileSystemProfile;
 import org.junit.jupiter.api.Test;
@@ -150,6 +151,24 @@ class StoppedDeviceScenarioTest extends BaseScenarioTest {
         .hasSameSizeAs(files)
         .allSatisfy(
             (path, text) -> assertThat(text.equals("edit")).isEqualTo(path.endsWith("b.dat")));
+  }
+
+  @Test
+  void twoSavesThatKeepBackupsConflictWithAConcurrentEdit() throws IOException {
+    writeFiles(alpha, Map.of("plan.dwg", "base", "Backup/index.txt", "index"));
+    stopBeta();
+    for (String backupPath : List.of("Backup/plan.dwg", "Backup/plan 2.dwg")) {
+      beta.getDisk().renamePath("plan.dwg", backupPath);
+      beta.writeText("plan.dwg", "after " + backupPath);
+      runFor(3);
+    }
+    alpha.writeText("plan.dwg", "edit");
+    startBeta();
+
+    assertThat(gamma.listConflicts())
+        .extracting(DeviceApi.Conflict::path)
+        .containsExactly("plan.dwg");
+    assertThat(gamma.readText("Backup/plan.dwg")).isEqualTo("base");
   }
 
   private void stopBeta() throws IOException {
