@@ -15,6 +15,6 @@ No restriction is lifted, so after an exchange both names have it.
 
 **A second cause.** A directory did not count as replaced if a scan had already found its former inode elsewhere.
 
-**Limits.** A directory whose name looks like a temporary one, such as `Public.new`, and which the renamer created, is a save: the name keeps its rights. So does the name if both directories are empty.
+**Limits.** The name keeps its rights if both directories are empty, and in a [quick save of a directory](temporary-directory-loses-local-rights.md).
 
 **Tests.** Four in `RenamedAccessScenarioTest`. The simulated disk has only the owner-only flag, so other modes were not run.

@@ -10,11 +10,13 @@ import java.util.Set;
 import java.util.stream.Stream;
 import no.flette.core.FileId;
 import no.flette.core.PathKeys;
+import no.flette.core.Version;
 import no.flette.device.index.local.DirectoryInodes;
 import no.flette.device.index.local.FormerFiles;
 import no.flette.device.index.rows.Entry;
 import no.flette.device.index.rows.LocalFile;
 import no.flette.device.index.rows.Snapshot;
+import no.flette.device.reconcile.DeleteRules;
 import no.flette.device.task.PathTable;
 import no.flette.device.task.PathTask;
 import no.flette.device.task.RenameSource;
@@ -59,9 +61,20 @@ public record RecreatedDirectories(FolderContext context, PathTable table) {
       return List.of();
     }
     LocalFile row = context.index().getEntry(origin.path()).getMain();
-    return row == null || RenameCandidates.mayBeSave(origin.path(), row, path, context.deviceName())
+    return row == null
+            || (RenameCandidates.mayBeSave(origin.path(), row, path, context.deviceName())
+                && !mayBeRestrictedElsewhere(row))
         ? List.of()
         : row.listNodes();
+  }
+
+  /** Returns whether other devices may have had the time to give {@code directory} local rights. */
+  private boolean mayBeRestrictedElsewhere(LocalFile directory) {
+    Version version = directory.version();
+    return version != null
+        && !version.dot().isProvisional()
+        && context.environment().clock().getWallMillis() - version.timeMillis()
+            > DeleteRules.SETTLE_DELAY.toMillis();
   }
 
   private void sampleFiles(String directory) {

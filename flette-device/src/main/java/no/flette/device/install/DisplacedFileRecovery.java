@@ -162,7 +162,13 @@ public final class DisplacedFileRecovery {
             }
           }
         };
-    return search.searchSegments("", visitor).thenAccept(_ -> {});
+    // A save that a partial search has missed may be published and replaced already.
+    return search
+        .searchSegments("", visitor)
+        .thenCompose(problems ->
+            problems.isEmpty()
+                ? CompletableFuture.<Void>completedFuture(null)
+                : CompletableFuture.failedFuture(new IOException(String.join("; ", problems))));
   }
 
   /** {@code path} is null if neither the folder nor its history has the file's path. */

@@ -36,7 +36,10 @@ import org.slf4j.LoggerFactory;
 
 /** Visits the merged versions of the retained log and of the base checkpoints. Merges nothing. */
 public final class HistorySearch {
-  /** After this many incomplete searches any version may be missing, as if it was collected. */
+  /**
+   * After this many incomplete searches any version may be missing, as if it was collected. A
+   * search during an outage does not count.
+   */
   private static final int MAX_ATTEMPT_COUNT = 16;
 
   private final FolderContext context;
@@ -53,6 +56,7 @@ public final class HistorySearch {
 
   private final CompletableFuture<Long> result = new CompletableFuture<>();
   private long startMillis = Long.MIN_VALUE;
+  private int countedFailureCount;
 
   /**
    * Creates a search that ends early once {@code isNeeded} is false.
@@ -97,7 +101,11 @@ public final class HistorySearch {
                         : visitLog().thenCompose(_ -> visitBases())),
             _ -> result.complete(startMillis),
             error -> {
-              if (failureCount + 1 < MAX_ATTEMPT_COUNT) {
+              countedFailureCount =
+                  context.log().findWriteProblem().isPresent() && context.writeAccess().isGranted()
+                      ? 0
+                      : countedFailureCount + 1;
+              if (countedFailureCount < MAX_ATTEMPT_COUNT) {
                 context
                     .getScheduler()
                     .scheduleTask(

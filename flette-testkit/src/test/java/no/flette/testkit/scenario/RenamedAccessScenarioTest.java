@@ -226,6 +226,18 @@ class RenamedAccessScenarioTest extends BaseScenarioTest {
     assertThat(alpha.listEntries().values()).noneMatch(stat -> stat.permissions().isOwnerOnly());
   }
 
+  @Test
+  void directoryWithATemporaryNameKeepsItsOwnRights() throws IOException {
+    writeAndSync(alpha, "Public/list", "public");
+    writeRestricted("Public.new/list", "restricted");
+    runFor(3);
+    alpha.getDisk().deleteRecursively("Public");
+    alpha.getDisk().renamePath("Public.new", "Public");
+    syncAfterDelay();
+    assertEverywhere(Map.of("Public/list", "restricted"));
+    assertThat(isOwnerOnly("Public")).isTrue();
+  }
+
   private void writeRestricted(String path, String text) throws IOException {
     gamma.getDisk().restrictUmask();
     writeAndSync(alpha, path, text);
