@@ -6,6 +6,9 @@
 
 **Cause.** `EndedRules.tryFollowEntry` withholds a new path that a scanned rule matches, or whose identity was ever withheld, without asking whether the entry is a synced one under a new name. The target then counts as ignored, and the source as deleted. An identity is not released when its entry is published.
 
-**Fix.** Open.
+**Fix.** The lost rules no longer apply to new paths. `WithheldTrees` records the identity of each entry in a withheld directory, so only those entries are followed.
+An identity is dropped when its entry replaces a synced one. A file with several links is not recorded, since another link may be synced.
 
-**Tests.** `lost_rule_deletes_renamed_file.py`.
+**Cost.** One row, also in memory, for each entry of a withheld tree. The tree is listed every 10 s, or after 10 ms per entry. An entry that is created there and moved out between two listings is published.
+
+**Tests.** `WithheldEntryScenarioTest.syncedEntryMayTakeANameOfTheLostRule` and `withheldFileThatReplacesASyncedOneDeletesNothing`; `lost_rule_deletes_renamed_file.py`.

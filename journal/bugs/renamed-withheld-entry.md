@@ -6,10 +6,10 @@
 
 **Cause.** Only the top entry of a withheld tree had a known identity. An absence of 20 s dropped both the path and the identity.
 
-**Fix.** The lost rules keep withholding new paths while any directory is withheld. An identity outlasts the absence of its path, and a path is not absent while its file is beside it under a temporary name.
+**Fix.** Every entry of a withheld tree has a recorded identity. That of the top entry outlasts the absence of its path, and a path is not absent while its file is beside it under a temporary name.
 
-**Failed attempts and wrong guesses.** An identity for every entry below a withheld directory was rejected: such a tree has no watch, and can be a cache of any size.
+**Failed attempts and wrong guesses.** To avoid listing the tree, the first fix let the lost rules withhold every new path. That also caught renamed synced files, and deleted them elsewhere.
 
-**Cost.** While a directory is withheld, unrelated new files that match a lost rule are withheld too. A new state of the stored rules.
+**Cost.** See [the second fix](lost-rule-deletes-renamed-file.md).
 
 **Tests.** `WithheldEntryScenarioTest.renamedEntryStaysWithheld`, `entryThatReturnsStaysWithheld` and `slowSaveStaysWithheld`; `renamed_withheld_entry_published.py`.

@@ -6,6 +6,8 @@
 
 **Cause.** `EndedRules.hasMovedRule` joins each directory that a new rule names with each suffix of the path. A rule that ends in `/*` matches every such path, so it looks like the moved form of any rule.
 
-**Fix.** Open.
+**Fix.** A rule that covers every name in a directory counts as moved only if the ended rules covered every name in the old one.
 
-**Tests.** `unrelated_rule_withholds_files.py`.
+**Cost.** None known.
+
+**Tests.** `WithheldEntryScenarioTest.ruleForAWholeOtherDirectoryPublishes`; `unrelated_rule_withholds_files.py`.

@@ -57,6 +57,7 @@ final class UncoveredPaths {
   private final ScanQueue scans;
   private final LogSearch search;
   private final PreviousRecords records;
+  private final WithheldTrees trees;
   private boolean isSearching;
   private boolean isScanning;
   private boolean isPolling;
@@ -68,6 +69,7 @@ final class UncoveredPaths {
     this.context = context;
     this.loader = context.filterLoader();
     this.scans = scans;
+    this.trees = new WithheldTrees(context);
   }
 
   static Stream<BlockedPath> streamBlocked(FilterLoader loader) {
@@ -164,7 +166,8 @@ final class UncoveredPaths {
             generations
                 .awaitWork(Generations.Kind.DETECTION)
                 .thenCompose(
-                    _ -> new RecordedIgnoredFiles(context, records.getTable()).releaseFiles()),
+                    _ -> new RecordedIgnoredFiles(context, records.getTable()).releaseFiles())
+                .thenCompose(_ -> trees.walkTrees()),
             _ -> {
               loader.endScan();
               isScanning = false;
@@ -204,12 +207,17 @@ final class UncoveredPaths {
     context
         .getScheduler()
         .observeFuture(
-            context.getScheduler().offloadWork(Lane.BULK, () -> findAbsentPaths(pathsByDirectory)),
+            trees
+                .walkTrees()
+                .thenCompose(_ ->
+                    context
+                        .getScheduler()
+                        .offloadWork(Lane.BULK, () -> findAbsentPaths(pathsByDirectory))),
             absence -> {
               Set<String> absent = new HashSet<>(absence.paths());
               absence
                   .temporaryFiles()
-                  .forEach(stat -> absent.remove(loader.findWithheldPath(stat)));
+                  .forEach(stat -> absent.remove(loader.getWithheldIdentities().findPath(stat)));
               loader.forgetAbsentPaths(absentPaths.stream().filter(absent::contains).toList());
               schedulePoll(cursor, page.stream().filter(absent::contains).toList());
             },

@@ -2,7 +2,10 @@ package no.flette.device.disk;
 
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
+import no.flette.core.FileId;
 import no.flette.core.Hash;
 import no.flette.core.PathKeys;
 import no.flette.core.Permissions;
@@ -14,8 +17,8 @@ import no.flette.platform.fs.NoSpaceException;
 
 /**
  * Passes the local access restrictions of a removed entry to the next one that is installed at its
- * path. An empty private entry, the template, has them meanwhile. Blocking; one instance serves one
- * batch.
+ * path, and those of a directory also to one that was made from it. An empty private entry, the
+ * template, has them meanwhile. Blocking; one instance serves one batch.
  */
 public final class FormerAccess {
   private static final String DIRECTORY = PathKeys.METADATA_DIRECTORY + "/access-v1";
@@ -49,14 +52,22 @@ public final class FormerAccess {
     try {
       FileOperations.ensureDirectory(fileSystem, DIRECTORY);
       hasTemplates = true;
+      List<String> templatePaths = new ArrayList<>(List.of(templatePath));
       if (removed.isDirectory()) {
         fileSystem.createDirectory(templatePath);
+        for (FileId node : removed.listNodes()) {
+          templatePaths.add(getTemplatePath(node));
+          FileOperations.ensureDirectory(fileSystem, templatePaths.getLast());
+        }
       } else {
         fileSystem.openFile(templatePath, FileSystem.OpenMode.CREATE_NEW).close();
       }
-      fileSystem.inheritAccess(
-          templatePath, diskPath, Permissions.of(false, stat.permissions().isOwnerOnly(), false));
-      return List.of(templatePath, DIRECTORY, PathKeys.METADATA_DIRECTORY);
+      for (String path : templatePaths) {
+        fileSystem.inheritAccess(
+            path, diskPath, Permissions.of(false, stat.permissions().isOwnerOnly(), false));
+      }
+      Collections.addAll(templatePaths, DIRECTORY, PathKeys.METADATA_DIRECTORY);
+      return templatePaths;
     } catch (NoSpaceException _) {
       // Only removals can free a full disk, so they must not need space.
       return List.of();
@@ -91,6 +102,15 @@ public final class FormerAccess {
       isDirectoryExamined = true;
     }
     return hasTemplates;
+  }
+
+  /**
+   * Returns the path of the template that the directory {@code node} has left, if it was
+   * restricted.
+   */
+  static String getTemplatePath(FileId node) {
+    String name = node.homePath() + '\0' + node.nonce().replicaId() + '/' + node.nonce().counter();
+    return DIRECTORY + "/n" + Hash.computeHash(name.getBytes(StandardCharsets.UTF_8));
   }
 
   private static String getTemplatePath(String diskPath, FileStat.Type type) {

@@ -4,6 +4,8 @@ import java.io.IOException;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
+import no.flette.core.FileId;
 import no.flette.core.PathKeys;
 import no.flette.core.Permissions;
 import no.flette.device.index.rows.LocalFile;
@@ -149,7 +151,7 @@ public final class InstallAccess {
   private boolean tryInheritFromSource(
       String entryPath, String diskPath, @Nullable LocalFile previous, LocalFile next)
       throws IOException {
-    for (Predecessor source : sourcesByPath.getOrDefault(diskPath, List.of())) {
+    for (Predecessor source : listSources(diskPath, previous, next)) {
       FileStat stat = fileSystem.statPath(source.diskPath());
       if (stat == null
           || stat.type() != next.snapshot().stat().type()
@@ -170,6 +172,27 @@ public final class InstallAccess {
       }
     }
     return false;
+  }
+
+  /** The source of a directory may be removed first, and is then only a template. */
+  private List<Predecessor> listSources(
+      String diskPath, @Nullable LocalFile previous, LocalFile next) {
+    List<Predecessor> sources = sourcesByPath.getOrDefault(diskPath, List.of());
+    if (!next.isDirectory()) {
+      return sources;
+    }
+    List<FileId> appliedNodes = previous == null ? List.of() : streamSourceNodes(previous).toList();
+    return Stream.concat(
+            sources.stream(),
+            streamSourceNodes(next)
+                .filter(node -> !appliedNodes.contains(node))
+                .map(node ->
+                    new Predecessor(FormerAccess.getTemplatePath(node), next.withoutVersion())))
+        .toList();
+  }
+
+  private static Stream<FileId> streamSourceNodes(LocalFile row) {
+    return row.view().nodes().stream().flatMap(node -> node.link().sources().stream());
   }
 
   private boolean hasInheritableAccess(String directory) throws IOException {

@@ -2,12 +2,10 @@ package no.flette.device.filter;
 
 import java.util.ArrayList;
 import java.util.Collections;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.NavigableSet;
-import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
@@ -22,11 +20,9 @@ import no.flette.core.LogRecord;
 import no.flette.core.PathKeys;
 import no.flette.device.index.FolderIndex;
 import no.flette.device.index.local.IgnoreTable;
-import no.flette.device.index.local.IgnoreTable.Identity;
 import no.flette.device.index.rows.Entry;
 import no.flette.device.index.rows.LocalFile;
 import no.flette.platform.fs.FileStat;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps ignored files on their device if their rule ends without an edit that uncovers them. The
@@ -40,9 +36,7 @@ final class EndedRules {
     /** The ignore file was deleted, or replaced by an older one. */
     LOST(1),
     /** Replaced by an edit, whose author may not know of files that a rename has left behind. */
-    EDITED(2),
-    /** Lost and scanned. It still covers the entries that leave a withheld directory. */
-    SCANNED(3);
+    EDITED(2);
 
     /** Part of the index's format. */
     final int code;
@@ -62,7 +56,7 @@ final class EndedRules {
 
   private final NavigableMap<String, Boolean> isDirectoryByPath;
   private final List<Ended> ended = new ArrayList<>();
-  private final Set<IgnoreFile> scannedFiles = new LinkedHashSet<>();
+
   private List<Source> sources = new ArrayList<>();
 
   /** The modification times of the versions of the ignore file in its last conflict. */
@@ -77,10 +71,7 @@ final class EndedRules {
    */
   private boolean hasLostVersion;
 
-  /**
-   * The last withheld path of each entry. It outlasts an absence, after which the entry may return.
-   */
-  private final Map<Identity, String> pathsByIdentity;
+  private final WithheldIdentities identities;
 
   /** How many of {@code ended} precede the running scan. */
   private int scannedCount;
@@ -90,13 +81,11 @@ final class EndedRules {
     this.index = index;
     this.table = index.getIgnoreTable();
     this.isDirectoryByPath = new TreeMap<>(table.listPaths());
-    this.pathsByIdentity = table.listIdentities();
+    this.identities = new WithheldIdentities(table);
     for (IgnoreTable.StoredRules stored : table.listRules()) {
       IgnoreFile file = IgnoreFile.ofPatterns(stored.patterns());
       if (stored.state() == State.CURRENT.code) {
         sources.add(new Source(file, stored.modifiedNanos()));
-      } else if (stored.state() == State.SCANNED.code) {
-        scannedFiles.add(file);
       } else {
         ended.add(new Ended(file, stored.state() == State.EDITED.code ? State.EDITED : State.LOST));
       }
@@ -247,11 +236,7 @@ final class EndedRules {
   }
 
   void endScan() {
-    List<Ended> scanned = ended.subList(0, scannedCount);
-    if (isDirectoryByPath.containsValue(true)) {
-      scannedFiles.addAll(listFiles(scanned, State.LOST));
-    }
-    scanned.clear();
+    ended.subList(0, scannedCount).clear();
     scannedCount = 0;
     storeRules();
   }
@@ -259,46 +244,24 @@ final class EndedRules {
   /** Withholds the ignored and unpublished {@code path} if only ended rules cover it. */
   void observeIgnoredPath(String path, FileStat stat) {
     withholdIfUncovered(path, stat.type() == FileStat.Type.DIRECTORY);
-    recordIdentity(path, stat);
-  }
-
-  private void recordIdentity(String path, FileStat stat) {
-    if (isDirectoryByPath.containsKey(path) && stat.inode() != 0) {
-      putIdentity(Identity.of(stat), path);
+    if (isDirectoryByPath.containsKey(path)) {
+      identities.addEntry(path, stat);
     }
   }
 
-  private void putIdentity(Identity identity, String path) {
-    if (!path.equals(pathsByIdentity.put(identity, path))) {
-      table.putIdentity(identity, path);
-    }
+  WithheldIdentities getIdentities() {
+    return identities;
   }
 
-  /** Returns the path at which the entry with {@code stat} was last withheld, if any. */
-  @Nullable String findWithheldPath(FileStat stat) {
-    return pathsByIdentity.get(Identity.of(stat));
+  boolean isWithheldDirectory(String path) {
+    return isDirectoryByPath.getOrDefault(path, false);
   }
 
-  /** Returns whether {@link #tryFollowEntry} can succeed. */
-  boolean hasWithheldEntries() {
-    return !pathsByIdentity.isEmpty() || !scannedFiles.isEmpty();
-  }
-
-  /**
-   * Withholds the new {@code path} if it is a withheld entry under another name, or may be one from
-   * a withheld directory.
-   */
+  /** Withholds the new {@code path} if it is a withheld entry under another name. */
   boolean tryFollowEntry(String path, FileStat stat) {
-    boolean isDirectory = stat.type() == FileStat.Type.DIRECTORY;
-    boolean isWithheld =
-        findWithheldPath(stat) != null
-            || (!scannedFiles.isEmpty()
-                && !index.getEntry(path).isLive()
-                && isIgnored(
-                    PathFilter.ofIgnoreFiles(List.copyOf(scannedFiles)), path, isDirectory));
+    boolean isWithheld = identities.tryFollowEntry(path, stat);
     if (isWithheld) {
-      putPath(path, isDirectory);
-      recordIdentity(path, stat);
+      putPath(path, stat.type() == FileStat.Type.DIRECTORY);
     }
     return isWithheld;
   }
@@ -327,12 +290,7 @@ final class EndedRules {
         new TreeMap<>(isDirectoryByPath.subMap(directory + '/', directory + '0'));
     removePaths(List.copyOf(moved.keySet()));
     moved.forEach((path, isDirectory) -> putPath(mapPath.apply(path), isDirectory));
-    if (!moved.isEmpty()) {
-      listIdentities(moved.keySet())
-          .forEach(identity ->
-              putIdentity(
-                  identity, mapPath.apply(Objects.requireNonNull(pathsByIdentity.get(identity)))));
-    }
+    identities.movePaths(moved.keySet(), mapPath);
     return !moved.isEmpty();
   }
 
@@ -351,27 +309,14 @@ final class EndedRules {
 
   /** Stops withholding the entries at {@code paths}, also under later names. */
   void releasePaths(List<String> paths) {
-    for (Identity identity : listIdentities(Set.copyOf(paths))) {
-      pathsByIdentity.remove(identity);
-      table.removeIdentity(identity);
-    }
-    forgetAbsentPaths(paths);
+    identities.removeEntries(Set.copyOf(paths));
+    removePaths(paths);
   }
 
   /** Stops withholding {@code paths}, but not the entries that were there. */
   void forgetAbsentPaths(List<String> paths) {
+    identities.removeDescendants(Set.copyOf(paths));
     removePaths(paths);
-    if (!scannedFiles.isEmpty() && !isDirectoryByPath.containsValue(true)) {
-      scannedFiles.clear();
-      storeRules();
-    }
-  }
-
-  private List<Identity> listIdentities(Set<String> paths) {
-    return pathsByIdentity.entrySet().stream()
-        .filter(entry -> paths.contains(entry.getValue()))
-        .map(Map.Entry::getKey)
-        .toList();
   }
 
   private void removePaths(List<String> paths) {
@@ -410,7 +355,9 @@ final class EndedRules {
     for (String ancestor = path; !ancestor.isEmpty(); ) {
       ancestor = PathKeys.getParent(ancestor);
       String suffix = path.substring(ancestor.isEmpty() ? 0 : ancestor.length() + 1);
+      boolean coveredAnyName = coversAnyName(previous, ancestor, isDirectory);
       if (directories.stream()
+          .filter(directory -> coveredAnyName || !coversAnyName(current, directory, isDirectory))
           .map(directory -> PathKeys.joinPath(directory, suffix))
           .anyMatch(moved ->
               isIgnored(current, moved, isDirectory) && !isIgnored(previous, moved, isDirectory))) {
@@ -445,6 +392,13 @@ final class EndedRules {
     return false;
   }
 
+  /**
+   * Returns whether {@code filter} ignores even a name in {@code directory} that no rule can spell.
+   */
+  private static boolean coversAnyName(PathFilter filter, String directory, boolean isDirectory) {
+    return isIgnored(filter, PathKeys.joinPath(directory, "\u0001"), isDirectory);
+  }
+
   private static boolean isIgnored(PathFilter filter, String path, boolean isDirectory) {
     return filter.classifyPath(path, isDirectory) == PathFilter.Verdict.IGNORED;
   }
@@ -464,11 +418,7 @@ final class EndedRules {
                 sources.stream()
                     .map(source ->
                         formatRules(source.file(), State.CURRENT, source.modifiedNanos())),
-                Stream.of(
-                        ended.stream(),
-                        lostSources,
-                        scannedFiles.stream().map(file -> new Ended(file, State.SCANNED)))
-                    .flatMap(versions -> versions)
+                Stream.concat(ended.stream(), lostSources)
                     .map(rules -> formatRules(rules.file(), rules.state(), 0)))
             .toList());
   }

@@ -175,12 +175,25 @@ public final class FilterLoader {
 
   /** Reports an entry that the index lacks, before it is classified. */
   public void observeNewPath(String path, FileStat stat) {
-    if (endedRules.hasWithheldEntries()
+    if (!endedRules.getIdentities().isEmpty()
         && filter.classifyPath(path, stat.type() == FileStat.Type.DIRECTORY)
             != PathFilter.Verdict.IGNORED
         && endedRules.tryFollowEntry(path, stat)) {
       reloadRules();
       onEntryWithheld.run();
+    }
+  }
+
+  /**
+   * Reports an entry at a path that has a row. A withheld one that replaces a synced one is synced.
+   */
+  public void observeIndexedPath(String path, FileStat stat) {
+    WithheldIdentities identities = endedRules.getIdentities();
+    if (!identities.isEmpty()
+        && identities.findPath(stat) != null
+        && filter.classifyPath(path, stat.type() == FileStat.Type.DIRECTORY)
+            != PathFilter.Verdict.IGNORED) {
+      identities.removeEntry(stat);
     }
   }
 
@@ -213,9 +226,12 @@ public final class FilterLoader {
     }
   }
 
-  /** Returns the path at which the entry with {@code stat} was last withheld, if any. */
-  public @Nullable String findWithheldPath(FileStat stat) {
-    return endedRules.findWithheldPath(stat);
+  public WithheldIdentities getWithheldIdentities() {
+    return endedRules.getIdentities();
+  }
+
+  public boolean isWithheldDirectory(String path) {
+    return endedRules.isWithheldDirectory(path);
   }
 
   /**

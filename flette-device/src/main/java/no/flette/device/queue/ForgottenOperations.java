@@ -14,14 +14,18 @@ import no.flette.core.Chain;
 import no.flette.core.Change;
 import no.flette.core.CommittedSegment;
 import no.flette.core.Dot;
+import no.flette.core.DotSet;
 import no.flette.core.FileId;
 import no.flette.core.Item;
 import no.flette.core.LiveRecord;
 import no.flette.core.LogRecord;
 import no.flette.core.NodeOperation;
 import no.flette.core.PathKeys;
+import no.flette.core.PathView;
 import no.flette.core.SegmentMerge;
 import no.flette.device.index.FolderIndex;
+import no.flette.device.index.rows.Entry;
+import no.flette.device.index.rows.LocalFile;
 import no.flette.device.index.rows.Snapshot;
 import no.flette.device.index.rows.StoredNode;
 import no.flette.device.recovery.ForgottenSaves;
@@ -109,7 +113,12 @@ public final class ForgottenOperations {
       Publication publication =
           new Publication(
               record, committed.segment().getDot(recordIndex), merge.getLiveRecord(recordIndex));
-      if (!tryRemoveOperation(publication)
+      // The capture of a file creates its withdrawn directory again.
+      boolean isDirectory =
+          record.change() instanceof Change.Save save
+              && save.item() instanceof Item.Directory
+              && record.sourcePath() == null;
+      if ((!tryRemoveOperation(publication) || isDirectory)
           && inheritedSequenceLimit == Long.MAX_VALUE
           && unmatchedByPath.size() < MAX_PATH_COUNT) {
         unmatchedByPath
@@ -195,8 +204,27 @@ public final class ForgottenOperations {
       scheduler.removePublished(entry, publication.dot(), publication.liveRecord());
     } else if (entry != null) {
       scheduler.withdrawEntries(List.of(entry));
+      adoptDirectory(entry.getPath(), publication.dot());
     }
     return entry != null;
+  }
+
+  /**
+   * Gives a directory whose creation is withdrawn the published version {@code dot}. A later read
+   * could not tell that it predates the start, since the removal of a child sets its change time.
+   */
+  private void adoptDirectory(String path, Dot dot) {
+    Entry entry = index.getEntry(path);
+    LocalFile row = entry.local();
+    if (row != null && row.isDirectory() && row.hasUnknownBase()) {
+      PathView view = entry.view().selectVersions(DotSet.of(dot));
+      index.setLocal(
+          path,
+          view.isEmpty()
+              ? LocalFile.ofReplacedDot(path, dot, row.snapshot(), row.diskName())
+              : LocalFile.ofView(
+                  null, view, view.listVersions().getFirst(), row.snapshot(), row.diskName()));
+    }
   }
 
   private boolean isPublishedAs(QueueEntry entry, Publication publication) {
@@ -312,7 +340,17 @@ public final class ForgottenOperations {
   private boolean mayBeInImage(QueueEntry entry) {
     NodeOperation operation = entry.getOperation();
     return operation.sequence() < inheritedSequenceLimit
-        && !(Operations.isFileSave(operation) && operation.timeMillis() > startMillis);
+        && !(Operations.isFileSave(operation)
+            && operation.timeMillis() > startMillis
+            && !hasEarlierFile(entry));
+  }
+
+  /** The time of a save can be that of its detection, if its directory is new. */
+  private boolean hasEarlierFile(QueueEntry save) {
+    String path = store.findLocalPath(save);
+    LocalFile row = path == null ? null : index.getEntry(path).local();
+    long changeNanos = row == null ? 0 : row.snapshot().stat().changeNanos();
+    return changeNanos != 0 && changeNanos < TimeUnit.MILLISECONDS.toNanos(startMillis);
   }
 
   /** A directory without live records may exist through its descendants. */

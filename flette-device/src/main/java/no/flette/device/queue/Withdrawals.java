@@ -16,6 +16,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import no.flette.core.Chain;
 import no.flette.core.Change;
@@ -56,6 +57,7 @@ public final class Withdrawals {
   private final EntryStore store;
   private final UnitScheduler scheduler;
   private @Nullable PathFilter appliedFilter;
+  private boolean isSweepScheduled;
 
   /** The time from which the queued deletes were last withdrawn. */
   private long appliedLapseMillis = Long.MAX_VALUE;
@@ -64,6 +66,40 @@ public final class Withdrawals {
     this.context = context;
     this.store = store;
     this.scheduler = scheduler;
+    context
+        .index()
+        .addLocalObserver((before, after) -> {
+          if (before.local() != null
+              && before.local().isDirectory()
+              && after.local() == null
+              && !context.writeAccess().isGranted()
+              && !isSweepScheduled) {
+            isSweepScheduled = true;
+            context.getScheduler().execute(this::withdrawVacantDeletes);
+          }
+        });
+  }
+
+  /**
+   * A directory that has replaced a file can be captured in another action than that file's delete.
+   */
+  private void withdrawVacantDeletes() {
+    isSweepScheduled = false;
+    if (!context.writeAccess().isGranted()) {
+      withdrawDeletes(this::isVacant);
+    }
+  }
+
+  /** Such a device downloads the files again, so a later grant must not delete them (I10). */
+  private void withdrawDeletes(Predicate<QueueEntry> isIncluded) {
+    long lapseMillis = context.writeAccess().getRetirementMillis();
+    withdrawIdle(
+        store
+            .streamEntries()
+            .filter(
+                entry -> isSharedDelete(entry) && entry.getOperation().timeMillis() >= lapseMillis)
+            .filter(isIncluded)
+            .flatMap(entry -> streamSeenEntries(entry.getNode(), DotSet.EMPTY)));
   }
 
   /**
@@ -153,13 +189,7 @@ public final class Withdrawals {
     WriteAccess access = context.writeAccess();
     long lapseMillis = access.isGranted() ? Long.MAX_VALUE : access.getRetirementMillis();
     if (lapseMillis < appliedLapseMillis) {
-      // Such a device downloads the files again, so a later grant must not delete them (I10).
-      withdrawIdle(
-          store
-              .streamEntries(Change.Remove.class)
-              .filter(entry ->
-                  isSharedDelete(entry) && entry.getOperation().timeMillis() >= lapseMillis)
-              .flatMap(entry -> streamSeenEntries(entry.getNode(), DotSet.EMPTY)));
+      withdrawDeletes(_ -> true);
     }
     appliedLapseMillis = lapseMillis;
     PathFilter filter = context.filter();

@@ -8,6 +8,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 import no.flette.core.PathKeys;
 import no.flette.device.filter.PathFilter;
+import no.flette.device.filter.StoredFilter;
 import no.flette.device.index.FolderIndex;
 import no.flette.device.index.IndexCursor;
 import no.flette.device.index.rows.LocalFile;
@@ -22,8 +23,8 @@ import org.slf4j.LoggerFactory;
  * Recognizes a working copy that was emptied while its index was missing, as by {@code rm -r state
  * Projects/*}. Its absent entries are downloaded again instead of being deleted everywhere.
  *
- * <p>It compares entry counts, which renames preserve. Hidden names at the root are omitted,
- * because a shell pattern skips them.
+ * <p>It compares entry counts, which renames preserve. It omits ignored entries, and the hidden
+ * names at the root, which a shell pattern skips.
  */
 public final class EmptiedRootCheck {
   private static final int PAGE_SIZE = 256;
@@ -35,6 +36,7 @@ public final class EmptiedRootCheck {
   private final FileSystem root;
   private final String folderName;
   private final FolderIndex index;
+  private final PathFilter filter;
   private long recordedCount;
 
   public EmptiedRootCheck(
@@ -43,6 +45,7 @@ public final class EmptiedRootCheck {
     this.root = root;
     this.folderName = folderName;
     this.index = index;
+    this.filter = StoredFilter.readFilter(index.getIgnoreTable());
   }
 
   /** Call before the first scan. Does nothing unless the index was replayed from its journal. */
@@ -50,7 +53,8 @@ public final class EmptiedRootCheck {
     if (!index.getMetadata().isReplayUnchecked()) {
       return CompletableFuture.completedFuture(null);
     }
-    return visitPresentRows((path, _) -> recordedCount += isHidden(path) ? 0 : 1)
+    return visitPresentRows(
+            (path, row) -> recordedCount += isCounted(path, row.isDirectory()) ? 1 : 0)
         .thenCompose(_ -> scheduler.offloadWork(Lane.INTERACTIVE, this::isEmptied))
         .thenCompose(
             isEmptied -> isEmptied ? markAllRows() : CompletableFuture.<Void>completedFuture(null))
@@ -98,7 +102,9 @@ public final class EmptiedRootCheck {
         for (DirectoryEntry entry : root.listDirectory(directory)) {
           String path = PathKeys.joinPath(directory, entry.name());
           FileStat stat = entry.stat();
-          if (!isHidden(path) && !isSystemFile(entry)) {
+          if (isCounted(
+              PathKeys.normalizePath(path),
+              stat != null && stat.type() == FileStat.Type.DIRECTORY)) {
             entryCount++;
             if (stat != null && stat.type() == FileStat.Type.DIRECTORY && !stat.isMountPoint()) {
               directories.push(path);
@@ -114,12 +120,8 @@ public final class EmptiedRootCheck {
     return entryCount;
   }
 
-  private static boolean isSystemFile(DirectoryEntry entry) {
-    return PathFilter.DEFAULT.isIgnoredByDefault(
-        entry.name(), entry.stat() != null && entry.stat().type() == FileStat.Type.DIRECTORY);
-  }
-
-  private static boolean isHidden(String path) {
-    return path.startsWith(".");
+  private boolean isCounted(String path, boolean isDirectory) {
+    return !path.startsWith(".")
+        && filter.classifyPath(path, isDirectory) != PathFilter.Verdict.IGNORED;
   }
 }

@@ -217,6 +217,8 @@ public final class ChangeDetector {
         return;
       }
       context.filterLoader().observeNewPath(path, child.stat());
+    } else {
+      context.filterLoader().observeIndexedPath(path, child.stat());
     }
     boolean isIgnored =
         context.filter().classifyPath(path, isDirectory) == PathFilter.Verdict.IGNORED;

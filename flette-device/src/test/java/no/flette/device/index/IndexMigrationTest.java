@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
 import java.lang.reflect.Proxy;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.LongStream;
 import no.flette.core.Dot;
@@ -24,6 +26,7 @@ import no.flette.platform.store.KeyValueStore;
 import no.flette.platform.store.RowChecksums;
 import no.flette.simulation.SimulatedNode;
 import no.flette.simulation.SimulatedWorld;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -35,7 +38,8 @@ class IndexMigrationTest {
   private static final int LINK_COUNT = 3000;
   private static final long REPLICA_ID = 7;
 
-  private final SimulatedNode node = new SimulatedWorld(1).addNode("device");
+  private final SimulatedWorld world = new SimulatedWorld(1);
+  private final SimulatedNode node = world.addNode("device");
 
   /** Each pass over the old entries has two commits, and the small tables have one. */
   @ParameterizedTest
@@ -55,6 +59,19 @@ class IndexMigrationTest {
     assertThat(index.listChildren("d")).hasSize(LINK_COUNT).allMatch(Entry::isSettled);
     assertThat(Table.LEGACY_ENTRIES.scanAll(store)).isEmpty();
     assertThat(Table.MIGRATION.scanAll(store)).isEmpty();
+  }
+
+  @Test
+  void unverifiedSavesOfVersion9AreNoEvictedFiles() throws IOException {
+    writeOldIndex();
+    KeyValueStore store = openStore();
+    putRow(store, Table.EVICTED_FILES.getKey(".flette/files/0/save"), new byte[0]);
+    CompletableFuture<Void> expiry =
+        openIndex(store)
+            .getOnDemandTable()
+            .expireEvictedFiles(node.getEnvironment().scheduler(), 0);
+    world.runUntil(expiry::isDone, Duration.ofSeconds(1));
+    assertThat(Table.EVICTED_FILES.scanAll(store)).isEmpty();
   }
 
   private void writeOldIndex() throws IOException {

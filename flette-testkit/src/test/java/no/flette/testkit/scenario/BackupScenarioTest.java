@@ -13,6 +13,7 @@ import no.flette.device.history.HistoryApi;
 import no.flette.platform.fs.FileHandle;
 import no.flette.platform.fs.FileStat;
 import no.flette.platform.fs.FileSystem;
+import no.flette.simulation.DelayRange;
 import no.flette.simulation.FileSystemProfile;
 import no.flette.simulation.OperationHook;
 import no.flette.simulation.OperationHook.Operation;
@@ -143,6 +144,13 @@ class BackupScenarioTest extends BaseScenarioTest {
 
     assertEverywhere(CURRENT);
     assertThat(alpha.listEntries()).doesNotContainKey("drafts");
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 5, 20})
+  void imageRepeatsNoSaveAtAnySpeedOfTheDisk(int workMillis) throws IOException {
+    beta.getNode().setWorkDelay(DelayRange.of(Duration.ZERO, Duration.ofMillis(workMillis)));
+    imageOfTheWholeDeviceRepeatsNoSave(false);
   }
 
   @Test

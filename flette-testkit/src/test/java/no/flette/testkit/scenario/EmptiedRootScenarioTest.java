@@ -1,5 +1,7 @@
 package no.flette.testkit.scenario;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
@@ -30,6 +32,21 @@ class EmptiedRootScenarioTest extends BaseSpoolScenarioTest {
     gamma.getDisk().deleteFile("top");
     files.remove("top");
     assertEverywhere(files);
+  }
+
+  @Test
+  void ignoredFilesDoNotCountAsRemaining() throws IOException {
+    writeAndSync(alpha, ".fletteignore", "Render/\n");
+    for (int index = 0; index < 5; index++) {
+      gamma.writeText("Render/" + index, "frame");
+    }
+    Map<String, String> files = writeTree(2);
+    gamma.getNode().wipeStores();
+    gamma.getDisk().deleteRecursively("d");
+    gamma.getDisk().deleteFile("top");
+    gamma.startProcess();
+    syncAfterDelay();
+    assertThat(alpha.readAllTexts()).containsAllEntriesOf(files);
   }
 
   @Test

@@ -57,6 +57,25 @@ class ReadOnlyOverwriteScenarioTest extends BaseSpoolScenarioTest {
     assertEverywhere(Map.of("plan.txt", "plan", target, "draft.txt"));
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void directoryWithAFileDeletesNothingOnceItIsGone(boolean isRenamed) throws IOException {
+    writeAndSync(alpha, "Notes", "notes");
+    setWriteAccess(false);
+    beta.getDisk().deleteFile("Notes");
+    saveTexts(beta, "Notes/mine", List.of("mine"));
+    if (isRenamed) {
+      beta.getDisk().renamePath("Notes", "Mine");
+    } else {
+      beta.getDisk().deleteRecursively("Notes");
+    }
+    runFor(30);
+    setWriteAccess(true);
+    syncAfterDelay();
+    assertEverywhere(
+        isRenamed ? Map.of("Notes", "notes", "Mine/mine", "mine") : Map.of("Notes", "notes"));
+  }
+
   private void replacePlan(String source) throws IOException {
     if (source.equals("directory")) {
       beta.getDisk().deleteFile("plan.txt");

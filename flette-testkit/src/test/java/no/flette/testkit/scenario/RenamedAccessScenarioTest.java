@@ -238,6 +238,13 @@ class RenamedAccessScenarioTest extends BaseScenarioTest {
     assertThat(isOwnerOnly("Public")).isTrue();
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {2, 3, 4, 5, 6, 7})
+  void replacingDirectoryKeepsItsRightsInAnyOrderOfInstalls(int seed) throws IOException {
+    startCluster(seed, SERVER_COUNT, FileSystemProfile.LINUX);
+    directoryThatReplacesADeletedOneKeepsItsOwnRights("salaries", seed % 2 == 0);
+  }
+
   private void writeRestricted(String path, String text) throws IOException {
     gamma.getDisk().restrictUmask();
     writeAndSync(alpha, path, text);

@@ -57,6 +57,26 @@ class WithheldEntryScenarioTest extends BaseSpoolScenarioTest {
   }
 
   @Test
+  void ruleForAWholeOtherDirectoryPublishes() throws IOException {
+    writeAndSync(alpha, IGNORE_FILE, "/Deliverables/\n");
+    writeAndSync(beta, "Deliverables/plan", "plan");
+    writeAndSync(alpha, IGNORE_FILE, "/Scratch/*\n");
+    syncAfterDelay();
+    assertThat(alpha.readAllTexts()).containsEntry("Deliverables/plan", "plan");
+  }
+
+  @Test
+  void withheldFileThatReplacesASyncedOneDeletesNothing() throws IOException {
+    withholdFiles();
+    writeAndSync(beta, "plan", "plan");
+    beta.getDisk().renameReplacing("Payroll.ods", "plan");
+    syncAfterDelay();
+    beta.getDisk().renamePath("plan", "site");
+    syncAfterDelay();
+    assertThat(alpha.readAllTexts()).containsOnlyKeys("site");
+  }
+
+  @Test
   void narrowedRulePublishes() throws IOException {
     writeFiles(alpha, Map.of(IGNORE_FILE, "*.bak\n", "Office/a", "a", "Admin/b", "b"));
     writeAndSync(beta, "Office/plan.bak", "backup");
@@ -70,7 +90,8 @@ class WithheldEntryScenarioTest extends BaseSpoolScenarioTest {
     "Payroll,Staff,true",
     "Payroll.ods,Staff.ods,true",
     "Payroll/2026,Payroll 2026,false",
-    "Payroll/2026,Payroll 2026,true"
+    "Payroll/2026,Payroll 2026,true",
+    "Payroll/2026/march.ods,march.ods,false"
   })
   void renamedEntryStaysWithheld(String source, String target, boolean isStopped)
       throws IOException {
@@ -108,13 +129,35 @@ class WithheldEntryScenarioTest extends BaseSpoolScenarioTest {
     assertPrivate();
   }
 
+  @ParameterizedTest
+  @CsvSource({"Site/plan,Payroll plan,Payroll plan", "Site,Payroll site,Payroll site/plan"})
+  void syncedEntryMayTakeANameOfTheLostRule(String source, String target, String expectedPath)
+      throws IOException {
+    withholdFiles();
+    writeAndSync(beta, "Site/plan", "plan");
+    beta.getDisk().renamePath(source, target);
+    syncAfterDelay();
+    assertThat(alpha.readAllTexts()).isEqualTo(Map.of(expectedPath, "plan"));
+  }
+
+  @Test
+  void laterFileStaysWithheldOutsideItsDirectory() throws IOException {
+    withholdFiles();
+    beta.writeText("Payroll/bonus.ods", SECRET);
+    runFor(30);
+    beta.getDisk().renamePath("Payroll/bonus.ods", "bonus.ods");
+    assertPrivate();
+  }
+
   @Test
   void releaseEndsTheLostRule() throws IOException {
     withholdFiles();
+    beta.getDisk().renamePath("Payroll", "Staff");
+    runFor(SETTLE_SECONDS);
     beta.awaitResult(() -> beta.getProgram().releaseWithheldFiles(SimulatedCluster.FOLDER, true));
     beta.writeText("Payroll 2027.ods", "new");
     assertEverywhere(
-        Map.of("Payroll/2026/march.ods", SECRET, "Payroll.ods", SECRET, "Payroll 2027.ods", "new"));
+        Map.of("Staff/2026/march.ods", SECRET, "Payroll.ods", SECRET, "Payroll 2027.ods", "new"));
   }
 
   @ParameterizedTest

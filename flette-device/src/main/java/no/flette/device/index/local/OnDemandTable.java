@@ -129,7 +129,9 @@ public record OnDemandTable(KeyValueStore store, Transactions transactions) {
         Table.EVICTED_FILES.getStartKey(),
         Table.EVICTED_FILES.getEndKey(),
         row -> {
-          if (RowCodec.parseRow(new RowReader(row.value())::readLong) < oldestMillis) {
+          // Index version 9 had empty rows of another table under this prefix.
+          if (row.value().length == 0
+              || RowCodec.parseRow(new RowReader(row.value())::readLong) < oldestMillis) {
             store.deleteKey(row.key());
             transactions.markDirty();
           }
