@@ -12,6 +12,6 @@
 
 **Remainder.** The restore of a directory still trusts the index for unchanged files. Reading them all would cost as much as a download.
 
-**Cost.** `TZ=:/etc/localtime` now needs an offset in each time.
+**Cost.** A POSIX rule in `TZ` needs an offset in each time. The first version also refused `TZ=:/etc/localtime`, whose link is now followed.
 
 **Tests.** `HistoryLookupScenarioTest`; `TimesTest#localTimeNeedsTheNameOfAZone`.

@@ -57,8 +57,8 @@ abstract class BaseCommand implements Callable<Integer> {
   /** Parses the time that a user gave as {@code optionName}. An age counts from {@code now}. */
   final long parseTimeMillis(String optionName, String text, Instant now) {
     try {
-      Times.checkLocalZone(text, System.getenv("TZ"));
-      return Times.parseTime(text, now.atZone(ZoneId.systemDefault())).toEpochMilli();
+      ZoneId zone = Times.resolveLocalZone(text, System.getenv("TZ"));
+      return Times.parseTime(text, now.atZone(zone)).toEpochMilli();
     } catch (IllegalArgumentException error) {
       throw createUsageError(optionName + ": " + error.getMessage());
     }

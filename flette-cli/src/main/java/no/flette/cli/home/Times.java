@@ -1,5 +1,7 @@
 package no.flette.cli.home;
 
+import java.io.IOException;
+import java.nio.file.Path;
 import java.time.DateTimeException;
 import java.time.Duration;
 import java.time.Instant;
@@ -74,19 +76,32 @@ public final class Times {
   }
 
   /**
-   * Fails if {@code text} is a local time, and {@code zoneVariable} is no name of a zone. Java
-   * reads the POSIX forms of {@code TZ} with the opposite sign, or without daylight saving time.
+   * Returns the zone in which to parse {@code text}. Java reads a path or a POSIX rule in {@code
+   * TZ} with the opposite sign, or without daylight saving time.
+   *
+   * @param zoneVariable the value of {@code TZ}, if that is set
+   * @throws IllegalArgumentException if {@code text} is a local time, and that value names no zone
    */
-  public static void checkLocalZone(String text, @Nullable String zoneVariable) {
+  public static ZoneId resolveLocalZone(String text, @Nullable String zoneVariable) {
     Matcher absolute = ABSOLUTE.matcher(normalizeText(text));
-    if (absolute.matches()
-        && absolute.group("zone") == null
-        && zoneVariable != null
-        && !ZoneId.getAvailableZoneIds().contains(zoneVariable.replaceFirst("^:", ""))) {
+    if (zoneVariable == null || !absolute.matches() || absolute.group("zone") != null) {
+      return ZoneId.systemDefault();
+    }
+    String name = zoneVariable.replaceFirst("^:", "");
+    if (name.startsWith("/")) {
+      try {
+        name = Path.of(name).toRealPath().toString().replaceFirst(".*/zoneinfo/", "");
+      } catch (IOException error) {
+        throw new IllegalArgumentException(
+            "TZ is '%s', which is unreadable".formatted(zoneVariable), error);
+      }
+    }
+    if (!ZoneId.getAvailableZoneIds().contains(name)) {
       throw new IllegalArgumentException(
           "TZ is '%s', which is no zone name such as Europe/Oslo; change it, or append an offset such as +01:00 to '%s'"
               .formatted(zoneVariable, text));
     }
+    return ZoneId.of(name);
   }
 
   private static String normalizeText(String text) {

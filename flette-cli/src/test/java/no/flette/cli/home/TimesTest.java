@@ -4,10 +4,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Instant;
+import java.time.ZoneId;
 import java.time.ZonedDateTime;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -62,14 +67,20 @@ class TimesTest {
   }
 
   @Test
-  void localTimeNeedsTheNameOfAZone() {
-    for (String zone : List.of("GMT+2", ":/etc/localtime", "CET-1CEST,M3.5.0,M10.5.0/3")) {
-      assertThatThrownBy(() -> Times.checkLocalZone("2027-01-07 14:30", zone))
+  void localTimeNeedsTheNameOfAZone(@TempDir Path directory) throws IOException {
+    for (String zone : List.of("GMT+2", ":" + directory, "CET-1CEST,M3.5.0,M10.5.0/3")) {
+      assertThatThrownBy(() -> Times.resolveLocalZone("2027-01-07 14:30", zone))
           .hasMessageContaining("TZ is '" + zone);
-      Times.checkLocalZone("2027-01-07 14:30+01:00", zone);
-      Times.checkLocalZone("2h ago", zone);
+      assertThat(Times.resolveLocalZone("2027-01-07 14:30+01:00", zone))
+          .isEqualTo(ZoneId.systemDefault());
+      assertThat(Times.resolveLocalZone("2h ago", zone)).isEqualTo(ZoneId.systemDefault());
     }
-    Times.checkLocalZone("14:30", ":Europe/Oslo");
-    Times.checkLocalZone("14:30", null);
+    Path zoneFile =
+        Files.createFile(
+            Files.createDirectories(directory.resolve("zoneinfo/Europe")).resolve("Oslo"));
+    Path link = Files.createSymbolicLink(directory.resolve("localtime"), zoneFile);
+    for (String zone : List.of("Europe/Oslo", ":Europe/Oslo", ":" + link)) {
+      assertThat(Times.resolveLocalZone("14:30", zone)).isEqualTo(ZoneId.of("Europe/Oslo"));
+    }
   }
 }
