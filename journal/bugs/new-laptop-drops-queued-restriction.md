@@ -6,6 +6,8 @@
 
 **Cause.** Another device's journal is not replayed. The rebuild matches the entries by content with their published versions, and takes the modes on disk for local ones.
 
-**Fix.** Open.
+**Fix.** The record of an entry with a queued `chmod` in a foreign journal omits the owner-only flag, so the rebuild captures the restriction again.
 
-**Tests.** `new_laptop_drops_queued_restriction.py`.
+**Cost.** A restriction that the other device had published, and that a colleague has lifted since, returns.
+
+**Tests.** `CopiedRootScenarioTest.restrictionThatAnotherDeviceHadQueuedIsPublished`; `new_laptop_drops_queued_restriction.py`.

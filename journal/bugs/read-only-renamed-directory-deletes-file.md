@@ -6,6 +6,8 @@
 
 **Cause.** The REMOVE of the replaced file stays queued. `Withdrawals.withdrawVacatedOverwrites` does not withdraw it if the directory had a child; which of its conditions fails is not known.
 
-**Fix.** Open.
+**Fix.** Whenever a directory leaves its path without write access, the queued deletes whose paths are vacant are withdrawn, whichever action queued them.
 
-**Tests.** `read_only_renamed_directory_deletes_file.py`.
+**Cost.** One pass over the queued deletes per batch of such directories; not measured.
+
+**Tests.** `ReadOnlyOverwriteScenarioTest.directoryWithAFileDeletesNothingOnceItIsGone`; `read_only_renamed_directory_deletes_file.py`.

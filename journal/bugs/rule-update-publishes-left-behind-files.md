@@ -8,6 +8,8 @@
 
 **Fix.** Two tests that need no record of the rename. A file is withheld if a published directory above it is no longer live, or if the edit begins to cover the end of its path below another directory. The second also holds if the edit arrives before the rename.
 
+**Failed attempts and wrong guesses.** At first every directory with a row and no live version counted as deleted. A rule that stops a new directory leaves such a row too, so its removal withheld the files (seed 2731056, `removedRulePublishesADirectoryThatItHadStopped`).
+
 **Cost.** Each edit that may end a rule causes a scan before its files are published; not measured. Replacing `A/cache/` by `B/cache/` in one edit withholds `A/cache` although nothing moved.
 
 **Tests.** `WithheldEntryScenarioTest.ruleThatFollowsAMoveWithholdsTheFilesLeftBehind` and `narrowedRulePublishes`; `rule_update_publishes_left_behind_files.py`.

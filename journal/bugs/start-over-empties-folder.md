@@ -10,6 +10,6 @@
 
 **Failed attempts and wrong guesses.** A rebuild instead of the replay was rejected without a prototype: it loses the queued renames and deletes.
 
-**Cost.** After a lost index only: one pass over the index, and a listing of the tree up to all but 100 entries; not measured. A user who really deletes most of a folder while its index is missing must delete it again. One optional metadata field.
+**Cost.** After a lost index only: one pass over the index, and a listing of the tree up to all but 100 entries; not measured. A user who really deletes most of a folder while its index is missing must delete it again. Seeds 2730538, 2733252 and 2733985 of 9c1c8a67 delete all 3 entries then, and report their return; the evidence equals that of starting over. One optional metadata field.
 
 **Tests.** `EmptiedRootScenarioTest`; `start_over_empties_folder.py`.

@@ -6,6 +6,8 @@
 
 **Cause.** `EmptiedRootCheck.countEntries` counts every entry on disk, also ignored, withheld and new ones, against the number of recorded rows.
 
-**Fix.** Open.
+**Fix.** Neither count includes what the stored rules ignore. New files that are not ignored still count as remaining.
 
-**Tests.** `start_over_with_ignored_files.py`.
+**Cost.** None known.
+
+**Tests.** `EmptiedRootScenarioTest.ignoredFilesDoNotCountAsRemaining`; `start_over_with_ignored_files.py`.

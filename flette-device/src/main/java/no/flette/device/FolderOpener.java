@@ -149,6 +149,8 @@ final class FolderOpener {
   /** The previous journal stays until the index durably has what the rebuild needs from it. */
   private CompletableFuture<WorkingCopy> rebuildIndex(
       RootEvidence evidence, @Nullable StoredJournal stored) {
+    boolean isForeign =
+        stored != null && stored.getRootBinding().isForeign(deviceName, metadata.getRootBinding());
     return (canKeepLog(evidence)
             ? index.clearLocalFiles(scheduler)
             : CompletableFuture.<Void>completedFuture(null))
@@ -156,7 +158,8 @@ final class FolderOpener {
             scheduler.offloadWork(Lane.INTERACTIVE, () -> RootTraits.readTraits(root, folder.id())))
         .thenCompose(traits ->
             scheduler
-                .offloadWork(Lane.INTERACTIVE, () -> PreviousState.readState(root, stored))
+                .offloadWork(
+                    Lane.INTERACTIVE, () -> PreviousState.readState(root, stored, isForeign))
                 .thenCompose(previous -> {
                   String newName = createMarkerName(evidence);
                   List<String> delayedPaths = listDelayedPaths();
@@ -166,10 +169,7 @@ final class FolderOpener {
                       isOutdated ? previous.keepIgnoreRows() : previous,
                       traits,
                       stored != null && !isOutdated,
-                      stored != null
-                          && stored
-                              .getRootBinding()
-                              .isForeign(deviceName, metadata.getRootBinding()));
+                      isForeign);
                   return rotateMarker(evidence, false, newName, delayedPaths);
                 }))
         .thenCompose(workingCopy -> importDocuments(stored).thenApply(_ -> workingCopy))
@@ -313,7 +313,8 @@ final class FolderOpener {
         .getJournal()
         .setPreviousIndex(
             new PreviousIndex(
-                traits.appendMarkers(previous.index().shownRecords(), isIndexLost, isWholeCopy),
+                traits.appendMarkers(
+                    previous.index().shownRecords(), isIndexLost || isForeign, isWholeCopy),
                 previous.index().modifiedMillis(),
                 knowledge));
     if (index.getIgnoreTable().isEmpty()) {

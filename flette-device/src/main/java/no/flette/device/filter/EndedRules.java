@@ -379,7 +379,13 @@ final class EndedRules {
       Chain renamed = id == null ? null : index.findChain(id);
       Entry entry = index.getEntry(ancestor);
       LocalFile row = entry.local();
-      boolean wasPublished = id != null || (row != null && !row.isUnpublished());
+      // An ignored directory can have a row without ever having been published.
+      boolean wasPublished =
+          id != null
+              || (row != null
+                  && !row.isUnpublished()
+                  && !isIgnored(
+                      PathFilter.ofIgnoreFiles(listFiles(ended, State.EDITED)), ancestor, true));
       if ((wasPublished && !entry.hasLiveDirectory())
           || (renamed != null
               && isIgnored(

@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import no.flette.core.Permissions;
 import no.flette.device.index.MirroredRows;
 import no.flette.device.index.local.IgnoreTable;
 import no.flette.device.index.local.PreviousIndex;
@@ -27,13 +28,17 @@ import org.jspecify.annotations.Nullable;
 public record PreviousState(PreviousIndex index, List<KeyValueStore.Row> ignoreRows) {
   /** Returns the versions that the files in {@code root} showed, and changes nothing. */
   public static ShownVersionTable readShownVersions(FileSystem root) throws IOException {
-    PreviousIndex index = readState(root, StoredJournal.readJournal(root)).index();
+    PreviousIndex index = readState(root, StoredJournal.readJournal(root), false).index();
     return ShownVersionTable.parseLog(index.shownRecords(), index.modifiedMillis());
   }
 
-  /** Prefers the {@link LegacyLogs}: beside a journal, they are those of a restored backup. */
-  public static PreviousState readState(FileSystem root, @Nullable StoredJournal journal)
-      throws IOException {
+  /**
+   * Prefers the {@link LegacyLogs}: beside a journal, they are those of a restored backup.
+   *
+   * @param isForeign whether the journal is another device's, whose queue is not replayed
+   */
+  public static PreviousState readState(
+      FileSystem root, @Nullable StoredJournal journal, boolean isForeign) throws IOException {
     if (journal == null || LegacyLogs.hasLogs(root)) {
       return LegacyLogs.readState(root);
     }
@@ -42,7 +47,7 @@ public record PreviousState(PreviousIndex index, List<KeyValueStore.Row> ignoreR
 
     ByteArrayOutputStream records = new ByteArrayOutputStream();
     records.writeBytes(inherited.shownRecords());
-    records.writeBytes(encodeLocalRows(journal));
+    records.writeBytes(encodeLocalRows(journal, isForeign));
 
     records.writeBytes(ShownVersionTable.encodeBlock(listMarkers(journal, inherited)));
     return new PreviousState(
@@ -58,7 +63,8 @@ public record PreviousState(PreviousIndex index, List<KeyValueStore.Row> ignoreR
     return new PreviousState(PreviousIndex.UNKNOWN, ignoreRows);
   }
 
-  private static byte[] encodeLocalRows(StoredJournal journal) throws IOException {
+  private static byte[] encodeLocalRows(StoredJournal journal, boolean isForeign)
+      throws IOException {
     Set<String> pinnedPaths = journal.getRows().listPinnedPaths();
     Map<String, ShownVersion> queuedSavesByPath = new TreeMap<>();
     ByteArrayOutputStream log = new ByteArrayOutputStream();
@@ -70,7 +76,10 @@ public record PreviousState(PreviousIndex index, List<KeyValueStore.Row> ignoreR
               changes,
               entry -> {
                 queuedSavesByPath.compute(entry.path(), (_, _) -> findQueuedSave(entry));
-                records.add(ShownVersion.fromEntry(entry, pinnedPaths.contains(entry.path())));
+                records.add(
+                    ShownVersion.fromEntry(
+                        isForeign ? undoQueuedRestriction(entry) : entry,
+                        pinnedPaths.contains(entry.path())));
               });
       log.writeBytes(ShownVersionTable.encodeBlock(records));
     });
@@ -95,6 +104,22 @@ public record PreviousState(PreviousIndex index, List<KeyValueStore.Row> ignoreR
       markers.add(ShownVersion.WITHHELD_ROOT);
     }
     return markers;
+  }
+
+  /**
+   * Returns {@code entry} as before a queued restriction, so that the rebuild captures that again.
+   */
+  private static Entry undoQueuedRestriction(Entry entry) {
+    LocalFile row = entry.local();
+    if (row == null
+        || row.view().nodes().stream()
+            .flatMap(node -> node.records().stream())
+            .noneMatch(record -> record.dot().isProvisional())
+        || !row.view().getPermissions().isOwnerOnly()) {
+      return entry;
+    }
+    int bits = row.snapshot().stat().permissions().bits() & ~Permissions.OWNER_ONLY;
+    return entry.withLocal(row.withSnapshot(row.snapshot().withPermissions(Permissions.of(bits))));
   }
 
   private static @Nullable ShownVersion findQueuedSave(Entry entry) {

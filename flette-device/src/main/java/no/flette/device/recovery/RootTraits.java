@@ -43,6 +43,7 @@ public record RootTraits(boolean hasLegacyLogs, boolean hasKeptModes) {
   /**
    * Returns {@code shownRecords} with the markers that apply.
    *
+   * @param isIndexLost whether no index of this root remains
    * @param isWholeCopy whether the index is of the same moment as the root. Its migration has
    *     queued the moves.
    */

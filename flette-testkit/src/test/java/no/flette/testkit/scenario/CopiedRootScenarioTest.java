@@ -145,6 +145,28 @@ class CopiedRootScenarioTest extends BaseSpoolScenarioTest {
     assertEverywhere(Map.of("plan", "third", "diary", "29"));
   }
 
+  @Test
+  void restrictionThatAnotherDeviceHadQueuedIsPublished() throws IOException {
+    writeFiles(alpha, Map.of("salaries", "salaries", "Payroll/march", "march"));
+    setPaused(beta, true);
+    List<String> paths = List.of("salaries", "Payroll");
+    for (String path : paths) {
+      beta.getDisk().setPermissions(path, Permissions.of(Permissions.OWNER_ONLY));
+    }
+    runFor(SETTLE_SECONDS);
+    gamma.getNode().wipeStores();
+    gamma.getDisk().replaceRoot();
+    for (Map.Entry<String, byte[]> file : BackupScenarioTest.readFiles(beta).entrySet()) {
+      gamma.getDisk().writeFile(file.getKey(), file.getValue());
+    }
+    for (String path : paths) {
+      gamma.getDisk().setPermissions(path, Permissions.of(Permissions.OWNER_ONLY));
+    }
+    gamma.startProcess();
+    runFor(60);
+    assertThat(paths).allMatch(path -> isOwnerOnly(alpha, path));
+  }
+
   private void restoreRoot(SimulatedDevice device, FileBackup files) throws IOException {
     runFor(1);
     device.getDisk().replaceRoot();

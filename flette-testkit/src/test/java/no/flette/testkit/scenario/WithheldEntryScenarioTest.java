@@ -77,6 +77,18 @@ class WithheldEntryScenarioTest extends BaseSpoolScenarioTest {
   }
 
   @Test
+  void removedRulePublishesADirectoryThatItHadStopped() throws IOException {
+    setPaused(beta, true);
+    saveTexts(beta, "Draft/plan", List.of("plan"));
+    saveTexts(beta, IGNORE_FILE, List.of("/Draft/\n"));
+    saveTexts(beta, "Draft/site", List.of("site"));
+    saveTexts(beta, IGNORE_FILE, List.of(""));
+    setPaused(beta, false);
+    syncAfterDelay();
+    assertEverywhere(Map.of(IGNORE_FILE, "", "Draft/plan", "plan", "Draft/site", "site"));
+  }
+
+  @Test
   void narrowedRulePublishes() throws IOException {
     writeFiles(alpha, Map.of(IGNORE_FILE, "*.bak\n", "Office/a", "a", "Admin/b", "b"));
     writeAndSync(beta, "Office/plan.bak", "backup");
