@@ -10,4 +10,4 @@
 
 **Cost.** More files are withheld after such a rollback, and `wait` fails until their user decides. One optional metadata field.
 
-**Tests.** `CollectedQueueScenarioTest.backupWithholdsCollectedSavesAfterARecentSaveOfItsDevice`; `disk_image_repeats_large_import.py`.
+**Tests.** `CollectedQueueScenarioTest.backupWithholdsCollectedSavesAfterARecentSaveOfItsDevice`. `disk_image_repeats_large_import.py` was not run again and stays an expected failure, so no test shows the other two gaps closed.
