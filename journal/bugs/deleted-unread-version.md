@@ -12,6 +12,9 @@ vanished. A plain delete stays a delete. It remembers those versions in memory, 
 **Rejected.** Never publishing the delete of an unread version: nearly every such file counts as loaded, so `rm -r` would leave files. The first version ranked the
 returning version above the save, which gave it the name.
 
+**Regression.** At first any new document brought back every unread one that was deleted in that stop, or even later, as a reviewer (a model) showed with
+`unrelated_file_revives_deleted_document.py`. Now it must be beside the only one of its directory that was absent at the start. A move to another directory during the stop is therefore still unprotected.
+
 **Cost.** A deliberate delete of an unread version, followed by a new file of that name, brings it back. It then has this device as its author.
 
 **Tests.** `DeletedUnreadVersionScenarioTest`; `UndecidableCaseScenarioTest#longVacancy*`, `#renameAndStaleSave*`, which expected the overwrite before.

@@ -8,6 +8,7 @@
 
 **Fix.** The command first calls `syncfs` on its home's mounts. A wait through the API does not.
 
-**Cost.** A stopped mount process blocks `flette wait` beyond its timeout.
+**Cost.** One child process per mount. The first version made the call itself, and a reviewer (a model) showed with `wait_hangs_on_suspended_mount.py` that
+a suspended mount then blocked the command beyond its timeout.
 
 **Tests.** The script.

@@ -6,6 +6,7 @@ import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Collectors;
+import no.flette.cli.api.Deadline;
 import no.flette.cli.api.DeviceClient;
 import no.flette.cli.api.WaitCondition;
 import no.flette.cli.home.HomeLock;
@@ -60,16 +61,17 @@ final class WaitCommand extends HomeCommand {
     if (HomeLock.findDaemon(getHome()).isEmpty()) {
       printLine("waiting for a daemon to start in " + getHome());
     }
-    MountTable.flushMounts(getHome());
     DeviceClient client = createDeviceClient();
     Duration timeout =
         Duration.ofMillis(Math.round(Math.min(timeoutSeconds, MAX_TIMEOUT_SECONDS) * 1000));
+    Deadline deadline = new Deadline(timeout);
+    MountTable.flushMounts(getHome(), deadline);
     Optional<Status> reached;
     try (ProgressBar bar = createProgressBar()) {
       if (bar.isEnabled()) {
         Thread.startVirtualThread(() -> showProgress(client, bar));
       }
-      reached = client.waitForStatus(condition, timeout);
+      reached = client.waitForStatus(condition, deadline.getRemaining());
     }
     if (reached.isEmpty()) {
       throw new IOException(

@@ -1,13 +1,15 @@
 package no.flette.cli.mount;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
-import static no.flette.cli.mount.ErrnoException.callLibc;
 
 import java.io.IOException;
+import java.lang.ProcessBuilder.Redirect;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.UUID;
+import no.flette.cli.api.Deadline;
 import no.flette.cli.home.Home;
 import no.flette.platform.os.OperatingSystem;
 
@@ -16,23 +18,30 @@ import no.flette.platform.os.OperatingSystem;
  * killed during a call to its own mount waits for the answer forever.
  */
 public final class MountTable {
+  /** A wait with the timeout 0 still checks its condition once. */
+  private static final Duration MIN_FLUSH_TIMEOUT = Duration.ofSeconds(1);
+
   private MountTable() {}
 
-  /** Writes the pages that applications have changed through a mapping to the working copies. */
-  public static void flushMounts(Home home) throws IOException {
+  /**
+   * Writes the pages that applications have changed through a mapping to the working copies. A
+   * child process makes the call, which blocks without a limit while a mount is suspended.
+   */
+  public static void flushMounts(Home home, Deadline deadline) throws IOException {
     if (OperatingSystem.CURRENT != OperatingSystem.LINUX) {
       return;
     }
     for (String mountPoint : listMountPoints(getSourcePrefix(home))) {
-      try {
-        int descriptor = callLibc("open", mountPoint, OpenFiles.O_CLOEXEC);
-        try {
-          callLibc("syncfs", descriptor);
-        } finally {
-          callLibc("close", descriptor);
-        }
-      } catch (ErrnoException _) {
-        // A mount that has ended can write nothing, and its applications get the error.
+      // It fails for a mount that has ended, whose applications get the error.
+      Process sync =
+          new ProcessBuilder("sync", "-f", mountPoint)
+              .redirectOutput(Redirect.DISCARD)
+              .redirectError(Redirect.DISCARD)
+              .start();
+      if (!deadline.pollUntil(() -> !sync.isAlive())
+          && !new Deadline(MIN_FLUSH_TIMEOUT).pollUntil(() -> !sync.isAlive())) {
+        sync.destroyForcibly();
+        throw new IOException("the mount at %s does not answer".formatted(mountPoint));
       }
     }
   }

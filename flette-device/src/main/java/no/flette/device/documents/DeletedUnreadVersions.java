@@ -3,7 +3,6 @@ package no.flette.device.documents;
 import java.time.Duration;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
-import java.util.List;
 import java.util.Objects;
 import java.util.SequencedMap;
 import java.util.Set;
@@ -59,9 +58,9 @@ public final class DeletedUnreadVersions {
     replacedPaths.remove(path);
   }
 
-  /** Reports that a save under another name may have replaced the absent files at {@code paths}. */
-  void addReplacedPaths(List<String> paths) {
-    replacedPaths.addAll(paths);
+  /** Reports that a save under another name may have replaced the absent file at {@code path}. */
+  void addReplacedPath(String path) {
+    replacedPaths.add(path);
   }
 
   /** Reports a new file at {@code path}. */

@@ -83,8 +83,8 @@ public final class LoadedDocuments implements Closeable {
   /** Every access since this wall time is recorded. */
   private long completeSinceMillis;
 
-  /** The unread versions that were absent after the start. Null until it is first needed. */
-  private @Nullable List<String> vanishedPaths;
+  /** The unread versions that were absent at the start. */
+  private final List<String> vanishedPaths;
 
   public LoadedDocuments(
       FolderContext context, PathTable table, DeletedUnreadVersions deletedVersions) {
@@ -124,6 +124,10 @@ public final class LoadedDocuments implements Closeable {
       }
     }
     recoverLostEvents();
+    vanishedPaths =
+        Stream.concat(phasesByPath.keySet().stream(), unreadVersions.streamPaths())
+            .filter(path -> types.matchesPath(path) && hasUnreadVersion(path) && isAbsent(path))
+            .toList();
     context.index().addLocalObserver(this::observeRow);
   }
 
@@ -149,21 +153,22 @@ public final class LoadedDocuments implements Closeable {
 
   /**
    * Reports a file at a path without a row. If it predates the start, it may be the save of a
-   * document that was renamed during the stop, and then replaced. Blocking.
+   * document that was renamed during the stop, and then replaced.
    */
   private void observeNewDocument(String path, FileStat stat) {
     deletedVersions.observeSave(path);
     if (TimeUnit.NANOSECONDS.toMillis(stat.getLastChangeNanos()) > startMillis) {
       return;
-    } else if (vanishedPaths == null) {
-      vanishedPaths =
-          Stream.concat(phasesByPath.keySet().stream(), unreadVersions.streamPaths())
-              .filter(
-                  other -> types.matchesPath(other) && hasUnreadVersion(other) && isAbsent(other))
-              .toList();
     }
-    deletedVersions.addReplacedPaths(
-        vanishedPaths.stream().filter(other -> !types.changesType(other, path)).toList());
+    List<String> siblings =
+        vanishedPaths.stream()
+            .filter(other -> PathKeys.getParent(other).equals(PathKeys.getParent(path)))
+            .filter(other -> !types.changesType(other, path))
+            .toList();
+    // One save explains only one absence.
+    if (siblings.size() == 1) {
+      deletedVersions.addReplacedPath(siblings.getFirst());
+    }
   }
 
   private boolean isAbsent(String path) {

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
 import java.util.List;
+import java.util.Map;
 import no.flette.platform.fs.FileHandle;
 import no.flette.platform.fs.FileSystem;
 import no.flette.simulation.FileSystemProfile;
@@ -24,6 +25,7 @@ class DeletedUnreadVersionScenarioTest extends BaseScenarioTest {
     "read delete wait save:a.psd, saved",
     "delete wait save:b.psd, saved",
     "stop delete save:b.blend start, saved",
+    "stop delete save:other/b.psd start, saved",
     "stop delete start wait save:b.psd, saved",
     "delete wait, ''"
   })
@@ -48,6 +50,22 @@ class DeletedUnreadVersionScenarioTest extends BaseScenarioTest {
         assertThat(beta.readText("a.psd")).isEqualTo("saved");
       }
     }
+  }
+
+  @Test
+  void severalDeletesDuringAStopAreNoSave() throws IOException {
+    writeFiles(alpha, Map.of("a.psd", "loaded", "c.psd", "loaded"));
+    runAction("stop");
+    runAction("start");
+    writeFiles(alpha, Map.of("a.psd", "unread", "c.psd", "unread"));
+    runAction("stop");
+    beta.getDisk().deleteFile("a.psd");
+    beta.getDisk().deleteFile("c.psd");
+    runAction("save:b.psd");
+    runAction("start");
+    runAction("wait");
+
+    assertEverywhere(Map.of("b.psd", "saved"));
   }
 
   @Test
