@@ -1,14 +1,14 @@
-# An unrelated document revives deleted ones
+# An unrelated document brought deleted ones back
 
-**Found by:** an independent tester (a model).
+**Found by.** A reviewer (a model), with `unrelated_file_revives_deleted_document.py`.
 
-**Symptom:** A user deleted `.psd` files whose newest versions were unread, and then moved a directory with another `.psd` file
-into the folder. The daemon was running. All deleted files returned on every device, without a flag.
+**Symptom.** Every unread lockless document whose delete was pending returned when an old one was moved in.
 
-**Cause:** `LoadedDocuments.observeNewDocument` takes any new document whose change time precedes the daemon's start for a save
-during the stop. The files of a moved directory keep their change times. `vanishedPaths` is computed at that moment, so it has
-every unread version whose delete is still waiting.
+**Cause.** A regression of [the fix for stale saves](deleted-unread-version.md). An old change time passed for a save during the stop, and the absent documents were
+listed only then.
 
-**Fix.** Open.
+**Fix.** They are listed at the start, and a save explains only the single one in its own directory.
 
-**Tests:** `regressions/files/unrelated_file_revives_deleted_document.py`.
+**Cost.** One `stat` per unread version at the start.
+
+**Tests.** `DeletedUnreadVersionScenarioTest#severalDeletes*`; the script.

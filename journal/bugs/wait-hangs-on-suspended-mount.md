@@ -1,12 +1,13 @@
-# `flette wait` ignores its timeout while the mount is suspended
+# A suspended mount blocked `flette wait`
 
-**Found by:** an independent tester (a model).
+**Found by.** A reviewer (a model), with `wait_hangs_on_suspended_mount.py`.
 
-**Symptom:** While `flette mount` was suspended, as by Ctrl-Z, `flette wait --timeout 10` printed nothing and did not end.
+**Symptom.** The command ignored its timeout.
 
-**Cause:** `WaitCommand` calls `MountTable.flushMounts` before its timeout starts. The `open` of the mount point waits for the
-mount's process.
+**Cause.** A regression of [the flush of the mounts](mount-wait-misses-mapping.md), which had no timeout.
 
-**Fix.** Open.
+**Fix.** A child process makes the call, and the wait fails at its timeout.
 
-**Tests:** `regressions/files/wait_hangs_on_suspended_mount.py`.
+**Cost.** One process per mount and wait.
+
+**Tests.** The script.
