@@ -10,6 +10,9 @@ rejected. With a claimed source, the new name did not wait for the next scan, an
 **Fix.** When a directory's rows have moved, the sources at their old paths are forgotten. Their targets wait for a new `DetectionBarrier`,
 which includes the scan that finds each source at its new path.
 
+A file with conflict copies also waits for its directory's rename. Until then the copies look deleted, so only the main version survived a
+concurrent delete. Seed 1003 of `StoppedDevicePropertyScenarioTest` found that.
+
 **Considered.** The prototype made a directory's rename wait for the renames of its files. That cannot help a file that is moved while the rows are moving.
 
 **Cost.** Such a file is captured about 1 s later. No format change.

@@ -21,6 +21,7 @@ only an upper bound: two saves that each move the old file to `Backup/` leave th
 The expectation is restored.
 
 **Remains.** So during a stop, `mv plan.dwg Issued/` and a later new `plan.dwg` count as one save. A colleague's edit conflicts with the new file, and every version stays in the working copies.
+The same can happen under an unrelated name if the file's directory is renamed in that stop too (`reusedFileNameInARenamedDirectoryIsNoSave`, an expected failure; not traced).
 
 **Cost.** Up to two blocking `stat` calls for each row that would otherwise stay in the successor. An atomic save from before a start is published after the first
 scan. Not measured. No format change.

@@ -773,11 +773,21 @@ public final class RenameDetector {
     if (!busyTasks.isEmpty() && rename.busyPollCount++ >= MAX_TRANSFER_POLL_COUNT) {
       interruptTransfers.accept(busyTasks);
     }
-    if (rowMover.isBusy(rename.isDirectory) || !busyTasks.isEmpty()) {
+    if (rowMover.isBusy(rename.isDirectory) || !busyTasks.isEmpty() || awaitsParentRename(rename)) {
       context.getScheduler().scheduleTask(BUSY_POLL_INTERVAL, () -> awaitIdlePaths(rename, action));
     } else {
       action.run();
     }
+  }
+
+  /** The conflict copies of a file look deleted until their directory's rename is captured. */
+  private boolean awaitsParentRename(Rename rename) {
+    return !rename.isDirectory
+        && rename.sources.stream()
+            .map(RenameProbe.Source::path)
+            .anyMatch(path ->
+                !index.getEntry(path).copyPaths().isEmpty()
+                    && suspensions.containsPath(PathKeys.getParent(path)));
   }
 
   private void moveRows(Rename rename) {

@@ -15,7 +15,9 @@ import java.util.stream.LongStream;
 import no.flette.core.PathKeys;
 import no.flette.platform.fs.FileStat;
 import no.flette.simulation.FileSystemProfile;
+import no.flette.testkit.ExpectedFailure;
 import no.flette.testkit.simulator.SimulatedDevice;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
@@ -72,6 +74,17 @@ class StoppedDevicePropertyScenarioTest extends BaseScenarioTest {
     setPaused(beta, false);
 
     assertThat(actual).as("%s", actions).isEqualTo(readSyncedTree());
+  }
+
+  @Test
+  void conflictThatLeavesARenamedDirectorySurvivesAConcurrentDelete() throws IOException {
+    stoppedDeviceEndsLikeAPausedOne(1003);
+  }
+
+  @Test
+  @ExpectedFailure(messagePart = "B/n6/n4.dwg")
+  void reusedFileNameInARenamedDirectoryIsNoSave() throws IOException {
+    stoppedDeviceEndsLikeAPausedOne(1084);
   }
 
   private void createInitialTree(long seed) throws IOException {
