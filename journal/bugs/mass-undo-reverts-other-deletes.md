@@ -9,6 +9,9 @@
 | A file whose name was taken neither returned nor was reported. | Both nodes shared the path in the page, so the present one counted as restored. | The page omits the successor. |
 | After a rename of the directory, nothing was restored. | The notice has a path. | The root is resolved from the chain of the burst's first delete. |
 
+A second model found with `repeated_mass_undo_duplicates_files.py` that the same command, once the notice had ended, wrote the files again under the old name.
+A deleted file is now omitted if its present path outside the root has its content, and reported if that has other content.
+
 Deletes of log formats 1 and 2 name no versions, and keep the former rule.
 
 **Cost.** One more segment is read; not measured.

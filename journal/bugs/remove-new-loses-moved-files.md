@@ -25,4 +25,5 @@ for former paths of the pages read so far.
 
 **Cost.** Each restore scans the index below its root once, and keeps 16 bytes per path. `--milestone --remove-new` also reads the history. Not measured.
 
-**Tests.** `RestorePlanScenarioTest`: `#movedFileSurvives*`, `#fileFromOutsideTheRootStays`, `#ownWriteIsNoRename*`, `#directoryThatIsRenamedMeanwhile*`, `#*IsReported`.
+**Tests.** `RestorePlanScenarioTest`: `#movedFileSurvives*`, `#fileFromOutsideTheRootStays`, `#*IsReported`.
+`#ownWriteIsNoRename*` and `#directoryThatIsRenamedMeanwhile*` passed before the fix too, so CI runs the scripts of those two cases.

@@ -11,7 +11,8 @@ The manual named the directories above a milestone.
 | A deleted directory above a milestone's root got the default mode. | Neither the milestone nor the retained history has it. | It is created owner-only, with a warning. |
 
 A second model showed with `restore_lifts_later_restriction.py` that the first row missed milestones and changed extensions. Every milestone restore into a working copy now
-reads the history of its time, and a deleted version is restricted if an owner-only file below the root has its content.
+reads the history of its time, and a deleted version is restricted if an owner-only file below the root has got its content since. At first an older private copy counted too
+(`restore_restricts_file_with_private_copy.py`).
 
 **Remainder.** A milestone that was created before this fix lacks the mode of an implied directory.
 

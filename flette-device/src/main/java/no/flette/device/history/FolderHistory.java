@@ -529,7 +529,10 @@ public final class FolderHistory implements HistoryApi {
           boolean isAtRoot = scope.isAtRoot(change);
           FileId id = change.getNode();
           String presentPath = tree.findPath(id);
-          if (isWorkingCopy && isAtRoot && presentPath != null && !presentPath.equals(path)) {
+          if (isWorkingCopy
+              && isAtRoot
+              && presentPath != null
+              && !context.index().getEntry(path).isLive()) {
             run.omitMovedEntry(path, version, context.index().getEntry(presentPath));
             return completedFuture(null);
           }
@@ -576,6 +579,7 @@ public final class FolderHistory implements HistoryApi {
                 ? FileLifetimes.ofModes(tree)
                 : new FileLifetimes(tree, time.timeMillis());
     guard.setLifetimes(lifetimes);
+    guard.setRestoredMillis(time.timeMillis());
     Function<String, CompletableFuture<PointInTime.Page>> readPage =
         firstPath ->
             PointInTime.readPage(

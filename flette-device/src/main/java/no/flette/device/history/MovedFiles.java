@@ -111,6 +111,18 @@ record MovedFiles(Scheduler scheduler, FolderIndex index) {
           run.omitMovedEntry(path, version, index.getEntry(current));
           continue;
         }
+        if (!PathKeys.isWithin(current, root)
+            && PathKeys.findProblem(current).isEmpty()
+            && index.getEntry(current).isLive()) {
+          // An earlier restore may have returned the deleted file to its directory's present path.
+          Entry entry = index.getEntry(current);
+          if (entry.getLive().stream().anyMatch(version::hasContentOf)) {
+            run.omitMovedEntry(path, version, entry);
+          } else {
+            run.skipTakenName(current);
+          }
+          continue;
+        }
         String target =
             PathKeys.isWithin(current, root) && PathKeys.findProblem(current).isEmpty()
                 ? current

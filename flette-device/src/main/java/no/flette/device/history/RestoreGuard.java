@@ -57,6 +57,7 @@ final class RestoreGuard {
 
   private final FileLifetimes ancestors;
   private @Nullable FileLifetimes lifetimes;
+  private long restoredMillis = Long.MIN_VALUE;
   private boolean isVersionChosen;
   private boolean ignoresIdentities;
 
@@ -89,6 +90,10 @@ final class RestoreGuard {
     return path.equals(root);
   }
 
+  void setRestoredMillis(long timeMillis) {
+    restoredMillis = timeMillis;
+  }
+
   void addRemovedTree(String directory) {
     removedTrees.add(directory);
   }
@@ -99,6 +104,7 @@ final class RestoreGuard {
    * @param modes has the changes of that page
    */
   void addMilestonePage(PointInTime.Page page, long timeMillis, FileLifetimes modes) {
+    setRestoredMillis(timeMillis);
     if (movedFiles != null) {
       movedFiles.addMilestonePage(page, timeMillis);
     }
@@ -126,7 +132,8 @@ final class RestoreGuard {
     // A rename that changes the extension ends the node, so only the content leads to its file.
     boolean hasRestrictedSuccessor =
         (restrictedPaths.contains(path)
-                || (tree.findPath(node) == null && snapshot.isRestrictedContent(version)))
+                || (tree.findPath(node) == null
+                    && snapshot.hasRestrictedSuccessor(version, restoredMillis)))
             && tree.listVersions(path).stream().noneMatch(version::hasContentOf);
     boolean isOwnerOnly =
         hasRestrictedSuccessor

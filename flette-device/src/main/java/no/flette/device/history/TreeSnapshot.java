@@ -3,9 +3,9 @@ package no.flette.device.history;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import java.util.Arrays;
-import java.util.HashSet;
+import java.util.HashMap;
 import java.util.List;
-import java.util.Set;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.LongStream;
 import no.flette.core.Hash;
@@ -22,7 +22,10 @@ import no.flette.platform.Scheduler;
 final class TreeSnapshot {
 
   private final LongStream.Builder hashes = LongStream.builder();
-  private final Set<Hash> restrictedHashes = new HashSet<>();
+
+  /** For the content of each owner-only file, the last time at which it was saved. */
+  private final Map<Hash, Long> restrictedMillisByHash = new HashMap<>();
+
   private long[] sortedHashes = {};
   private String lastPath = "";
 
@@ -47,9 +50,14 @@ final class TreeSnapshot {
     return entry.view().nodes().stream().anyMatch(node -> !containsKey(toKey(entry, node)));
   }
 
-  /** Returns whether an owner-only file had the content of {@code version}. */
-  boolean isRestrictedContent(Version version) {
-    return MovedFileGuard.findHash(version).filter(restrictedHashes::contains).isPresent();
+  /**
+   * Returns whether an owner-only file got the content of {@code version} after {@code timeMillis}.
+   */
+  boolean hasRestrictedSuccessor(Version version, long timeMillis) {
+    return MovedFileGuard.findHash(version)
+        .map(restrictedMillisByHash::get)
+        .filter(savedMillis -> savedMillis > Math.max(timeMillis, version.timeMillis()))
+        .isPresent();
   }
 
   private boolean containsKey(String key) {
@@ -68,7 +76,8 @@ final class TreeSnapshot {
   private void addEntry(Entry entry) {
     for (Version version : entry.getLive()) {
       if (version.item().permissions().isOwnerOnly()) {
-        MovedFileGuard.findHash(version).ifPresent(restrictedHashes::add);
+        MovedFileGuard.findHash(version)
+            .ifPresent(hash -> restrictedMillisByHash.merge(hash, version.timeMillis(), Math::max));
       }
     }
     if (entry.isLive()) {

@@ -60,4 +60,26 @@ class HistoryLookupScenarioTest extends BaseHistoryScenarioTest {
 
     assertThat(restorePath(alpha, "", time).skipped()).hasSize(151);
   }
+
+  @Test
+  void versionOfARenamedFileIsNotUnchangedAtItsReusedName() throws IOException {
+    writeAndSync(alpha, "plan.dwg", "first");
+    HistoryApi.Source version = toSource(listVersions(alpha, "plan.dwg").getFirst());
+    runCommands("mv plan.dwg issued.dwg; write plan.dwg other");
+
+    assertThat(restorePath(alpha, "plan.dwg", version).skippedCount()).isOne();
+  }
+
+  @Test
+  void olderPrivateCopyRestrictsNoRestoredFile() throws IOException {
+    runCommands("write public same; write private same; restrict private");
+    HistoryApi.Source time = markTime();
+    runCommands("rm public");
+
+    restorePath(alpha, "", time);
+
+    assertThat(alpha.listEntries())
+        .hasEntrySatisfying(
+            "public", stat -> assertThat(stat.permissions().isOwnerOnly()).isFalse());
+  }
 }

@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import no.flette.device.history.HistoryApi;
 import no.flette.device.history.HistoryApi.RestoreStatus;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -53,5 +54,9 @@ class MassUndoScopeScenarioTest extends BaseHistoryScenarioTest {
       expected.put(otherFile.split("=", -1)[0], otherFile.split("=", -1)[1]);
     }
     assertEverywhere(expected);
+    if (!directory.equals("P/S")) {
+      restorePath(beta, "P/S", new HistoryApi.Time(timeMillis, true, false));
+      assertEverywhere(expected);
+    }
   }
 }
