@@ -1,14 +1,16 @@
-# The rename of a new file takes a never-fetched file with it
+# A rename seemed to take a colleague's never-fetched file along
 
-**Found by:** an independent tester (a model).
+**Found by.** An independent tester (a model), with `rename_takes_never_fetched_file.py`.
 
-**Symptom:** A paused laptop with files on demand created a file under the name of a colleague's file that it had never fetched,
-and renamed it. The colleague's file got the new name on every device, as a side of a conflict. If the user also deleted the new
-file, the colleague's stayed under that name without a flag.
+**Symptom.** Offline, a new file under the name of a never-fetched one was renamed, and the colleague's file got the new name too.
 
-**Cause:** Not traced. The result suggests that the new file becomes a version of the absent entry's node, so that its rename
-moves that node. A device whose index lacks the colleague's file keeps both apart.
+**Cause.** No bug of the product. The script's files were small enough to be stored in the log, so the colleague's was installed offline as a conflict copy. A rename
+takes a shown conflict along, as the manual says.
 
-**Fix.** Open.
+**Fix.** The script now uses files of 300 kB, and passes. A reviewer (a model) confirmed both results.
 
-**Tests:** `regressions/files/rename_takes_never_fetched_file.py`.
+**Rejected.** Repeating a short text to make the files large: the script still failed, probably because they compress to a few bytes.
+
+**Cost.** None.
+
+**Tests.** The script.

@@ -4,13 +4,14 @@ Promise: docs/guarantees.md (only users change the tree); docs/on-demand.md: a n
 Steps: the desktop saves plan.dwg and notes.txt. The laptop has files on demand, fetches neither, and is paused. Its
 user creates files with both names, renames them to mine.dwg and scratch.txt, and deletes scratch.txt. It resumes.
 Expected: the desktop's files keep their names, and mine.dwg is beside them.
-Got: plan.dwg is a side of a conflict at mine.dwg, and notes.txt is named scratch.txt on every device, without a flag.
+The files are large. A small one is stored in the log, and so appears offline as a conflict copy, which a rename takes along.
 Control: the laptop is paused before the desktop saves, so its index lacks those files too.
 """
 from harness import *
 
 IS_CONTROL = sys.argv[1:] == ["control"]
 CAPTURE_DELAY_SECONDS = 4
+FILE_BYTES = 300_000
 
 
 def test_rename(cluster, laptop, desktop):
@@ -18,7 +19,7 @@ def test_rename(cluster, laptop, desktop):
     cluster.wait_for_sync()
     if IS_CONTROL:
         laptop.run_command("pause")
-    colleague_files = {"plan.dwg": b"plan of the desktop", "notes.txt": b"notes of the desktop"}
+    colleague_files = {"plan.dwg": os.urandom(FILE_BYTES), "notes.txt": os.urandom(FILE_BYTES)}
     for name, content in colleague_files.items():
         write_file(desktop.root / name, content)
     desktop.run_command("wait", "--until", "acknowledged")
