@@ -1,13 +1,13 @@
-# An offline save revives a version that its author has replaced
+# An offline save brought back a version that its author had replaced
 
-**Found by:** an independent tester (a model).
+**Found by.** A reviewer (a model), with `offline_save_revives_replaced_document.py`.
 
-**Symptom:** A paused laptop deleted an unread `.psd` version, and created a file with its name 35 s later. Meanwhile the author
-replaced or deleted that version. It returned on every device, as a side of a conflict.
+**Symptom.** A paused laptop deleted an unread document and later saved at its name. The version returned, although a colleague had replaced or deleted it.
 
-**Cause:** `DeletedUnreadVersions` publishes the content again as a new version, which no concurrent edit or delete of the original
-supersedes. It decides from the local index, which lacks the author's change.
+**Cause.** A regression of [the fix for stale saves](deleted-unread-version.md). It published the content under a new dot at once.
 
-**Fix.** Open.
+**Fix.** It waits for a log barrier, and publishes nothing if another device has saved or deleted that node.
 
-**Tests:** `regressions/files/offline_save_revives_replaced_document.py`.
+**Cost.** A restart before the reconnection forgets the version, which then stays deleted. A delete that arrives only in a checkpoint is not seen.
+
+**Tests.** `DeletedUnreadVersionScenarioTest`, the rows with `remote-`; the script.

@@ -72,6 +72,9 @@ final class LogReceiver implements FolderLog.Listener {
     Segment segment = committed.segment();
     engine.getQueue().getLegacyEdits().observeSegment(segment);
     engine.getQueue().getLegacyKeeps().observeSegment(segment);
+    if (!committed.author().equals(context.deviceName())) {
+      engine.getLoadedDocuments().getDeletedVersions().observeSegment(segment);
+    }
     boolean isSave = !committed.isImport();
     boolean isUrgent = isSave && (isLive || engine.hasSpareInteractiveCapacity());
     // A sweep follows the checkpoint, which the installs of an import would delay.

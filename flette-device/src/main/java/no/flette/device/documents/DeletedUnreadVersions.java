@@ -7,6 +7,9 @@ import java.util.Objects;
 import java.util.SequencedMap;
 import java.util.Set;
 import java.util.function.BiPredicate;
+import no.flette.core.Change;
+import no.flette.core.FileId;
+import no.flette.core.Segment;
 import no.flette.core.Version;
 import no.flette.device.index.rows.LocalFile;
 import no.flette.device.index.rows.StoredNode;
@@ -32,6 +35,9 @@ public final class DeletedUnreadVersions {
   /** The paths whose save has preceded the capture of their delete. */
   private final Set<String> replacedPaths = new HashSet<>();
 
+  /** The nodes of those files that no other device is known to have saved or deleted since. */
+  private final Set<FileId> unchangedNodes = new HashSet<>();
+
   public DeletedUnreadVersions(
       FolderContext context,
       VersionCapture capture,
@@ -44,8 +50,9 @@ public final class DeletedUnreadVersions {
   /** Reports that the index has lost {@code file}, a removed row that no process had read. */
   void addFile(String path, LocalFile file) {
     filesByPath.putLast(path, file);
+    unchangedNodes.addAll(file.listNodes());
     if (filesByPath.size() > MAX_FILE_COUNT) {
-      filesByPath.pollFirstEntry();
+      removePath(filesByPath.firstEntry().getKey());
     }
     if (replacedPaths.remove(path)) {
       observeSave(path);
@@ -54,8 +61,21 @@ public final class DeletedUnreadVersions {
 
   /** Reports that {@code path} has an entry again. */
   void removePath(String path) {
-    filesByPath.remove(path);
+    LocalFile file = filesByPath.remove(path);
+    if (file != null) {
+      file.listNodes().forEach(unchangedNodes::remove);
+    }
     replacedPaths.remove(path);
+  }
+
+  /** Reports another device's segment. A version that it has replaced must not return. */
+  public void observeSegment(Segment segment) {
+    if (!unchangedNodes.isEmpty()) {
+      segment.records().stream()
+          .filter(record ->
+              record.change() instanceof Change.Save || record.change() instanceof Change.Remove)
+          .forEach(record -> unchangedNodes.remove(record.chain().getNode()));
+    }
   }
 
   /** Reports that a save under another name may have replaced the absent file at {@code path}. */
@@ -67,8 +87,12 @@ public final class DeletedUnreadVersions {
   void observeSave(String path) {
     LocalFile file = filesByPath.remove(path);
     if (file != null) {
-      // The caller may be in the middle of an action.
-      context.getScheduler().execute(() -> publishVersion(path, file));
+      // An offline device does not know yet whether the version is still current.
+      context
+          .getScheduler()
+          .observeFuture(
+              context.log().awaitBarrier(),
+              _ -> context.getScheduler().execute(() -> publishVersion(path, file)));
     }
   }
 
@@ -79,7 +103,8 @@ public final class DeletedUnreadVersions {
         Duration.ofMillis(context.environment().clock().getWallMillis() - file.removedMillis());
     boolean isLive =
         node != null && context.index().getEntry(node.path()).view().findNode(node.id()) != null;
-    if (!isLive
+    if (unchangedNodes.remove(version.node())
+        && !isLive
         && age.compareTo(context.retention().get().dividedBy(2)) < 0
         && !mayBeCollected.test(path, file)) {
       capture.captureStoredVersion(path, version, file.removedMillis() + 1);

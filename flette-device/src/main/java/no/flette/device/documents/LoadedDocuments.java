@@ -141,6 +141,7 @@ public final class LoadedDocuments implements Closeable {
         && removed.isRemoved()
         && removed.isPublished()
         && removed.version() != null
+        && before.view().getVersionDots().containsDot(removed.version().dot())
         && removed.snapshot().isFile()
         && types.matchesPath(path)) {
       LocalFile pinned = findPinned(path);
@@ -233,6 +234,10 @@ public final class LoadedDocuments implements Closeable {
   /** Reports the opens and reads of all files to {@code observer}. Call before the first scan. */
   public void setReadObserver(Consumer<String> observer) {
     readObserver = observer;
+  }
+
+  public DeletedUnreadVersions getDeletedVersions() {
+    return deletedVersions;
   }
 
   public UnreadVersions getUnreadVersions() {

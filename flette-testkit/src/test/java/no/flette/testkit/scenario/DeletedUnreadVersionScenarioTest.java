@@ -26,6 +26,10 @@ class DeletedUnreadVersionScenarioTest extends BaseScenarioTest {
     "delete wait save:b.psd, saved",
     "stop delete save:b.blend start, saved",
     "stop delete save:other/b.psd start, saved",
+    "pause delete wait save:a.psd wait resume, unread saved",
+    "pause remote-save delete wait save:a.psd wait resume, saved later",
+    "pause remote-delete delete wait save:a.psd wait resume, saved",
+    "delete remote-delete wait save:a.psd, saved",
     "stop delete start wait save:b.psd, saved",
     "delete wait, ''"
   })
@@ -99,6 +103,9 @@ class DeletedUnreadVersionScenarioTest extends BaseScenarioTest {
         beta.writeText("new.tmp", "saved");
         beta.getDisk().renameReplacing("new.tmp", "b.psd");
       }
+      case "pause", "resume" -> setPaused(beta, action.equals("pause"));
+      case "remote-save" -> alpha.writeText("a.psd", "later");
+      case "remote-delete" -> alpha.getDisk().deleteFile("a.psd");
       case "wait" -> runFor(90);
       case "stop" -> {
         runFor(10);
