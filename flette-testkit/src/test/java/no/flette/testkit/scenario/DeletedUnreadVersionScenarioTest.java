@@ -89,6 +89,31 @@ class DeletedUnreadVersionScenarioTest extends BaseScenarioTest {
         .containsExactlyInAnyOrder("unread", "saved");
   }
 
+  @Test
+  @ExpectedFailure(messagePart = "versions after the stale save")
+  void documentThatWasMovedDuringAStopIsProtected() throws IOException {
+    assertBothVersionsAfter("stop delete save:other/a.psd start wait");
+  }
+
+  @Test
+  @ExpectedFailure(messagePart = "versions after the stale save")
+  void restartDuringALongVacancyKeepsTheUnreadVersion() throws IOException {
+    assertBothVersionsAfter("delete wait stop start save:a.psd wait");
+  }
+
+  private void assertBothVersionsAfter(String script) throws IOException {
+    writeAndSync(alpha, "a.psd", "loaded");
+    runAction("read");
+    writeAndSync(alpha, "a.psd", "unread");
+    for (String action : script.split(" ", -1)) {
+      runAction(action);
+    }
+
+    assertThat(gamma.readAllTexts().values())
+        .as("versions after the stale save")
+        .containsExactlyInAnyOrder("unread", "saved");
+  }
+
   private void runAction(String action) throws IOException {
     switch (action) {
       case "read" -> {
