@@ -36,3 +36,20 @@ The same method, on a quieter host. This commit also spools the files of an impo
 | CPU seconds that the host withheld | 35, 6, 25 | 69, 22, 7 | |
 
 The medians of S1 and S2 are within the older commit's ranges. S3 is 24% slower, outside that range, and its writer uses 31% more CPU time.
+
+## Commit `4cccc367`
+
+It has nearly all fixes that followed `045537e3`. The two alternated, three times each, on an AMD EPYC virtual machine with 32 cores:
+
+    bin/bench s1 s3 --seed 1
+
+| Figure | `045537e3` | `4cccc367` | Medians |
+|---|---|---|---|
+| S1, save p99 | 508, 300, 348 ms | 468, 368, 441 ms | 348; 441 |
+| S1, save p50 | 133, 112, 127 ms | 104, 119, 126 ms | 127; 119 |
+| S1, duration of the import | 21.1, 22.7, 24.3 s | 19.3, 25.3, 28.2 s | 22.7; 25.3 |
+| S3, import | 13.3, 15.5, 17.6 s | 14.6, 16.1, 17.0 s | 15.5; 16.1 |
+| S3, the writer's CPU | 41.2, 47.5, 53.5 s | 44.3, 49.4, 52.2 s | 47.5; 49.4 |
+
+Both got slower from run to run. Only the median of S1's import is outside the earlier release's range, by 1 s. The fixes were not timed one by one,
+and neither row has a start, whose first installs now wait for the first scan.

@@ -26,6 +26,47 @@ An item's letter is its class, by root cause. The classes are model-labelled, an
 | U | Not traced |
 | V | Found by the [final check](final-check.md) |
 
+## Found on 045537e3 or since
+
+These are open, beside the Open rows of [the items](#items). The fixed ones have their scripts in the groups `ci` and `long`, and their files in [bugs/](bugs).
+*Caused* marks a regression by a fix.
+
+| Harm | Bug | Expected failure |
+|---|---|---|
+| Crash | [Offline deletes are not limited](bugs/offline-renames-exhaust-heap.md) | `LongQueueScenarioTest#offlineDeletesStop*` |
+| Loss | [Three stale saves across a stop](bugs/deleted-unread-version.md): the rest of E3 and U22 | `DeletedUnreadVersionScenarioTest`, 3 methods |
+| Loss | [Starting over in a small folder with a remaining entry](bugs/start-over-empties-folder.md) | None |
+| Loss | [A disk image before a blocked queue's timer](bugs/blocked-change-is-not-counted.md) | None |
+| Leak | A recent or linked file leaves a withheld directory | `saved_file_leaves_withheld_directory.py` |
+| Leak | [A rule with another device's root](bugs/pasted-rules-and-paths.md); a restart during an exchange of directories (by reading) | None |
+| Wrong | A deleted conflict version returns | `edit_revives_deleted_conflict_version.py` |
+| Wrong | An overwritten twin returns | `concurrent_renames_revive_overwritten_twin.py` |
+| Wrong | A directory takes a used name during a stop | `stopped_directory_takes_used_name.py replace` |
+| Wrong | A reused file name in a renamed directory, during a stop | `StoppedDevicePropertyScenarioTest#reusedFileName*` |
+| Wrong | A link to a decomposed name | `link_to_decomposed_name_dangles.py` |
+| Wrong | An exchange makes a file owner-only | `exchange_makes_file_owner_only.py` |
+| Wrong, caused | A claim makes a new read-only file writable | `claim_lifts_read_only_of_new_file.py` |
+| Wrong | A rename after a copy misses a pending edit | `rename_after_copy_misses_pending_edit.py` |
+| Wrong | A copied exchange at the upgrade | `copied_exchange_conflicts_at_upgrade.py` |
+| Wrong | [A working copy beside a newer index](recovery-journal.md) | None |
+| Wrong, caused | A root whose user has deleted every entry while the index was missing is downloaded again | Seeds 2730538, 2733252 and 2733985 of 9c1c8a67 |
+| Wrong | The upgrade backdates a queued choice | `upgrade_backdates_queued_choice.py` |
+| Wrong | The dry run of an undo misses the targets of its renames | `UndoPredecessorScenarioTest#dryRunKnows*` |
+| Wrong | A later private copy restricts a restored file (caused); a directory's restore misses a bad sector | None |
+| Hang | [A busy writer takes the home's reserve](bugs/busy-writer-takes-home-reserve.md) | `busy_writer_takes_home_reserve.py` |
+| Hang | Collection waits for a writer | `collection_waits_for_writer.py` |
+| Hang | A milestone with lost pages stops the collection | None |
+
+Leads, by reading unless a seed is named:
+
+- Timeouts that proceed as if their condition held: `FactReader`'s barrier in a rebuild, two in `SaveRules`, and `RenameDetector`'s 8 failed probes. `ForgottenOperations` drops evidence beyond 200,000 paths.
+- A swap with an `UNKNOWN` outcome is retried without a blockage. A rename that a full queue postpones at a start may hold the first scan, and so all installs.
+- A writer waives the site rule after 10 s. 1,000 milestones make `archive-folder` fail after it has closed the folder.
+- A crash during a `--remove-new` of exchanged names leaves one content only in the history, until the restore is repeated.
+- In the mount: a kill between libfuse's two renames deletes an open target, and a wait through the API flushes no mapping.
+- An upgrade from ccf68664 without `state/` gave another tree in 6 of 16 random folders, each case once.
+- Seed 1115 of `StoppedDevicePropertyScenarioTest`: the stopped device lacks a second copy of a version.
+
 ## Items
 
 *Loss*: a version leaves the working copies, or never arrives, although no user removed it. *Leak*: an ignored file is published. *Access*: rights
@@ -56,16 +97,16 @@ confirmed cause. Scripts are in `regressions/`.
 | A20 | Lead | A backup file stayed readable after a concurrent `chmod 600`. | `CompoundRenameScenarioTest#concurrentRestrictionOfEitherName*` | Fixed: [a save names its source](bugs/backup-over-backup-misses-restriction.md) |
 | A21 | Stall | After a resolved conflict, each directory rename delays an edit by another 30 s. | `RejectedVersionScenarioTest#renamesOfAResolved*` | Fixed: [capture](capture.md) |
 | A22 | Wrong | A rename that release 0.1.0 had queued is published as a new file and a delete, so the history has one save under both names. `ccf68664` published a move. | `upgrade_publishes_queued_saves_twice.py` | Fixed: [the migration pairs both names](bugs/old-queued-rename-is-a-new-file.md) |
-| A23 | Loss | An earlier release published both a rename and a concurrent delete, and the renaming device merges the delete only after its upgrade. The file is then only in the history. | `rename_against_delete_before_upgrade.py`, also with `late` and `retention` | Fixed: [the migration stores the KEEPs](bugs/old-rename-has-no-keep.md). Undecidable if the earlier release has itself collected the rename (`LegacyRecordsTest#collectedLocation*`), [upheld](undecidable-cases.md#third-review). |
+| A23 | Loss | An earlier release published both a rename and a concurrent delete, and the renaming device merges the delete only after its upgrade. The file is then only in the history. | `rename_against_delete_before_upgrade.py`, also with `late` and `retention` | Open. It was closed as [undecidable](undecidable-cases.md), but an outcome exists that keeps both versions. Not attempted. |
 | A24 | Access | After `chmod 600` and a new extension, a concurrent edit or another new extension is readable. | `MissedRestrictionScenarioTest#restrictionBeforeANewExtension*` | Fixed: [a delete keeps the restriction](bugs/delete-removes-restriction.md) |
 | A25 | Access | A `chmod 600` misses a file with a new extension that is installed before the `chmod` is captured. | `MissedRestrictionScenarioTest#restrictionOnAPausedDevice*` | Fixed: [change times](bugs/delayed-chmod-detaches-new-file.md) |
 | A26 | Access | After a `chmod 600` of a conflict copy, a main file with queued changes stays readable on its author. | `MissedRestrictionScenarioTest#restrictionOfACopyIsInstalled*` | Fixed: [the row keeps its mode](bugs/row-records-uninstalled-restriction.md) |
 | A27 | Access | After `chmod 600`, a save or rename, and a delete, a colleague's edit that is concurrent with all three is readable. | `tree-outcomes.txt`; `CaptureTest#deleteLeaves*` | Fixed: [only a `chmod` replaces a restriction](bugs/delete-removes-restriction.md) |
-| A28 | Wrong | One user deletes a directory, a second renames it and a third deletes a file in it, published in that order. The file survives. | `DirectoryRenameRaceTest#secondDelete*`; `three_device_races.py two_deletes_against_directory_rename` | [Undecidable](undecidable-cases.md#directory-renames-against-deletes), [upheld](undecidable-cases.md#second-review) |
+| A28 | Wrong | One user deletes a directory, a second renames it and a third deletes a file in it, published in that order. The file survives. | `DirectoryRenameRaceTest#secondDelete*`; `three_device_races.py two_deletes_against_directory_rename` | Open: its test is expected to fail |
 | A29 | Access | ccf6866 has published a `chmod 600`, and another device has queued a new extension or a rename over a file. After the upgrade the file has both names, and the new one is readable. A queued delete is undone. If the `chmod` was the queued change, there is one name, which is readable. | `races_at_upgrade.py`; `MissedRestrictionScenarioTest#delayedSave*` | [Fixed](bugs/races-at-upgrade.md) |
 | A30 | Lead | A file stayed readable after three concurrent changes: `chmod 600`, a rename of its directory, and its rename over another file. | `CompoundRenameScenarioTest#restrictionFollowsARenameOverAFile*` | Not reproduced: all 6 orders of publication, with 4 kinds of target. The fix of A25 probably covers it. |
 | A31 | Access | A file with a new extension stays readable if it arrives while its source's `chmod 600` settles, and the source changes again before its capture or has no change time. | `MissedRestrictionScenarioTest#restrictionOfAFileThatChangesAgain*` | Fixed: [the install examines the source](bugs/delayed-chmod-detaches-new-file.md) |
-| B1 | Wrong | A deleted file returns if a colleague renames its directory, and that directory once survived a delete. | `UndoneDeleteScenarioTest#deleteFollowsTheRename*`; `DirectoryRenameRaceTest#deleteOfAnImplied*` | Fixed once anything has changed in the directory since. Until then: [Undecidable](undecidable-cases.md#directory-renames-against-deletes), [upheld](undecidable-cases.md#second-review) |
+| B1 | Wrong | A deleted file returns if a colleague renames its directory, and that directory once survived a delete. | `UndoneDeleteScenarioTest#deleteFollowsTheRename*`; `DirectoryRenameRaceTest#deleteOfAnImplied*` | Open: its test is expected to fail |
 | B2 | Wrong | A file that is renamed over another stays at the old path if a colleague renames its directory and reuses the name. | `tree-outcomes.txt` | Fixed: [tree model](tree-model.md) |
 | B3 | Wrong | A directory that survived a delete vanishes with its last file. | `tree-outcomes.txt` | Fixed: [tree model](tree-model.md) |
 | B4 | Wrong | After a directory's rename against its delete, the files return under the old name for under 0.4 s. | `DirectoryRenameRaceTest#survivingFilesNever*` | Fixed: [a guarded KEEP of the directory](bugs/surviving-files-under-old-name.md). The cause is inferred; the promise checker's run was not traced. |
@@ -83,12 +124,12 @@ confirmed cause. Scripts are in `regressions/`.
 | C11 | Loss | Copying a home to a new disk after an absence beyond the retention withholds its offline saves. No conflict is flagged, and both waits exit with 0. | `CollectedQueueScenarioTest#copied*` | Fixed: [evidence instead of times](bugs/saves-withheld-without-evidence.md) |
 | C12 | Lead | A conflict copy was edited and deleted, and the index was lost before the acknowledgement. The file returned. | `LostResolutionScenarioTest#indexLoss*` | Fixed: [one journal](recovery-journal.md) |
 | C13 | Wrong | Index and journal are lost under an unpublished directory rename. A conflict copy in that directory does not get the new name. | `LostJournalRenameScenarioTest#conflictExists*`; the oracle's exemption is deleted | Fixed: [the copy is published with its owner](bugs/rebuild-without-journal-splits-rename.md) |
-| E1 | Loss | A save through a hidden handle to a replaced file is lost once such files exceed a tenth of the free space, or 250,000. | `RetainedFileLimitScenarioTest#*LowDiskSpace`, `#rebootFrees*`, `#macKeepsAFile*`, `#handleOfAnotherMachine*`; `LinuxDescriptorsTest`; never run on macOS or a network drive | Fixed: [kept until it is known to be closed](bugs/hidden-handle-after-many-installs.md). On a network drive, a handle of another machine is [undecidable](undecidable-cases.md#replaced-files), [upheld](undecidable-cases.md#third-review). U21 has that of a system account. |
-| E2 | Loss | An application that shows no sign of an open document saves over a colleague's version with no conflict. | `StaleSaveScenarioTest`; `UndecidableCaseScenarioTest#staleSave*`, `#preview*`; never run on macOS or Windows | [Fixed](stale-saves.md) for the `lockless_types` on macOS and Windows. [Undecidable](stale-saves.md#what-stays-undecidable) for other types, after a preview, and without access times, [upheld](undecidable-cases.md#second-review). Also [fixed](bugs/unread-version-forgotten.md) across stops and renames, and for any number of files. |
-| E3 | Loss | So does one whose save leaves the name vacant for over 30 s. | `UndecidableCaseScenarioTest#longVacancy*` | [Undecidable](undecidable-cases.md#documents), [upheld](undecidable-cases.md#review) |
-| E4 | Loss | So does, except on Linux, one whose save drops its lock file for over 2 s. | `StaleSaveScenarioTest`; `UndecidableCaseScenarioTest#longGap*`; never run on macOS or Windows | [Fixed](stale-saves.md). [Undecidable](stale-saves.md#what-stays-undecidable) without access times, [upheld](undecidable-cases.md#second-review). Also [fixed](bugs/unread-version-forgotten.md) if the daemon restarts within the gap. |
-| E5 | Loss | A rename over a file that a colleague renames replaces it if the source is unpublished or has another extension. | `UndecidableCaseScenarioTest#renameOverAFile*`; `RefutedCaseScenarioTest#renameOfAColleaguesFile*` | [Fixed](bugs/colleagues-file-taken-for-temporary.md) if another device wrote the source. Otherwise [undecidable](undecidable-cases.md#renames), [upheld](undecidable-cases.md#review). |
-| E6 | Loss | Without inode numbers and events, a renamed directory that is replaced at once loses files to a concurrent delete. | `ReplacedDirectoryScenarioTest#birthTimeReveals*`; `UndecidableCaseScenarioTest#recreatedDirectoryEqualsAnEmptied*` | [Fixed](bugs/replaced-directory-without-inodes.md) if the birth time differs. Otherwise [undecidable](undecidable-cases.md#renames), as the [review](undecidable-cases.md#review) found. |
+| E1 | Loss | A save through a hidden handle to a replaced file is lost once such files exceed a tenth of the free space, or 250,000. | `RetainedFileLimitScenarioTest#*LowDiskSpace`, `#rebootFrees*`, `#macKeepsAFile*`, `#handleOfAnotherMachine*`; `LinuxDescriptorsTest`; never run on macOS or a network drive | [Fixed](bugs/network-drive-destroys-open-file.md), except on a drive that is mounted through FUSE |
+| E2 | Loss | An application that shows no sign of an open document saves over a colleague's version with no conflict. | `StaleSaveScenarioTest`; `UndecidableCaseScenarioTest#staleSave*`, `#preview*`; never run on macOS or Windows | [Fixed](bugs/stale-save-without-access-times.md) without access times. Other types and previews are [undecidable](undecidable-cases.md). |
+| E3 | Loss | So does one whose save leaves the name vacant for over 30 s. | `UndecidableCaseScenarioTest#longVacancy*` | [Fixed in part](bugs/deleted-unread-version.md); open across a restart |
+| E4 | Loss | So does, except on Linux, one whose save drops its lock file for over 2 s. | `StaleSaveScenarioTest`; `UndecidableCaseScenarioTest#longGap*`; never run on macOS or Windows | [Fixed](bugs/stale-save-without-access-times.md) |
+| E5 | Loss | A rename over a file that a colleague renames replaces it if the source is unpublished or has another extension. | `UndecidableCaseScenarioTest#renameOverAFile*`; `RefutedCaseScenarioTest#renameOfAColleaguesFile*` | Open. It was closed as [undecidable](undecidable-cases.md), but an outcome exists that keeps both versions. Not attempted. |
+| E6 | Loss | Without inode numbers and events, a renamed directory that is replaced at once loses files to a concurrent delete. | `ReplacedDirectoryScenarioTest#birthTimeReveals*`; `UndecidableCaseScenarioTest#recreatedDirectoryEqualsAnEmptied*` | Open. It was closed as [undecidable](undecidable-cases.md), but an outcome exists that keeps both versions. Not attempted. |
 | E7 | Access | Local modes such as 0750 stay with the names if a colleague swaps two directories, or replaces an entry by a rename, within 1 s. | `RenamedAccessScenarioTest`: `#directoryThatReplacesADeletedOne*`, `#*ExchangedAtOnce*`, `#fileThatIsRenamedOver*` | Fixed: [the new node names its sources](bugs/overwriting-rename-loses-local-rights.md) |
 | E8 | Access | A file that is deleted, and created again over 30 s later, gets the rights of a new file. | `RenamedAccessScenarioTest#fileThatIsCreatedAgain*`; `recreated_tree_keeps_access.py` | Fixed: [templates without a timeout](bugs/recreated-file-loses-access.md) |
 | E9 | Wrong | A lockless document that was loaded through a hard link outside the folder conflicts with its predecessor. | `read_through_outside_hard_link.py` | [Undecidable](undecidable-cases.md#documents), [upheld](undecidable-cases.md#review) |
@@ -97,7 +138,7 @@ confirmed cause. Scripts are in `regressions/`.
 | E12 | Access | On macOS, a replaced file loses its inherited ACL entries. Read from the code. | Two in `MacFileSystemOnLinuxTest`; never run on macOS | Fixed: [cause](bugs/macos-inherited-acl.md) |
 | E13 | Stall | At the inotify watch limit, each save rescans every unwatched directory. | `RetryCostScenarioTest#saveAtTheWatchLimit*` | Fixed: [cause](bugs/watch-limit-rescans.md) |
 | E14 | Lead | After `mv E D/T; mv D Q; cp -a Q D` within 1 s, a file got a time from before the move. | `CompoundRenameScenarioTest#copyOfAMovedTree*` | Not reproduced: pauses of 0, 20 and 300 ms, online and offline, on the tree model. |
-| E15 | Loss | One reused file name makes a replaced directory count as a saved bundle. A concurrently renamed directory then loses its files. | `ReplacedDirectoryScenarioTest#directoryThatLacks*`; `UndecidableCaseScenarioTest#recreatedDirectoryWithAllFormerNames*` | [Fixed](bugs/reused-name-made-a-bundle.md) if a former name is missing. With all the names it is [undecidable](undecidable-cases.md#renames), [upheld](undecidable-cases.md#second-review). |
+| E15 | Loss | One reused file name makes a replaced directory count as a saved bundle. A concurrently renamed directory then loses its files. | `ReplacedDirectoryScenarioTest#directoryThatLacks*`; `UndecidableCaseScenarioTest#recreatedDirectoryWithAllFormerNames*` | Open. It was closed as [undecidable](undecidable-cases.md), but an outcome exists that keeps both versions. Not attempted. |
 | E16 | Loss | A conflict copy that is renamed over another file replaces that file although a colleague has renamed it. | `CompoundRenameScenarioTest#copyThatIsRenamedOverARenamed*` | Fixed: [the tree model](tree-model.md) |
 | E17 | Stall | Where handles are hidden, replaced and deleted files fill the disk until a reboot, and downloads stop. Caused by the fix of E1. | `RetainedFileLimitScenarioTest#macKeeps*`; never run on macOS or a network drive | Fixed: [a new listing proves a file closed](bugs/hidden-handle-after-many-installs.md). A local file that another user may have open still waits for a reboot. |
 | E18 | Wrong | Deleted files return if equal files have got each other's inode numbers. | `RenameCandidatesTest` | Fixed: [cause](bugs/reused-inode-counted-as-rename.md) |
@@ -181,7 +222,7 @@ confirmed cause. Scripts are in `regressions/`.
 | U19 | Wrong | Seeds 5176 and 7109 on 676cb364: a colleague's new file does not follow a directory's rename, or follows the wrong one. | `ReplacedDirectoryScenarioTest#*WithoutARecordedInode`, `#birthTimePairs*` | [Fixed](bugs/directory-without-recorded-inode.md) |
 | U20 | Wrong | Seed 2664 on 676cb364: a device that has merged a KEEP of version 12 and the SAVE of its predecessor 10, but not 12's own SAVE, shows 10 as a conflict copy. The KEEP was sealed without the segment's context, so it does not replace 10. | `TreeModelTest#versionHasNoConflict*`; the expected failure `#keptVersionStillConflicts*` | [Fixed](bugs/kept-version-conflicts-with-predecessor.md) for a file at the KEEP's path. Open if a second rename or a second file is involved. |
 | U21 | Loss | A privileged save to a replaced file is lost: on macOS between the last `stat` and the `delete`, and on NFS after the delete. | `RetainedFileLimitScenarioTest#macKeepsASave*`; `UnlinkProbeTest`; `MacFileSystemOnLinuxTest#*IsPutBack`; never run on macOS or NFS | Fixed: [a hard link or a descriptor keeps the file](bugs/hidden-handle-after-many-installs.md) |
-| U22 | Loss | Beside E2 and E4: a document's first lock file comes and goes while the daemon is stopped; a save by replacement follows a rename before that is captured; a reboot precedes the capture. | `StaleSaveScenarioTest#staleSave*`; `UndecidableCaseScenarioTest#*DuringAStop*` | [Fixed](bugs/stale-save-before-capture.md) for the reboot, and for a rename while the daemon runs. During a stop it is [undecidable](stale-saves.md#what-stays-undecidable), [upheld](undecidable-cases.md#third-review). |
+| U22 | Loss | Beside E2 and E4: a document's first lock file comes and goes while the daemon is stopped; a save by replacement follows a rename before that is captured; a reboot precedes the capture. | `StaleSaveScenarioTest#staleSave*`; `UndecidableCaseScenarioTest#*DuringAStop*` | [Fixed in part](bugs/deleted-unread-version.md); the rest is open |
 | U23 | Wrong | Seeds 243, 1508, 4409, 5206, 6141 and 6877 on 1802e179: a replaced version is shown, or flagged against its successor (P2). | `UnobservedSavesTest`; `UndecidableCaseScenarioTest#saveUnderALockFile*` | Fixed: [the oracle lacked an undecidable case](bugs/oracle-rejects-conflict-after-a-stop.md) |
 | U24 | Loss | Under Wine the daemon's own read changes a document's access time, and so passes for the editor's reload. Real Windows was not run. | `HostFileSystemContract#hardLinkShows*` and `WindowsFileSystemTest#ownRead*`, under Wine | [Fixed](bugs/own-read-under-wine.md) |
 | U25 | Stall | In the long plan on f2541bbd, with real power loss, 11 of 20 devices crashed with a `StackOverflowError`, 2 ran out of heap and 5 filled their disks. Deliveries were up to 20 minutes late, and no device finished. | `FolderIndexTest#arrivalOfAMissingDot*` | Fixed: the recursion, and [the pending sets](bugs/pending-sets-rewritten-per-gap.md). [promise-checker.md](promise-checker.md#the-long-plan-with-real-power-loss) traces the other reports. |
@@ -200,23 +241,23 @@ confirmed cause. Scripts are in `regressions/`.
 | U41 | Wrong | Seed 32115: a directory is deleted within the clock tick of its install, and a new one gets its inode and birth time. | `UndecidableCaseScenarioTest#newDirectoryWithTheInode*` | Open on file systems with inode generations, such as ext4: the argument is [refuted](undecidable-cases.md#third-review) |
 | U42 | Loss | Seed 300233: a restore destroys the queued save of `mv draft final`, and both files are deleted. | `IgnoredOverwriteScenarioTest#overwrittenFileStaysIfARestore*` | [Fixed](bugs/destroyed-save-deletes-its-sources.md) |
 | U44 | Stall | A save that follows 2 MiB of new files in its directory waits for the whole of an earlier import. | `ImportScenarioTest#smallBurst*` | [Fixed](bugs/small-burst-waits-for-import.md) |
-| U45 | Wrong | Seed 30001 on 2d053e98: a new file whose event is late stays in a renamed directory whose name a colleague has used again. | `RenameIdentityScenarioTest#fileWithALateEvent*` | [Fixed](bugs/late-event-in-reused-directory.md) if the rename is installed first. Open, from the code, if both are merged together. Also open: in seeds 54829 and 66994 on d659c3eb, a restarted device merges the new directory before the rename, and captures a file that was saved while it was stopped in the new one. `RenameIdentityScenarioTest#uncapturedFile*` is its expected failure. |
+| U45 | Wrong | Seed 30001 on 2d053e98: a new file whose event is late stays in a renamed directory whose name a colleague has used again. | `RenameIdentityScenarioTest#fileWithALateEvent*` | Fixed: [installs wait for the capture](bugs/install-overtakes-capture.md) |
 | U46 | Wrong | Seed 55063 on d4de4b3c: while `mv d r29` settles, a colleague's `mv d r23` is installed as a copy, and the power fails. The rows of `d` are then duplicates, so `r29` is published as new files beside `r23`. | `RenameIdentityScenarioTest#settlingRename*` | [Fixed](bugs/half-moved-directory-taken-for-duplicate.md) |
-| U70 | Wrong | Seed 66413 of U16: the same, but all files of the directory are installed elsewhere as copies. The rename is then that of a leftover, and publishes them again. | `RenameIdentityScenarioTest#settlingRenameSurvivesTheInstallOfAll*`, an expected failure | Open. The installer should not copy a file whose rename is suspended. |
+| U70 | Wrong | Seed 66413 of U16: the same, but all files of the directory are installed elsewhere as copies. The rename is then that of a leftover, and publishes them again. | `RenameIdentityScenarioTest#settlingRenameSurvivesTheInstallOfAll*` | Fixed: [installs wait for the capture](bugs/install-overtakes-capture.md) |
 | U71 | Wrong | Seed 19141 on d659c3eb: during a rebuild, a matched file is renamed over an unmatched one, and the power fails. The delete waits for the search of the history, but not for the capture of the new name, and is published first. | The seed only; 30 timings of a scenario passed | Open |
 | U72 | Wrong | Seed 99516 on d659c3eb: a device without inode numbers crashes before it has removed a deleted empty directory, and loses its index. The rebuild publishes the directory as a new one. Why it was not matched was not traced. | The seed only | Open |
 | U47 | Wrong | Seed 51259 on d4de4b3c: a `touch` of a large file whose save waits publishes its bytes twice. | `ReplacedDirectoryScenarioTest#touchOfALargeFile*` | [Fixed](bugs/touch-publishes-delayed-copy.md) |
-| U60 | Wrong | Seed 77855 on d67ab647: a restored home has a queued save that was since published, deleted and collected. It is published again if the log supplies the device's latest dot before the checkpoint does, because `ForgottenSaves.findForgottenDot` then takes that dot for known. That is likely whenever the device has saved within the retention. | `CollectedQueueScenarioTest#backupWithholdsCollectedSavesAfterARecent*`, an expected failure | Open |
-| U61 | Wrong | Seed 5233 on d659c3eb: `D/e` is a directory in conflict with a file. Within 1 s, `mv D F`, `mv F/e G` and a new file `D/e` take the conflict copy from `F` back to `D`, where it conflicts with the new file. | `ReplacedDirectoryScenarioTest#copyBesideADirectory*`, an expected failure | Open |
+| U60 | Wrong | Seed 77855 on d67ab647: a restored home has a queued save that was since published, deleted and collected. It is published again if the log supplies the device's latest dot before the checkpoint does, because `ForgottenSaves.findForgottenDot` then takes that dot for known. That is likely whenever the device has saved within the retention. | `CollectedQueueScenarioTest#backupWithholdsCollectedSavesAfterARecent*` | [Fixed](bugs/forgotten-saves-without-segments.md) |
+| U61 | Wrong | Seed 5233 on d659c3eb: `D/e` is a directory in conflict with a file. Within 1 s, `mv D F`, `mv F/e G` and a new file `D/e` take the conflict copy from `F` back to `D`, where it conflicts with the new file. | `ReplacedDirectoryScenarioTest#copyBesideADirectory*` | [Fixed](bugs/reused-name-hides-rename.md) |
 | U62 | Leak | Seed 37940 on d659c3eb: the read of a new `.fletteignore` fails, and is repeated only after 5 s or at that file's capture. A file that it covers gets a delayed copy. Both files are deleted before the next read, and the copy is published, and then its delete. | `QueuedRuleScenarioTest#fileIsNotPublishedIf*` | [Fixed](bugs/delayed-copy-under-unread-rules.md) |
 | O1 | Wrong | With files on demand, a restore or an undo skipped every absent path. An exchange of two directories, or a new directory with the fetched names, left absent files behind. A pin did not follow an exchange. | `OnDemandScenarioTest` | [Fixed](on-demand.md#what-a-tester-found) |
-| O2 | Wrong | After an exchange of two partly fetched directories, two absent files with one name are a conflict until both moves are merged: 10 to 20 ms in the simulator. If neither directory has a fetched file, the exchange is not published. | `OnDemandScenarioTest#exchangeOfAbsentFiles*`, an expected failure | Open. The moves can be in different segments. |
+| O2 | Wrong | After an exchange of two partly fetched directories, two absent files with one name are a conflict until both moves are merged: 10 to 20 ms in the simulator. If neither directory has a fetched file, the exchange is not published. | `OnDemandScenarioTest#exchangeOfAbsentFiles*` | [Fixed](bugs/exchanged-directory-loses-identity.md) |
 | V1 | Wrong | A joining device creates a directory for a new save, and its user renames that at once. The files keep the old name on all devices, and the new name is an empty directory. | `rename_during_join.py` | Fixed: [the install records the inode](bugs/directory-without-recorded-inode.md). It failed in 12 of 12 tries before, and passed in 7 of 7 since. |
 | V2 | Wrong | A file that a colleague has claimed is replaced with its mode kept, within 1 s of its directory's rename or in the same stop. It is then read-only everywhere, also after the release. | `claim_after_directory_rename.py save` | Fixed: the list of protected files follows the index's renames. |
-| V3 | Wrong | After an exchange of two directories within 1 s, a claim stays at its path, and so protects the other directory's file. | `claim_after_directory_rename.py exchange` | Fixed: the claim passes to the node of the same name that was made from its own. |
+| V3 | Wrong | After an exchange of two directories within 1 s, a claim stays at its path, and so protects the other directory's file. | `claim_after_directory_rename.py exchange` | [Fixed](bugs/exchanged-directory-loses-identity.md) |
 | V4 | Wrong | `flette changes` listed a renamed and then deleted file under each former name, and called a file that had survived its delete deleted. | `recorded_run.py` | Fixed: [final check](final-check.md) |
 | V5 | Wrong | A joining device showed a directory under its present name, and then also under the older name of a checkpoint. A file that its user had moved into it did not follow a colleague's rename, so the directory had two names on all devices. | None; seen once, on a build without the fix of V1. Five directed runs without a checkpoint passed. | Open |
-| V6 | Wrong | With the daemon stopped, a file is moved out of a directory, which is then renamed. A colleague's edit stays in that directory, and its predecessor is at the file's new path, with no conflict (P2). | `move_out_of_renamed_directory.py` | Open. 2 of 8 cases failed in each of two runs, and not the same ones, so it probably depends on the order of the scans. |
+| V6 | Wrong | With the daemon stopped, a file is moved out of a directory, which is then renamed. A colleague's edit stays in that directory, and its predecessor is at the file's new path, with no conflict (P2). | `move_out_of_renamed_directory.py` | [Fixed](bugs/move-out-of-renamed-directory.md) |
 
 ## Simulator
 
@@ -247,6 +288,13 @@ Any change of a device's I/O changes which seeds fail, so replay a seed on its o
 | 1fcf6210 | 60,001 to 70,000 | 4 | 0 |
 | d67ab647 | 70,001 to 80,000 | 13 | 8 |
 | d659c3eb | 1 to 100,000 | 36 | 16 |
+| 286e7264 | 2,710,001 to 2,730,000 | 11 | 5 |
+| 9c1c8a67 | 2,730,001 to 2,736,000 | 12 | 11 |
+
+Of the seeds of 286e7264, none is traced, and at least the last ten fail on 045537e3 too: 2710889, 2711753, 2712454, 2713299 (P3), 2721061, 2721740, 2725333, 2725754 (P1), 2726047, 2726782 and 2729692.
+Of those of 9c1c8a67, 2731056 is fixed, and three are an emptied root. In 2731084 (P1), a device loses its index after an I/O error of its journal, and a wait then succeeds
+for a commit that 9 servers have confirmed. 2730169, 2730900, 2731079, 2732806, 2732868, 2733645 and 2734382 are not traced. **That rate is higher than before the fixes of stopped daemons and recovery.**
+Seeds 94092 and 96451 of d659c3eb have [a fix and a scenario](bugs/stray-delayed-copy.md), but were not replayed.
 
 The later rows of seeds 1 to 20,000 follow fixes of those very seeds, so they understate the rate. On unused seeds it is about 1 in 1,000, and nearly every failure has its own cause.
 These fail on 7852c43e:
