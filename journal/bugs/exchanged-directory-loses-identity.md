@@ -11,6 +11,10 @@ entry by entry from the disk, which lacks those entries.
 **Fix.** If a directory's inode is found below its own path, or two indexed directories have each other's inodes, the rows are first renamed to
 `flette-rename-*`, a name that this disk never has. The ordinary detection then finds the remaining renames.
 
+**Failed attempt.** The first fix trusted the inode alone, but a path also keeps its former one. After `mv A /outside; cp -r /outside A; mv /outside A/old`, the
+copy's files were removed everywhere. A reviewer (a model) found it: `nested_original_removes_copy.py` and `quick_directory_renames_misplace_file.py`. Now none of
+the first 256 rows may have its file in place, and a nested directory must have one of those files. A nested directory without such a file is captured entry by entry.
+
 **Considered.** Moving the rows directly would publish no third name, but a row move cannot end inside its own source or on occupied paths.
 
 **Remains.** A rename over a directory, a cycle of three, and file systems without inodes or exact birth times are still captured entry by entry.

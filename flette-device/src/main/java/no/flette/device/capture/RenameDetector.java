@@ -482,7 +482,8 @@ public final class RenameDetector {
         || rejectedDirectories.contains(path)
         || suspensions.containsPath(path)
         || context.filter().classifyPath(path, true) == PathFilter.Verdict.IGNORED
-        || !(PathKeys.isWithin(path, origin.path()) || isExchanged(origin.path(), path))) {
+        || !(PathKeys.isWithin(path, origin.path()) || isExchanged(origin.path(), path))
+        || !haveRowsMoved(origin.path(), path)) {
       return false;
     }
     String name =
@@ -501,6 +502,35 @@ public final class RenameDetector {
       probes.addValue(rename);
     }
     return rename != null;
+  }
+
+  /**
+   * Blocking. A path also keeps a former inode, so only its files show which directory its rows
+   * describe. None may be in place, and a nested directory must have one of them.
+   */
+  private boolean haveRowsMoved(String sourcePath, String foundPath) {
+    boolean hasMovedFile = false;
+    try {
+      for (Entry entry : index.listDescendants(sourcePath, "", MAX_BATCH_SIZE)) {
+        LocalFile row = entry.local();
+        if (row != null && !row.isDirectory()) {
+          if (hasInode(entry.path(), row)) {
+            return false;
+          }
+          hasMovedFile =
+              hasMovedFile
+                  || hasInode(PathKeys.replacePrefix(entry.path(), sourcePath, foundPath), row);
+        }
+      }
+    } catch (IOException _) {
+      return false; // The scan of that path reports the error.
+    }
+    return hasMovedFile || !PathKeys.isWithin(foundPath, sourcePath);
+  }
+
+  private boolean hasInode(String path, LocalFile row) throws IOException {
+    FileStat stat = context.getFileSystem().statPath(index.getDiskPath(path));
+    return stat != null && row.snapshot().hasInodeOf(stat);
   }
 
   /**
