@@ -10,7 +10,8 @@
 | After a rename of the directory, nothing was restored. | The notice has a path. | The root is resolved from the chain of the burst's first delete. |
 
 A second model found with `repeated_mass_undo_duplicates_files.py` that the same command, once the notice had ended, wrote the files again under the old name.
-A deleted file is now omitted if its present path outside the root has its content, and reported if that has other content.
+A deleted file is now omitted if its present path outside the root has its content, and with `--missing-only` reported if that has other content.
+Reporting it in every restore refused a file that had been moved out and deleted (`restore_skips_file_deleted_elsewhere.py`).
 
 Deletes of log formats 1 and 2 name no versions, and keep the former rule.
 

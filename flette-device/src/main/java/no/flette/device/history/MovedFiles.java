@@ -118,10 +118,11 @@ record MovedFiles(Scheduler scheduler, FolderIndex index) {
           Entry entry = index.getEntry(current);
           if (entry.getLive().stream().anyMatch(version::hasContentOf)) {
             run.omitMovedEntry(path, version, entry);
-          } else {
+            continue;
+          } else if (run.isMissingOnly()) {
             run.skipTakenName(current);
+            continue;
           }
-          continue;
         }
         String target =
             PathKeys.isWithin(current, root) && PathKeys.findProblem(current).isEmpty()

@@ -126,6 +126,10 @@ final class RestoreRun implements HistoryApi.Restore {
     maxSkippedPathCount = Integer.MAX_VALUE;
   }
 
+  boolean isMissingOnly() {
+    return isMissingOnly;
+  }
+
   void addWarning(String warning) {
     if (!warnings.contains(warning)) {
       warnings.add(warning);

@@ -82,4 +82,15 @@ class HistoryLookupScenarioTest extends BaseHistoryScenarioTest {
         .hasEntrySatisfying(
             "public", stat -> assertThat(stat.permissions().isOwnerOnly()).isFalse());
   }
+
+  @Test
+  void fileThatWasDeletedOutsideTheRootReturnsToItsFormerPath() throws IOException {
+    runCommands("write Sheets/plan.dwg plan; write Out/other.dwg other");
+    HistoryApi.Source time = markTime();
+    runCommands("mv Sheets/plan.dwg Out/plan.dwg; rm Out/plan.dwg; write Out/plan.dwg unrelated");
+
+    assertThat(restorePath(alpha, "Sheets", time).skipped()).isEmpty();
+
+    assertThat(alpha.readText("Sheets/plan.dwg")).isEqualTo("plan");
+  }
 }
