@@ -1,0 +1,96 @@
+package no.flette.testkit.scenario;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.util.Map;
+import no.flette.device.history.HistoryApi;
+import no.flette.testkit.ExpectedFailure;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Each test asserts the outcome that users expect in the scenario of an open bug. */
+class OpenBugScenarioTest extends BaseHistoryScenarioTest {
+  private static final Map<String, String> FILES = Map.of("D/a", "first", "D/b", "second");
+
+  @ParameterizedTest
+  @CsvSource({"x7.txt, 0", "x7.new, 61"})
+  @ExpectedFailure(messagePart = "contents after the rename over b.txt")
+  void renameOverAFileKeepsTheConcurrentlyRenamedContent(String source, int ageSeconds)
+      throws IOException {
+    runCommandsWithoutSync("write b.txt second; pause; mv b.txt c.txt");
+    beta.writeText(source, "third");
+    runFor(ageSeconds);
+    runCommands("beta replace " + source + " b.txt; resume");
+    syncAfterDelay();
+
+    assertThat(alpha.readAllTexts().values())
+        .as("contents after the rename over b.txt")
+        .contains("second", "third");
+  }
+
+  @Test
+  @ExpectedFailure(messagePart = "contents after the re-creation of D")
+  void recreatedDirectoryKeepsTheConcurrentlyRenamedContents() throws IOException {
+    writeSettledFiles();
+    runCommands(
+        "pause; mv D E; beta rm D && beta write D/a third && beta write D/b fourth; resume");
+    syncAfterDelay();
+
+    assertThat(alpha.readAllTexts().values())
+        .as("contents after the re-creation of D")
+        .contains("first", "second", "third", "fourth");
+  }
+
+  @Test
+  @ExpectedFailure(messagePart = "files after the reset of gamma")
+  void resetWithOneNewFileDeletesNoFile() throws IOException {
+    writeSettledFiles();
+    gamma.getNode().wipeStores();
+    gamma.getDisk().deleteRecursively("D");
+    gamma.writeText("new", "new");
+    gamma.startProcess();
+    syncAfterDelay();
+
+    assertThat(alpha.readAllTexts())
+        .as("files after the reset of gamma")
+        .containsAllEntriesOf(FILES);
+  }
+
+  /** A reset that adds no file leaves the same evidence, and expects the download. */
+  @Test
+  @ExpectedFailure(messagePart = "files after the delete of every entry")
+  void deleteOfEveryEntryWithoutAnIndexIsPublished() throws IOException {
+    writeSettledFiles();
+    gamma.getNode().wipeStores();
+    gamma.getDisk().deleteRecursively("D");
+    gamma.startProcess();
+    syncAfterDelay();
+
+    assertThat(gamma.readAllTexts()).as("files after the delete of every entry").isEmpty();
+  }
+
+  @Test
+  @ExpectedFailure(messagePart = "owner-only flag of the restored file")
+  void newerPrivateCopyRestrictsNoRestoredFile() throws IOException {
+    runCommands("write public same");
+    HistoryApi.Source time = markTime();
+    runCommands("write private same && restrict private; rm public");
+
+    restorePath(alpha, "", time);
+
+    assertThat(alpha.listEntries())
+        .hasEntrySatisfying(
+            "public",
+            stat ->
+                assertThat(stat.permissions().isOwnerOnly())
+                    .as("owner-only flag of the restored file")
+                    .isFalse());
+  }
+
+  private void writeSettledFiles() throws IOException {
+    writeFiles(alpha, FILES);
+    runFor(10);
+  }
+}
