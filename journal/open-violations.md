@@ -35,7 +35,8 @@ These are open, beside the Open rows of [the items](#items). The fixed ones have
 |---|---|---|
 | Crash | [Offline deletes are not limited](bugs/offline-renames-exhaust-heap.md) | `LongQueueScenarioTest#offlineDeletesStop*` |
 | Loss | [Three stale saves across a stop](bugs/deleted-unread-version.md): the rest of E3 and U22 | `DeletedUnreadVersionScenarioTest`, 3 methods |
-| Loss | [Starting over in a small folder with a remaining entry](bugs/start-over-empties-folder.md) | None |
+| Loss | [Starting over in a small folder with a remaining entry](bugs/start-over-empties-folder.md) | `OpenBugScenarioTest#resetWithOneNewFile*` |
+| Loss | E5, E6 and E15 of the items | `OpenBugScenarioTest#renameOverAFile*`, `#recreatedDirectory*` |
 | Loss | [A disk image before a blocked queue's timer](bugs/blocked-change-is-not-counted.md) | None |
 | Leak | A recent or linked file leaves a withheld directory | `saved_file_leaves_withheld_directory.py` |
 | Leak | [A rule with another device's root](bugs/pasted-rules-and-paths.md); a restart during an exchange of directories (by reading) | None |
@@ -48,11 +49,11 @@ These are open, beside the Open rows of [the items](#items). The fixed ones have
 | Wrong, caused | A claim makes a new read-only file writable | `claim_lifts_read_only_of_new_file.py` |
 | Wrong | A rename after a copy misses a pending edit | `rename_after_copy_misses_pending_edit.py` |
 | Wrong | A copied exchange at the upgrade | `copied_exchange_conflicts_at_upgrade.py` |
-| Wrong | [A working copy beside a newer index](recovery-journal.md) | None |
-| Wrong, caused | A root whose user has deleted every entry while the index was missing is downloaded again | Seeds 2730538, 2733252 and 2733985 of 9c1c8a67 |
+| Wrong, caused | A root whose user has deleted every entry while the index was missing is downloaded again | `OpenBugScenarioTest#deleteOfEveryEntry*`; seeds 2730538, 2733252 and 2733985 of 9c1c8a67 |
 | Wrong | The upgrade backdates a queued choice | `upgrade_backdates_queued_choice.py` |
 | Wrong | The dry run of an undo misses the targets of its renames | `UndoPredecessorScenarioTest#dryRunKnows*` |
-| Wrong | A later private copy restricts a restored file (caused); a directory's restore misses a bad sector | None |
+| Wrong, caused | A later private copy restricts a restored file | `OpenBugScenarioTest#newerPrivateCopy*` |
+| Wrong | A directory's restore misses a bad sector; a nested directory without a fetched file leaves its absent files behind | None |
 | Hang | [A busy writer takes the home's reserve](bugs/busy-writer-takes-home-reserve.md) | `busy_writer_takes_home_reserve.py` |
 | Hang | Collection waits for a writer | `collection_waits_for_writer.py` |
 | Hang | A milestone with lost pages stops the collection | None |
@@ -65,6 +66,9 @@ Leads, by reading unless a seed is named:
 - A crash during a `--remove-new` of exchanged names leaves one content only in the history, until the restore is repeated.
 - In the mount: a kill between libfuse's two renames deletes an open target, and a wait through the API flushes no mapping.
 - An upgrade from ccf68664 without `state/` gave another tree in 6 of 16 random folders, each case once.
+- Not reproduced in 5 simulated variants: [a working copy beside a newer index loses its queued renames and deletes](recovery-journal.md).
+- Seen once or twice: after a kill during an exchange, a colleague's edit stayed at the old path. A synced directory that was moved into a withheld one and back stayed withheld, and deleted
+  on other devices; 045537e3 publishes it again.
 - Seed 1115 of `StoppedDevicePropertyScenarioTest`: the stopped device lacks a second copy of a version.
 
 ## Items
