@@ -7,6 +7,6 @@
 
 **Cause.** `BackupMilestones.findGap` takes any later archive for evidence of a reopening.
 
-**Fix.** Open.
+**Fix.** Fixed: [backup-restores-superseded-archive](backup-restores-superseded-archive.md) has the change, its cost and its test.
 
 **Tests.** `regressions/files/backup_restore_invents_gap_between_archives.py`.

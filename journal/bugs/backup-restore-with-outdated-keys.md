@@ -9,6 +9,6 @@ warned, but exited with 0 and needed no `--allow-partial`. `backup verify` repor
 the last one, and `BackupRestoreCommand` does not ask `hasUnknownEntries`. By reading, the same holds if the newest volume and its summary
 are both damaged.
 
-**Fix.** Open.
+**Fix.** Fixed: [backup-with-outdated-keys](backup-with-outdated-keys.md) has the change, its cost and its test.
 
 **Tests:** `regressions/load/backup_restore_with_outdated_keys.py`.

@@ -9,6 +9,6 @@ the two directories and invents conflicts. 045537e3 keeps them apart.
 **Cause.** `UncapturedChanges.findNewEntry` holds the directory's row until the blocked file is captured, which may be never. The children of the
 new node are installed meanwhile, but every later capture takes the directory's node from the old row.
 
-**Fix.** Open.
+**Fix.** Fixed: [install-overtakes-capture](install-overtakes-capture.md) has the change, its cost and its test.
 
 **Tests.** `blocked_file_misdirects_directory.py`.

@@ -8,6 +8,6 @@ the archive was gone.
 **Cause:** By reading, that of [downgrade-frees-milestone.md](downgrade-frees-milestone.md). The older release takes the archive for a
 checkpoint of the purged folder, which it drops at once.
 
-**Fix.** Open.
+**Fix.** Fixed: [downgrade-frees-milestones](downgrade-frees-milestones.md) has the change, its cost and its test.
 
 **Tests:** `regressions/load/downgrade_deletes_purged_archive.py`.

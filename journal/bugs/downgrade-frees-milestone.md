@@ -10,6 +10,6 @@ refuse an index of version 4: it rebuilds it, ignores the unknown keep duration,
 milestone references is then an orphan, which is due at once if it was written over 7 days ago. `docs/formats/README.md` requires a new
 version for such a change.
 
-**Fix.** Open.
+**Fix.** Fixed: [downgrade-frees-milestones](downgrade-frees-milestones.md) has the change, its cost and its test.
 
 **Tests:** `regressions/load/downgrade_frees_milestone.py`.

@@ -10,6 +10,6 @@ were repeated with exit code 0. The device that had been given access downloaded
 repeated `revoke` rotates only if the revoked device has that key. The error of `KeyChain`, "no key for epoch", is retried and never
 becomes a problem of the folder.
 
-**Fix.** Open.
+**Fix.** Fixed: [missing-folder-key](missing-folder-key.md) has the change, its cost and its test.
 
 **Tests:** `regressions/load/missing_folder_key_stalls_silently.py`.

@@ -7,6 +7,6 @@ Found by: an independent tester (a model).
 **Cause.** From reading: `DirectoryInodes` keeps the original's inode as the previous one of `Project`. `RenameDetector.tryStartDetour` finds it
 below that path, and moves the rows of the present `Project` there.
 
-**Fix.** Open.
+**Fix.** Fixed: [exchanged-directory-loses-identity](exchanged-directory-loses-identity.md) has the change, its cost and its test.
 
 **Tests.** `regressions/files/nested_original_removes_copy.py`

@@ -10,6 +10,6 @@ colleague's edit did not follow the rename of its file, and no conflict was flag
 matches a new directory with a dead version at its path; only files have `postdatesRebuild`. `UnrecordedRenames` infers only the renames of directories, from
 their content, so it misses one whose files were edited or have matched at the former name.
 
-**Fix.** Open.
+**Fix.** Fixed: [offline-changes-after-move-to-another-disk](offline-changes-after-move-to-another-disk.md) has the change, its cost and its test.
 
 **Tests.** `offline_rebuild_undoes_repeated_names.py`, also with `concurrent_edit`.

@@ -8,6 +8,6 @@ or another device, then exited with 0 and wrote all of them again under the form
 **Cause.** `FolderHistory.followDeletedRoot` follows the rename only while the notice exists, and the first undo ends it. The second command is
 a plain restore, which does not recognize the restored files outside its path.
 
-**Fix.** Open.
+**Fix.** Fixed: [mass-undo-reverts-other-deletes](mass-undo-reverts-other-deletes.md) has the change, its cost and its test.
 
 **Tests.** `regressions/files/repeated_mass_undo_duplicates_files.py`.

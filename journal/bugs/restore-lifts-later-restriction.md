@@ -8,6 +8,6 @@
 **Cause.** `RestoreGuard.applyRestriction` ignores the nodes for a milestone, and `restrictedPaths` has only live nodes, and only with
 `--remove-new`. A file with a new extension is a new node, and the restore does not relate restrictions by content as the undo does.
 
-**Fix.** Open.
+**Fix.** Fixed: [restore-lifts-restrictions](restore-lifts-restrictions.md) has the change, its cost and its test.
 
 **Tests.** `regressions/files/restore_lifts_later_restriction.py`.

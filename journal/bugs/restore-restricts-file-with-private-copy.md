@@ -7,6 +7,6 @@ was owner-only. That file already existed at the restored time. 045537e3 restore
 
 **Cause.** `RestoreGuard.applyRestriction` takes any owner-only file with equal content for the renamed file (`TreeSnapshot.isRestrictedContent`).
 
-**Fix.** Open.
+**Fix.** Fixed: [restore-lifts-restrictions](restore-lifts-restrictions.md) has the change, its cost and its test.
 
 **Tests.** `regressions/files/restore_restricts_file_with_private_copy.py`.

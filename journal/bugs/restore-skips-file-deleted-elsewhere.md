@@ -7,6 +7,6 @@ the file with "another file has this name now", although its former path was fre
 
 **Cause.** `MovedFiles.mapRestorePaths` takes any file at the deleted file's last path for the result of an earlier restore.
 
-**Fix.** Open.
+**Fix.** Fixed: [mass-undo-reverts-other-deletes](mass-undo-reverts-other-deletes.md) has the change, its cost and its test.
 
 **Tests.** `regressions/files/restore_skips_file_deleted_elsewhere.py`.

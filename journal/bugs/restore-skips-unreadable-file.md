@@ -7,6 +7,6 @@ to get a new download would delete it everywhere.
 
 **Cause.** The restore compares the requested version with the hash in the index, and does not read the file.
 
-**Fix.** Open.
+**Fix.** Fixed: [history-tools-miss-or-misread](history-tools-miss-or-misread.md) has the change, its cost and its test.
 
 **Tests.** `restore_skips_unreadable_file.py`.

@@ -9,6 +9,6 @@ The same happens to a bundle, and to a slow save under a lock file. 045537e3 fla
 **Cause.** `RenameProbe.isLateSuccessor` takes the birth or change time of the entry that has the old name now for the time at which the name was
 used again. That is only an upper bound: each later save by rename, `chmod` or new hard link raises it. `isMove` then takes the first save for a move.
 
-**Fix.** Open.
+**Fix.** Fixed: [reused-name-hides-rename](reused-name-hides-rename.md) has the change, its cost and its test.
 
 **Tests.** `stopped_backup_save_hides_conflict.py`.

@@ -8,6 +8,6 @@ restored nothing and listed no kept file. 045537e3 restores the original.
 **Cause.** The rename is a delete and a new file. `UndoVersionGraph` counts the original as superseded by that delete, and `DeviceUndo.undoEdit` then
 removes the file without a report.
 
-**Fix.** Open.
+**Fix.** Fixed: [undo-guesses-what-a-version-replaced](undo-guesses-what-a-version-replaced.md) has the change, its cost and its test.
 
 **Tests.** `regressions/files/undo_hides_damage_in_renamed_file.py`.

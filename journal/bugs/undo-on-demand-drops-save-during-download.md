@@ -9,6 +9,6 @@ every device, and exited with 0 without naming it.
 **Cause:** From reading: `Restorations.keepVersion` fetches an absent path and then calls itself, so
 `DeviceUndo.keepOtherVersions` does not repeat its checks. The other changes of an absent path go through `fetchAndRetry`.
 
-**Fix.** Open.
+**Fix.** Fixed: [undo-resolves-a-conflict-that-has-changed](undo-resolves-a-conflict-that-has-changed.md) has the change, its cost and its test.
 
 **Tests:** `regressions/files/undo_on_demand_drops_save_during_download.py`.

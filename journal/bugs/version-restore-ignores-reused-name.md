@@ -7,6 +7,6 @@
 
 **Cause.** `FolderHistory.restoreVersion` counts a moved file as unchanged without checking what has its former path.
 
-**Fix.** Open.
+**Fix.** Fixed: [page-shows-stale-or-partial-lists](page-shows-stale-or-partial-lists.md) has the change, its cost and its test.
 
 **Tests.** `regressions/files/version_restore_ignores_reused_name.py`.
