@@ -50,6 +50,7 @@ These are open, beside the Open rows of [the items](#items). The fixed ones have
 | Wrong | A rename after a copy misses a pending edit | `rename_after_copy_misses_pending_edit.py` |
 | Wrong | A copied exchange at the upgrade | `copied_exchange_conflicts_at_upgrade.py` |
 | Wrong, caused | A root whose user has deleted every entry while the index was missing is downloaded again | `OpenBugScenarioTest#deleteOfEveryEntry*`; seeds 2730538, 2733252 and 2733985 of 9c1c8a67 |
+| Wrong, caused | [A restored home withholds published saves](bugs/forgotten-saves-without-segments.md) | `restored_home_repeats_queue.py` |
 | Wrong | The upgrade backdates a queued choice | `upgrade_backdates_queued_choice.py` |
 | Wrong | The dry run of an undo misses the targets of its renames | `UndoPredecessorScenarioTest#dryRunKnows*` |
 | Wrong, caused | A later private copy restricts a restored file | `OpenBugScenarioTest#newerPrivateCopy*` |

@@ -10,4 +10,7 @@
 
 **Cost.** More files are withheld after such a rollback, and `wait` fails until their user decides. One optional metadata field.
 
-**Tests.** `CollectedQueueScenarioTest.backupWithholdsCollectedSavesAfterARecentSaveOfItsDevice`. `disk_image_repeats_large_import.py` was not run again and stays an expected failure, so no test shows the other two gaps closed.
+**Tests.** `CollectedQueueScenarioTest.backupWithholdsCollectedSavesAfterARecentSaveOfItsDevice`. `disk_image_repeats_large_import.py` passes, in one run.
+
+**Open.** The fix has caused a milder bug. `restored_home_repeats_queue.py` failed in 2 of 3 runs, and passes on 045537e3: two queued saves that were published within the retention are withheld,
+so `wait` fails until their user discards them. By reading, `ForgottenSaves.mayBeCollected` no longer asks for the file's age. The fix stays, since deleted files returned without it. The script stays in the group `long`, where it fails now and then.
