@@ -494,6 +494,8 @@ test("a confirmed restore leaves what has changed since its preview", async () =
     assert.ok(!fs.existsSync(getPath("d000", "Forslag/c.dwg")));
     syncDevices();
   }
+  // Without this gap, the delete of c.dwg would be part of the next test's mass delete.
+  await setTimeout(10_000);
   await openTab("Files");
 });
 
