@@ -40,6 +40,7 @@ These are open, beside the Open rows of [the items](#items). The fixed ones have
 | Loss | [A disk image before a blocked queue's timer](bugs/blocked-change-is-not-counted.md) | None |
 | Leak | A recent or linked file leaves a withheld directory | `saved_file_leaves_withheld_directory.py` |
 | Leak | [A rule with another device's root](bugs/pasted-rules-and-paths.md); a restart during an exchange of directories (by reading) | None |
+| Wrong, perhaps caused | After a move of very many files one by one, 1 of 100 concurrent edits stayed at its old path, in one loaded run on 4cccc367 | `large_move_publishes_deletes.py`, still in the group `long` |
 | Wrong | A deleted conflict version returns | `edit_revives_deleted_conflict_version.py` |
 | Wrong | An overwritten twin returns | `concurrent_renames_revive_overwritten_twin.py` |
 | Wrong | A directory takes a used name during a stop | `stopped_directory_takes_used_name.py replace` |
@@ -70,6 +71,7 @@ Leads, by reading unless a seed is named:
 - Not reproduced in 5 simulated variants: [a working copy beside a newer index loses its queued renames and deletes](recovery-journal.md).
 - Seen once or twice: after a kill during an exchange, a colleague's edit stayed at the old path. A synced directory that was moved into a withheld one and back stayed withheld, and deleted
   on other devices; 045537e3 publishes it again.
+- `import_on_slow_downlink.py` failed once on 4cccc367, on a loaded machine: a connection was closed as stalled. All files arrived.
 - Seed 1115 of `StoppedDevicePropertyScenarioTest`: the stopped device lacks a second copy of a version.
 
 ## Items
