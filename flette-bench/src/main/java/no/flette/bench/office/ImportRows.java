@@ -26,7 +26,7 @@ final class ImportRows {
 
   static void measureImport(
       Office office, String saveRow, String importRow, List<ServerFault> faults)
-      throws IOException {
+      throws IOException, InterruptedException {
     Trial trial = office.trial;
     int failedCount =
         Math.min(MAX_FAILED_SERVER_COUNT, office.size.getServerCount() - OfficeSize.HOLDER_COUNT);
@@ -35,6 +35,7 @@ final class ImportRows {
       office.waitUntilIdle();
       Office.Meter meter = office.startMeter(WRITER);
       Stopwatch stopwatch = new Stopwatch();
+      ImportProfiler profiler = office.startProfiler(tree);
       load.startSaving(Integer.MAX_VALUE);
       startImport(office, tree);
       Map<ClusterNode, ServerFault> failed = ServerFault.failServers(trial, failedCount, faults);
@@ -54,6 +55,9 @@ final class ImportRows {
       office.recordSaves(saveRow + " p99", samples, OfficeFiles.MAX_SAVE_BYTES, new Figures());
       long maxNanos = samples.stream().mapToLong(Sample::latencyNanos).max().orElseThrow();
       office.measurements.add(new Measurement(saveRow + " max_ms", maxNanos / 1e6));
+      if (profiler != null) {
+        office.profile.addAll(profiler.awaitMeasurements());
+      }
       ServerFault.restoreServers(trial, failed);
     }
   }

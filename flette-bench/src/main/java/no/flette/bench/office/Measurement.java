@@ -12,7 +12,11 @@ import no.flette.bench.row.Figures;
 record Measurement(
     String label, double value, double linkRatio, double sentRatio, Figures details) {
   Measurement(String label, double value) {
-    this(label, value, Double.NaN, Double.NaN, new Figures());
+    this(label, value, new Figures());
+  }
+
+  Measurement(String label, double value, Figures details) {
+    this(label, value, Double.NaN, Double.NaN, details);
   }
 
   @Override

@@ -12,7 +12,9 @@ import no.flette.bench.row.SaveFigures;
 import no.flette.bench.system.SwitchedNetwork;
 import no.flette.bench.workload.SaveLoad.Sample;
 import no.flette.bench.workload.SingleSave;
+import no.flette.bench.workload.StagedTree;
 import no.flette.bench.workload.Trial;
+import org.jspecify.annotations.Nullable;
 
 /** One started office with one system, and the measurements that its rows have taken. */
 final class Office {
@@ -28,6 +30,9 @@ final class Office {
   final double linkRate;
 
   final List<Measurement> measurements = new ArrayList<>();
+
+  /** The figures of {@code --profile}, which the summary omits. */
+  final List<Measurement> profile = new ArrayList<>();
 
   private final SwitchedNetwork network;
 
@@ -70,6 +75,10 @@ final class Office {
     siteDevices = devices.subList(officeDeviceCount, devices.size());
     linkRate = network.measureRate(devices.getLast());
     trial.startDevices(devices.size());
+  }
+
+  @Nullable ImportProfiler startProfiler(StagedTree tree) {
+    return size.isProfiled ? new ImportProfiler(this, network, tree) : null;
   }
 
   Meter startMeter(int writer) throws IOException {

@@ -121,6 +121,7 @@ public final class OfficeCommand implements Callable<Integer> {
       try {
         Office office = runOffice(factory, group, directory.getPath(), seed);
         office.measurements.forEach(measurement -> printLine("  " + measurement));
+        office.profile.forEach(measurement -> printLine("    " + measurement));
         StageBreakdown.summarizeLogs(directory.getPath()).forEach(this::printLine);
         Figures conditions =
             new Figures()

@@ -51,8 +51,15 @@ final class OfficeSize {
       description = "R1F's faults, given to its servers in turn. Default: kill,suspend,cut.")
   private List<ServerFault> faults = List.of(ServerFault.values());
 
+  @Option(names = "--profile", description = "Show where the time of an import goes. Not with R1F.")
+  boolean isProfiled;
+
   void checkOptions(CommandLine commandLine, boolean hasFaults) {
     checkRange(commandLine, "--servers", getServerCount(), HOLDER_COUNT + (hasFaults ? 1 : 0), 255);
+    if (isProfiled && hasFaults) {
+      throw new ParameterException(
+          commandLine, "--profile cannot sample the failed servers of R1F");
+    }
     checkRange(commandLine, "--devices", getDeviceCount(), 2, 200);
     checkRange(commandLine, "--readers", getReaderCount(), 1, 200);
     checkRange(commandLine, "--mbit", getOfficeMegabits(), 1, 100_000);

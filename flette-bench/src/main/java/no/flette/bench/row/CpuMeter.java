@@ -48,7 +48,7 @@ public final class CpuMeter {
         .sum();
   }
 
-  private static double readCpuSeconds(long processId) {
+  public static double readCpuSeconds(long processId) {
     Duration duration =
         ProcessHandle.of(processId)
             .flatMap(process -> process.info().totalCpuDuration())

@@ -34,11 +34,22 @@ public final class Namespace {
 
   /** Returns the TCP payload that this node has sent, including retransmissions. */
   public long readSentByteCount() throws IOException {
+    return readPayloadByteCount(9);
+  }
+
+  /** The same for what it has received. */
+  public long readReceivedByteCount() throws IOException {
+    return readPayloadByteCount(1);
+  }
+
+  /** The column after {@code byteColumn} counts the packets. */
+  private long readPayloadByteCount(int byteColumn) throws IOException {
     Path file = getProcessDirectory().resolve("net/dev");
     for (String line : Files.readAllLines(file)) {
       String[] columns = line.strip().split("[: ]+", -1);
       if (columns[0].equals(INTERFACE)) {
-        return Long.parseLong(columns[9]) - HEADER_BYTES * Long.parseLong(columns[10]);
+        return Long.parseLong(columns[byteColumn])
+            - HEADER_BYTES * Long.parseLong(columns[byteColumn + 1]);
       }
     }
     throw new IOException(file + " does not list " + INTERFACE);

@@ -11,14 +11,14 @@ import java.util.List;
  * Tracks which files have reached a set of roots. Each slice of the list has its own cursor, so a
  * poll is cheap and little is left to check after the last arrival, in any arrival order.
  */
-final class ArrivalCheck {
+public final class ArrivalCheck {
   private static final int SLICE_COUNT = 64;
 
   private record Slice(Path root, Deque<FileStamp> missingFiles) {}
 
   private final List<Slice> slices = new ArrayList<>();
 
-  ArrivalCheck(List<Path> roots, List<FileStamp> files) {
+  public ArrivalCheck(List<Path> roots, List<FileStamp> files) {
     int sliceLength = Math.ceilDiv(files.size(), SLICE_COUNT);
     for (Path root : roots) {
       for (int start = 0; start < files.size(); start += sliceLength) {
@@ -28,7 +28,7 @@ final class ArrivalCheck {
     }
   }
 
-  boolean isComplete() throws IOException {
+  public boolean isComplete() throws IOException {
     for (Slice slice : slices) {
       Deque<FileStamp> files = slice.missingFiles();
       while (!files.isEmpty() && files.getFirst().isPresent(slice.root())) {
