@@ -252,7 +252,10 @@ final class Oracle {
     Set<String> oldPaths = new HashSet<>(List.of(rename.source));
     RenameGraph.listOldNames(target).forEach(old -> oldPaths.add(old.path));
     return history.getWrites().stream()
-        .filter(edit -> oldPaths.contains(edit.path) || edit.ownerTargets.contains(target))
+        .filter(edit ->
+            oldPaths.contains(edit.path)
+                || edit.ownerTargets.contains(target)
+                || editsEarlierVersion(edit, target))
         .filter(edit -> !edit.isDelete() && !delete.hasCertainAncestor(edit))
         .filter(edit -> !target.renameSources.contains(edit))
         .flatMap(edit ->
@@ -266,6 +269,23 @@ final class Oracle {
                 || (edit.isDelete()
                     && edit.sequence > target.sequence
                     && edit.path.equals(target.path)));
+  }
+
+  /**
+   * Returns whether {@code edit} branches off the versions and names that led to {@code target}.
+   */
+  private static boolean editsEarlierVersion(Write edit, Write target) {
+    Set<Write> ancestors =
+        RenameGraph.computeClosure(
+            target,
+            write ->
+                (write.rename == null ? write.certainParents : write.renameSources)
+                    .stream()
+                        .filter(parent -> RenameGraph.hasSameExtension(parent.path, write.path)));
+    return edit.rename == null
+        && !ancestors.contains(edit)
+        && !edit.certainParents.contains(target)
+        && edit.certainParents.stream().anyMatch(ancestors::contains);
   }
 
   private boolean isShownAs(Write version, VersionKey key) {

@@ -384,6 +384,22 @@ class RenameOracleTest {
     assertAccepted(edit.getKey(), successor);
   }
 
+  @Test
+  void renameYieldsToADeleteOnlyBesideAnEditOfTheSameFile() {
+    Write edit = changeOriginal("y", 2);
+    renamePath("x", "draft", "final");
+    VersionKey second = new VersionKey("final/a.dwg", 3);
+    history.addWrite("x", second, List.of(new VersionKey("final/a.dwg", 1)));
+    history.addWrite("z", new VersionKey(second.path(), Write.NO_CONTENT), List.of(second));
+    renameFile("x", second, "b.dwg");
+    VersionKey moved = new VersionKey("b.dwg", 2);
+    assertAccepted(moved);
+
+    edit.certainParents.clear();
+
+    assertRejected(Invariant.P6_INTACT, moved);
+  }
+
   private void addChoice(Write version) {
     version.choices.add(
         history.addWrite("y", new VersionKey(version.path, Write.NO_CONTENT), List.of()));
