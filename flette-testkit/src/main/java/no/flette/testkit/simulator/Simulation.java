@@ -183,10 +183,7 @@ public final class Simulation {
 
   private void startNodes() throws IOException {
     // A small reserve makes volumes small, so that compaction runs on a few kilobytes of garbage.
-    ServerConfig config =
-        ServerConfig.DEFAULT
-            .withReservedBytes(RESERVED_BYTES)
-            .withRebalancing(scenario.hasRebalancing());
+    ServerConfig config = ServerConfig.DEFAULT.withReservedBytes(RESERVED_BYTES);
     if (scenario.hasFastRepair() || scenario.siteCount() > 0) {
       config =
           config
