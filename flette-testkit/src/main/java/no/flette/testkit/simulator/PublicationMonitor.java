@@ -12,6 +12,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
 import no.flette.core.Chain;
 import no.flette.core.Change;
 import no.flette.core.ChunkRef;
@@ -106,7 +107,11 @@ final class PublicationMonitor implements SimulatedNetwork.FrameObserver {
       Commit commit = Commit.parseFrom(request.getPutCommit().getCommit().getPayload());
       PreparedSegment segment = preparedById.get(commit.getSegmentId());
       if (segment != null && committedIds.add(commit.getSegmentId())) {
-        checkSegment(segment, decodeSegment(segment, commit));
+        Segment decoded = decodeSegment(segment, commit);
+        context.wire.recordPaths(
+            commit.getSegmentId(),
+            decoded.records().stream().map(LogRecord::getWrittenPath).collect(Collectors.toSet()));
+        checkSegment(segment, decoded);
       }
     }
   }

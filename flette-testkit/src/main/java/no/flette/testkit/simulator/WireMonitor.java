@@ -10,11 +10,14 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Collectors;
 import no.flette.core.Hash;
+import no.flette.grid.proto.Announcement;
 import no.flette.grid.proto.Commit;
 import no.flette.grid.proto.Frame;
 import no.flette.grid.proto.Request;
 import no.flette.grid.proto.Response;
+import no.flette.grid.proto.Signed;
 import no.flette.simulation.SimulatedNetwork;
 import no.flette.simulation.SimulatedNode;
 import no.flette.testkit.simulator.Violation.Invariant;
@@ -36,6 +39,12 @@ final class WireMonitor implements SimulatedNetwork.FrameObserver {
 
     /** The servers whose last answer to a Prepare has reported a missing range. */
     final Set<String> lackingServers = new LinkedHashSet<>();
+
+    /** The servers that have returned its commit to its author. */
+    final Set<String> reporters = new LinkedHashSet<>();
+
+    /** The paths of its records. */
+    Set<String> paths = Set.of();
 
     String author = "";
     String dots = "";
@@ -69,7 +78,8 @@ final class WireMonitor implements SimulatedNetwork.FrameObserver {
         segmentsByPrepare.put(key, segment);
         confirmersByRequest.put(key, segment.preparers);
       } else if (request.hasPutCommit()) {
-        confirmersByRequest.put(key, observeCommit(sender, parseCommit(request)).holders);
+        confirmersByRequest.put(
+            key, observeCommit(sender, parseCommit(request.getPutCommit().getCommit())).holders);
       }
     } else if (frame.hasResponse()) {
       RequestKey key = new RequestKey(connectionId, sender, frame.getRequestId());
@@ -80,6 +90,12 @@ final class WireMonitor implements SimulatedNetwork.FrameObserver {
         prepared.lackingServers.add(sender);
       } else if (prepared != null && !response.hasFailure()) {
         prepared.lackingServers.remove(sender);
+      }
+      for (Announcement announcement : response.getCommits().getAnnouncementsList()) {
+        Segment segment = getSegment(parseCommit(announcement.getCommit()).getSegmentId());
+        if (segment.author.equals(receiver)) {
+          segment.reporters.add(sender);
+        }
       }
       if (!response.getWrittenOffServers().isEmpty()) {
         observeWriteOffs(receiver, response.getWrittenOffServers());
@@ -99,6 +115,7 @@ final class WireMonitor implements SimulatedNetwork.FrameObserver {
           && segment.publishedSequence > fromSequence
           && segment.publishedSequence < toSequence
           && segment.holders.size() < HOLDER_COUNT
+          && segment.reporters.size() < HOLDER_COUNT
           && !isReplaced(segment)) {
         throw new Violation(
             Invariant.P1_DURABLE,
@@ -114,10 +131,18 @@ final class WireMonitor implements SimulatedNetwork.FrameObserver {
                 .count()
             < FRAGMENT_COUNT
         && published.stream()
-            .anyMatch(later ->
+            .filter(later ->
                 later.author.equals(segment.author)
                     && later.publishedSequence > segment.publishedSequence
-                    && later.holders.size() >= HOLDER_COUNT);
+                    && later.holders.size() >= HOLDER_COUNT)
+            .flatMap(later -> later.paths.stream())
+            .collect(Collectors.toSet())
+            .containsAll(segment.paths);
+  }
+
+  /** Sets the paths of a segment's records, which only a holder of the folder key can read. */
+  void recordPaths(ByteString segmentId, Set<String> paths) {
+    getSegment(segmentId).paths = paths;
   }
 
   /** Returns when {@code machine} last published a commit, or 0. */
@@ -183,9 +208,9 @@ final class WireMonitor implements SimulatedNetwork.FrameObserver {
     return segmentsById.computeIfAbsent(segmentId, _ -> new Segment());
   }
 
-  private static Commit parseCommit(Request request) {
+  private static Commit parseCommit(Signed commit) {
     try {
-      return Commit.parseFrom(request.getPutCommit().getCommit().getPayload());
+      return Commit.parseFrom(commit.getPayload());
     } catch (InvalidProtocolBufferException e) {
       throw new UncheckedIOException(e);
     }

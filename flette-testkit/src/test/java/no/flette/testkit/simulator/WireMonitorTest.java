@@ -3,8 +3,11 @@ package no.flette.testkit.simulator;
 import static no.flette.testkit.simulator.OracleTest.assertViolation;
 
 import com.google.protobuf.ByteString;
+import java.util.Set;
 import no.flette.core.Hash;
+import no.flette.grid.proto.Announcement;
 import no.flette.grid.proto.Commit;
+import no.flette.grid.proto.FeedBatch;
 import no.flette.grid.proto.Frame;
 import no.flette.grid.proto.Prepare;
 import no.flette.grid.proto.PutCommit;
@@ -35,6 +38,16 @@ class WireMonitorTest {
   }
 
   @Test
+  void lookupReplacesTheConfirmationsOnlyIfTenServersHaveTheCommit() {
+    prepareSegment("first", 10);
+    commitSegment("first", 1);
+    reportCommit("first", 9);
+    assertViolation(Invariant.P1_DURABLE, () -> monitor.checkAcknowledged("d", 0, Long.MAX_VALUE));
+    reportCommit("first", 10);
+    monitor.checkAcknowledged("d", 0, Long.MAX_VALUE);
+  }
+
+  @Test
   void onlyALostAndReplacedSegmentNeedsNoTenHolders() {
     Runnable check = () -> monitor.checkAcknowledged("d", 0, Long.MAX_VALUE);
     prepareSegment("first", 10);
@@ -42,6 +55,10 @@ class WireMonitorTest {
     reportMissingRange("first", 8);
     assertViolation(Invariant.P1_DURABLE, check);
 
+    prepareSegment("unrelated", 10);
+    commitSegment("unrelated", 10, 1);
+    monitor.recordPaths(computeSegmentId("unrelated"), Set.of("b"));
+    assertViolation(Invariant.P1_DURABLE, check);
     prepareSegment("second", 10);
     commitSegment("second", 10, 2);
     check.run();
@@ -76,16 +93,33 @@ class WireMonitorTest {
   }
 
   private void commitSegment(String header, int serverCount, long firstCounter) {
-    byte[] segmentId = Hash.computeHash(ByteString.copyFromUtf8(header).toByteArray()).toBytes();
+    monitor.recordPaths(computeSegmentId(header), Set.of("a"));
+    Signed signed = createCommit(header, firstCounter);
+    exchangeFrames(
+        Request.newBuilder().setPutCommit(PutCommit.newBuilder().setCommit(signed)), serverCount);
+  }
+
+  private void reportCommit(String header, int serverCount) {
+    FeedBatch.Builder batch =
+        FeedBatch.newBuilder()
+            .addAnnouncements(Announcement.newBuilder().setCommit(createCommit(header, 0)));
+    exchangeFrames(
+        Request.newBuilder(), serverCount, Response.newBuilder().setCommits(batch).build());
+  }
+
+  private static ByteString computeSegmentId(String header) {
+    return ByteString.copyFrom(
+        Hash.computeHash(ByteString.copyFromUtf8(header).toByteArray()).toBytes());
+  }
+
+  private static Signed createCommit(String header, long firstCounter) {
     Commit commit =
         Commit.newBuilder()
-            .setSegmentId(ByteString.copyFrom(segmentId))
+            .setSegmentId(computeSegmentId(header))
             .setFirstCounter(firstCounter)
             .setRecordCount(1)
             .build();
-    Signed.Builder signed = Signed.newBuilder().setPayload(commit.toByteString());
-    exchangeFrames(
-        Request.newBuilder().setPutCommit(PutCommit.newBuilder().setCommit(signed)), serverCount);
+    return Signed.newBuilder().setPayload(commit.toByteString()).build();
   }
 
   private void exchangeFrames(Request.Builder request, int serverCount) {
