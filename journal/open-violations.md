@@ -299,9 +299,9 @@ Any change of a device's I/O changes which seeds fail, so replay a seed on its o
 | 9c1c8a67 | 2,730,001 to 2,736,000 | 12 | 11 |
 | 22288dac | 2,740,001 to 2,750,000 | 12 | 6 |
 
-Of the seeds of 286e7264, none is traced, and at least the last ten fail on 045537e3 too: 2710889, 2711753, 2712454, 2713299 (P3), 2721061, 2721740, 2725333, 2725754 (P1), 2726047, 2726782 and 2729692.
-Of those of 9c1c8a67, 2731056 is fixed, and three are an emptied root. In 2731084 (P1), a device loses its index after an I/O error of its journal, and a wait then succeeds
-for a commit that 9 servers have confirmed. 2730169, 2730900, 2731079, 2732806, 2732868, 2733645 and 2734382 are not traced. **That rate is higher than before the fixes of stopped daemons and recovery.**
+Of the seeds of 286e7264, 2725754 was [the oracle's](bugs/oracle-misses-edit-under-earlier-name.md). These are not traced, and at least the last nine fail on 045537e3 too: 2710889, 2711753, 2712454, 2713299 (P3), 2721061, 2721740, 2725333, 2726047, 2726782 and 2729692.
+Of those of 9c1c8a67, 2731056 and [2731084](bugs/wait-accepts-forgotten-commit.md) are fixed, and three are an emptied root.
+2730169, 2730900, 2731079, 2732806, 2732868, 2733645 and 2734382 are not traced. **That rate is higher than before the fixes of stopped daemons and recovery.**
 Of those of 22288dac, 2743320 (P6) loses a file that was renamed under invalid rules, against a delete, across a restore with a lost index; it is not traced further. In 2741226, the simulator's reader
 fails on an unreadable displaced file; 2749405 and 2749729 have the same message. 2740048, 2741824, 2742188, 2745842, 2747468 (P5), 2747620, 2747685 and 2749502 are not traced.
 Seeds 94092 and 96451 of d659c3eb have [a fix and a scenario](bugs/stray-delayed-copy.md), but were not replayed.

@@ -86,6 +86,7 @@ final class FolderStatusReporter {
                 findSpaceProblem(),
                 findRebuildProblem(),
                 findLostCommitProblem(),
+                findConfirmationProblem(),
                 context.log().findKeyProblem(),
                 orphans.getProblem())
             .flatMap(Optional::stream)
@@ -152,6 +153,13 @@ final class FolderStatusReporter {
     return context.log().hasLostCommits() && !context.writeAccess().isGranted()
         ? Optional.of(
             "the servers have lost changes that this device shows, so other devices lack them; give this device write access to publish them")
+        : Optional.empty();
+  }
+
+  private Optional<String> findConfirmationProblem() {
+    return context.log().isConfirmationDelayed()
+        ? Optional.of(
+            "fewer than 10 reachable servers have changes that this device sent before its index was lost or restored; they count as saved once the servers return or repair them")
         : Optional.empty();
   }
 

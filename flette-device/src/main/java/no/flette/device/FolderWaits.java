@@ -8,9 +8,11 @@ import static no.flette.platform.Futures.composeCancellable;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
+import no.flette.core.DotSet;
 import no.flette.device.claims.ClaimProtection;
 import no.flette.device.engine.FolderEngine;
 import no.flette.device.filter.PathFilter;
+import no.flette.device.index.merged.IndexMetadata;
 import no.flette.device.index.rows.PathSet;
 import no.flette.device.scan.ChangeMonitor;
 import no.flette.device.work.BlockedPath;
@@ -103,9 +105,24 @@ record FolderWaits(
           // At this instant every earlier change is either committed or blocked.
           List<BlockedPath> unsaved = status.listBlocked(BlockedPath.Kind.UNSAVED);
           return composeCancellable(
-              context.generations().awaitWork(ACKNOWLEDGEMENT),
+              composeCancellable(
+                  context.generations().awaitWork(ACKNOWLEDGEMENT), _ -> confirmForgottenCommits()),
               _ -> CompletableFuture.completedFuture(unsaved));
         });
+  }
+
+  /** A file that matches a commit of a lost outbox is saved only once 10 servers have that. */
+  private CompletableFuture<Void> confirmForgottenCommits() {
+    IndexMetadata metadata = context.index().getMetadata();
+    DotSet dots = metadata.getUnconfirmedDots();
+    return dots.isEmpty()
+        ? CompletableFuture.completedFuture(null)
+        : composeCancellable(
+            context.log().awaitConfirmation(dots),
+            _ -> {
+              metadata.setUnconfirmedDots(metadata.getUnconfirmedDots().computeDifference(dots));
+              return CompletableFuture.completedFuture(null);
+            });
   }
 
   private CompletableFuture<Void> requireSaved(List<BlockedPath> unsaved) {

@@ -11,6 +11,7 @@ import no.flette.core.Segment;
 import no.flette.device.checkpoint.CheckpointMerger;
 import no.flette.device.engine.FolderEngine;
 import no.flette.device.index.FolderIndex;
+import no.flette.device.index.merged.IndexMetadata;
 import no.flette.device.rebuild.LogReplay;
 import no.flette.device.rebuild.Rebuild;
 import no.flette.device.recovery.ForgottenSaves;
@@ -56,6 +57,7 @@ final class LogReceiver implements FolderLog.Listener {
 
     engine.getRestoreDetector().observeSegment(committed);
     boolean isForgotten = ForgottenSaves.isForgotten(context, committed);
+    recordUnconfirmedDots(committed);
 
     context.filterLoader().observeSegment(segment, isLive);
     replay.addSegment(segment, isLive);
@@ -65,6 +67,16 @@ final class LogReceiver implements FolderLog.Listener {
           .getMetadata()
           .setForgottenDots(index.getMetadata().getForgottenDots().computeUnion(segment.getDots()));
       engine.getForgottenOperations().removePublished(committed);
+    }
+  }
+
+  /** An own segment comes from the log only if the outbox is lost. A join has no outbox to lose. */
+  private void recordUnconfirmedDots(CommittedSegment committed) {
+    IndexMetadata metadata = index.getMetadata();
+    if (committed.author().equals(context.deviceName())
+        && !(metadata.isJoin() && metadata.isRebuilding())) {
+      metadata.setUnconfirmedDots(
+          metadata.getUnconfirmedDots().computeUnion(committed.segment().getDots()));
     }
   }
 

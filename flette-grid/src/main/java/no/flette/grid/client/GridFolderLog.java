@@ -34,6 +34,7 @@ import no.flette.grid.pool.ServerPool;
 import no.flette.grid.proto.Notification;
 import no.flette.grid.reader.Barriers;
 import no.flette.grid.reader.CheckpointFollower;
+import no.flette.grid.reader.CommitConfirmation;
 import no.flette.grid.reader.FeedSet;
 import no.flette.grid.reader.GapRepair;
 import no.flette.grid.reader.LossFinder;
@@ -70,6 +71,7 @@ final class GridFolderLog implements FolderLog, ServerPool.Listener {
   private final Identity identity;
   private final CheckpointCatalog catalog;
   private final BaseCheckpoints baseCheckpoints;
+  private final CommitConfirmation confirmation;
   private @Nullable Reader reader;
   private @Nullable CheckpointWriter checkpointWriter;
   private @Nullable LostCommitRepair lostCommitRepair;
@@ -88,6 +90,7 @@ final class GridFolderLog implements FolderLog, ServerPool.Listener {
             pool.getEnvironment(), permissions, this::checkReplication, this::reportNewCheckpoint);
     this.baseCheckpoints = new BaseCheckpoints(pool, permissions, catalog);
     this.publisher = new CommitPublisher(pool, transfer, this::saveOwnCommit);
+    this.confirmation = new CommitConfirmation(pool, permissions.getFolderId(), catalog);
   }
 
   @Override
@@ -267,6 +270,16 @@ final class GridFolderLog implements FolderLog, ServerPool.Listener {
         .whenComplete((_, error) ->
             Errors.findCause(error, SegmentLostException.class)
                 .ifPresent(lost -> reportLostSegment(lost.getDots())));
+  }
+
+  @Override
+  public CompletableFuture<Void> awaitConfirmation(DotSet dots) {
+    return confirmation.awaitConfirmation(dots);
+  }
+
+  @Override
+  public boolean isConfirmationDelayed() {
+    return confirmation.isDelayed();
   }
 
   @Override

@@ -173,6 +173,15 @@ public interface FolderLog {
   CompletableFuture<Void> publishCommit(ByteString commit);
 
   /**
+   * Completes when the commit of each of {@code dots} is on 10 servers or in a checkpoint. The
+   * caller may cancel the future.
+   */
+  CompletableFuture<Void> awaitConfirmation(DotSet dots);
+
+  /** Returns whether {@link #awaitConfirmation} has found too few servers, and still waits. */
+  boolean isConfirmationDelayed();
+
+  /**
    * Completes when every segment acknowledged anywhere before this call has been merged, unless a
    * majority of the servers has written off all its holders. Waits as long as too few feeds are
    * reachable to establish that. The caller may cancel the future.

@@ -65,6 +65,12 @@ final class CommitLookup {
     return absent;
   }
 
+  /** Returns those of {@code dots} that {@code server} has now. */
+  CompletableFuture<DotSet> findStoredDots(GridServer server, DotSet dots) {
+    storedDotsByConnection.clear();
+    return queryServer(server, dots, dots).thenApply(dots::computeDifference);
+  }
+
   /** Returns {@code absent} without those of {@code unqueried} that {@code server} has. */
   private CompletableFuture<DotSet> queryServer(
       GridServer server, DotSet absent, DotSet unqueried) {

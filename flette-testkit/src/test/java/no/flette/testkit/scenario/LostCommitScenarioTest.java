@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicReference;
 import no.flette.grid.proto.Frame;
@@ -149,6 +150,43 @@ class LostCommitScenarioTest extends BaseScenarioTest {
 
     assertThat(frames).anyMatch(frame -> frame.getRequest().hasGetCommits());
     assertThat(frames).noneMatch(frame -> frame.getRequest().hasPutCheckpoint());
+  }
+
+  @ParameterizedTest
+  @CsvSource({"false,false", "false,true", "true,false"})
+  void waitAfterALostOutboxNeedsTenServers(boolean isImage, boolean isRestarted)
+      throws IOException {
+    SimulatedNetwork network = cluster.getWorld().getNetwork();
+    alpha.setIsolated(true);
+    alpha.writeText("new", "new");
+    runFor(10);
+    alpha.getDisk().syncAll();
+    SimulatedNode.Snapshot image = alpha.getNode().takeSnapshot();
+    List<SimulatedServer> holders = corruptFirstCommitAfterOneServer();
+    alpha.setIsolated(false);
+    waitUntil(() -> !holders.isEmpty());
+    runFor(1);
+    if (isImage) {
+      alpha.getNode().restoreSnapshot(image);
+    } else {
+      alpha.wipeIndexAndJournal();
+    }
+    alpha.startProcess();
+    if (isRestarted) {
+      runFor(20);
+      alpha.restartProcess();
+    }
+
+    CompletableFuture<Void> wait = alpha.getProgram().awaitAcknowledged();
+    runFor(30);
+
+    assertThat(wait).isNotDone();
+    assertThat(alpha.getFolderStatus().problems().toString()).contains("fewer than 10 reachable");
+    network.healPartitions();
+    waitUntil(wait::isDone);
+    assertThat(wait).isCompleted();
+    assertThat(alpha.getFolderStatus().problems().toString()).doesNotContain("fewer than 10");
+    assertEverywhere(Map.of("old", "old", "new", "new"));
   }
 
   /** Returns a list that receives the only server with the next commit. The others refuse it. */

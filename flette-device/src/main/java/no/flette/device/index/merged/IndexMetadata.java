@@ -48,6 +48,7 @@ public final class IndexMetadata {
   private long commitCount;
   private String deviceName = "";
   private DotSet forgottenDots = DotSet.EMPTY;
+  private DotSet unconfirmedDots = DotSet.EMPTY;
   private boolean hasKeptLog;
   private boolean isRejected;
   private boolean isReplayUnchecked;
@@ -71,6 +72,7 @@ public final class IndexMetadata {
       replayMillis = metadata.getReplayMillis();
       deviceName = metadata.getDeviceName();
       forgottenDots = WireTypes.fromProto(metadata.getForgottenDots());
+      unconfirmedDots = WireTypes.fromProto(metadata.getUnconfirmedDots());
       hasKeptLog = metadata.getHasKeptLog();
       isRejected = metadata.getIsRejected();
       isReplayUnchecked = metadata.getIsReplayUnchecked();
@@ -153,6 +155,16 @@ public final class IndexMetadata {
 
   public void setForgottenDots(DotSet dots) {
     forgottenDots = dots;
+    transactions.markDirty();
+  }
+
+  /** Returns the dots of this device that came from the log, and may lack an acknowledgement. */
+  public DotSet getUnconfirmedDots() {
+    return unconfirmedDots;
+  }
+
+  public void setUnconfirmedDots(DotSet dots) {
+    unconfirmedDots = dots;
     transactions.markDirty();
   }
 
@@ -367,6 +379,9 @@ public final class IndexMetadata {
             .setShownLogSize(shownLogSize);
     if (!forgottenDots.isEmpty()) {
       metadata.setForgottenDots(WireTypes.toProto(forgottenDots));
+    }
+    if (!unconfirmedDots.isEmpty()) {
+      metadata.setUnconfirmedDots(WireTypes.toProto(unconfirmedDots));
     }
     if (rootIdentity != null) {
       metadata.setRootIdentity(
