@@ -30,10 +30,10 @@ The sections below are the original arguments. The [review](#review) refuted sev
 
 | Item | Gets its outcome | Same evidence | Kept | Where to attack |
 |---|---|---|---|---|
-| E5 | An application saves through a temporary file, and the save must follow a colleague's rename. | A user replaces the file by an unrelated one. | History | For a published source with another extension, keeping both files is possible. Slow saves would then stay at the old name. |
+| E5 | An application saves through a temporary file, and the save must follow a colleague's rename. | A user replaces the file by an unrelated one. | History | A source that was complete over 1 s earlier [keeps both files](bugs/replacement-removes-renamed-version.md). |
 | G4 | An application saves a bundle: `mv B B.old`, and the same names again. Excluded files must stay, or removing `B.old` takes them out of the document. | A user archives a project, and copies a template to its name. | All files | Only the names' meaning differs. |
-| E15 | An application deletes a bundle and writes all its files again. The save must follow a colleague's rename. | A user deletes a directory, and creates another with all the same file names. The colleague's renamed files should survive. | History | Taking it for a new one leaves an ordinary save's predecessor at the new name. That breaks P2, as for a single file in E5. |
-| E6 | With the daemon stopped, on FAT, a user deletes a directory's files and adds another. | The user deletes the directory, and creates it again. | History | The calls differ, but no event or inode number shows it. Windows has also passed the birth time to the reused name; another one [is recognized](bugs/replaced-directory-without-inodes.md). |
+| E15 | An application deletes a bundle and writes all its files again. The save must follow a colleague's rename. | A user deletes a directory, and creates another with all the same file names. The colleague's renamed files should survive. | Both directories | The second history [gets its outcome now](bugs/replacement-removes-renamed-version.md), so a save's predecessor stays at the new name. |
+| E6 | With the daemon stopped, on FAT, a user deletes a directory's files and adds another. | The user deletes the directory, and creates it again. | Both directories | The second history gets its outcome now. The calls differ, but no event or inode number shows it. Windows has also passed the birth time to the reused name; another one [is recognized](bugs/replaced-directory-without-inodes.md). |
 | U41 | `mv D E` of an empty directory. A colleague's new `D/n` must follow. | `rmdir D; mkdir E` within the clock tick in which `D` was created. | Both files, in `E` | `E` gets the inode number and the birth time of `D`. A tick is at most 4 ms on ext4. [Refuted](#third-review). |
 | A12 | Under 0.1.0 a file is deleted, and another created with its name. A colleague's rename keeps the first. | It is edited, which gave it a new ID in that release. | Both files | Only a checkpoint makes them equal: `rename_against_edit_before_upgrade.py checkpoint`, with and without `recreated`. That script compares the outcomes, not the checkpoints. |
 

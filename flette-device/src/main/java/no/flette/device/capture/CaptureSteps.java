@@ -360,8 +360,7 @@ public record CaptureSteps(
     if (isReplacedFile) {
       recreations.forgetAncestors(task.path);
     }
-    Save save =
-        renameCandidates.describeSave(task, draft.item(), draft.snapshot(), draft.diskName());
+    Save save = renameCandidates.describeSave(task, draft);
     action.addSave(save);
     if (source != null) {
       action.addSourceDelete(source.path, save);

@@ -66,7 +66,7 @@ public final class PreexistingFiles {
     inodes.clear();
   }
 
-  boolean isFirstScanRunning() {
+  public boolean isFirstScanRunning() {
     return isFirstScanRunning;
   }
 

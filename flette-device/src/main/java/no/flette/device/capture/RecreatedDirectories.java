@@ -9,6 +9,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Stream;
 import no.flette.core.FileId;
+import no.flette.core.Hash;
 import no.flette.core.PathKeys;
 import no.flette.core.Version;
 import no.flette.device.index.local.DirectoryInodes;
@@ -17,6 +18,8 @@ import no.flette.device.index.rows.Entry;
 import no.flette.device.index.rows.LocalFile;
 import no.flette.device.index.rows.Snapshot;
 import no.flette.device.reconcile.DeleteRules;
+import no.flette.device.reconcile.DiskState;
+import no.flette.device.task.LocalChange;
 import no.flette.device.task.PathTable;
 import no.flette.device.task.PathTask;
 import no.flette.device.task.RenameSource;
@@ -27,8 +30,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Recognizes a directory that was deleted and created again before its delete settled: it has
  * another inode or birth time, or a removal event. None of its former files has survived, and one
- * of their names is unused. With all the names it is a saved bundle, unless it is another indexed
- * directory.
+ * of their names is unused or has other bytes. An exact copy replaces no version, unless it is
+ * another indexed directory.
  */
 public record RecreatedDirectories(FolderContext context, PathTable table) {
   private static final int MAX_LISTED_ENTRY_COUNT = 256;
@@ -189,7 +192,7 @@ public record RecreatedDirectories(FolderContext context, PathTable table) {
   private boolean hasLostFile(String directory) {
     return hasLostSampledFile(directory)
         || (isInconclusive(directory)
-            && table.listTreeTasks(directory).stream().anyMatch(task -> isLostFile(task.path)));
+            && table.listTreeTasks(directory).stream().anyMatch(task -> isLostVersion(task.path)));
   }
 
   /** Returns the replaced directories above {@code path}, innermost first. */
@@ -245,7 +248,25 @@ public record RecreatedDirectories(FolderContext context, PathTable table) {
   }
 
   private boolean hasLostSampledFile(String directory) {
-    return getFormerFiles().getSample(directory).keySet().stream().anyMatch(this::isLostFile);
+    return getFormerFiles().getSample(directory).keySet().stream().anyMatch(this::isLostVersion);
+  }
+
+  /** Returns whether the former file at {@code path} is absent, or differs from the scanned one. */
+  private boolean isLostVersion(String path) {
+    LocalFile row = context.index().getEntry(path).getMain();
+    FileStat stat = findScannedStat(path);
+    if (stat == null) {
+      return isLostFile(path);
+    }
+    LocalChange change = Objects.requireNonNull(table.findTask(path)).getChange();
+    Hash hash =
+        change.getState() instanceof DiskState.Present present
+            ? present.hash()
+            : change.modifiedHash;
+    return row != null
+        && isFormerFile(row)
+        && !row.snapshot().hasSizeAndTimeOf(stat)
+        && !row.snapshot().hash().equals(hash);
   }
 
   private boolean isLostFile(String path) {

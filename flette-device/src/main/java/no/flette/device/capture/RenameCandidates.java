@@ -19,7 +19,6 @@ import java.util.TreeMap;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import no.flette.core.BackupNames;
-import no.flette.core.Item;
 import no.flette.core.NodeOperation;
 import no.flette.core.PathKeys;
 import no.flette.core.Version;
@@ -31,6 +30,8 @@ import no.flette.device.index.local.DirectoryInodes;
 import no.flette.device.index.rows.Entry;
 import no.flette.device.index.rows.LocalFile;
 import no.flette.device.index.rows.Snapshot;
+import no.flette.device.queue.Draft;
+import no.flette.device.reconcile.DeleteRules;
 import no.flette.device.reconcile.DiskState;
 import no.flette.device.task.PathTable;
 import no.flette.device.task.PathTask;
@@ -146,7 +147,10 @@ public final class RenameCandidates {
       return;
     }
     task.getChange().scannedStat = stat;
-    if (file == null || !Key.of(stat, "").equals(Key.of(file.snapshot().stat(), ""))) {
+    // A rebuild indexes the new name of a file before it knows that this is one.
+    if (file == null
+        || file.isUnpublished()
+        || !Key.of(stat, "").equals(Key.of(file.snapshot().stat(), ""))) {
       task.getChange().newFileStat = stat;
       targets.put(Key.of(stat, task.path), task);
     }
@@ -302,8 +306,9 @@ public final class RenameCandidates {
         && row.snapshot().hasInodeOf(stat);
   }
 
-  /** Returns the save of {@code item} at the task's path, with its relation to other paths. */
-  Save describeSave(PathTask task, Item item, Snapshot snapshot, @Nullable String diskName) {
+  /** Returns the save of {@code draft} at the task's path, with its relation to other paths. */
+  Save describeSave(PathTask task, Draft draft) {
+    Snapshot snapshot = draft.snapshot();
     FileStat stat = snapshot.stat();
     LocalFile row = index.getEntry(task.path).getMain();
     RenameSource source =
@@ -319,13 +324,13 @@ public final class RenameCandidates {
                 .orElse(task.getChange().renamedFrom);
     return new Save(
         task.path,
-        item,
+        draft.item(),
         snapshot,
-        diskName,
+        draft.diskName(),
         source == null ? null : source.file(),
         task.getChange().hasSettledDelete
             || task.getChange().hasRecreatedAncestor
-            || (row != null && source != null && isReplacement(source, task.path, row)),
+            || (row != null && source != null && isReplacement(source, task.path, row, draft)),
         source == null || row != null ? null : findOwner(source, task.path, snapshot));
   }
 
@@ -354,11 +359,21 @@ public final class RenameCandidates {
   /**
    * Returns whether {@code source} is another file that was renamed over {@code row}, not its save.
    */
-  private boolean isReplacement(RenameSource source, String path, LocalFile row) {
+  private boolean isReplacement(RenameSource source, String path, LocalFile row, Draft draft) {
     String ownerPath = source.file().getOwnerPath(source.path());
     return !ownerPath.equals(path)
-        && !mayBeSave(ownerPath, source.file(), path, deviceName)
+        && (!mayBeSave(ownerPath, source.file(), path, deviceName)
+            || (!path.equals(PathFilter.IGNORE_FILE_PATH)
+                && hasSettledBefore(source.file(), draft)))
         && Collections.disjoint(source.file().listNodes(), row.listNodes());
+  }
+
+  /** An application renames its temporary file as soon as that is complete. */
+  private static boolean hasSettledBefore(LocalFile source, Draft rename) {
+    Version version = source.version();
+    return version != null
+        && source.snapshot().hasContentOf(rename.snapshot())
+        && rename.saveMillis() - version.timeMillis() > DeleteRules.SETTLE_DELAY.toMillis();
   }
 
   /** An application writes its temporary entry on this device, and under another kind of name. */

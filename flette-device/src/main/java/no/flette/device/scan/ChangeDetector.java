@@ -100,6 +100,13 @@ public final class ChangeDetector {
     compareUnindexedChanges(request, _ -> true);
   }
 
+  /** Reports a directory with only new entries, whose removal may have had no event. */
+  void observeReplacement(String directory) {
+    if (engine.getPreexistingFiles().isFirstScanRunning() || poller.isPolled(directory)) {
+      engine.reportRemoval(index.getEntry(directory));
+    }
+  }
+
   /** Drops what the listings of a directory that is gone have shown. */
   void forgetDirectory(String directory) {
     problems.forgetDirectory(directory);

@@ -2,6 +2,7 @@ package no.flette.device.scan;
 
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.Executor;
 import no.flette.device.filter.PathFilter;
 import no.flette.device.index.FolderIndex;
@@ -84,8 +85,35 @@ final class ListingComparison {
     } else {
       // This comes first, because a seal can index a queued path behind the cursor.
       detector.compareUnindexedChanges(request, listing::isAbsent);
+      if (hasOnlyNewEntries()) {
+        detector.observeReplacement(request.path());
+      }
       compareIndexedChildren("");
     }
+  }
+
+  /**
+   * Returns whether the directory has entries, none of which is an indexed one. Without inode
+   * numbers and events, nothing else may show that it was created again.
+   */
+  private boolean hasOnlyNewEntries() {
+    Map<String, Child> children = listing.children();
+    if (request.path().isEmpty()
+        || children.isEmpty()
+        || children.values().iterator().next().stat().inode() != 0) {
+      return false;
+    }
+    List<Entry> rows =
+        index.listChildren(request.path(), "", PAGE_SIZE).stream()
+            .filter(entry -> entry.local() != null)
+            .toList();
+    return !rows.isEmpty()
+        && rows.stream().allMatch(entry -> listing.isAbsent(entry.path()))
+        && rows.stream()
+            .map(entry -> Objects.requireNonNull(entry.local()).snapshot())
+            .noneMatch(snapshot ->
+                children.values().stream()
+                    .anyMatch(child -> snapshot.hasSizeAndTimeOf(child.stat())));
   }
 
   /** Absent paths go first, so that a rename's source is known before its target. */
