@@ -104,14 +104,23 @@ class DirectoryReplacementScenarioTest extends BaseSpoolScenarioTest {
 
   @ParameterizedTest
   @EnumSource
-  void savedBundleFollowsTheRename(Schedule schedule) throws IOException {
+  void directoryWithAllFormerNamesReplacesNoRenamedFile(Schedule schedule) throws IOException {
     renameAndDelete(schedule);
     alpha.writeText("Draft/plan", "saved");
     alpha.writeText("Draft/sub/site", "saved site");
     runFor(SETTLE_SECONDS);
     reconnectDevices(schedule);
 
-    assertEverywhere(Map.of("Final/plan", "saved", "Final/sub/site", "saved site"));
+    assertEverywhere(
+        Map.of(
+            "Draft/plan",
+            "saved",
+            "Draft/sub/site",
+            "saved site",
+            "Final/plan",
+            "plan",
+            "Final/sub/site",
+            "site"));
   }
 
   @ParameterizedTest

@@ -7,41 +7,10 @@ import java.util.Map;
 import no.flette.device.history.HistoryApi;
 import no.flette.testkit.ExpectedFailure;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 
 /** Each test asserts the outcome that users expect in the scenario of an open bug. */
 class OpenBugScenarioTest extends BaseHistoryScenarioTest {
   private static final Map<String, String> FILES = Map.of("D/a", "first", "D/b", "second");
-
-  @ParameterizedTest
-  @CsvSource({"x7.txt, 0", "x7.new, 61"})
-  @ExpectedFailure(messagePart = "contents after the rename over b.txt")
-  void renameOverAFileKeepsTheConcurrentlyRenamedContent(String source, int ageSeconds)
-      throws IOException {
-    runCommandsWithoutSync("write b.txt second; pause; mv b.txt c.txt");
-    beta.writeText(source, "third");
-    runFor(ageSeconds);
-    runCommands("beta replace " + source + " b.txt; resume");
-    syncAfterDelay();
-
-    assertThat(alpha.readAllTexts().values())
-        .as("contents after the rename over b.txt")
-        .contains("second", "third");
-  }
-
-  @Test
-  @ExpectedFailure(messagePart = "contents after the re-creation of D")
-  void recreatedDirectoryKeepsTheConcurrentlyRenamedContents() throws IOException {
-    writeSettledFiles();
-    runCommands(
-        "pause; mv D E; beta rm D && beta write D/a third && beta write D/b fourth; resume");
-    syncAfterDelay();
-
-    assertThat(alpha.readAllTexts().values())
-        .as("contents after the re-creation of D")
-        .contains("first", "second", "third", "fourth");
-  }
 
   @Test
   @ExpectedFailure(messagePart = "files after the reset of gamma")

@@ -3,6 +3,7 @@ package no.flette.testkit.scenario;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
+import java.time.Duration;
 import java.util.Map;
 import no.flette.device.history.HistoryApi;
 import no.flette.simulation.FileSystemProfile;
@@ -162,12 +163,38 @@ class OverwritingRenameScenarioTest extends BaseSpoolScenarioTest {
   @ParameterizedTest
   @EnumSource
   void saveThroughAPublishedTemporaryFileFollowsTheRename(Schedule schedule) throws IOException {
-    writeFiles(alpha, Map.of("x.new", "save of x", "x", "bytes of x"));
+    writeAndSync(alpha, "x", "bytes of x");
     disconnectDevices(schedule);
+    alpha.writeText("x.new", "save of x");
+    cluster.getWorld().runFor(Duration.ofMillis(900));
     alpha.getDisk().renameReplacing("x.new", "x");
     beta.getDisk().renamePath("x", "z");
 
     assertAfterReconnect(schedule, Map.of("z", "save of x"));
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void ownFileWithAnotherExtensionReplacesNoRenamedFile(Schedule schedule) throws IOException {
+    writeFiles(alpha, Map.of("x.new", "other file", "x", "bytes of x"));
+    disconnectDevices(schedule);
+    alpha.getDisk().renameReplacing("x.new", "x");
+    beta.getDisk().renamePath("x", "z");
+
+    assertAfterReconnect(schedule, Map.of("x", "other file", "z", "bytes of x"));
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void ownFileWithAnotherExtensionConflictsWithAnEdit(Schedule schedule) throws IOException {
+    writeFiles(alpha, Map.of("x.new", "other file", "x", "bytes of x"));
+    disconnectDevices(schedule);
+    alpha.getDisk().renameReplacing("x.new", "x");
+    beta.writeText("x", "edit");
+    runFor(SETTLE_SECONDS);
+    reconnectDevices(schedule);
+
+    assertConflictEverywhere("x", "other file", "edit");
   }
 
   @Test

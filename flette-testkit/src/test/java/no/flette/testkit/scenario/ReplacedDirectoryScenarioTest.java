@@ -122,7 +122,7 @@ class ReplacedDirectoryScenarioTest extends BaseHistoryScenarioTest {
   }
 
   @Test
-  void laterDeleteInASavedBundleIsNoRecreation() throws IOException {
+  void laterDeleteInASavedBundleDeletesNoRenamedFile() throws IOException {
     renameDirectoryOffline(Map.of("D/a", "first", "D/b", "second"));
     beta.getDisk().deleteRecursively("D");
     beta.writeText("D/a", "third");
@@ -131,7 +131,21 @@ class ReplacedDirectoryScenarioTest extends BaseHistoryScenarioTest {
     beta.getDisk().deleteFile("D/b");
 
     resumeDevices();
-    assertEverywhere(Map.of("E/a", "third"));
+    assertEverywhere(Map.of("D/a", "third", "E/a", "first", "E/b", "second"));
+  }
+
+  @Test
+  void savedBundleConflictsWithAnEditOnlyInThatFile() throws IOException {
+    writeFiles(alpha, Map.of("D/a", "first", "D/b", "second"));
+    runFor(5);
+    setPaused(alpha, true);
+    alpha.writeText("D/a", "edit");
+    beta.getDisk().deleteRecursively("D");
+    beta.writeText("D/a", "third");
+    beta.writeText("D/b", "fourth");
+
+    resumeDevices();
+    assertConflictEverywhere("D/a", "edit", "third", "fourth");
   }
 
   @Test

@@ -247,7 +247,7 @@ class UndecidableCaseScenarioTest extends BaseHistoryScenarioTest {
     beta.startProcess();
   }
 
-  /** A slow save leaves its temporary file for long enough to be published. */
+  /** The source of a slow save has been published, so both files stay. */
   @ParameterizedTest
   @CsvSource({"x7.txt, 0", "x7.new, 61"})
   void renameOverAFileEqualsASaveThroughATemporaryFile(String source, int ageSeconds)
@@ -258,10 +258,12 @@ class UndecidableCaseScenarioTest extends BaseHistoryScenarioTest {
           runFor(ageSeconds);
           beta.getDisk().renameReplacing(source, "b.txt");
         };
+    UserHistory save = new UserHistory(renameOverFile, "c.txt=third");
+    UserHistory replacement = new UserHistory(renameOverFile, "b.txt=third", "c.txt=second");
     compareHistories(
         () -> renameOffline("b.txt", "c.txt"),
-        new UserHistory(renameOverFile, "c.txt=third"),
-        new UserHistory(renameOverFile, "b.txt=third", "c.txt=second"));
+        ageSeconds == 0 ? save : replacement,
+        ageSeconds == 0 ? replacement : save);
   }
 
   @Test
@@ -291,8 +293,8 @@ class UndecidableCaseScenarioTest extends BaseHistoryScenarioTest {
         };
     compareHistories(
         this::renameDirectoryOffline,
-        new UserHistory(recreate, "E/a=third", "E/b=third"),
-        new UserHistory(recreate, "D/a=third", "D/b=third", "E/a=first", "E/b=second"));
+        new UserHistory(recreate, "D/a=third", "D/b=third", "E/a=first", "E/b=second"),
+        new UserHistory(recreate, "E/a=third", "E/b=third"));
   }
 
   @Test
@@ -304,9 +306,9 @@ class UndecidableCaseScenarioTest extends BaseHistoryScenarioTest {
           beta.getDisk().setTimestampTick(Duration.ofHours(1));
           renameDirectoryOffline();
         },
-        new UserHistory(() -> replaceWhileStopped(List.of("D/a", "D/b")), "E/c=third"),
         new UserHistory(
-            () -> replaceWhileStopped(List.of("D")), "D/c=third", "E/a=first", "E/b=second"));
+            () -> replaceWhileStopped(List.of("D")), "D/c=third", "E/a=first", "E/b=second"),
+        new UserHistory(() -> replaceWhileStopped(List.of("D/a", "D/b")), "E/c=third"));
   }
 
   @Test
