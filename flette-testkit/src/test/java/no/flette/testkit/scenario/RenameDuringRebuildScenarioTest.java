@@ -73,16 +73,20 @@ class RenameDuringRebuildScenarioTest extends BaseScenarioTest {
     assertEverywhere(Map.of("plan.dxf", "text", DEEP_PATH, "deep"));
   }
 
+  /** Until the listing ends, the file may be in a directory that has no watch. */
   @Test
-  void deleteThatIsNoRenameDoesNotWaitForTheRebuild() throws IOException {
+  void deleteThatWaitsForTheListingOfARebuildIsReported() throws IOException {
     writeAndSync(alpha, "plan.dwg", "text");
     startSlowRebuild();
     gamma.getNode().setWorkDelay(DelayRange.of(Duration.ofSeconds(1), Duration.ofSeconds(1)));
 
     gamma.getDisk().deleteFile("plan.dwg");
-    waitUntil(() -> !containsText(alpha, "text"));
+    waitUntil(() -> !gamma.getFolderStatus().blocked().isEmpty());
 
+    assertThat(gamma.getFolderStatus().blocked().getFirst().path()).isEqualTo("plan.dwg");
     assertThat(gamma.isAdopting()).isTrue();
+    gamma.getNode().setWorkDelay(SimulatedNode.DEFAULT_WORK_DELAY);
+    waitUntil(() -> !containsText(alpha, "text"));
   }
 
   @ParameterizedTest
