@@ -33,10 +33,9 @@ These are open, beside the Open rows of [the items](#items). The fixed ones have
 
 | Harm | Bug | Expected failure |
 |---|---|---|
-| Crash | [Offline deletes are not limited](bugs/offline-renames-exhaust-heap.md) | `LongQueueScenarioTest#offlineDeletesStop*` |
+| Crash | [A mass withdrawal loads all its rows](bugs/offline-renames-exhaust-heap.md) | None |
 | Loss | [Three stale saves across a stop](bugs/deleted-unread-version.md): the rest of E3 and U22 | `DeletedUnreadVersionScenarioTest`, 3 methods |
 | Loss | [Starting over in a small folder with a remaining entry](bugs/start-over-empties-folder.md) | `OpenBugScenarioTest#resetWithOneNewFile*` |
-| Loss | E5, E6 and E15 of the items | `OpenBugScenarioTest#renameOverAFile*`, `#recreatedDirectory*` |
 | Loss | [A disk image before a blocked queue's timer](bugs/blocked-change-is-not-counted.md) | None |
 | Leak | A recent or linked file leaves a withheld directory | `saved_file_leaves_withheld_directory.py` |
 | Leak | [A rule with another device's root](bugs/pasted-rules-and-paths.md); a restart during an exchange of directories (by reading) | None |
@@ -62,8 +61,8 @@ These are open, beside the Open rows of [the items](#items). The fixed ones have
 
 Leads, by reading unless a seed is named:
 
-- Timeouts that proceed as if their condition held: `FactReader`'s barrier in a rebuild, two in `SaveRules`, and `RenameDetector`'s 8 failed probes. `ForgottenOperations` drops evidence beyond 200,000 paths.
-- A swap with an `UNKNOWN` outcome is retried without a blockage. A rename that a full queue postpones at a start may hold the first scan, and so all installs.
+- `ForgottenOperations` drops evidence beyond 200,000 paths.
+- A rename that a full queue postpones at a start may hold the first scan, and so all installs.
 - A writer waives the site rule after 10 s. 1,000 milestones make `archive-folder` fail after it has closed the folder.
 - A crash during a `--remove-new` of exchanged names leaves one content only in the history, until the restore is repeated.
 - In the mount: a kill between libfuse's two renames deletes an open target, and a wait through the API flushes no mapping.
@@ -135,8 +134,8 @@ confirmed cause. Scripts are in `regressions/`.
 | E2 | Loss | An application that shows no sign of an open document saves over a colleague's version with no conflict. | `StaleSaveScenarioTest`; `UndecidableCaseScenarioTest#staleSave*`, `#preview*`; never run on macOS or Windows | [Fixed](bugs/stale-save-without-access-times.md) without access times. Other types and previews are [undecidable](undecidable-cases.md). |
 | E3 | Loss | So does one whose save leaves the name vacant for over 30 s. | `UndecidableCaseScenarioTest#longVacancy*` | [Fixed in part](bugs/deleted-unread-version.md); open across a restart |
 | E4 | Loss | So does, except on Linux, one whose save drops its lock file for over 2 s. | `StaleSaveScenarioTest`; `UndecidableCaseScenarioTest#longGap*`; never run on macOS or Windows | [Fixed](bugs/stale-save-without-access-times.md) |
-| E5 | Loss | A rename over a file that a colleague renames replaces it if the source is unpublished or has another extension. | `UndecidableCaseScenarioTest#renameOverAFile*`; `RefutedCaseScenarioTest#renameOfAColleaguesFile*` | Open. It was closed as [undecidable](undecidable-cases.md), but an outcome exists that keeps both versions. Not attempted. |
-| E6 | Loss | Without inode numbers and events, a renamed directory that is replaced at once loses files to a concurrent delete. | `ReplacedDirectoryScenarioTest#birthTimeReveals*`; `UndecidableCaseScenarioTest#recreatedDirectoryEqualsAnEmptied*` | Open. It was closed as [undecidable](undecidable-cases.md), but an outcome exists that keeps both versions. Not attempted. |
+| E5 | Loss | A rename over a file that a colleague renames replaces it if the source is unpublished or has another extension. | `UndecidableCaseScenarioTest#renameOverAFile*`; `RefutedCaseScenarioTest#renameOfAColleaguesFile*` | Fixed if the source was complete over 1 s earlier: [record](bugs/replacement-removes-renamed-version.md). A newer one is [undecidable](undecidable-cases.md#renames): it equals every atomic save. |
+| E6 | Loss | Without inode numbers and events, a renamed directory that is replaced at once loses files to a concurrent delete. | `ReplacedDirectoryScenarioTest#birthTimeReveals*`; `UndecidableCaseScenarioTest#recreatedDirectoryEqualsAnEmptied*` | Fixed: [record](bugs/replacement-removes-renamed-version.md) |
 | E7 | Access | Local modes such as 0750 stay with the names if a colleague swaps two directories, or replaces an entry by a rename, within 1 s. | `RenamedAccessScenarioTest`: `#directoryThatReplacesADeletedOne*`, `#*ExchangedAtOnce*`, `#fileThatIsRenamedOver*` | Fixed: [the new node names its sources](bugs/overwriting-rename-loses-local-rights.md) |
 | E8 | Access | A file that is deleted, and created again over 30 s later, gets the rights of a new file. | `RenamedAccessScenarioTest#fileThatIsCreatedAgain*`; `recreated_tree_keeps_access.py` | Fixed: [templates without a timeout](bugs/recreated-file-loses-access.md) |
 | E9 | Wrong | A lockless document that was loaded through a hard link outside the folder conflicts with its predecessor. | `read_through_outside_hard_link.py` | [Undecidable](undecidable-cases.md#documents), [upheld](undecidable-cases.md#review) |
@@ -145,7 +144,7 @@ confirmed cause. Scripts are in `regressions/`.
 | E12 | Access | On macOS, a replaced file loses its inherited ACL entries. Read from the code. | Two in `MacFileSystemOnLinuxTest`; never run on macOS | Fixed: [cause](bugs/macos-inherited-acl.md) |
 | E13 | Stall | At the inotify watch limit, each save rescans every unwatched directory. | `RetryCostScenarioTest#saveAtTheWatchLimit*` | Fixed: [cause](bugs/watch-limit-rescans.md) |
 | E14 | Lead | After `mv E D/T; mv D Q; cp -a Q D` within 1 s, a file got a time from before the move. | `CompoundRenameScenarioTest#copyOfAMovedTree*` | Not reproduced: pauses of 0, 20 and 300 ms, online and offline, on the tree model. |
-| E15 | Loss | One reused file name makes a replaced directory count as a saved bundle. A concurrently renamed directory then loses its files. | `ReplacedDirectoryScenarioTest#directoryThatLacks*`; `UndecidableCaseScenarioTest#recreatedDirectoryWithAllFormerNames*` | Open. It was closed as [undecidable](undecidable-cases.md), but an outcome exists that keeps both versions. Not attempted. |
+| E15 | Loss | One reused file name makes a replaced directory count as a saved bundle. A concurrently renamed directory then loses its files. | `ReplacedDirectoryScenarioTest#directoryThatLacks*`; `UndecidableCaseScenarioTest#recreatedDirectoryWithAllFormerNames*` | Fixed: [record](bugs/replacement-removes-renamed-version.md) |
 | E16 | Loss | A conflict copy that is renamed over another file replaces that file although a colleague has renamed it. | `CompoundRenameScenarioTest#copyThatIsRenamedOverARenamed*` | Fixed: [the tree model](tree-model.md) |
 | E17 | Stall | Where handles are hidden, replaced and deleted files fill the disk until a reboot, and downloads stop. Caused by the fix of E1. | `RetainedFileLimitScenarioTest#macKeeps*`; never run on macOS or a network drive | Fixed: [a new listing proves a file closed](bugs/hidden-handle-after-many-installs.md). A local file that another user may have open still waits for a reboot. |
 | E18 | Wrong | Deleted files return if equal files have got each other's inode numbers. | `RenameCandidatesTest` | Fixed: [cause](bugs/reused-inode-counted-as-rename.md) |
@@ -251,7 +250,7 @@ confirmed cause. Scripts are in `regressions/`.
 | U45 | Wrong | Seed 30001 on 2d053e98: a new file whose event is late stays in a renamed directory whose name a colleague has used again. | `RenameIdentityScenarioTest#fileWithALateEvent*` | Fixed: [installs wait for the capture](bugs/install-overtakes-capture.md) |
 | U46 | Wrong | Seed 55063 on d4de4b3c: while `mv d r29` settles, a colleague's `mv d r23` is installed as a copy, and the power fails. The rows of `d` are then duplicates, so `r29` is published as new files beside `r23`. | `RenameIdentityScenarioTest#settlingRename*` | [Fixed](bugs/half-moved-directory-taken-for-duplicate.md) |
 | U70 | Wrong | Seed 66413 of U16: the same, but all files of the directory are installed elsewhere as copies. The rename is then that of a leftover, and publishes them again. | `RenameIdentityScenarioTest#settlingRenameSurvivesTheInstallOfAll*` | Fixed: [installs wait for the capture](bugs/install-overtakes-capture.md) |
-| U71 | Wrong | Seed 19141 on d659c3eb: during a rebuild, a matched file is renamed over an unmatched one, and the power fails. The delete waits for the search of the history, but not for the capture of the new name, and is published first. | The seed only; 30 timings of a scenario passed | Open |
+| U71 | Wrong | Seed 19141 on d659c3eb: during a rebuild, a matched file is renamed over an unmatched one, and the power fails. The delete waits for the search of the history, but not for the capture of the new name, and is published first. | `SlowCaptureScenarioTest#deleteInARebuildWaitsForTheCapture*` | Fixed: [record](bugs/timeouts-decide-the-order.md) |
 | U72 | Wrong | Seed 99516 on d659c3eb: a device without inode numbers crashes before it has removed a deleted empty directory, and loses its index. The rebuild publishes the directory as a new one. Why it was not matched was not traced. | The seed only | Open |
 | U47 | Wrong | Seed 51259 on d4de4b3c: a `touch` of a large file whose save waits publishes its bytes twice. | `ReplacedDirectoryScenarioTest#touchOfALargeFile*` | [Fixed](bugs/touch-publishes-delayed-copy.md) |
 | U60 | Wrong | Seed 77855 on d67ab647: a restored home has a queued save that was since published, deleted and collected. It is published again if the log supplies the device's latest dot before the checkpoint does, because `ForgottenSaves.findForgottenDot` then takes that dot for known. That is likely whenever the device has saved within the retention. | `CollectedQueueScenarioTest#backupWithholdsCollectedSavesAfterARecent*` | [Fixed](bugs/forgotten-saves-without-segments.md) |

@@ -24,7 +24,10 @@ missed one in the backlog. `QueueEntry.waiters` has those now.
 
 **Cost.** Behind more than 65,536 queued units, a save waits until all but that many are acknowledged. Below a postponed rename, only a file's newest save reaches the history. No format changes.
 
-**Open.** Deletes are not postponed. At about 530 bytes each, 1.5 million offline deletes on one device fill the default heap (by estimate). A withdrawal of very many operations at once,
-as by `discard`, loads all their rows (by reading).
+**Deletes.** At about 530 bytes each, 1.5 million offline deletes still filled the default heap (by estimate). At the limit, a delete or another change without new content now waits in its
+task, and a full table leaves the rest to later scans. It also waits online while units are being published, since a reconnect would otherwise capture them faster than the queue shrinks.
+Renames of single files and new directories are not limited, because other changes wait for them.
 
-**Tests.** `LongQueueScenarioTest`, whose `#offlineDeletesStopAtTheOperationLimit` is expected to fail; `load/million_operations_after_upgrade.py`.
+**Open.** A withdrawal of very many operations at once, as by `discard`, loads all their rows (by reading).
+
+**Tests.** `LongQueueScenarioTest`; `load/million_operations_after_upgrade.py`.

@@ -49,7 +49,9 @@ public record FactReader(
     ChangeOrder changeOrder) {
   private static final Duration DIRECTORY_RENAME_TIMEOUT = Duration.ofSeconds(5);
 
-  /** The scan of a rebuild can take hours, and a delete is due within 60 s. */
+  /**
+   * The scan of a rebuild can take hours, and a new file is due within 60 s. It replaces nothing.
+   */
   private static final Duration REBUILD_BARRIER_TIMEOUT = Duration.ofSeconds(40);
 
   private static final ChangeFacts MATCH_RETRY =
@@ -155,7 +157,7 @@ public record FactReader(
             ? ChangeFacts.Children.NONE
             : readChildren(task, entry),
         context.filter().getProblem().orElse(null),
-        changeOrder.readOrigin(task, entry, present, hasPassedBarrier(change)),
+        changeOrder.readOrigin(task, entry, present, barrier.hasPassed(change)),
         new ChangeFacts.Recovery(
             localRows.getRebuildPhase(task, entry),
             CaptureSteps.postdatesRebuild(context, stat) && !isTouched,
@@ -183,7 +185,7 @@ public record FactReader(
             restoreDetector.isRemovedByRestore(task),
             row != null && isHoldingNewFiles(row),
             List.of(burstDelay, restoreDetector.getDelay(task, catchUp)),
-            hasPassedBarrier(change),
+            barrier.hasPassed(change),
             row == null ? null : blockedTargets.findTarget(row.removedMillis()).orElse(null)));
   }
 
@@ -211,7 +213,7 @@ public record FactReader(
   }
 
   private boolean awaitsRenameSearch(PathTask task, Entry entry, LocalChange change) {
-    if (change.isResumed && change.scannedStat == null && !hasPassedBarrier(change)) {
+    if (change.isResumed && change.scannedStat == null && !mayReadNewFile(change)) {
       return true; // Only a scan relates the file to its former name.
     }
     if (task.path.equals(PathFilter.IGNORE_FILE_PATH) && isSearchingRenames()) {
@@ -223,7 +225,7 @@ public record FactReader(
         && RenameDetector.isNewDirectory(entry)) {
       // Its files may show that it is a renamed directory.
       return isSearchingRenames()
-          && !hasPassedBarrier(change)
+          && !mayReadNewFile(change)
           && !context.hasElapsed(change.startNanos, HeuristicDelay.MAX_DELAY);
     }
     FileStat stat = change.newFileStat;
@@ -236,7 +238,7 @@ public record FactReader(
             || (stat != null && stat.changeNanos() != stat.modifiedNanos()))
         && localRows.getLocalState(entry) instanceof LocalState.Absent
         && isSearchingRenames()
-        && !hasPassedBarrier(change);
+        && !mayReadNewFile(change);
   }
 
   private boolean isSearchingRenames() {
@@ -245,7 +247,7 @@ public record FactReader(
         || scans.hasDeferredScans(ScanQueue.ChangeType.ABSENT);
   }
 
-  private boolean hasPassedBarrier(LocalChange change) {
+  private boolean mayReadNewFile(LocalChange change) {
     return barrier.hasPassed(change)
         || (context.index().getMetadata().isHashing()
             && context.hasElapsed(change.getStateStartNanos(), REBUILD_BARRIER_TIMEOUT));

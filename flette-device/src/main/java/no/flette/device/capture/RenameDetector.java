@@ -46,6 +46,7 @@ import no.flette.device.work.FolderContext;
 import no.flette.device.work.Generations;
 import no.flette.device.work.SaveTrace;
 import no.flette.device.work.ScanQueue;
+import no.flette.platform.Errors;
 import no.flette.platform.Lane;
 import no.flette.platform.Permits;
 import no.flette.platform.Scheduler;
@@ -60,7 +61,10 @@ import org.jspecify.annotations.Nullable;
 public final class RenameDetector {
   private static final int MAX_BATCH_SIZE = 256;
 
-  /** After this many failed probes, the tasks of the two paths proceed and report the error. */
+  /**
+   * After this many failed probes the error is reported. If a path is unreadable, its own task does
+   * that, and a delete waits for it. After any other error both paths stay suspended.
+   */
   private static final int MAX_FAILURE_COUNT = 8;
 
   /** A save is found sooner than this after its last write. */
@@ -97,6 +101,7 @@ public final class RenameDetector {
 
     @Nullable FileStat targetStat;
     int failureCount;
+    int diskFailureCount;
     int busyPollCount;
     RenameProbe.@Nullable Successor successor;
 
@@ -655,7 +660,20 @@ public final class RenameDetector {
             .getScheduler()
             .offloadWork(Lane.INTERACTIVE, () -> findSources(probe, renames, diskPaths))
             .thenAccept(sources -> renames.forEach(rename -> recordProbe(rename, sources))),
-        _ -> renames.forEach(rename -> recordProbe(rename, Map.of())));
+        error -> renames.forEach(rename -> retryProbe(rename, error)));
+  }
+
+  /** A failure of the disk is no evidence against {@code rename}. */
+  private void retryProbe(Rename rename, IOException error) {
+    if (rename.diskFailureCount == MAX_FAILURE_COUNT) {
+      rename.suspension.problem =
+          "the rename to %s cannot be recorded: %s"
+              .formatted(rename.foundPath, Errors.describeError(error));
+      table.wakeTask(table.requireTask(rename.foundPath, Lane.BULK));
+    }
+    context
+        .getScheduler()
+        .scheduleTask(Backoff.getDelay(rename.diskFailureCount++), () -> probes.addValue(rename));
   }
 
   /**

@@ -1,5 +1,6 @@
 package no.flette.device.engine;
 
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -51,6 +52,8 @@ import no.flette.platform.fs.FileStat;
 final class StepRunner {
   /** Further paths with the same kind of failure are left to a later pass (I12). */
   private static final int MAX_FAILED_TASK_COUNT = 1024;
+
+  private static final Duration QUEUE_POLL_INTERVAL = Duration.ofSeconds(5);
 
   /** The end of such a wait can reveal the new name of a file to a later scan. */
   private static final Set<WaitCondition> BARRIER_INVALIDATING_CONDITIONS =
@@ -299,7 +302,13 @@ final class StepRunner {
   private Step decideStep(PathTask task, Entry entry, InstallView install) {
     Step localStep = Reconciler.decideLocalStep(factReader.readFacts(task, entry));
     if (localStep != null) {
-      return localStep;
+      return awaitsQueueCapacity(task, entry, localStep)
+          ? new Step.Wait(
+              WaitCondition.QUEUE_CAPACITY,
+              List.of(),
+              components.queue.isFull() ? null : QUEUE_POLL_INTERVAL,
+              null)
+          : localStep;
     }
     InstallFacts facts = install.readFacts();
     Step planStep = InstallRules.decidePlanStep(facts);
@@ -321,6 +330,17 @@ final class StepRunner {
     }
     task.install.listedGeneration = null;
     return step;
+  }
+
+  /**
+   * The spool limits the saves with new content. Other changes may wait for a rename or directory.
+   */
+  private boolean awaitsQueueCapacity(PathTask task, Entry entry, Step step) {
+    return (step instanceof Step.CaptureDelete
+            || (step instanceof Step.CaptureSave(DiskState.Present content)
+                && !content.isDirectory()
+                && task.getChange().renamedFrom == null))
+        && components.queue.postponesChange(entry.local());
   }
 
   private InstallView createInstallView(PathTask task, Entry entry) {
@@ -364,10 +384,14 @@ final class StepRunner {
 
   private void runStep(PathTask task, Step step, InstallView install) {
     if (task.change != null && !(step instanceof Step.Observe)) {
-      boolean wasHeld = task.change.isHeld;
+      boolean wasReported = task.change.isHeld || task.change.isOverdue;
+      task.change.isOverdue =
+          step instanceof Step.Wait wait
+              && wait.blockage() != null
+              && wait.condition().endsByItself();
       task.change.isHeld =
           step instanceof Step.Wait wait && wait.condition() == WaitCondition.SERIES_END;
-      if (wasHeld && !task.change.isHeld) {
+      if (wasReported && !task.change.isHeld && !task.change.isOverdue) {
         table.clearBlockage(task);
       }
     }
@@ -456,7 +480,9 @@ final class StepRunner {
       moves.wakeAfterProjection(task);
     } else if (wait.condition() == WaitCondition.SUSPENSION) {
       components.suspensions.addWaitingTask(task);
-    } else if (wait.condition() == WaitCondition.HISTORY_SEARCH && task.change != null) {
+    } else if (task.change != null
+        && (wait.condition() == WaitCondition.HISTORY_SEARCH
+            || wait.condition() == WaitCondition.QUEUE_CAPACITY)) {
       task.change.hasSettledDelete |= task.change.getState() instanceof DiskState.Absent;
     } else if (wait.condition() == WaitCondition.RENAME_PARTNER) {
       components.renamePairs.releaseTarget(task);
@@ -473,6 +499,13 @@ final class StepRunner {
 
     boolean wasBlocked = task.blockage != null;
     table.startWait(task, wait);
+    String problem =
+        wait.condition() == WaitCondition.SUSPENSION
+            ? components.suspensions.findProblem(task.path)
+            : null;
+    if (problem != null) {
+      table.reportRetry(task, problem);
+    }
     if (!wait.paths().isEmpty()) {
       task.install.lastAwaitedTask = table.findTask(wait.paths().getLast());
     }

@@ -55,6 +55,9 @@ public final class SwapSteps {
   private static final int CONCURRENT_BATCH_COUNT = 4;
   private static final int MAX_BATCH_SIZE = 1024;
 
+  /** From this attempt on, about 6 s after the first, an undecided swap is reported. */
+  private static final int REPORTED_ATTEMPT = 8;
+
   private record Swap(PathTask task, Intent intent) {}
 
   private final FolderContext context;
@@ -177,35 +180,44 @@ public final class SwapSteps {
     return context
         .retryOnWorker(
             lane,
-            retryCount ->
-                () -> {
-                  intents.forEach(intent -> documents.watchDocument(intent.diskPath()));
-                  boolean isRecovery = attempt + retryCount > 0;
-                  for (Intent intent : intents) {
-                    unreadVersions
-                        .prepareSwap(intent, pins.get(intent.path()), isRecovery)
-                        .ifPresent(version -> unreadByPath.put(intent.path(), version));
+            retryCount -> {
+              if (retryCount == REPORTED_ATTEMPT) {
+                swaps.forEach(
+                    swap -> reportRetry(swap, "the directories cannot be read or synced"));
+              }
+              return () -> {
+                intents.forEach(intent -> documents.watchDocument(intent.diskPath()));
+                boolean isRecovery = attempt + retryCount > 0;
+                for (Intent intent : intents) {
+                  unreadVersions
+                      .prepareSwap(intent, pins.get(intent.path()), isRecovery)
+                      .ifPresent(version -> unreadByPath.put(intent.path(), version));
+                }
+                List<SwapExecutor.Result> results =
+                    new SwapExecutor(
+                            context.workingCopy(),
+                            filter,
+                            context.lockNames(),
+                            new InstallAccess(
+                                context.getFileSystem(), predecessors, modelPaths, sources))
+                        .executeIntents(intents, conflictCopies, owners, movedPaths, isRecovery);
+                for (int position = 0; position < intents.size(); position++) {
+                  Outcome.Kind kind = results.get(position).outcome().kind();
+                  UnreadVersion unread = unreadByPath.get(intents.get(position).path());
+                  if (unread != null
+                      && kind != Outcome.Kind.APPLIED
+                      && kind != Outcome.Kind.UNKNOWN) {
+                    unreadVersions.cancelSwap(unread);
                   }
-                  List<SwapExecutor.Result> results =
-                      new SwapExecutor(
-                              context.workingCopy(),
-                              filter,
-                              context.lockNames(),
-                              new InstallAccess(
-                                  context.getFileSystem(), predecessors, modelPaths, sources))
-                          .executeIntents(intents, conflictCopies, owners, movedPaths, isRecovery);
-                  for (int position = 0; position < intents.size(); position++) {
-                    Outcome.Kind kind = results.get(position).outcome().kind();
-                    UnreadVersion unread = unreadByPath.get(intents.get(position).path());
-                    if (unread != null
-                        && kind != Outcome.Kind.APPLIED
-                        && kind != Outcome.Kind.UNKNOWN) {
-                      unreadVersions.cancelSwap(unread);
-                    }
-                  }
-                  return results;
-                })
+                }
+                return results;
+              };
+            })
         .thenCompose(results -> recordResults(lane, swaps, results, unreadByPath, attempt));
+  }
+
+  private void reportRetry(Swap swap, String reason) {
+    table.reportRetry(swap.task(), "the install is unfinished: " + reason);
   }
 
   /** A renamed directory is created anew or takes an existing one, and a file may be copied. */
@@ -281,6 +293,9 @@ public final class SwapSteps {
           SwapExecutor.Result result = remaining.next();
           if (result.outcome().kind() == Outcome.Kind.UNKNOWN) {
             unknown.add(swap);
+            if (attempt >= REPORTED_ATTEMPT) {
+              reportRetry(swap, result.outcome().reason());
+            }
           } else if (result.outcome().kind() == Outcome.Kind.APPLIED) {
             replacedDirectories.releaseModel(swap.intent(), garbage);
             Optional.ofNullable(unreadByPath.get(swap.intent().path()))

@@ -111,7 +111,11 @@ final class EntryStore {
 
   /** A folder that can write is never full, since its queue may wait for an uncaptured change. */
   boolean isFull() {
-    return operations.isExhausted() && context.log().findWriteProblem().isPresent();
+    return isAtLimit() && context.log().findWriteProblem().isPresent();
+  }
+
+  boolean isAtLimit() {
+    return operations.isExhausted();
   }
 
   /** Leaves the budget to the other folders. */

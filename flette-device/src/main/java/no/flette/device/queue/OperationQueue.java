@@ -100,6 +100,17 @@ public final class OperationQueue {
     return store.isFull();
   }
 
+  /**
+   * Returns whether a change of {@code row} that has no new content must wait. A queue that can be
+   * published takes it if it may need it: a delete frees full servers, and ends a blocked save.
+   */
+  public boolean postponesChange(@Nullable LocalFile row) {
+    return store.isFull()
+        || (store.isAtLimit()
+            && scheduler.isProgressing()
+            && !(row != null && isUnacknowledged(row)));
+  }
+
   /** Returns the sequence number of the next action's first operation. */
   public long getNextSequence() {
     return store.getNextSequence();

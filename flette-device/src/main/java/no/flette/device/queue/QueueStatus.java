@@ -50,8 +50,8 @@ public final class QueueStatus {
   public Optional<String> findLimitProblem() {
     return store.isFull()
         ? Optional.of(
-            "the queue is full; a further rename of a directory, and the changes below it, stay in"
-                + " the working copy until the folder can be written")
+            "the queue is full; further deletes, renames of directories and the changes below those"
+                + " stay in the working copy until the folder can be written")
         : Optional.empty();
   }
 

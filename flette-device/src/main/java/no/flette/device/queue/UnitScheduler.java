@@ -314,6 +314,10 @@ final class UnitScheduler implements SegmentLane.Listener, Outbox.Listener {
     return CompletableFuture.completedFuture(null);
   }
 
+  boolean isProgressing() {
+    return states.isProgressing();
+  }
+
   /** Starts {@code unit} again after the loss of its segment. */
   void reopenUnit(Unit unit) {
     for (QueueEntry entry : unit.entries) {

@@ -48,6 +48,11 @@ final class UnitStates {
         && context.log().findWriteProblem().isEmpty();
   }
 
+  /** Returns whether a unit is being published, so that the queue shrinks by itself. */
+  boolean isProgressing() {
+    return !progressingUnits.isEmpty();
+  }
+
   void deferUnit(Unit unit, @Nullable Duration retryDelay) {
     setState(unit, Unit.State.DEFERRED);
     deferredUnits.add(unit);

@@ -73,7 +73,12 @@ public final class DeleteRules {
     };
   }
 
-  static Step pollPath(WaitCondition condition, String path) {
+  static Step awaitBarrier(String path, Duration age, Duration timeout) {
+    return new Step.Wait(WaitCondition.DETECTION_BARRIER, timeout)
+        .reportIfOverdue(path, age, "the scan for renames");
+  }
+
+  static Step.Wait pollPath(WaitCondition condition, String path) {
     return new Step.Wait(condition, List.of(path), RENAME_POLL_INTERVAL, null);
   }
 
@@ -90,7 +95,7 @@ public final class DeleteRules {
   private static @Nullable Step decideDestination(String path, ChangeFacts.Absent absent) {
     ChangeFacts.NewName newName = absent.newName();
     if (newName == null) {
-      return decideEvidence(path, absent.evidence());
+      return decideEvidence(path, absent);
     } else if (newName.isPartner() && !absent.isFresh()) {
       // The partner captures this delete too, and relies on this read.
       return new Step.Observe();
@@ -99,7 +104,8 @@ public final class DeleteRules {
     return newName.isBlocked() ? reportTarget(path, wait, newName.path()) : wait;
   }
 
-  private static @Nullable Step decideEvidence(String path, ChangeFacts.Evidence evidence) {
+  private static @Nullable Step decideEvidence(String path, ChangeFacts.Absent absent) {
+    ChangeFacts.Evidence evidence = absent.evidence();
     if (evidence.isHoldingNewFiles()) {
       return new Step.Wait(WaitCondition.HISTORY_SEARCH, SCAN_POLL_INTERVAL);
     }
@@ -111,7 +117,7 @@ public final class DeleteRules {
       }
     }
     if (!evidence.hasPassedBarrier()) {
-      return new Step.Wait(WaitCondition.DETECTION_BARRIER, SCAN_POLL_INTERVAL);
+      return awaitBarrier(path, absent.age(), SCAN_POLL_INTERVAL);
     }
     return evidence.blockedTargetPath() == null
         ? null

@@ -27,9 +27,13 @@ final class SaveRules {
       return new Step.UpdateRow(file == null ? null : getIgnoredRow(file, present));
     } else if (file != null && file.isPublished() && replacesFile(file, content)) {
       return indexDirectory(file, present);
-    } else if (present.origin().awaitsScans()
-        && present.age().compareTo(HeuristicDelay.MAX_DELAY) < 0) {
-      return copyIfOld(new Step.Wait(WaitCondition.DETECTION_BARRIER, COPY_DELAY), facts, present);
+    } else if (present.origin().awaitsScans()) {
+      Duration timeout =
+          present.age().compareTo(HeuristicDelay.MAX_DELAY) < 0
+              ? COPY_DELAY
+              : DeleteRules.SCAN_POLL_INTERVAL;
+      return copyIfOld(
+          DeleteRules.awaitBarrier(facts.path(), present.age(), timeout), facts, present);
     } else if (file != null && file.isPublished() && awaitsParent(present)) {
       return copyIfOld(new Step.Wait(WaitCondition.SETTLING, COPY_DELAY), facts, present);
     } else if (file != null && content.isUnchanged(file) && !isReplacedByEqual(file, present)) {
@@ -124,9 +128,11 @@ final class SaveRules {
     }
     ChangeFacts.Origin origin = present.origin();
     // Other devices would have a version under neither name (P1), or a false conflict (P2).
-    if (origin.precedingPath() != null && present.age().compareTo(HeuristicDelay.MAX_DELAY) < 0) {
-      return copyIfOld(
-          DeleteRules.pollPath(WaitCondition.NEW_NAME, origin.precedingPath()), facts, present);
+    if (origin.precedingPath() != null) {
+      Step wait =
+          DeleteRules.pollPath(WaitCondition.NEW_NAME, origin.precedingPath())
+              .reportIfOverdue(facts.path(), present.age(), "that of " + origin.precedingPath());
+      return copyIfOld(wait, facts, present);
     } else if (awaitsParent(present)) {
       return copyIfOld(new Step.Wait(WaitCondition.SETTLING, COPY_DELAY), facts, present);
     } else if (origin.movingOwnerPath() != null && !present.hasNewBytes()) {

@@ -42,6 +42,13 @@ public sealed interface Step {
     Wait withBlockage(String path, String reason, BlockedPath.Kind kind) {
       return new Wait(condition, paths, timeout, new BlockedPath(path, reason, kind));
     }
+
+    /** Reports {@code path} if its change of {@code age} still waits for {@code cause}. */
+    Wait reportIfOverdue(String path, Duration age, String cause) {
+      return age.compareTo(HeuristicDelay.MAX_DELAY) < 0
+          ? this
+          : withBlockage(path, "the change waits for " + cause, BlockedPath.Kind.NOTICE);
+    }
   }
 
   /** Reads the path or its oldest spooled save, and reports a {@link DiskState}. */

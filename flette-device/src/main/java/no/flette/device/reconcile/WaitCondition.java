@@ -29,6 +29,8 @@ public enum WaitCondition {
   UPLOAD_RETRY(PUBLICATION),
   /** Enough servers, and the permission to write. */
   WRITABLE_FOLDER(PUBLICATION),
+  /** The acknowledgement of queued operations, whose number is at its limit. */
+  QUEUE_CAPACITY(PUBLICATION),
   /** The merge of what others have published while this device could not write. */
   CATCH_UP(PUBLICATION),
   /** Valid and complete ignore rules. */
@@ -74,10 +76,22 @@ public enum WaitCondition {
     return delayedKinds.contains(kind);
   }
 
+  /**
+   * Returns whether the waits of the folder cover the path even while it is reported. P5 has no
+   * exception for a version whose holders are slow to answer, or for a slow scan.
+   */
+  public boolean endsByItself() {
+    return switch (this) {
+      case DOWNLOAD_RETRY, CAPTURE, DETECTION_BARRIER, NEW_NAME -> true;
+      default -> false;
+    };
+  }
+
   /** Returns whether the condition can last indefinitely, so that no other path may rely on it. */
   public boolean isIndefinite() {
     return switch (this) {
       case WRITABLE_FOLDER,
+          QUEUE_CAPACITY,
           MISSING_RENAME,
           UPLOAD_RETRY,
           HISTORY_SEARCH,

@@ -55,7 +55,7 @@ public final class LocalChange {
   /** What the last scan found, if that is a directory. */
   public @Nullable FileStat directoryStat;
 
-  /** Whether the delete of the indexed file has settled, and waits only for the rebuild. */
+  /** Whether the delete of the indexed file has settled, and waits for the rebuild or the queue. */
   public boolean hasSettledDelete;
 
   /** Whether the indexed file was deleted with a directory whose successor is captured. */
@@ -110,6 +110,9 @@ public final class LocalChange {
 
   /** Whether the path is reported as blocked by a {@link HeuristicDelay}. */
   public boolean isHeld;
+
+  /** Whether the path is reported only because a wait that ends by itself has been long. */
+  public boolean isOverdue;
 
   /** The round of the {@code DetectionBarrier} that the present state awaits; 0 if none yet. */
   public long barrierRound;

@@ -261,10 +261,7 @@ public final class PathTable {
     if (wait.condition() != WaitCondition.DOWNLOAD) {
       setBlockage(task, wait.blockage());
     }
-    // P5 has no exception for a version whose holders are slow to answer, or for a slow scan.
-    task.isExempt &=
-        wait.condition() != WaitCondition.DOWNLOAD_RETRY
-            && wait.condition() != WaitCondition.CAPTURE;
+    task.isExempt &= !wait.condition().endsByItself();
     if (wait.condition() == WaitCondition.INSTALL_RETRY
         || wait.condition() == WaitCondition.DOWNLOAD_RETRY) {
       privateAreaRepair.startRepair();
@@ -364,6 +361,13 @@ public final class PathTable {
     return task.isWaitingFor(WaitCondition.EMPTY_DIRECTORY)
         ? task.path
         : PathKeys.getParent(task.path);
+  }
+
+  /** Reports the task's path during a step that is retried. Waits still cover it. */
+  public void reportRetry(PathTask task, String reason) {
+    setBlockage(task, new BlockedPath(task.path, reason, BlockedPath.Kind.NOTICE));
+    task.isExempt = false;
+    updateCounts(task);
   }
 
   public void clearBlockage(PathTask task) {

@@ -20,6 +20,9 @@ public final class Suspensions {
     final boolean isDirectory;
     public long generation = Generations.NONE;
 
+    /** Why the rename cannot be decided, if that has lasted. */
+    public @Nullable String problem;
+
     public final Set<PathTask> waitingTasks = new LinkedHashSet<>();
 
     Suspension(List<String> roots, boolean isDirectory) {
@@ -80,6 +83,15 @@ public final class Suspensions {
         .getFirst()
         .waitingTasks
         .add(task);
+  }
+
+  /** Returns why the rename from or to {@code path} cannot be decided. */
+  public @Nullable String findProblem(String path) {
+    return suspensionsByRoot.getOrDefault(path, List.of()).stream()
+        .map(suspension -> suspension.problem)
+        .filter(Objects::nonNull)
+        .findFirst()
+        .orElse(null);
   }
 
   public boolean containsPath(String path) {

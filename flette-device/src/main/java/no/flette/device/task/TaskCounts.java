@@ -163,7 +163,7 @@ public final class TaskCounts {
 
   private static boolean belongsTo(PathTask task, Group group) {
     return switch (group) {
-      case QUEUED -> task.change != null && task.blockage == null;
+      case QUEUED -> task.change != null && (task.blockage == null || task.change.isOverdue);
       case CHANGES ->
           (belongsTo(task, Group.QUEUED) || (task.change != null && task.change.isHeld))
               && !task.isWaitingFor(WaitCondition.CHILD_CHANGES);

@@ -11,9 +11,7 @@ import javax.management.ObjectName;
 import no.flette.device.DeviceConfig;
 import no.flette.device.filter.LocklessTypes;
 import no.flette.device.index.rows.QueuedOperation;
-import no.flette.testkit.ExpectedFailure;
 import org.junit.jupiter.api.BeforeEach;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -77,9 +75,9 @@ class LongQueueScenarioTest extends BaseScenarioTest {
     assertEverywhere(expected);
   }
 
-  @Test
-  @ExpectedFailure(messagePart = "entries in memory")
-  void offlineDeletesStopAtTheOperationLimit() throws Exception {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void offlineDeletesStopAtTheOperationLimit(boolean restarts) throws Exception {
     for (int fileIndex = FILE_COUNT; fileIndex < 2 * OPERATION_LIMIT; fileIndex++) {
       alpha.writeText("name0/" + fileIndex, "text " + fileIndex);
     }
@@ -94,6 +92,14 @@ class LongQueueScenarioTest extends BaseScenarioTest {
     assertThat(countInstances(ENTRY_CLASS_NAME) - initialEntryCount)
         .as("entries in memory")
         .isLessThan(OPERATION_LIMIT + UNIT_LIMIT);
+    beta.writeText("note", "offline save");
+    runFor(10);
+    if (restarts) {
+      beta.restartProcess();
+      runFor(60);
+    }
+    setPaused(beta, false);
+    assertEverywhere(Map.of("note", "offline save"));
   }
 
   /** The histogram counts only reachable objects. */
