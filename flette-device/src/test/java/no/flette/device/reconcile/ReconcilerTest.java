@@ -80,11 +80,12 @@ class ReconcilerTest {
           edited held                                           | Wait SERIES_END UNSAVED
           edited restored                                       | UpdateRow
           edited young preceding-path uncopied                  | Wait NEW_NAME
-          edited preceding-path                                 | Upload
+          edited preceding-path                                 | Wait NEW_NAME NOTICE
           no-row edited young new-parent                        | Wait SETTLING
           no-row edited new-parent                              | Upload
           same young new-parent                                 | Wait SETTLING
           edited young awaits-scans                             | Wait DETECTION_BARRIER
+          edited awaits-scans                                   | Wait DETECTION_BARRIER NOTICE
           no-row same renamed unsettled-source                  | Wait RENAME_PARTNER
           no-row same renamed                                   | CaptureSave
           edited invalid-rules                                  | Upload
@@ -111,7 +112,7 @@ class ReconcilerTest {
           removed absent burst                                  | Wait SETTLING
           removed absent expired-burst                          | CaptureDelete
           removed absent held                                   | Wait SERIES_END UNSAVED
-          removed absent before-barrier                         | Wait DETECTION_BARRIER
+          removed absent before-barrier                         | Wait DETECTION_BARRIER NOTICE
           removed absent holding-new-files                      | Wait HISTORY_SEARCH
           removed absent blocked-target                         | Wait MOVE_TARGET UNSAVED
           removed absent partner                                | Wait RENAME_PARTNER
