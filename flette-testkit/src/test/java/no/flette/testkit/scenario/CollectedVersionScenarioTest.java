@@ -7,8 +7,11 @@ import java.time.Duration;
 import java.util.Arrays;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 import no.flette.device.journal.RecoveryJournal;
 import no.flette.device.work.BlockedPath;
+import no.flette.grid.proto.Frame;
+import no.flette.grid.proto.Request;
 import no.flette.platform.fs.FileStat;
 import no.flette.simulation.DelayRange;
 import no.flette.simulation.FileSystemProfile;
@@ -425,6 +428,41 @@ class CollectedVersionScenarioTest extends BaseScenarioTest {
     gamma.startProcess();
 
     assertEverywhere(Map.of("Draft/site", "site"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void runningWaitCoversAFileThatIsReleasedMeanwhile(boolean isCommitted) throws IOException {
+    alpha.getDisk().writeFile("deleted", createRandomBytes(2_000_000, 1));
+    loseIndex();
+    gamma.getDisk().deleteRecursively(".flette");
+    alpha.getDisk().deleteFile("deleted");
+    runFor(COLLECTION_SECONDS);
+    gamma.startProcess();
+    assertWithheld(gamma, "deleted");
+    AtomicBoolean isCut = new AtomicBoolean();
+    cluster
+        .getWorld()
+        .getNetwork()
+        .addFrameObserver((_, _, _, message) -> {
+          Request request = ((Frame) message).getRequest();
+          if ((isCommitted ? request.hasPutCommit() : request.hasPrepare())
+              && !isCut.getAndSet(true)) {
+            gamma.setIsolated(true);
+          }
+        });
+    gamma.writeText("new", "new");
+    CompletableFuture<Void> wait = gamma.getProgram().awaitAcknowledged();
+    runFor(5);
+    gamma.awaitResult(() -> gamma.getProgram().releaseWithheldFiles(SimulatedCluster.FOLDER, true));
+    cluster.getWorld().getNetwork().limitUplink(gamma.getNode(), 1_000_000);
+    gamma.setIsolated(false);
+
+    waitUntil(wait::isDone);
+
+    assertThat(wait.isCompletedExceptionally() || gamma.getFolderStatus().queuedCount() == 0)
+        .as("the wait has failed, or the released file is acknowledged")
+        .isTrue();
   }
 
   private void publishWithheldFiles(String expectedPath) throws IOException {
