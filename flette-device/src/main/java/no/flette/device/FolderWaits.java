@@ -7,6 +7,7 @@ import static no.flette.platform.Futures.composeCancellable;
 
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import no.flette.core.DotSet;
 import no.flette.device.claims.ClaimProtection;
@@ -33,11 +34,11 @@ record FolderWaits(
   }
 
   CompletableFuture<Void> awaitAcknowledged() {
-    return composeCancellable(awaitUnblockedChanges(), this::requireSaved);
+    return composeCancellable(awaitWithheldPaths(this::awaitUnblockedChanges), this::requireNone);
   }
 
   CompletableFuture<Void> awaitSynced() {
-    return composeCancellable(awaitUnblockedSynced(), this::requireSaved);
+    return composeCancellable(awaitWithheldPaths(this::awaitUnblockedSynced), this::requireNone);
   }
 
   /** Fails if the servers that a barrier omits could acknowledge a save. */
@@ -81,11 +82,10 @@ record FolderWaits(
   /** Like {@link #awaitAcknowledged}, but returns the blocked, withheld and unsyncable paths. */
   CompletableFuture<List<BlockedPath>> awaitUnblockedAcknowledged() {
     return composeCancellable(
-        awaitUnblockedChanges(),
+        awaitWithheldPaths(this::awaitUnblockedChanges),
         unsaved ->
             CompletableFuture.completedFuture(
-                Stream.concat(addWithheldPaths(unsaved).stream(), status.streamUnsyncable())
-                    .toList()));
+                Stream.concat(unsaved.stream(), status.streamUnsyncable()).toList()));
   }
 
   private CompletableFuture<List<BlockedPath>> awaitUnblockedChanges() {
@@ -125,8 +125,19 @@ record FolderWaits(
             });
   }
 
-  private CompletableFuture<Void> requireSaved(List<BlockedPath> unsaved) {
-    return requireNone(addWithheldPaths(unsaved));
+  /**
+   * Adds the withheld files to the result of {@code wait}. Repeats it after a release, whose files
+   * are no longer listed and belong to a later generation.
+   */
+  private CompletableFuture<List<BlockedPath>> awaitWithheldPaths(
+      Supplier<CompletableFuture<List<BlockedPath>>> wait) {
+    long releaseCount = engine.getCommands().getReleaseCount();
+    return composeCancellable(
+        wait.get(),
+        unsaved ->
+            engine.getCommands().getReleaseCount() == releaseCount
+                ? CompletableFuture.completedFuture(addWithheldPaths(unsaved))
+                : awaitWithheldPaths(wait));
   }
 
   /** A withheld file may be a save that exists nowhere else (P6). */

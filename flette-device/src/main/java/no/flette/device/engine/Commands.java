@@ -52,6 +52,7 @@ public final class Commands {
   private final Rebuild rebuild;
   private final FolderContext context;
   private final PathTable table;
+  private long releaseCount;
 
   Commands(
       FolderContext context,
@@ -205,8 +206,14 @@ public final class Commands {
         });
   }
 
+  /** Returns the number of calls of {@link #releaseWithheldFiles}. */
+  public long getReleaseCount() {
+    return releaseCount;
+  }
+
   /** See {@code DeviceApi.releaseWithheldFiles}. */
   public CompletableFuture<Void> releaseWithheldFiles(List<String> paths, boolean isPublished) {
+    releaseCount++;
     List<CompletableFuture<Void>> removals = new ArrayList<>();
     for (String path : paths) {
       LocalFile file = context.index().getEntry(path).local();

@@ -460,9 +460,8 @@ class CollectedVersionScenarioTest extends BaseScenarioTest {
 
     waitUntil(wait::isDone);
 
-    assertThat(wait.isCompletedExceptionally() || gamma.getFolderStatus().queuedCount() == 0)
-        .as("the wait has failed, or the released file is acknowledged")
-        .isTrue();
+    assertThat(wait).isCompleted();
+    assertThat(gamma.getFolderStatus().queuedCount()).isZero();
   }
 
   private void publishWithheldFiles(String expectedPath) throws IOException {
