@@ -76,7 +76,7 @@ final class IgnoreFileVersions {
     }
     Hash hash = file.content().hash();
     IgnoreFile rules = filesByHash.computeIfAbsent(hash, _ -> readLocalCopy(entry, file));
-    if (rules == null && version.dot().isProvisional() && file.content().chunks().isEmpty()) {
+    if (rules == null && version.dot().isProvisional()) {
       rules = readQueuedVersion(file);
     }
     if (rules == null && pendingHashes.add(hash)) {
@@ -104,8 +104,9 @@ final class IgnoreFileVersions {
   }
 
   /**
-   * No server has this version, and its upload may wait for a new file, which waits for the rules.
-   * Without a copy it has no rules besides those on disk. Returns null after an I/O error.
+   * No server need serve this version before its commit, which may wait for a new file, which waits
+   * for the rules. Without a copy or chunks it has no rules besides those on disk. Returns null
+   * after an I/O error, or if only its chunks have it.
    */
   private @Nullable IgnoreFile readQueuedVersion(Item.File file) {
     try {
@@ -118,7 +119,7 @@ final class IgnoreFileVersions {
           return rules;
         }
       }
-      return IgnoreFile.ofPatterns(List.of());
+      return file.content().chunks().isEmpty() ? IgnoreFile.ofPatterns(List.of()) : null;
     } catch (IOException _) {
       return null;
     }

@@ -21,6 +21,40 @@ class QueuedRuleScenarioTest extends BaseHistoryScenarioTest {
     runFor(5);
     beta.writeText("secret", "private");
     runFor(5);
+    restoreWithoutIgnoreFile();
+    setPaused(beta, false);
+    runFor(60);
+
+    assertThat(alpha.readAllTexts()).containsEntry("e/a", "new").doesNotContainKey("secret");
+  }
+
+  /** The upload gives the version chunks, which no server serves before its commit. */
+  @Test
+  void uploadedRulesThatWaitForANewFileDoNotHoldItBack() throws IOException {
+    syncAfterDelay();
+    setPaused(beta, true);
+    beta.writeText("d/a", "new");
+    runFor(5);
+    beta.getDisk().renamePath("d", "e");
+    runFor(5);
+    alpha.writeText(".fletteignore", "invalid\\*\n");
+    beta.writeText(".fletteignore", "old\n");
+    runFor(5);
+    setPaused(beta, false);
+    runFor(5);
+    beta.writeText(".fletteignore", "secret\n");
+    runFor(5);
+    beta.writeText("secret", "private");
+    runFor(5);
+    assertThat(alpha.readAllTexts()).doesNotContainKey("e/a");
+    restoreWithoutIgnoreFile();
+    alpha.writeText(".fletteignore", "corrected\n");
+    runFor(60);
+
+    assertThat(alpha.readAllTexts()).containsEntry("e/a", "new").doesNotContainKey("secret");
+  }
+
+  private void restoreWithoutIgnoreFile() throws IOException {
     FileBackup backup = new FileBackup(beta.getDisk());
     beta.getNode().crashNode();
     for (String name : beta.getDisk().listNames("")) {
@@ -30,10 +64,6 @@ class QueuedRuleScenarioTest extends BaseHistoryScenarioTest {
     beta.getDisk().deleteFile(".fletteignore");
 
     beta.startProcess();
-    setPaused(beta, false);
-    runFor(60);
-
-    assertThat(alpha.readAllTexts()).containsEntry("e/a", "new").doesNotContainKey("secret");
   }
 
   @Test
