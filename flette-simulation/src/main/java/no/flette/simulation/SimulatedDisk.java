@@ -53,6 +53,7 @@ public final class SimulatedDisk implements FileSystem {
   }
 
   private final InodeTree tree;
+  private final List<Inode> unreadableInodes = new ArrayList<>();
   private final SplittableRandom random;
   private WatcherFaults watcherFaults = WatcherFaults.NONE;
   private boolean areWritersUnknown;
@@ -441,9 +442,11 @@ public final class SimulatedDisk implements FileSystem {
   public void makeUnreadable(String path) throws IOException {
     Inode inode = tree.requireInode(path);
     inode.isUnreadable = true;
+    unreadableInodes.add(inode);
     tree.notifyWatchers(inode, Watcher.Kind.CHANGED);
   }
 
+  /** Includes the deleted entries, which a power loss can bring back. */
   public void makeAllReadable() {
     tree.root.visitTree(inode -> {
       if (inode.isUnreadable) {
@@ -451,6 +454,8 @@ public final class SimulatedDisk implements FileSystem {
         tree.notifyWatchers(inode, Watcher.Kind.CHANGED);
       }
     });
+    unreadableInodes.forEach(inode -> inode.isUnreadable = false);
+    unreadableInodes.clear();
   }
 
   public void setMountPoint(String path, boolean isMountPoint) throws IOException {

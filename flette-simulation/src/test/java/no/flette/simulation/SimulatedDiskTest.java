@@ -32,6 +32,19 @@ class SimulatedDiskTest {
   }
 
   @Test
+  void deletedFileThatAPowerLossRestoresIsReadableAgain() throws IOException {
+    Set<String> outcomes =
+        collectPowerLossOutcomes(disk -> {
+          writeFile(disk, "a", "x");
+          disk.syncPaths(List.of("a", ""));
+          disk.makeUnreadable("a");
+          disk.deleteFile("a");
+          disk.makeAllReadable();
+        });
+    assertThat(outcomes).containsExactlyInAnyOrder("", "a=x");
+  }
+
+  @Test
   void fileSyncDoesNotPersistDirectoryEntry() throws IOException {
     Set<String> outcomes =
         collectPowerLossOutcomes(disk -> {

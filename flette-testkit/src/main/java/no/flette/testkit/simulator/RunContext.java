@@ -115,6 +115,8 @@ final class RunContext {
         world.runUntil(
             () -> workstations.stream().allMatch(workstation -> workstation.device.isRunning()),
             VISIBILITY_TIMEOUT);
+    // The last change of access may have been signed while no server was running.
+    runAction(access::publishChanges);
     for (boolean isSynced : List.of(false, true)) {
       List<Workstation> waiting = new ArrayList<>(workstations);
       for (Workstation workstation : workstations) {
