@@ -52,9 +52,7 @@ These are open, beside the Open rows of [the items](#items). The fixed ones have
 | Wrong, caused | A root whose user has deleted every entry while the index was missing is downloaded again | `OpenBugScenarioTest#deleteOfEveryEntry*`; seeds 2730538, 2733252 and 2733985 of 9c1c8a67 |
 | Wrong, caused | [A restored home withholds published saves](bugs/forgotten-saves-without-segments.md) | `restored_home_repeats_queue.py` |
 | Wrong | The upgrade backdates a queued choice | `upgrade_backdates_queued_choice.py` |
-| Wrong | The dry run of an undo misses the targets of its renames | `UndoPredecessorScenarioTest#dryRunKnows*` |
-| Wrong, caused | A later private copy restricts a restored file | `OpenBugScenarioTest#newerPrivateCopy*` |
-| Wrong | A directory's restore misses a bad sector; a nested directory without a fetched file leaves its absent files behind | None |
+| Wrong | A nested directory without a fetched file leaves its absent files behind | None |
 | Hang | [A busy writer takes the home's reserve](bugs/busy-writer-takes-home-reserve.md) | `busy_writer_takes_home_reserve.py` |
 | Hang | Collection waits for a writer | `collection_waits_for_writer.py` |
 | Hang | A milestone with lost pages stops the collection | None |
@@ -64,7 +62,6 @@ Leads, by reading unless a seed is named:
 - `ForgottenOperations` drops evidence beyond 200,000 paths.
 - A rename that a full queue postpones at a start may hold the first scan, and so all installs.
 - A writer waives the site rule after 10 s. 1,000 milestones make `archive-folder` fail after it has closed the folder.
-- A crash during a `--remove-new` of exchanged names leaves one content only in the history, until the restore is repeated.
 - In the mount: a kill between libfuse's two renames deletes an open target, and a wait through the API flushes no mapping.
 - An upgrade from ccf68664 without `state/` gave another tree in 6 of 16 random folders, each case once.
 - Not reproduced in 5 simulated variants: [a working copy beside a newer index loses its queued renames and deletes](recovery-journal.md).

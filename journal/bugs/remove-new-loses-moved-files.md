@@ -10,7 +10,7 @@ write for a user's rename. A milestone names no nodes, so nothing was protected.
 
 **Fix.**
 - `MovedFileGuard` relates present files to former paths, by node or content. A write that may replace such a file waits for all pages, and `WriteOrder` then puts it after that path.
-- One member of a cycle has to go first. If its former path then fails, the replaced version is written back under the name of a conflict copy.
+- One member of a cycle has to go first. It gets a [temporary copy](interrupted-restore-loses-moved-file.md), which stays if its former path fails.
 - For a milestone, the history of its time supplies the nodes. If that has expired, a moved file stays unless its content or its first path was restored.
 - `TreeSnapshot` has the nodes at the start. Any other node is neither replaced nor removed, and a path that has vanished since is not written.
 - A later version that stays in conflict is reported, and so is a file where a directory was.
@@ -18,9 +18,7 @@ write for a user's rename. A milestone names no nodes, so nothing was protected.
 
 **Failed attempt.** Leaving a path with a later conflict entirely as it is. `BackdatedChangeScenarioTest` needs the former version under the name.
 
-**Rejected on paper.** Breaking a cycle with a temporary copy: it downloads and publishes each file of an exchanged directory twice.
-
-**Remainder.** A crash inside a cycle leaves one content only in the history until the restore is repeated. Beyond 150,000 waiting writes, a file that never moved waits only
+**Remainder.** Beyond 150,000 waiting writes, a file that never moved waits only
 for former paths of the pages read so far.
 
 **Cost.** Each restore scans the index below its root once, and keeps 16 bytes per path. `--milestone --remove-new` also reads the history. Not measured.

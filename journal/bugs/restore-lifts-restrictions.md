@@ -12,10 +12,11 @@ The manual named the directories above a milestone.
 
 A second model showed with `restore_lifts_later_restriction.py` that the first row missed milestones and changed extensions. Every milestone restore into a working copy now
 reads the history of its time, and a deleted version is restricted if an owner-only file below the root has got its content since. At first an older private copy counted too
-(`restore_restricts_file_with_private_copy.py`).
+(`restore_restricts_file_with_private_copy.py`), and then still a newer one. Now the owner-only file must also have been saved with the deleted version's modification time, or name a
+source, as the SAVE of a rename does. `cp -p`, `chmod 600` and `rm` leave the same records as a move without inode numbers, so that file returns owner-only.
 
 **Remainder.** A milestone that was created before this fix lacks the mode of an implied directory.
 
 **Cost.** A restore of more than 150,000 paths reads the history twice; not measured. No format change.
 
-**Tests.** `RestorePlanScenarioTest`: `#restoredEntryKeepsALaterRestriction`, `#impliedDirectory*`, `#expiredDirectoryAbove*`; `PagedRestoreTest`.
+**Tests.** `RestorePlanScenarioTest`: `#restoredEntryKeepsALaterRestriction`, `#newerPrivateCopy*`, `#impliedDirectory*`, `#expiredDirectoryAbove*`; `PagedRestoreTest`.

@@ -17,8 +17,11 @@ And a rename was skipped because of a new directory that a later rename emptied;
 
 **Regression,** found by a second model with `undo_skips_truncated_files.py`. All empty files counted as one content, so one that could not return blocked every truncated file.
 
-**Open.** The dry run does not know that a rename or a restore gives a file the name of a directory that must return too. It lists that directory's files as restored, and the
-undo skips them (`#dryRunKnowsTheTargetsOfItsRenames`). No attempt was made: the dry run has present paths, in which those two names can coincide by chance.
+**The dry run had its own algorithm for renames,** in present paths. It did not know that a rename gives a file the name of a directory that must return too
+(`#dryRunKnowsTheTargetsOfItsRenames`). Now it runs the undo's own steps on `PlannedTree`, which overlays the index with the renames, removals and new directories so far.
+`RestoreModelTest` requires equal counts of every outcome, where it had compared only whether anything was skipped.
+
+That test also found that a deleted file was listed as `kept`, and not restored, if a directory had its name (`#restoresAFileThatWasInConflictWithADirectory`). It now returns as a copy.
 
 **Rejected on paper.** Refusing whenever the device has made any further change: a device that is still writing could never be undone from the page.
 

@@ -2,9 +2,7 @@ package no.flette.device.engine;
 
 import java.io.IOException;
 import java.util.Optional;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
 import no.flette.core.Item;
 import no.flette.core.PathKeys;
@@ -58,7 +56,9 @@ public final class Restorations {
   private final Commands commands;
   private final Function<String, CompletableFuture<Void>> fetchPath;
   private final boolean isDryRun;
-  private final Set<String> plannedRemovals = ConcurrentHashMap.newKeySet();
+
+  /** Stays empty unless this is a dry run. */
+  private final PlannedTree planned = new PlannedTree();
 
   Restorations(
       FolderContext context,
@@ -78,16 +78,40 @@ public final class Restorations {
     this.isDryRun = isDryRun;
   }
 
-  /** Returns an instance that makes the same checks on the index, and changes nothing. */
+  /** Returns an instance that makes the same checks, and changes only its own view of the tree. */
   public Restorations createDryRun() {
     return new Restorations(context, table, localRows, restoreRemovals, commands, fetchPath, true);
   }
 
-  /** Returns the entry at {@code path}, which is empty if this dry run has removed it. */
+  /** Returns the entry at {@code path}, after the removals and renames of this dry run. */
   public Entry getEntry(String path) {
-    return isDryRun && plannedRemovals.contains(index.getDiskPath(path))
-        ? Entry.ofEmpty(path)
-        : index.getEntry(path);
+    return getPresentEntry(path).withPath(path);
+  }
+
+  /** Like {@link #getEntry}, with the path that the entry has in the index. */
+  private Entry getPresentEntry(String path) {
+    String presentPath = planned.findPresentPath(path);
+    return presentPath == null
+        ? Entry.ofEmpty(planned.getPresentLocation(path))
+        : index.getEntry(presentPath);
+  }
+
+  /** Returns {@code path} as it is without the renames of this dry run. */
+  public String getPresentPath(String path) {
+    return getPresentEntry(path).path();
+  }
+
+  /** Returns the path that this dry run has given {@code presentPath}; null if it removed that. */
+  public @Nullable String findPlannedPath(String presentPath) {
+    return planned.findPlannedPath(presentPath);
+  }
+
+  /** Returns whether a rename to {@code path} would replace an entry. */
+  public boolean isInUse(String path) {
+    Entry entry = getPresentEntry(path);
+    return entry.local() != null
+        || context.filter().isOnlyOnGrid(entry)
+        || planned.isNewDirectory(path);
   }
 
   /**
@@ -100,7 +124,25 @@ public final class Restorations {
    */
   public CompletableFuture<Boolean> restorePath(
       String path, @Nullable Version version, boolean mayReplace, Lane lane) {
-    Entry entry = getEntry(path);
+    boolean isDirectory = version == null || version.item() instanceof Item.Directory;
+    if (planned.isNewDirectory(path)) {
+      return isDirectory
+          ? CompletableFuture.completedFuture(false)
+          : CompletableFuture.failedFuture(new IOException(path + " is now a directory"));
+    }
+    Entry entry = getPresentEntry(path);
+    return restoreEntry(entry, version, mayReplace, lane)
+        .thenApply(isChanged -> {
+          if (isDryRun && isChanged && entry.local() == null) {
+            planned.addEntry(path, isDirectory);
+          }
+          return isChanged;
+        });
+  }
+
+  private CompletableFuture<Boolean> restoreEntry(
+      Entry entry, @Nullable Version version, boolean mayReplace, Lane lane) {
+    String path = entry.path();
     if (isFetchable(entry)) {
       return restoreAbsentPath(entry, version, mayReplace);
     }
@@ -131,7 +173,9 @@ public final class Restorations {
     } catch (IOException e) {
       return CompletableFuture.failedFuture(e);
     }
-    return runOperation(new Operation(path, local, target), lane);
+    return isDryRun
+        ? requireClosed(entry, lane).thenApply(_ -> true)
+        : runOperation(new Operation(path, local, target), lane);
   }
 
   /** Downloads no file that already has the content and mode of {@code version}. */
@@ -164,7 +208,9 @@ public final class Restorations {
   private boolean hasAbsentChild(Entry entry) {
     return entry.childCount() > 0
         && index.listChildren(entry.path()).stream()
-            .anyMatch(child -> isFetchable(getEntry(child.path())));
+            .anyMatch(child ->
+                isFetchable(child)
+                    && !planned.getVacatedDiskPaths().contains(index.getDiskPath(child.path())));
   }
 
   /**
@@ -172,7 +218,7 @@ public final class Restorations {
    * {@link #restorePath}.
    */
   public CompletableFuture<Boolean> removePath(String path, Lane lane) {
-    Entry entry = index.getEntry(path);
+    Entry entry = getPresentEntry(path);
     LocalFile local = entry.getMain();
     boolean isAbsent = isFetchable(entry);
     try {
@@ -181,7 +227,7 @@ public final class Restorations {
       }
       if (entry.isConflict()) {
         throw new IOException("the path has a conflict; resolve it first");
-      } else if (hasAbsentChild(entry)) {
+      } else if (hasAbsentChild(entry) || planned.hasAddedChild(path)) {
         throw new IOException("the directory is not empty");
       }
       if (localRows.getLocalState(entry) instanceof LocalState.Committed) {
@@ -191,13 +237,12 @@ public final class Restorations {
       return CompletableFuture.failedFuture(e);
     }
     if (isAbsent) {
-      return isDryRun ? planRemoval(index.getDiskPath(path), false, lane) : fetchAndRetry(path);
+      return isDryRun ? planRemoval(entry, lane) : fetchAndRetry(path);
     } else if (local == null) {
       return CompletableFuture.completedFuture(false);
     }
     if (isDryRun) {
-      return requireClosed(entry, lane)
-          .thenCompose(_ -> planRemoval(index.getDiskPath(path), local.isDirectory(), lane));
+      return requireClosed(entry, lane).thenCompose(_ -> planRemoval(entry, lane));
     }
     return local.isDirectory()
         ? commands.removeDirectory(path, lane).thenApply(_ -> true)
@@ -208,23 +253,34 @@ public final class Restorations {
   /** Renames an entry, and replaces nothing. Returns like {@link #restorePath}. */
   public CompletableFuture<Boolean> renamePath(String path, String targetPath, Lane lane)
       throws IOException {
-    Entry entry = index.getEntry(path);
-    if (!isDryRun && context.filter().isOnlyOnGrid(getEntry(targetPath))) {
+    Entry entry = getPresentEntry(path);
+    if (context.filter().isOnlyOnGrid(getPresentEntry(targetPath))) {
       throw new IOException("'%s' is in use".formatted(targetPath));
-    } else if (!isFetchable(entry)) {
-      requireIdle(entry, entry.showsDirectory());
-    } else if (!isDryRun) {
+    } else if (isFetchable(entry) && !isDryRun) {
       return fetchAndRetry(path);
     }
-    if (!context.filter().isOnlyOnGrid(index.getEntry(targetPath))) {
-      requireIdle(index.getEntry(targetPath), entry.showsDirectory());
+    return checkRename(path, targetPath, lane)
+        .thenCompose(_ -> {
+          if (!isDryRun) {
+            return commands.renamePath(path, targetPath, lane).thenApply(_ -> true);
+          }
+          planned.renameEntry(entry.path(), index.getDiskPath(entry.path()), path, targetPath);
+          return CompletableFuture.completedFuture(true);
+        });
+  }
+
+  /** Fails as {@link #renamePath} would if {@code targetPath} were vacant. Changes nothing. */
+  public CompletableFuture<Boolean> checkRename(String path, String targetPath, Lane lane)
+      throws IOException {
+    Entry entry = getPresentEntry(path);
+    Entry target = getPresentEntry(targetPath);
+    if (!isFetchable(entry)) {
+      requireIdle(entry, entry.showsDirectory());
     }
-    String diskPath = index.getDiskPath(path);
-    return requireClosed(entry, lane)
-        .thenCompose(_ ->
-            isDryRun
-                ? planRemoval(diskPath, false, lane)
-                : commands.renamePath(path, targetPath, lane).thenApply(_ -> true));
+    if (!context.filter().isOnlyOnGrid(target)) {
+      requireIdle(target, entry.showsDirectory());
+    }
+    return requireClosed(entry, lane).thenApply(_ -> true);
   }
 
   /** Fails if an application has the file of {@code entry} open. */
@@ -299,24 +355,23 @@ public final class Restorations {
     return context.filter().isAbsentOnDemand(entry);
   }
 
-  private CompletableFuture<Boolean> planRemoval(String diskPath, boolean isDirectory, Lane lane) {
+  private CompletableFuture<Boolean> planRemoval(Entry entry, Lane lane) {
     PathFilter filter = context.filter();
+    String diskPath = index.getDiskPath(entry.path());
     CompletableFuture<Void> check =
-        isDirectory
+        entry.isLocalDirectory()
             ? Workers.runAction(
                 context.getScheduler(),
                 lane,
                 () ->
                     OsMetadata.requireOnlyMetadata(
-                        context.getFileSystem(), filter, diskPath, plannedRemovals))
+                        context.getFileSystem(), filter, diskPath, planned.getVacatedDiskPaths()))
             : CompletableFuture.completedFuture(null);
-    return check.thenRun(() -> plannedRemovals.add(diskPath)).thenApply(_ -> true);
+    return check.thenRun(() -> planned.removeEntry(entry.path(), diskPath)).thenApply(_ -> true);
   }
 
   private CompletableFuture<Boolean> runOperation(Operation operation, Lane lane) {
-    return isDryRun
-        ? requireClosed(getEntry(operation.path()), lane).thenApply(_ -> true)
-        : commands.runOperation(operation, lane).thenCompose(Restorations::toResult);
+    return commands.runOperation(operation, lane).thenCompose(Restorations::toResult);
   }
 
   /** The base must be all that the path has: no unpublished bytes, and no version on its way. */

@@ -27,8 +27,15 @@ public final class BackupRestore {
   private final String path;
   private final HistoryApi.Time time;
   private final RestoreRun run;
+  private final int maxPagePathCount;
 
-  private BackupRestore(BackupSearch search, String path, HistoryApi.Time time, RestoreRun run) {
+  private BackupRestore(
+      BackupSearch search,
+      String path,
+      HistoryApi.Time time,
+      RestoreRun run,
+      int maxPagePathCount) {
+    this.maxPagePathCount = maxPagePathCount;
     this.search = search;
     this.path = path;
     this.time = time;
@@ -43,6 +50,19 @@ public final class BackupRestore {
       HistoryApi.Time time,
       HistoryApi.Output output)
       throws IOException {
+    return startRestore(
+        environment, catalog, path, time, output, FolderHistory.MAX_PAGE_PATH_COUNT);
+  }
+
+  /** The same with another page size, which lets a test restore a small tree in several pages. */
+  public static HistoryApi.Restore startRestore(
+      Environment environment,
+      BackupCatalog catalog,
+      String path,
+      HistoryApi.Time time,
+      HistoryApi.Output output,
+      int maxPagePathCount)
+      throws IOException {
     Scheduler scheduler = environment.scheduler();
     BackupSearch search =
         BackupSearch.selectHistory(scheduler, catalog, time.timeMillis(), time.allowsPartialView());
@@ -52,7 +72,7 @@ public final class BackupRestore {
     if (search.getEndMillis() < time.timeMillis()) {
       run.addWarning("the backup ends at " + Instant.ofEpochMilli(search.getEndMillis()));
     }
-    BackupRestore restore = new BackupRestore(search, path, time, run);
+    BackupRestore restore = new BackupRestore(search, path, time, run, maxPagePathCount);
     run.finishAfter(destination.requireAbsent().thenCompose(_ -> restore.restoreTree()));
     return run;
   }
@@ -96,12 +116,7 @@ public final class BackupRestore {
             time,
             firstPath ->
                 PointInTime.readPage(
-                    search,
-                    scope,
-                    time.timeMillis(),
-                    null,
-                    firstPath,
-                    FolderHistory.MAX_PAGE_PATH_COUNT),
+                    search, scope, time.timeMillis(), null, firstPath, maxPagePathCount),
             versionsByPath -> {
               versionsByPath.keySet().removeIf(other -> !PathKeys.isWithin(other, path));
               return versionsByPath;

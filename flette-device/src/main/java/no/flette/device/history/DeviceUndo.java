@@ -6,6 +6,7 @@ import static java.util.concurrent.CompletableFuture.failedFuture;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -18,12 +19,13 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
-import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
+import no.flette.core.CopyNames;
 import no.flette.core.Dot;
 import no.flette.core.DotSet;
 import no.flette.core.FileId;
+import no.flette.core.Hash;
 import no.flette.core.Item;
 import no.flette.core.Link;
 import no.flette.core.PathKeys;
@@ -49,8 +51,9 @@ import org.jspecify.annotations.Nullable;
 /**
  * Applies an {@link UndoPlan} to the working copy, from which it is published like a user's work.
  * It removes what the device added, then reverts its renames, and then restores what it replaced. A
- * new file with the content of a deleted one is removed last, unless its path is needed. A path is
- * overwritten or removed only while all of its versions are those of the undone records.
+ * new file with the content of a deleted one is removed last, or has a temporary copy if its path
+ * is needed. A path is overwritten or removed only while all of its versions are those of the
+ * undone records.
  */
 final class DeviceUndo {
   /**
@@ -69,6 +72,15 @@ final class DeviceUndo {
   private final UndoReport report;
   private final Supplier<CompletableFuture<Void>> awaitSynced;
   private final UndoTree tree;
+  private final TemporaryCopies temporaryCopies;
+
+  /** The deleted versions by where their temporary copies would be, also after a crash. */
+  private final Map<String, Version> versionsByCopyPath = new TreeMap<>();
+
+  /** The same paths by content, for the versions that are to return. */
+  private final Map<Hash, String> copyPathsByHash = new HashMap<>();
+
+  private final Map<String, CompletableFuture<Boolean>> copyWritesByPath = new HashMap<>();
   private final List<Edit> overwrites = new ArrayList<>();
   private final Set<FileId> newDirectories = new LinkedHashSet<>();
   private final Map<String, List<Restoration>> restorationsByPath = new TreeMap<>();
@@ -103,9 +115,10 @@ final class DeviceUndo {
     this.report = report;
     this.awaitSynced = awaitSynced;
     this.tree = new UndoTree(context, restorations, plan);
+    this.temporaryCopies = new TemporaryCopies(context, restorations);
   }
 
-  CompletableFuture<Void> applyPlan(boolean isDryRun) {
+  CompletableFuture<Void> applyPlan() {
     List<Move> moves = new ArrayList<>();
     // An interrupted undo may have removed these files already.
     listVersions(plan.collectRestrictedDots()).forEach(renamedFiles::addRestriction);
@@ -129,7 +142,7 @@ final class DeviceUndo {
                     report,
                     awaitSynced,
                     () -> removeDirectories(_ -> {}))
-                .undoMoves(moves, isDryRun))
+                .undoMoves(moves))
         .thenCompose(_ -> removeDirectories(_ -> {}))
         .thenCompose(_ -> tree.visitInPages(overwrites, this::addOverwrite))
         .thenCompose(_ -> tree.visitInPages(plan.removals(), removal -> addRemoval(removal, false)))
@@ -137,6 +150,9 @@ final class DeviceUndo {
             tree.visitInPages(
                 restorationsByPath.entrySet(), path -> restorePath(path.getKey(), path.getValue())))
         .thenCompose(_ -> tree.visitInPages(deferredRemovals, this::removeNewFile))
+        .thenCompose(_ ->
+            tree.visitInPages(
+                versionsByCopyPath.entrySet(), copy -> removeCopy(copy.getKey(), copy.getValue())))
         .thenCompose(_ ->
             removeDirectories(
                 node -> reasonsByChangedNode.put(node, "a new directory with other entries")))
@@ -158,13 +174,18 @@ final class DeviceUndo {
     FileId node = removal.chain().getNode();
     List<Version> former = listVersions(removal.predecessors().formerDots());
     former.forEach(version -> restoredNodes.add(version.node()));
+    for (Version version : listVersions(removal.predecessors().getAllDots())) {
+      versionsByCopyPath.put(getCopyPath(removal, version), version);
+    }
     if (removal.isResolution() || tree.findPath(node) != null) {
       return completedFuture(null);
     }
     String path = tree.resolveNode(node);
-    List<Version> others = listOtherVersions(context.index().getEntry(path));
+    List<Version> others = listOtherVersions(restorations.getEntry(path));
     for (Version version : former) {
-      renamedFiles.addDeletedVersion(version);
+
+      MovedFileGuard.findHash(version)
+          .ifPresent(hash -> copyPathsByHash.putIfAbsent(hash, getCopyPath(removal, version)));
       if (others.stream().anyMatch(version::hasContentOf)) {
         continue;
       }
@@ -175,6 +196,11 @@ final class DeviceUndo {
       }
     }
     return addNeededPath(path);
+  }
+
+  /** The root is the only directory that no undo renames or removes. */
+  private static String getCopyPath(Removal removal, Version version) {
+    return CopyNames.getConflictPath("undo-" + removal.chain().link().name(), version);
   }
 
   private CompletableFuture<Void> undoEdit(Edit edit) {
@@ -192,7 +218,7 @@ final class DeviceUndo {
       newDirectories.add(node);
       return completedFuture(null);
     }
-    Entry entry = context.index().getEntry(path);
+    Entry entry = restorations.getEntry(path);
     List<Version> others = listOtherVersions(entry);
     if (!others.isEmpty()) {
       return keepOtherVersions(edit, entry, others);
@@ -211,7 +237,7 @@ final class DeviceUndo {
     if (entry.view().getPermissions().isOwnerOnly()) {
       entry.getLive().forEach(renamedFiles::addRestriction);
     }
-    if (entry.getLive().stream().anyMatch(renamedFiles::hasDeletedContent)) {
+    if (entry.getLive().stream().anyMatch(version -> findCopyPath(version).isPresent())) {
       deferredRemovals.add(edit);
       return completedFuture(null);
     }
@@ -225,14 +251,57 @@ final class DeviceUndo {
 
   private CompletableFuture<Void> removeIfPathIsNeeded(Edit edit) {
     String path = tree.resolveNode(edit.chain().getNode());
-    Predicate<String> isNeededNewDirectory =
-        ancestor ->
-            neededPaths.contains(ancestor)
-                && context.index().getEntry(ancestor).view().listDirectories().stream()
-                    .anyMatch(directory -> newDirectories.contains(directory.getId()));
-    return neededPaths.contains(path) || PathKeys.findAncestor(path, isNeededNewDirectory) != null
-        ? removeNewFile(edit)
-        : completedFuture(null);
+    if (!neededPaths.contains(path)
+        && PathKeys.findAncestor(
+                path, ancestor -> neededPaths.contains(ancestor) && isNewDirectory(ancestor))
+            == null) {
+      return completedFuture(null);
+    }
+    // A copy of the deleted version would count as its restore, and a repeated undo would omit it.
+    Version version =
+        restorations.getEntry(path).getLive().stream()
+            .filter(live -> findCopyPath(live).isPresent())
+            .findFirst()
+            .orElse(null);
+    if (version == null || renamedFiles.findBlockage(List.of(version)).isPresent()) {
+      return removeNewFile(edit);
+    }
+    return FolderContext.recoverFromFailure(
+        copyWritesByPath
+            .computeIfAbsent(
+                findCopyPath(version).orElseThrow(),
+                copyPath ->
+                    temporaryCopies.createCopy(copyPath, RestoreGuard.restrictVersion(version)))
+            .thenCompose(_ -> removeNewFile(edit)),
+        error -> {
+          removedNodes.add(edit.chain().getNode());
+          retainedNodes.add(edit.chain().getNode());
+          report.skipPath(path, Errors.describeError(error));
+        });
+  }
+
+  /** Is present if the undo is to restore a deleted file with the content of {@code version}. */
+  private Optional<String> findCopyPath(Version version) {
+    return MovedFileGuard.findHash(version).map(copyPathsByHash::get);
+  }
+
+  private boolean isNewDirectory(String path) {
+    return restorations.getEntry(path).view().listDirectories().stream()
+        .anyMatch(directory -> newDirectories.contains(directory.getId()));
+  }
+
+  /** The copy at {@code path}, if any, stays unless {@code version} has its former path again. */
+  private CompletableFuture<Void> removeCopy(String path, Version version) {
+    CompletableFuture<Boolean> write = copyWritesByPath.get(path);
+    if (write == null ? !restorations.getEntry(path).isLive() : write.isCompletedExceptionally()) {
+      return completedFuture(null);
+    }
+    Optional<String> blockage = renamedFiles.findBlockage(List.of(version));
+    return FolderContext.recoverFromFailure(
+        blockage.isPresent()
+            ? failedFuture(new IOException(blockage.get()))
+            : temporaryCopies.removeCopy(path, version).thenAccept(_ -> {}),
+        error -> report.skipPath(path, Errors.describeError(error)));
   }
 
   /** Has no effect if it is called again for {@code edit}. */
@@ -250,7 +319,7 @@ final class DeviceUndo {
     }
     return report.observeChange(
         Outcome.REMOVED,
-        path,
+        restorations.getPresentPath(path),
         null,
         removePath(node, path)
             .whenComplete((_, error) -> {
@@ -262,10 +331,10 @@ final class DeviceUndo {
 
   /** Skips a file whose content would be lost, because its former path does not get it back. */
   private boolean skipIfBlocked(FileId node, String path) {
-    Optional<String> blockage = renamedFiles.findBlockage(context.index().getEntry(path));
+    Optional<String> blockage = renamedFiles.findBlockage(restorations.getEntry(path).getLive());
     if (blockage.isPresent()) {
       retainedNodes.add(node);
-      report.skipPath(path, blockage.get());
+      report.skipPath(restorations.getPresentPath(path), blockage.get());
     }
     return blockage.isPresent();
   }
@@ -322,8 +391,7 @@ final class DeviceUndo {
         BusyRetry.runAttempts(
                 context,
                 () ->
-                    context
-                            .index()
+                    restorations
                             .getEntry(entry.path())
                             .view()
                             .getVersionDots()
@@ -376,11 +444,13 @@ final class DeviceUndo {
     if (path == null) {
       return completedFuture(null);
     }
+    PathOutcome outcome =
+        new PathOutcome(Outcome.REMOVED, restorations.getPresentPath(path), null, null);
     return FolderContext.recoverFromFailure(
         removePath(node, path)
             .thenRun(() -> {
               newDirectories.remove(node);
-              report.addOutcome(new PathOutcome(Outcome.REMOVED, path, null, null));
+              report.addOutcome(outcome);
             }),
         _ -> onRemaining.accept(node));
   }
@@ -394,7 +464,7 @@ final class DeviceUndo {
     if (tree.hasLink(move.chain().link())) {
       selected.add(move);
       if (!plan.deletedDots()
-          .intersect(context.index().getEntry(path).view().getVersionDots())
+          .intersect(restorations.getEntry(path).view().getVersionDots())
           .isEmpty()) {
         return markChanged(node, "another device has deleted it, and a rename has kept it");
       }
@@ -424,7 +494,7 @@ final class DeviceUndo {
           : markUnlessUndone(
               removedNode,
               removal.predecessors(),
-              listOtherVersions(context.index().getEntry(tree.resolveNode(removedNode))));
+              listOtherVersions(restorations.getEntry(tree.resolveNode(removedNode))));
     }
     int linkBits = removal.chain().link().modes().getPermissions().bits();
     for (Dot dot : formerDots.listDots()) {
@@ -468,11 +538,12 @@ final class DeviceUndo {
     for (Restoration restoration : restored) {
       Version version = restoration.version();
       if (version == null) {
-        report.skipPath(path, "its former version has expired");
+        report.skipPath(restorations.getPresentPath(path), "its former version has expired");
       } else if (!isOverwritten(version.dot(), rivals)
           && (others.isEmpty()
               || restoration.isResolution()
-              || (version.item() instanceof Item.Directory && entry.showsDirectory()))) {
+              || (entry.showsDirectory()
+                  && (version.item() instanceof Item.Directory || !entry.hasLiveFile())))) {
         versions.add(version);
       } else if (!others.isEmpty() && others.stream().noneMatch(version::hasContentOf)) {
         renamedFiles.addBlockedVersion(version, path, "is in use");
@@ -496,7 +567,7 @@ final class DeviceUndo {
     }
     return report.observeChange(
         Outcome.RESTORED,
-        path,
+        restorations.getPresentPath(path),
         null,
         isChanged.whenComplete((_, error) -> {
           if (error != null) {
@@ -582,7 +653,10 @@ final class DeviceUndo {
   private CompletableFuture<Void> reportChangedNode(Map.Entry<FileId, String> changed) {
     report.addOutcome(
         new PathOutcome(
-            Outcome.CHANGED_SINCE, tree.resolveNode(changed.getKey()), null, changed.getValue()));
+            Outcome.CHANGED_SINCE,
+            restorations.getPresentPath(tree.resolveNode(changed.getKey())),
+            null,
+            changed.getValue()));
     return completedFuture(null);
   }
 }

@@ -34,8 +34,6 @@ import no.flette.grid.history.LogSearch;
 import no.flette.grid.history.PathChange;
 import no.flette.grid.history.PointInTime;
 import no.flette.grid.history.RecentChanges;
-import no.flette.platform.Errors;
-import no.flette.platform.Futures;
 import no.flette.platform.Scheduler;
 import org.bouncycastle.asn1.x509.Time;
 import org.jspecify.annotations.Nullable;
@@ -71,6 +69,7 @@ public final class FolderHistory implements HistoryApi {
   private final UndoRuns undoRuns;
   private final ChangeListings listings;
   private int runningQueryCount;
+  private int maxPagePathCount = MAX_PAGE_PATH_COUNT;
 
   public FolderHistory(
       FolderContext context,
@@ -96,6 +95,11 @@ public final class FolderHistory implements HistoryApi {
         new ChangeListings(context, search, () -> awaitSyncedWithin(LISTING_SYNC_TIMEOUT));
     this.undoRuns =
         new UndoRuns(context, search, restorations, () -> awaitSyncedWithin(UNDO_SYNC_TIMEOUT));
+  }
+
+  /** Lets a test restore a small tree in several pages. */
+  public void setMaxPagePathCount(int pathCount) {
+    maxPagePathCount = pathCount;
   }
 
   @Override
@@ -365,35 +369,19 @@ public final class FolderHistory implements HistoryApi {
       WorkingCopyDestination workingCopy) {
     Function<String, CompletableFuture<Void>> removePath =
         path -> run.countRemoval(path, workingCopy.removePath(path));
-    Function<MovedFileGuard.DisplacedVersion, CompletableFuture<Void>> writeBack =
-        displaced ->
-            FolderContext.recoverFromFailure(
-                workingCopy
-                    .writeBack(displaced)
-                    .thenAccept(path -> {
-                      remover.keepPath(path);
-                      run.addWarning(
-                          "'%s' is now '%s', because '%s' was skipped"
-                              .formatted(displaced.path(), path, displaced.formerPath()));
-                    }),
-                error ->
-                    run.addWarning(
-                        "version %s of '%s' is only in the history: %s"
-                            .formatted(
-                                displaced.version().dot(),
-                                displaced.path(),
-                                Errors.describeError(error))));
     return run.restoreDeferredPaths(
             directory -> {
               guard.addRemovedTree(directory);
               return remover.removeTree(directory, removePath);
             },
             () -> awaitSyncedWithin(DIRECTORY_SYNC_TIMEOUT))
-        .thenCompose(_ ->
-            Futures.awaitAll(
-                Objects.requireNonNull(guard.findMovedFileGuard()).listLostVersions().stream()
-                    .map(writeBack)
-                    .toList()))
+        .thenCompose(_ -> {
+          workingCopy.getCopyPaths().forEach(remover::keepPath);
+          return workingCopy.getCopyPaths().isEmpty()
+              ? completedFuture(null)
+              : awaitSyncedWithin(DIRECTORY_SYNC_TIMEOUT)
+                  .thenCompose(_ -> workingCopy.removeCopies(run));
+        })
         .thenCompose(_ -> remover.removePaths(removePath));
   }
 
@@ -450,8 +438,7 @@ public final class FolderHistory implements HistoryApi {
   private CompletableFuture<Void> readFormerPaths(
       RestoreGuard guard, FileScope scope, long timeMillis, String firstPath) {
     FileLifetimes modes = FileLifetimes.ofModes(tree);
-    return PointInTime.readPage(
-            search, scope, timeMillis, null, modes, firstPath, MAX_PAGE_PATH_COUNT)
+    return PointInTime.readPage(search, scope, timeMillis, null, modes, firstPath, maxPagePathCount)
         .thenCompose(page -> {
           guard.addMilestonePage(page, timeMillis, modes);
           String nextPath = page.nextPath();
@@ -589,7 +576,7 @@ public final class FolderHistory implements HistoryApi {
                     undoneBurst,
                     lifetimes,
                     firstPath,
-                    MAX_PAGE_PATH_COUNT)
+                    maxPagePathCount)
                 .thenApply(page -> {
                   page.outsidePathsByFile().forEach(guard::keepFile);
                   return page;

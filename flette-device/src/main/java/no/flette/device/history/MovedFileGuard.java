@@ -5,7 +5,6 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.HashSet;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -27,7 +26,7 @@ import org.jspecify.annotations.Nullable;
  * file is recognized by its node or, as after a change of the extension, by its content.
  */
 final class MovedFileGuard {
-  /** A version that was replaced at {@code path} before its former path was written. */
+  /** A version that is replaced at {@code path} before its former path is written. */
   record DisplacedVersion(String path, Version version, String formerPath) {}
 
   private final IndexTree tree;
@@ -38,7 +37,7 @@ final class MovedFileGuard {
   private final Set<String> pendingPaths = new HashSet<>();
 
   private final Set<String> unwrittenPaths = new HashSet<>();
-  private final Map<String, DisplacedVersion> displacedByPath = new LinkedHashMap<>();
+  private final Set<String> displacedPaths = new HashSet<>();
 
   /** These two are filled only for a milestone, whose versions name no node. */
   private final Set<String> writtenPaths = new HashSet<>();
@@ -157,30 +156,47 @@ final class MovedFileGuard {
                 .formatted(live.node().homePath()));
       }
     }
+    DisplacedVersion displaced = findDisplacedVersion(entry);
+    if (displaced != null && !isDisplaced(entry.path())) {
+      throw new IOException(
+          "the file was '%s' at that time, which is not restored yet"
+              .formatted(displaced.formerPath()));
+    }
+  }
+
+  /** Returns a version of {@code entry} whose former path is yet to be written. */
+  @Nullable DisplacedVersion findDisplacedVersion(Entry entry) {
+    LocalFile main = entry.getMain();
     for (Version live : entry.getLive()) {
       String formerPath = findFormerPath(entry, live, pendingPaths);
-      if (formerPath != null) {
-        displacedByPath.put(entry.path(), new DisplacedVersion(entry.path(), live, formerPath));
+      // A write replaces only the main file of a conflict.
+      if (formerPath != null
+          && !(live.item() instanceof Item.Directory)
+          && (main == null || main.snapshot().hasContentOf(live.item()))) {
+        return new DisplacedVersion(entry.path(), live, formerPath);
       }
     }
+    return null;
+  }
+
+  /** Allows the replacement of {@code displaced}, which has a copy. */
+  void allowDisplacement(DisplacedVersion displaced) {
+    displacedPaths.add(displaced.path());
   }
 
   /**
    * Returns whether this restore writes {@code path} as a save of a node that belongs elsewhere.
    */
   boolean isDisplaced(String path) {
-    return displacedByPath.containsKey(path);
+    return displacedPaths.contains(path);
   }
 
-  /** Returns the versions that were replaced, and whose former paths have failed after that. */
-  List<DisplacedVersion> listLostVersions() {
-    return displacedByPath.values().stream()
-        .filter(displaced -> unwrittenPaths.contains(displaced.formerPath()))
-        .filter(displaced -> {
-          LocalFile local = tree.index().getEntry(displaced.path()).local();
-          return local == null || !local.snapshot().hasContentOf(displaced.version().item());
-        })
-        .toList();
+  /** Returns whether {@code displaced} was replaced, and its former path has failed after that. */
+  boolean isLost(DisplacedVersion displaced) {
+    Entry entry = tree.index().getEntry(displaced.path());
+    LocalFile local = entry.local();
+    return unwrittenPaths.contains(displaced.formerPath())
+        && (local == null || !local.snapshot().hasContentOf(displaced.version().item()));
   }
 
   static boolean hasMoved(Entry entry, Version live) {

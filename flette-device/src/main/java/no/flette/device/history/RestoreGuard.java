@@ -41,7 +41,7 @@ final class RestoreGuard {
   private final FolderContext context;
   private final @Nullable MovedFileGuard movedFiles;
   private final TreeSnapshot snapshot = new TreeSnapshot();
-  private String root = "";
+
   private final IndexTree tree;
   private final DotSet requestKnowledge;
   private final long requestMillis;
@@ -82,12 +82,8 @@ final class RestoreGuard {
 
   /** Records the tree that the restore may change. Call before the history is read. */
   CompletableFuture<Void> readSnapshot(String path) {
-    root = path;
-    return snapshot.readIndex(context, path);
-  }
 
-  boolean isRoot(String path) {
-    return path.equals(root);
+    return snapshot.readIndex(context, path);
   }
 
   void setRestoredMillis(long timeMillis) {

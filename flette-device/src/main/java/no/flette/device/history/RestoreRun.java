@@ -195,8 +195,13 @@ final class RestoreRun implements HistoryApi.Restore {
 
   /** Reports a file that is not restored, because another one is at {@code path}. */
   void skipTakenName(String path) {
+    skipAddedPath(path, RestoreGuard.createTakenNameError());
+  }
+
+  /** Reports {@code path}, which is none of the restored tree. */
+  void skipAddedPath(String path, IOException error) {
     totalCount++;
-    skipPath(path, RestoreGuard.createTakenNameError());
+    skipPath(path, error);
   }
 
   /**

@@ -3,21 +3,17 @@ package no.flette.device.history;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import java.io.IOException;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collection;
-import java.util.Deque;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -26,7 +22,6 @@ import no.flette.core.NodeView;
 import no.flette.core.PathKeys;
 import no.flette.device.engine.Restorations;
 import no.flette.device.history.UndoStatus.Outcome;
-import no.flette.device.index.rows.Entry;
 import no.flette.device.work.FolderContext;
 import no.flette.grid.history.UndoPlan.Move;
 import no.flette.platform.AsyncLoop;
@@ -68,9 +63,9 @@ final class UndoMoves {
     this.awaitSynced = awaitSynced;
   }
 
-  CompletableFuture<Void> undoMoves(List<Move> moves, boolean isDryRun) {
+  CompletableFuture<Void> undoMoves(List<Move> moves) {
     moves.forEach(move -> pendingMoves.put(move.chain().getNode(), move));
-    return isDryRun ? listSteps().thenCompose(this::previewSteps) : runRounds();
+    return runRounds();
   }
 
   private CompletableFuture<Void> runRounds() {
@@ -78,63 +73,17 @@ final class UndoMoves {
         context.getScheduler(), () -> listSteps().thenCompose(this::runRound));
   }
 
-  /** A rename succeeds if its target is vacant, or is vacated by another one that succeeds. */
-  private CompletableFuture<Void> previewSteps(List<Step> steps) {
-    Map<String, Step> stepsByPath = indexSteps(steps);
-    Map<String, List<Step>> waitingStepsByPath = new HashMap<>();
-    Deque<Step> blocked = new ArrayDeque<>();
-    Set<Step> allowed = new LinkedHashSet<>();
-    List<Step> postponed = new ArrayList<>();
-    Restorations probe = restorations.createDryRun();
-    return tree.visitInPages(
-            stepsByPath.values(),
-            step -> {
-              Step occupant = findOccupant(step, stepsByPath);
-              if (occupant != null) {
-                waitingStepsByPath
-                    .computeIfAbsent(occupant.path(), _ -> new ArrayList<>(1))
-                    .add(step);
-              } else if (isInUse(step.targetPath())) {
-                postponed.add(step);
-                blocked.add(step);
-                return completedFuture(null);
-              }
-              return FolderContext.recoverFromFailure(
-                  renameNode(probe, step, step.targetPath()).thenRun(() -> allowed.add(step)),
-                  error -> {
-                    report.skipPath(step.path(), Errors.describeError(error));
-                    blocked.add(step);
-                  });
-            })
-        .thenCompose(_ -> {
-          while (!blocked.isEmpty()) {
-            for (Step waiting : waitingStepsByPath.getOrDefault(blocked.pop().path(), List.of())) {
-              if (isInUse(waiting.targetPath()) && allowed.remove(waiting)) {
-                postponed.add(waiting);
-                blocked.add(waiting);
-              }
-            }
-          }
-          return tree.visitInPages(
-              allowed, step -> reportStep(step, renameNode(restorations, step, step.targetPath())));
-        })
-        .thenCompose(_ ->
-            postponed.isEmpty()
-                ? completedFuture(null)
-                : retrySteps(postponed, this::previewSteps));
-  }
-
   /** A new directory can have a target's name, and contain entries that had to leave it first. */
-  private CompletableFuture<Void> retrySteps(
-      List<Step> steps, Function<List<Step>, CompletableFuture<Void>> retry) {
-    List<Step> occupied = steps.stream().filter(step -> isInUse(step.targetPath())).toList();
+  private CompletableFuture<Void> retrySteps(List<Step> steps) {
+    List<Step> occupied =
+        steps.stream().filter(step -> restorations.isInUse(step.targetPath())).toList();
     return removeNewDirectories
         .get()
         .thenCompose(_ -> {
-          if (occupied.stream().anyMatch(step -> !isInUse(step.targetPath()))) {
-            return retry.apply(steps);
+          if (occupied.stream().anyMatch(step -> !restorations.isInUse(step.targetPath()))) {
+            return runRounds();
           }
-          steps.forEach(step -> report.skipRename(step.path(), step.targetPath()));
+          steps.forEach(this::skipStep);
           return completedFuture(null);
         });
   }
@@ -146,9 +95,9 @@ final class UndoMoves {
     return stepsByPath;
   }
 
-  private boolean isInUse(String path) {
-    Entry entry = restorations.getEntry(path);
-    return entry.local() != null || context.filter().isOnlyOnGrid(entry);
+  private void skipStep(Step step) {
+    report.skipRename(
+        restorations.getPresentPath(step.path()), tree.getPresentLocation(step.targetPath()));
   }
 
   private CompletableFuture<List<Step>> listSteps() {
@@ -177,7 +126,7 @@ final class UndoMoves {
             stepsByPath.values().stream()
                 .filter(step ->
                     findOccupant(step, stepsByPath) == null
-                        && !isInUse(step.targetPath())
+                        && !restorations.isInUse(step.targetPath())
                         && !PathKeys.isWithin(step.targetPath(), step.path()))
                 .toList());
     if (!ready.isEmpty()) {
@@ -197,7 +146,7 @@ final class UndoMoves {
     }
     return steps.isEmpty()
         ? completedFuture(false)
-        : retrySteps(List.copyOf(stepsByPath.values()), _ -> runRounds()).thenApply(_ -> false);
+        : retrySteps(List.copyOf(stepsByPath.values())).thenApply(_ -> false);
   }
 
   /**
@@ -213,7 +162,9 @@ final class UndoMoves {
       next = findOccupant(next, stepsByPath);
     }
     boolean isBlocked =
-        next == null ? isInUse(last.targetPath()) : knownResults.getOrDefault(next, false);
+        next == null
+            ? restorations.isInUse(last.targetPath())
+            : knownResults.getOrDefault(next, false);
     visited.forEach(member -> knownResults.put(member, isBlocked));
     return isBlocked;
   }
@@ -221,9 +172,15 @@ final class UndoMoves {
   /** Gives no temporary name while a rename of {@code steps} would fail, as the name would stay. */
   private CompletableFuture<Void> vacatePaths(List<Step> occupants, Collection<Step> steps) {
     int pendingCount = pendingMoves.size();
-    Restorations probe = restorations.createDryRun();
+
     return tree.visitInPages(
-            steps, step -> skipOnFailure(step, renameNode(probe, step, step.targetPath())))
+            steps,
+            step ->
+                skipOnFailure(
+                    step,
+                    runIfInPlace(
+                        step,
+                        () -> restorations.checkRename(step.path(), step.targetPath(), Lane.BULK))))
         .thenCompose(_ ->
             pendingMoves.size() < pendingCount
                 ? completedFuture(null)
@@ -235,7 +192,7 @@ final class UndoMoves {
         rename.thenAccept(_ -> {}),
         error -> {
           pendingMoves.remove(step.move().chain().getNode());
-          report.skipPath(step.path(), Errors.describeError(error));
+          report.skipPath(restorations.getPresentPath(step.path()), Errors.describeError(error));
         });
   }
 
@@ -279,35 +236,35 @@ final class UndoMoves {
 
   private CompletableFuture<Void> runStep(Step step) {
     pendingMoves.remove(step.move().chain().getNode());
-    if (isInUse(step.targetPath())) {
-      report.skipRename(step.path(), step.targetPath());
+    if (restorations.isInUse(step.targetPath())) {
+      skipStep(step);
       return completedFuture(null);
     }
-    return reportStep(
-        step,
+    return report.observeChange(
+        Outcome.RENAMED,
+        firstPaths.getOrDefault(
+            step.move().chain().getNode(), restorations.getPresentPath(step.path())),
+        tree.getPresentLocation(step.targetPath()),
         tree.ensureParent(step.move().source(), step.targetPath())
-            .thenCompose(_ -> renameNode(restorations, step, step.targetPath())));
+            .thenCompose(_ -> renameNode(step, step.targetPath())));
   }
 
   /** The temporary name keeps the extension, because a new one would make it another file. */
   private CompletableFuture<Void> vacatePath(Step step) {
     FileId node = step.move().chain().getNode();
-    firstPaths.put(node, step.path());
+    firstPaths.put(node, restorations.getPresentPath(step.path()));
     String name =
         "undo-%08x-%s"
             .formatted(context.environment().random().nextInt(), PathKeys.getName(step.path()));
     return skipOnFailure(
-        step,
-        renameNode(restorations, step, PathKeys.joinPath(PathKeys.getParent(step.path()), name)));
+        step, renameNode(step, PathKeys.joinPath(PathKeys.getParent(step.path()), name)));
   }
 
-  private CompletableFuture<Void> reportStep(Step step, CompletableFuture<Boolean> isRenamed) {
-    String path = firstPaths.getOrDefault(step.move().chain().getNode(), step.path());
-    return report.observeChange(Outcome.RENAMED, path, step.targetPath(), isRenamed);
+  private CompletableFuture<Boolean> renameNode(Step step, String targetPath) {
+    return runIfInPlace(step, () -> restorations.renamePath(step.path(), targetPath, Lane.BULK));
   }
 
-  private CompletableFuture<Boolean> renameNode(
-      Restorations destination, Step step, String targetPath) {
+  private CompletableFuture<Boolean> runIfInPlace(Step step, BusyRetry.Attempt attempt) {
     return BusyRetry.runAttempts(
         context,
         () -> {
@@ -320,7 +277,7 @@ final class UndoMoves {
                 "another file or directory has got this name too, so it is not renamed to '%s'"
                     .formatted(step.targetPath()));
           }
-          return destination.renamePath(step.path(), targetPath, Lane.BULK);
+          return attempt.startAttempt();
         });
   }
 

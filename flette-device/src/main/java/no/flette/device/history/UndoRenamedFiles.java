@@ -2,6 +2,7 @@ package no.flette.device.history;
 
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
@@ -9,7 +10,6 @@ import java.util.stream.Stream;
 import no.flette.core.Hash;
 import no.flette.core.Item;
 import no.flette.core.Version;
-import no.flette.device.index.rows.Entry;
 
 /**
  * Relates the files that an undo removes to those that it restores, by their content. A rename that
@@ -17,20 +17,8 @@ import no.flette.device.index.rows.Entry;
  */
 final class UndoRenamedFiles {
   private final Map<Hash, String> reasonsByBlockedHash = new HashMap<>();
-  private final Set<Hash> deletedHashes = new HashSet<>();
+
   private final Set<Hash> restrictedHashes = new HashSet<>();
-
-  /** Records that the undo is to restore the deleted {@code version}. */
-  void addDeletedVersion(Version version) {
-    if (version.item() instanceof Item.File file && file.getFileSize() > 0) {
-      deletedHashes.add(file.content().hash());
-    }
-  }
-
-  boolean hasDeletedContent(Version version) {
-    return version.item() instanceof Item.File file
-        && deletedHashes.contains(file.content().hash());
-  }
 
   /** Records that {@code version} does not return to {@code path}, which has {@code problem}. */
   void addBlockedVersion(Version version, String path, String problem) {
@@ -41,9 +29,9 @@ final class UndoRenamedFiles {
     }
   }
 
-  /** Returns why the file of {@code entry} must stay, if it has the content of such a version. */
-  Optional<String> findBlockage(Entry entry) {
-    return entry.getLive().stream()
+  /** Returns why a file with {@code versions} must stay, if it has the content of such a one. */
+  Optional<String> findBlockage(List<Version> versions) {
+    return versions.stream()
         .flatMap(version ->
             version.item() instanceof Item.File file
                 ? Stream.ofNullable(reasonsByBlockedHash.get(file.content().hash()))

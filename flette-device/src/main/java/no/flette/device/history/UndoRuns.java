@@ -124,7 +124,7 @@ final class UndoRuns {
       UndoPlan plan, Map<Dot, Version> versions, UndoReport report, boolean isDryRun) {
     Restorations destination = isDryRun ? restorations.createDryRun() : restorations;
     return new DeviceUndo(context, destination, plan, versions, report, () -> requireSynced(plan))
-        .applyPlan(isDryRun);
+        .applyPlan();
   }
 
   HistoryApi.Undo getUndo(String id) throws IOException {

@@ -103,9 +103,18 @@ final class UndoTree {
         });
   }
 
-  /** Returns the path that shows {@code node}, if any. */
+  /** Returns the path that shows {@code node}, if any, also after the changes of a dry run. */
   @Nullable String findPath(FileId node) {
-    return tree.findPath(node);
+    String presentPath = tree.findPath(node);
+    return presentPath == null ? null : restorations.findPlannedPath(presentPath);
+  }
+
+  /** Returns the name of {@code path} in the directory that the index has for its parent. */
+  String getPresentLocation(String path) {
+    String parent = PathKeys.getParent(path);
+    return parent.isEmpty()
+        ? path
+        : PathKeys.joinPath(restorations.getPresentPath(parent), PathKeys.getName(path));
   }
 
   /** Returns whether the node of {@code link} is shown, and that is still its latest rename. */
@@ -184,7 +193,7 @@ final class UndoTree {
 
   /** A directory that is replaced before its delete settles can be published as a chmod. */
   private @Nullable Version findShownRestriction(String path) {
-    return context.index().getEntry(path).view().listDirectories().stream()
+    return restorations.getEntry(path).view().listDirectories().stream()
         .flatMap(node -> Stream.ofNullable(findRestrictedVersion(node.getId())))
         .findFirst()
         .orElse(null);

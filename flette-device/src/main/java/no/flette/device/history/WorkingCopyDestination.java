@@ -4,8 +4,12 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import no.flette.core.CopyNames;
@@ -15,6 +19,7 @@ import no.flette.core.Version;
 import no.flette.device.engine.Restorations;
 import no.flette.device.index.rows.Entry;
 import no.flette.device.work.FolderContext;
+import no.flette.platform.Futures;
 import no.flette.platform.Lane;
 import org.jspecify.annotations.Nullable;
 
@@ -28,6 +33,11 @@ final class WorkingCopyDestination implements Destination {
   private final RestoreGuard guard;
   private final boolean isDryRun;
   private final @Nullable RestorePreview preview;
+  private final TemporaryCopies copies;
+  private final Map<String, MovedFileGuard.DisplacedVersion> displacedByCopyPath = new TreeMap<>();
+
+  /** Unchanged files are read one at a time, so that they delay no other work of the workers. */
+  private CompletableFuture<Void> lastVerification = completedFuture(null);
 
   /** A dry run adds its changes to {@code preview}. Another run makes only those that it has. */
   WorkingCopyDestination(
@@ -41,6 +51,7 @@ final class WorkingCopyDestination implements Destination {
     this.restorations = isDryRun ? restorations.createDryRun() : restorations;
     this.isDryRun = isDryRun;
     this.preview = preview;
+    this.copies = new TemporaryCopies(context, this.restorations);
   }
 
   @Override
@@ -71,8 +82,9 @@ final class WorkingCopyDestination implements Destination {
 
   @Override
   public CompletableFuture<Boolean> writeFile(RestorePlanner.Step step, Lane lane) {
-    return BusyRetry.runAttempts(
-            context,
+    return replaceFile(
+            step.path(),
+            step.version(),
             () -> {
               guard.checkLocation(step.path(), step.version());
               guard.checkNotDeleted(step.path());
@@ -86,11 +98,50 @@ final class WorkingCopyDestination implements Destination {
                       target.restorePath(step.path(), step.version(), step.mayReplace(), lane));
             })
         .thenCompose(isChanged ->
-            isChanged || !guard.isRoot(step.path())
-                ? completedFuture(isChanged)
-                : restorations
-                    .verifyContent(step.path(), step.version(), lane)
-                    .thenApply(_ -> false));
+            isChanged ? completedFuture(true) : verifyContent(step, lane).thenApply(_ -> false));
+  }
+
+  private CompletableFuture<Void> verifyContent(RestorePlanner.Step step, Lane lane) {
+    CompletableFuture<Void> verification =
+        lastVerification.thenComposeAsync(
+            _ -> restorations.verifyContent(step.path(), step.version(), lane),
+            context.getScheduler());
+    lastVerification = FolderContext.recoverFromFailure(verification, _ -> {});
+    return verification;
+  }
+
+  /**
+   * Runs {@code attempt}, which puts {@code version} at {@code path} or, if that is null, removes
+   * it. A file there whose former path is not written yet is copied first.
+   */
+  private CompletableFuture<Boolean> replaceFile(
+      String path, @Nullable Version version, BusyRetry.Attempt attempt) {
+    MovedFileGuard movedFiles = guard.findMovedFileGuard();
+    MovedFileGuard.DisplacedVersion displaced =
+        movedFiles == null ? null : movedFiles.findDisplacedVersion(getEntry(path));
+    if (movedFiles == null
+        || displaced == null
+        || (version != null && version.hasContentOf(displaced.version()))) {
+      return BusyRetry.runAttempts(context, attempt);
+    }
+    String formerPath = displaced.formerPath();
+    String directory = PathKeys.getParent(formerPath);
+    // A restored directory is absent only on demand, or if it was skipped.
+    boolean hasDirectory = directory.isEmpty() || getEntry(directory).isLocalDirectory();
+    String copyPath =
+        CopyNames.getConflictPath(
+            hasDirectory ? formerPath : PathKeys.getName(formerPath), displaced.version());
+    return copies
+        .createCopy(
+            copyPath,
+            hasDirectory ? displaced.version() : RestoreGuard.restrictVersion(displaced.version()))
+        .thenCompose(isCreated -> {
+          if (isCreated && !isDryRun) {
+            displacedByCopyPath.put(copyPath, displaced);
+          }
+          movedFiles.allowDisplacement(displaced);
+          return BusyRetry.runAttempts(context, attempt);
+        });
   }
 
   @Override
@@ -119,27 +170,35 @@ final class WorkingCopyDestination implements Destination {
   }
 
   CompletableFuture<Boolean> removePath(String path) {
-    return BusyRetry.runAttempts(
-        context,
+    return replaceFile(
+        path,
+        null,
         () -> {
           guard.checkRemoval(getEntry(path));
           return applyChange(path, null, target -> target.removePath(path, Lane.BULK));
         });
   }
 
-  /** Writes a version that the restore has replaced as a new file, and returns its path. */
-  CompletableFuture<String> writeBack(MovedFileGuard.DisplacedVersion displaced) {
-    String parent =
-        PathKeys.findAncestor(
-            PathKeys.getParent(displaced.path()), path -> getEntry(path).isLocalDirectory());
-    String path =
-        CopyNames.getConflictPath(
-            PathKeys.joinPath(
-                Objects.requireNonNullElse(parent, ""), PathKeys.getName(displaced.path())),
-            displaced.version());
-    return BusyRetry.runAttempts(
-            context, () -> restorations.restorePath(path, displaced.version(), false, Lane.BULK))
-        .thenApply(_ -> path);
+  Set<String> getCopyPaths() {
+    return displacedByCopyPath.keySet();
+  }
+
+  /** Removes the published temporary copies, but reports one that is the only file of a version. */
+  CompletableFuture<Void> removeCopies(RestoreRun run) {
+    List<CompletableFuture<Void>> removals = new ArrayList<>();
+    displacedByCopyPath.forEach((path, displaced) -> {
+      if (Objects.requireNonNull(guard.findMovedFileGuard()).isLost(displaced)) {
+        run.addWarning(
+            "'%s' is now '%s', because '%s' was skipped"
+                .formatted(displaced.path(), path, displaced.formerPath()));
+      } else {
+        removals.add(
+            FolderContext.recoverFromFailure(
+                copies.removeCopy(path, displaced.version()).thenAccept(_ -> {}),
+                error -> run.skipAddedPath(path, error)));
+      }
+    });
+    return Futures.awaitAll(removals);
   }
 
   /**

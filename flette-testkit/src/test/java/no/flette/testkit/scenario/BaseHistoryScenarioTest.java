@@ -54,6 +54,13 @@ abstract class BaseHistoryScenarioTest extends BaseScenarioTest {
         () -> getHistory(device).startRestore(path, source, output).awaitCompletion());
   }
 
+  final HistoryApi.Undo startGammaUndo(SimulatedDevice device, long sinceMillis)
+      throws IOException {
+    return device.awaitResult(() ->
+        completedFuture(
+            getHistory(device).startDeviceUndo(gamma.getDeviceName(), sinceMillis, false)));
+  }
+
   /** Undoes the changes of {@code gamma} on {@code device}, and asserts that this did not stop. */
   final UndoStatus undoGamma(SimulatedDevice device, long sinceMillis, boolean isDryRun)
       throws IOException {

@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
 import java.util.Map;
-import no.flette.device.history.HistoryApi;
 import no.flette.testkit.ExpectedFailure;
 import org.junit.jupiter.api.Test;
 
@@ -38,24 +37,6 @@ class OpenBugScenarioTest extends BaseHistoryScenarioTest {
     syncAfterDelay();
 
     assertThat(gamma.readAllTexts()).as("files after the delete of every entry").isEmpty();
-  }
-
-  @Test
-  @ExpectedFailure(messagePart = "owner-only flag of the restored file")
-  void newerPrivateCopyRestrictsNoRestoredFile() throws IOException {
-    runCommands("write public same");
-    HistoryApi.Source time = markTime();
-    runCommands("write private same && restrict private; rm public");
-
-    restorePath(alpha, "", time);
-
-    assertThat(alpha.listEntries())
-        .hasEntrySatisfying(
-            "public",
-            stat ->
-                assertThat(stat.permissions().isOwnerOnly())
-                    .as("owner-only flag of the restored file")
-                    .isFalse());
   }
 
   private void writeSettledFiles() throws IOException {

@@ -163,6 +163,9 @@ class RestorePlanScenarioTest extends BaseMilestoneScenarioTest {
     "restrict A/a.dwg; rm A/a.dwg, milestone, A/a.dwg",
     "restrict B; rm B, milestone, B",
     "mv A/a.dwg A/a.old; restrict A/a.old, time, A/a.dwg",
+    "mv A/a.dwg A/a.old && restrict A/a.old, time, A/a.dwg",
+    "mv A/a.dwg A/a.old; write A/a.old a; restrict A/a.old, time, A/a.dwg",
+    "mv A/a.dwg A/a.old && write A/a.old a; restrict A/a.old, time, A/a.dwg",
     "mv A/a.dwg A/a.old; restrict A/a.old, milestone, A/a.dwg"
   })
   void restoredEntryKeepsALaterRestriction(String commands, String kind, String path)
@@ -178,6 +181,35 @@ class RestorePlanScenarioTest extends BaseMilestoneScenarioTest {
 
     assertEverywhere(FILES);
     assertOwnerOnly(beta.listEntries(), path);
+  }
+
+  @Test
+  void newerPrivateCopyRestrictsNoRestoredFile() throws IOException {
+    runCommands("write public same");
+    HistoryApi.Source time = markTime();
+    runCommands("write private same && restrict private; rm public");
+
+    restorePath(alpha, "", time);
+
+    assertThat(alpha.listEntries())
+        .hasEntrySatisfying(
+            "public",
+            stat ->
+                assertThat(stat.permissions().isOwnerOnly())
+                    .as("owner-only flag of the restored file")
+                    .isFalse());
+  }
+
+  @Test
+  void directoryRestoreReportsADamagedFile() throws IOException {
+    HistoryApi.Source time = markFormerTree();
+    runCommands("write A/a.dwg x");
+    alpha.getDisk().corruptFile("A/b.dwg");
+
+    RestoreStatus status = restorePath(alpha, "A", time);
+
+    assertThat(status.skipped()).singleElement().asString().contains("A/b.dwg", "other content");
+    assertThat(alpha.readText("A/a.dwg")).isEqualTo("a");
   }
 
   @ParameterizedTest

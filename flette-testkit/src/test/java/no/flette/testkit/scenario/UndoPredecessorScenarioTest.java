@@ -7,7 +7,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import no.flette.device.history.UndoStatus;
-import no.flette.testkit.ExpectedFailure;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -119,9 +118,16 @@ class UndoPredecessorScenarioTest extends BaseHistoryScenarioTest {
   }
 
   @Test
-  @ExpectedFailure(messagePart = "is now a file")
   void dryRunKnowsTheTargetsOfItsRenames() throws IOException {
     undoCommands(null, "rm D; beta write D y; mv D E");
+  }
+
+  @Test
+  void restoresAFileThatWasInConflictWithADirectory() throws IOException {
+    undoCommands("pause; write N/n.dwg n; beta write N file; resume", "reject file");
+
+    cluster.awaitSynced();
+    assertThat(beta.readAllTexts().values()).containsExactlyInAnyOrder("a", "d", "n", "file");
   }
 
   @Test

@@ -159,6 +159,11 @@ public record Entry(
     return ofView(path, PathView.EMPTY, 0, local, copyPaths);
   }
 
+  /** Returns this entry as a dry run sees it after a rename. It must not be stored. */
+  public Entry withPath(String newPath) {
+    return new Entry(newPath, nodes, view, departed, childCount, home, local, copyPaths);
+  }
+
   public Entry withNodes(List<StoredNode> newNodes) {
     PathView projected = projectNodes(newNodes, departed);
     PathView newView = local != null && local.view().equals(projected) ? local.view() : projected;

@@ -1,0 +1,19 @@
+# An interrupted restore or undo left a moved file only in the history
+
+**Found by** a model, by reading. A power loss at each step of the command then showed it.
+
+**Symptom.** After `--remove-new` of exchanged names, both had the same content. A file that had moved into a directory of its own former name was gone.
+An undo of an exchange that changed the extensions left neither file. Repeating the command brought them back.
+
+**Cause.** Such a file must give up its path before its former one can be written. Only the command's memory knew that the second half was due.
+
+**Fix.** `TemporaryCopies` first writes the file under the name of a conflict copy, and removes that once the former path is written. This replaces the write after a failure.
+A repeated `--remove-new` removes a remaining copy as a new path. An undo derives the copy's name from the deleted version, so its repetition finds it.
+
+**Failed attempts,** for the undo:
+- A copy in the file's directory. The undo renames and removes directories, and a repetition no longer knows the path.
+- A copy of the deleted version. It counts as a colleague's restore of that version, so the repetition omitted the file.
+
+**Cost.** One file of each cycle is published once more, without an upload, and other devices may download it. The command waits for that acknowledgement. Not measured.
+
+**Test.** `InterruptedRestoreScenarioTest`. `-Dinterrupted.stepInterval=1` tries every step.
