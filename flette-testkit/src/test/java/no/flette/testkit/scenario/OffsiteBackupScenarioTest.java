@@ -23,11 +23,8 @@ import no.flette.device.history.HistoryApi.RestoreStatus;
 import no.flette.grid.backup.BackupCatalog;
 import no.flette.grid.backup.BackupVerifier;
 import no.flette.grid.backup.BackupWriter;
-import no.flette.grid.client.GridClient;
 import no.flette.grid.coding.FolderKeys;
 import no.flette.grid.trust.Administrator;
-import no.flette.grid.trust.FolderAccess;
-import no.flette.grid.trust.MembershipStore;
 import no.flette.platform.fs.FileStat;
 import no.flette.platform.fs.NoSpaceException;
 import no.flette.simulation.FileSystemProfile;
@@ -50,7 +47,6 @@ class OffsiteBackupScenarioTest extends BaseScenarioTest {
   private static final int VOLUME_BYTES = 100_000;
   private static final int LISTED_COMMIT_COUNT = 3;
   private static final long LAST_RUN = Long.MAX_VALUE;
-  private static final String BACKUP_DISK = "backup";
 
   private final Map<Long, SortedMap<String, String>> treesByTime = new TreeMap<>();
   private int outputCount;
@@ -487,21 +483,9 @@ class OffsiteBackupScenarioTest extends BaseScenarioTest {
     }
   }
 
-  /** Starts a new process, as each command does. */
   private CompletableFuture<BackupWriter.Report> startBackup(boolean isRepair) throws IOException {
-    gamma.getNode().crashNode();
-    BackupWriter.Settings settings =
-        new BackupWriter.Settings(isRepair, VOLUME_BYTES, LISTED_COMMIT_COUNT, _ -> {});
-    MembershipStore store = gamma.getMembershipStore();
-    FolderAccess folder = store.getMembership().listFolders(gamma.getIdentity()).getFirst();
-    GridClient client =
-        new GridClient(gamma.getEnvironment(), gamma.getNetwork(), gamma.getIdentity(), store);
-    client.setOnline(true);
-    BackupCatalog catalog =
-        BackupCatalog.loadCatalog(
-            gamma.getNode().getFileSystem(BACKUP_DISK), folder.id(), folder.keys());
-    return new BackupWriter(gamma.getEnvironment(), client, catalog, settings)
-        .runBackup(folder.name());
+    return SimulatedBackups.startBackup(
+        gamma, new BackupWriter.Settings(isRepair, VOLUME_BYTES, LISTED_COMMIT_COUNT, _ -> {}));
   }
 
   /** Cuts the power before disk operation number {@code step}, and returns whether it came. */
@@ -595,7 +579,7 @@ class OffsiteBackupScenarioTest extends BaseScenarioTest {
   }
 
   private SimulatedDisk getBackupDisk() {
-    return gamma.getNode().getDisk(BACKUP_DISK);
+    return gamma.getNode().getDisk(SimulatedBackups.BACKUP_DISK);
   }
 
   private SimulatedDisk getOutputDisk() {

@@ -3,6 +3,7 @@ package no.flette.testkit.scenario;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -15,24 +16,38 @@ import java.util.function.Function;
 import java.util.stream.Stream;
 import no.flette.core.CopyNames;
 import no.flette.core.PathKeys;
+import no.flette.device.history.BackupRestore;
+import no.flette.device.history.FolderHistory;
 import no.flette.device.history.HistoryApi;
 import no.flette.device.history.HistoryApi.RestoreStatus;
 import no.flette.device.history.UndoStatus;
+import no.flette.grid.backup.BackupCatalog;
+import no.flette.grid.backup.BackupWriter;
 import no.flette.platform.fs.FileStat;
+import no.flette.platform.fs.FileSystem;
 import no.flette.server.config.ServerConfig;
+import no.flette.simulation.SimulatedDisk;
+import no.flette.testkit.simulator.SimulatedDevice;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
 /**
- * Restores a recorded tree after random work that reuses few names. The seeds are those of {@link
- * UndoModelTest}.
+ * Restores a recorded tree after random work that reuses few names, also offline. The seeds are
+ * those of {@link UndoModelTest}.
  */
 class RestoreModelTest extends BaseMilestoneScenarioTest {
   private static final List<String> NAMES = List.of("a.dwg", "b.dwg", "c.dwg", "a.bak", "D", "E");
 
   private final List<String> commands = new ArrayList<>();
   private SplittableRandom random = new SplittableRandom(0);
+
+  /** The paths that {@code beta} changes during a command, and the texts that must survive that. */
+  private final List<String> touchedPaths = new ArrayList<>();
+
+  private final Set<String> concurrentTexts = new TreeSet<>();
+  private final Set<String> overwrittenTexts = new TreeSet<>();
+  private int pagePathCount;
 
   @BeforeEach
   @Override
@@ -65,21 +80,27 @@ class RestoreModelTest extends BaseMilestoneScenarioTest {
                 : new HistoryApi.Time(timeMillis, false, false, true, isDryRun);
 
     RestoreStatus preview = restorePath(alpha, "", createSource.apply(true));
-    RestoreStatus status = restorePath(alpha, "", createSource.apply(false));
+    HistoryApi.Restore restore = startRestore(alpha, "", createSource.apply(false));
+    workConcurrently();
+    RestoreStatus status = alpha.awaitResult(restore::awaitCompletion);
 
     cluster.awaitSynced();
     String description =
         "%s\nmilestone %s\n%s\n%s"
-            .formatted(String.join("; ", commands), isMilestone, preview, status);
+            .formatted(String.join("; ", commands), isMilestone, preview.skipped(), status);
     Map<String, String> actual = beta.readAllTexts();
     Map<String, FileStat> entries = beta.listEntries();
     List<String> skipped = listSkippedPaths(status);
     assertThat(status.error()).as("%s", description).isNull();
+    survivors.removeAll(overwrittenTexts);
+    survivors.addAll(concurrentTexts);
     assertThat(actual.values()).as("%s", description).containsAll(survivors);
-    assertThat(listSkippedPaths(preview)).as("%s", description).isEqualTo(skipped);
-    assertThat(List.of(preview.restoredCount(), preview.removedCount()))
-        .as("%s", description)
-        .containsExactly(status.restoredCount(), status.removedCount());
+    if (touchedPaths.isEmpty()) {
+      assertThat(listSkippedPaths(preview)).as("%s", description).isEqualTo(skipped);
+      assertThat(List.of(preview.restoredCount(), preview.removedCount()))
+          .as("%s", description)
+          .containsExactly(status.restoredCount(), status.removedCount());
+    }
     for (String path :
         Stream.concat(entries.keySet().stream(), recordedEntries.keySet().stream()).toList()) {
       FileStat former = recordedEntries.get(path);
@@ -90,7 +111,97 @@ class RestoreModelTest extends BaseMilestoneScenarioTest {
               && Objects.equals(recorded.get(path), actual.get(path))
               && (present.permissions().isOwnerOnly() || !former.permissions().isOwnerOnly());
       boolean isNamed = skipped.contains(path) || (!skipped.isEmpty() && CopyNames.hasMarker(path));
-      assertThat(isRestored || isNamed).as("%s after %s", path, description).isTrue();
+      boolean isConcurrent =
+          concurrentTexts.contains(actual.getOrDefault(path, ""))
+              || touchedPaths.stream()
+                  .anyMatch(touched -> PathKeys.isWithin(touched, CopyNames.removeMarker(path)));
+      assertThat(isRestored || isNamed || isConcurrent)
+          .as("%s in %s after %s", path, actual, description)
+          .isTrue();
+    }
+  }
+
+  @ParameterizedTest
+  @MethodSource("no.flette.testkit.scenario.UndoModelTest#listSeeds")
+  void outputsOfTheGridAndOfABackupEqualTheRecordedTree(long seed) throws IOException {
+    writeFirstTree(seed);
+    runActions(8, true);
+    createMilestone(alpha, "", "issued", YEAR);
+    HistoryApi.Time time = markTime();
+    List<String> recorded = describeEntries(alpha.getDisk(), "");
+    commands.add("MARK");
+    runActions(8, true);
+    HistoryApi.MilestoneName milestone = new HistoryApi.MilestoneName("issued");
+
+    BackupWriter.Settings settings = new BackupWriter.Settings(false, 100_000, 3, _ -> {});
+    cluster.getWorld().awaitResult(SimulatedBackups.startBackup(gamma, settings));
+    restoreToOutput(alpha, "", time, "time");
+    restoreToOutput(alpha, "", milestone, "milestone");
+    FileSystem disk = gamma.getNode().getFileSystem(OUTPUT_DISK);
+    BackupCatalog catalog = SimulatedBackups.loadCatalog(gamma);
+    gamma.awaitResult(() ->
+        BackupRestore.startRestore(
+                gamma.getEnvironment(),
+                catalog,
+                "",
+                time,
+                new HistoryApi.Output(disk, "time"),
+                pagePathCount)
+            .awaitCompletion());
+    gamma.awaitResult(() ->
+        BackupRestore.startRestore(
+                gamma.getEnvironment(),
+                catalog,
+                "",
+                milestone,
+                new HistoryApi.Output(disk, "milestone"))
+            .awaitCompletion());
+
+    for (SimulatedDevice device : List.of(alpha, gamma)) {
+      for (String prefix : List.of("time/", "milestone/")) {
+        assertThat(describeEntries(device.getNode().getDisk(OUTPUT_DISK), prefix))
+            .as("%s of %s after %s", prefix, device.getDeviceName(), String.join("; ", commands))
+            .isEqualTo(recorded);
+      }
+    }
+  }
+
+  /** Which version of a conflict has the plain name depends on the device. */
+  private static List<String> describeEntries(SimulatedDisk disk, String prefix)
+      throws IOException {
+    List<String> descriptions = new ArrayList<>();
+    for (Map.Entry<String, FileStat> entry : disk.listRecursively().entrySet()) {
+      String path = entry.getKey();
+      if (path.startsWith(prefix) && !PathKeys.isWithin(path, ".flette")) {
+        descriptions.add(
+            "%s%s %s"
+                .formatted(
+                    CopyNames.removeMarker(path.substring(prefix.length())),
+                    entry.getValue().permissions().isOwnerOnly() ? "!" : "",
+                    entry.getValue().type() == FileStat.Type.FILE
+                        ? new String(disk.readFile(path), StandardCharsets.UTF_8)
+                        : "directory"));
+      }
+    }
+    return descriptions.stream().sorted().toList();
+  }
+
+  /** In half of the runs, lets {@code beta} save two files while a command is running. */
+  private void workConcurrently() throws IOException {
+    for (int count = 2 * random.nextInt(2); count > 0; count--) {
+      int delayMillis = random.nextInt(1 << random.nextInt(4, 13));
+      cluster.getWorld().runFor(Duration.ofMillis(delayMillis));
+      List<String> files = List.copyOf(beta.readAllTexts().keySet());
+      String path = files.isEmpty() ? "a.dwg" : pickElement(files);
+      if (random.nextInt(3) == 0
+          || concurrentTexts.contains(beta.readAllTexts().getOrDefault(path, ""))) {
+        path = PathKeys.joinPath(PathKeys.getParent(path), "new%d.dwg".formatted(count));
+      }
+      commands.add("after %d ms beta write %s concurrent%d".formatted(delayMillis, path, count));
+      overwrittenTexts.add(beta.readAllTexts().getOrDefault(path, ""));
+      beta.writeText(path, "concurrent" + count);
+      touchedPaths.add(path);
+      concurrentTexts.add("concurrent" + count);
     }
   }
 
@@ -107,8 +218,7 @@ class RestoreModelTest extends BaseMilestoneScenarioTest {
     survivors.removeIf(text ->
         !recorded.containsValue(text)
             && commands.stream()
-                .noneMatch(
-                    command -> command.startsWith("beta write") && command.endsWith(" " + text)));
+                .noneMatch(command -> command.matches(".*beta write \\S+ " + text + "(;.*)?")));
 
     UndoStatus preview = undoGamma(alpha, timeMillis, true);
     UndoStatus status = undoGamma(alpha, timeMillis, false);
@@ -117,10 +227,8 @@ class RestoreModelTest extends BaseMilestoneScenarioTest {
     String description =
         "%s\n%s\n%s".formatted(String.join("; ", commands), preview.paths(), status.paths());
     assertThat(beta.readAllTexts().values()).as("%s", description).containsAll(survivors);
+    assertThat(preview.counts()).as("%s", description).isEqualTo(status.counts());
     if (!hasColleague) {
-      assertThat(preview.counts().skipped() > 0)
-          .as("%s", description)
-          .isEqualTo(status.counts().skipped() > 0);
       assertThat(status.counts().skipped() > 0 || beta.readAllTexts().equals(recorded))
           .as("%s in %s", description, beta.readAllTexts())
           .isTrue();
@@ -129,6 +237,9 @@ class RestoreModelTest extends BaseMilestoneScenarioTest {
 
   private void writeFirstTree(long seed) throws IOException {
     random = new SplittableRandom(seed);
+    pagePathCount = random.nextInt(3) == 0 ? 1000 : random.nextInt(1, 5);
+    ((FolderHistory) getHistory(alpha)).setMaxPagePathCount(pagePathCount);
+    commands.add("PAGE " + pagePathCount);
     writeFiles(
         alpha,
         Map.of("a.dwg", "a", "b.dwg", "b", "D/a.dwg", "da", "D/b.dwg", "db", "E/a.dwg", "ea"));
@@ -141,42 +252,58 @@ class RestoreModelTest extends BaseMilestoneScenarioTest {
 
   private void runActions(int count, boolean hasColleague) throws IOException {
     for (int index = 0; index < count; index++) {
-      Map<String, FileStat> entries = alpha.listEntries();
-      List<String> paths = List.copyOf(entries.keySet());
-      Set<String> files = alpha.readAllTexts().keySet();
-      String source = pickElement(paths);
-      String parent =
-          pickElement(
-              Stream.concat(Stream.of(""), paths.stream().filter(path -> !files.contains(path)))
-                  .toList());
-      String target = PathKeys.joinPath(parent, pickElement(NAMES));
-      boolean isRelated = PathKeys.isWithin(target, source) || PathKeys.isWithin(source, target);
-      String command =
-          switch (random.nextInt(7)) {
-            case 0 ->
-                paths.stream().filter(path -> !PathKeys.isWithin(path, source)).count() > 2
-                    ? "rm " + source
-                    : "";
-            case 1 -> "restrict " + source;
-            case 2 ->
-                files.contains(target) || !entries.containsKey(target)
-                    ? "write %s text%d".formatted(target, commands.size())
-                    : "";
-            case 3 ->
-                entries.containsKey(target)
-                    ? ""
-                    : "write %s/a.dwg text%d".formatted(target, commands.size());
-            default ->
-                isRelated ? "" : createMove(source, target, entries.containsKey(target), files);
-          };
+      String command;
+      if (hasColleague && random.nextInt(4) == 0) {
+        String first = drawCommand(gamma, "text");
+        String second = drawCommand(beta, "other");
+        command =
+            first.isEmpty() || second.isEmpty()
+                ? ""
+                : "pause; %s; %s; resume".formatted(first, second);
+      } else {
+        command = drawCommand(!hasColleague || random.nextBoolean() ? gamma : beta, "text");
+      }
       if (!command.isEmpty()) {
-        commands.add(
-            !hasColleague || random.nextBoolean()
-                ? command
-                : "beta " + command.replace("; ", "; beta "));
-        runCommands(commands.getLast());
+        commands.add(command);
+        runCommands(command);
       }
     }
+  }
+
+  /** Returns a command that is valid on {@code device}, or an empty one. */
+  private String drawCommand(SimulatedDevice device, String textPrefix) throws IOException {
+    Map<String, FileStat> entries = device.listEntries();
+    if (entries.isEmpty()) {
+      return "";
+    }
+    String text = textPrefix + commands.size();
+    List<String> paths = List.copyOf(entries.keySet());
+    Set<String> files = device.readAllTexts().keySet();
+    String source = pickElement(paths);
+    String parent =
+        pickElement(
+            Stream.concat(Stream.of(""), paths.stream().filter(path -> !files.contains(path)))
+                .toList());
+    String target = PathKeys.joinPath(parent, pickElement(NAMES));
+    boolean isRelated = PathKeys.isWithin(target, source) || PathKeys.isWithin(source, target);
+    String command =
+        switch (random.nextInt(7)) {
+          case 0 ->
+              paths.stream().filter(path -> !PathKeys.isWithin(path, source)).count() > 2
+                  ? "rm " + source
+                  : "";
+          case 1 -> "restrict " + source;
+          case 2 ->
+              files.contains(target) || !entries.containsKey(target)
+                  ? "write %s %s".formatted(target, text)
+                  : "";
+          case 3 -> entries.containsKey(target) ? "" : "write %s/a.dwg %s".formatted(target, text);
+          default ->
+              isRelated ? "" : createMove(source, target, entries.containsKey(target), files);
+        };
+    return command.isEmpty() || device.equals(gamma)
+        ? command
+        : "beta " + command.replace("; ", "; beta ");
   }
 
   private String createMove(String source, String target, boolean isTaken, Set<String> files) {

@@ -3,6 +3,7 @@ package no.flette.testkit.scenario;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -10,6 +11,8 @@ import java.util.Objects;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.stream.LongStream;
+import no.flette.core.PathKeys;
+import no.flette.device.history.HistoryApi;
 import no.flette.device.history.UndoStatus;
 import no.flette.platform.fs.FileStat;
 import no.flette.testkit.simulator.SimulatedDevice;
@@ -78,16 +81,29 @@ class UndoModelTest extends BaseHistoryScenarioTest {
     }
 
     UndoStatus preview = undoGamma(alpha, sinceMillis, true);
-    UndoStatus status = undoGamma(alpha, sinceMillis, false);
+    HistoryApi.Undo undo = startGammaUndo(alpha, sinceMillis);
+    boolean hasConcurrentWork = random.nextBoolean();
+    for (int count = 0; hasConcurrentWork && count < 3; count++) {
+      workConcurrently();
+    }
+    UndoStatus status = alpha.awaitResult(undo::awaitCompletion);
+    assertThat(status.error()).isNull();
 
     cluster.awaitSynced();
+    if (hasConcurrentWork && status.counts().skipped() > 0) {
+      commands.add("repeated after " + status);
+      status = undoGamma(alpha, sinceMillis, false);
+      cluster.awaitSynced();
+    }
     String description = String.join("; ", commands) + "\n" + status;
     Map<String, String> expected = new TreeMap<>();
     List<ModelFile> remaining = files.stream().filter(file -> file.text.undone != null).toList();
     remaining.forEach(file -> expected.put(file.getUndonePath(), file.text.undone));
     assertThat(beta.readAllTexts()).as("%s", description).isEqualTo(expected);
     assertThat(status.counts().skipped()).as("%s", description).isZero();
-    assertThat(preview.counts()).as("%s\n%s", description, preview).isEqualTo(status.counts());
+    if (!hasConcurrentWork) {
+      assertThat(preview.counts()).as("%s\n%s", description, preview).isEqualTo(status.counts());
+    }
     Map<String, FileStat> entries = beta.listEntries();
     for (ModelFile file : remaining) {
       assertThat(
@@ -99,6 +115,45 @@ class UndoModelTest extends BaseHistoryScenarioTest {
     assertEverywhere(expected);
   }
 
+  /**
+   * Lets {@code beta} make a change that commutes with the running undo: a new file, an edit of a
+   * file that is at most renamed back, or the rename of a directory that is not.
+   */
+  private void workConcurrently() throws IOException {
+    int delayMillis = random.nextInt(1 << random.nextInt(4, 13));
+    cluster.getWorld().runFor(Duration.ofMillis(delayMillis));
+    ModelFile file = files.get(random.nextInt(files.size()));
+    String path =
+        beta.readAllTexts().entrySet().stream()
+            .filter(entry -> entry.getValue().equals(file.text.present))
+            .map(Map.Entry::getKey)
+            .findFirst()
+            .orElse(null);
+    if (path == null || file.isFrozen) {
+      return;
+    }
+    String name = createName();
+    Property<String> directory = Objects.requireNonNull(file.directory.present);
+    boolean isUnmoved = directory.equals(file.directory.undone);
+    String command;
+    if (Objects.equals(file.text.present, file.text.undone) && random.nextBoolean()) {
+      command = "write %s %s".formatted(path, name);
+      file.text.setValue(name, false);
+    } else if (!isUnmoved) {
+      return;
+    } else if (Objects.equals(directory.present, directory.undone) && random.nextBoolean()) {
+      command = "mv %s %s".formatted(directory.present, name);
+      directory.setValue(name, false);
+    } else {
+      ModelFile created = addFile(directory, false);
+      command =
+          "write %s/%s %s"
+              .formatted(PathKeys.getParent(path), created.name.present, created.text.present);
+    }
+    commands.add("after %d ms beta %s".formatted(delayMillis, command));
+    runCommand("beta " + command);
+  }
+
   private void runAction(SimulatedDevice device) throws IOException {
     boolean isUndone = device.equals(gamma);
     Property<String> directory = directories.get(random.nextInt(directories.size()));
@@ -106,7 +161,8 @@ class UndoModelTest extends BaseHistoryScenarioTest {
         files.stream().filter(file -> file.text.present != null && !file.isFrozen).toList();
     int action = candidates.isEmpty() ? 0 : random.nextInt(10);
     if (action == 0) {
-      createFiles(device, directory, files.size() < 50 && random.nextInt(3) == 0 ? 60 : 1);
+      createFiles(
+          device, directory, files.size() < 50 && random.nextInt(3) == 0 ? drawImportSize() : 1);
       return;
     }
     ModelFile file = candidates.get(random.nextInt(candidates.size()));
@@ -141,6 +197,11 @@ class UndoModelTest extends BaseHistoryScenarioTest {
     }
   }
 
+  /** The undo changes 256 paths per page. */
+  private int drawImportSize() {
+    return random.nextInt(4) == 0 ? 300 : 60;
+  }
+
   private void changeConcurrently(ModelFile file, String text) throws IOException {
     String path = file.getPath();
     boolean isDelete = random.nextInt(3) == 0;
@@ -164,14 +225,19 @@ class UndoModelTest extends BaseHistoryScenarioTest {
       throws IOException {
     List<String> writes = new ArrayList<>();
     for (int index = 0; index < count; index++) {
-      ModelFile file = new ModelFile();
-      file.directory.setValue(directory, false);
-      file.name.setValue(createName() + ".dwg", false);
-      file.text.setValue(createName(), device.equals(gamma));
-      files.add(file);
+      ModelFile file = addFile(directory, device.equals(gamma));
       writes.add("write %s %s".formatted(file.getPath(), file.text.present));
     }
     runAs(device, String.join(device.equals(gamma) ? " && " : " && beta ", writes));
+  }
+
+  private ModelFile addFile(Property<String> directory, boolean isUndone) {
+    ModelFile file = new ModelFile();
+    file.directory.setValue(directory, false);
+    file.name.setValue(createName() + ".dwg", false);
+    file.text.setValue(createName(), isUndone);
+    files.add(file);
+    return file;
   }
 
   private void runAs(SimulatedDevice device, String command) throws IOException {
