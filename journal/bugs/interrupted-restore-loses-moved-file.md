@@ -14,6 +14,9 @@ A repeated `--remove-new` removes a remaining copy as a new path. An undo derive
 - A copy in the file's directory. The undo renames and removes directories, and a repetition no longer knows the path.
 - A copy of the deleted version. It counts as a colleague's restore of that version, so the repetition omitted the file.
 
+**Regression,** found by `RestoreModelTest`. The first copies had the name under which a version is restored beside a directory. That write was then "unchanged", and
+the copy was removed (`RestorePlanScenarioTest#movedFileSurvivesADirectory*`).
+
 **Cost.** One file of each cycle is published once more, without an upload, and other devices may download it. The command waits for that acknowledgement. Not measured.
 
 **Test.** `InterruptedRestoreScenarioTest`. `-Dinterrupted.stepInterval=1` tries every step.

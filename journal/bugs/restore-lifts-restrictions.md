@@ -8,6 +8,7 @@ The manual named the directories above a milestone.
 | A deleted or moved file returned without its later `chmod 600`. | The permissions were those of the version. | The node's last owner-only flag applies too. |
 | A directory that only its files imply lost mode 0700, also in milestones. | It has no version to carry the mode. | `PointInTime` gives it one. |
 | Above 150,000 paths a directory got the default mode, or lost its name to a file. | A moved file can be on an earlier page than its directory. | `PagedRestore` restores all directories in a first pass. |
+| Above 150,000 paths, a version of an owner-only conflict got the default mode (found by `RestoreModelTest`). | The restriction was that of a node on another page. | The first pass collects the paths of owner-only files. |
 | A deleted directory above a milestone's root got the default mode. | Neither the milestone nor the retained history has it. | It is created owner-only, with a warning. |
 
 A second model showed with `restore_lifts_later_restriction.py` that the first row missed milestones and changed extensions. Every milestone restore into a working copy now
@@ -19,4 +20,4 @@ source, as the SAVE of a rename does. `cp -p`, `chmod 600` and `rm` leave the sa
 
 **Cost.** A restore of more than 150,000 paths reads the history twice; not measured. No format change.
 
-**Tests.** `RestorePlanScenarioTest`: `#restoredEntryKeepsALaterRestriction`, `#newerPrivateCopy*`, `#impliedDirectory*`, `#expiredDirectoryAbove*`; `PagedRestoreTest`.
+**Tests.** `RestorePlanScenarioTest`: `#restoredEntryKeepsALaterRestriction`, `#newerPrivateCopy*`, `#conflictAcrossPages*`, `#impliedDirectory*`, `#expiredDirectoryAbove*`; `PagedRestoreTest`.

@@ -2,12 +2,14 @@ package no.flette.device.history;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import java.util.Arrays;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
+import java.util.stream.LongStream;
 import no.flette.core.Item;
 import no.flette.core.SmallLists;
 import no.flette.core.Version;
@@ -15,7 +17,8 @@ import no.flette.grid.history.PointInTime;
 
 /**
  * Restores a tree that is read in pages. The pages go by home path, so a moved file can precede its
- * directory. With several pages, a first pass therefore restores all directories.
+ * directory. With several pages, a first pass therefore restores all directories. It also finds the
+ * owner-only files, whose restriction applies to the other nodes of their conflicts.
  *
  * @param readPage reads the page that starts at a home path
  * @param mapPaths returns the versions of the last page that was read under the paths to write
@@ -31,7 +34,7 @@ record PagedRestore(
         .thenCompose(page ->
             page.nextPath() == null
                 ? run.restorePaths(mapPaths.apply(page.mergeImpliedVersions()))
-                : restoreDirectories(page, new TreeMap<>()).thenCompose(_ -> restoreFiles("")))
+                : restorePages(page))
         .thenCompose(_ -> run.checkNotEmpty(root, time));
   }
 
@@ -41,22 +44,47 @@ record PagedRestore(
         .thenCompose(page -> run.checkView(page.problems(), time).thenApply(_ -> page));
   }
 
+  private CompletableFuture<Void> restorePages(PointInTime.Page firstPage) {
+    LongStream.Builder restrictedHashes = LongStream.builder();
+    return restoreDirectories(firstPage, new TreeMap<>(), restrictedHashes)
+        .thenCompose(_ -> restoreFiles("", restrictedHashes.build().sorted().toArray()));
+  }
+
   private CompletableFuture<Void> restoreDirectories(
-      PointInTime.Page page, NavigableMap<String, List<Version>> directories) {
+      PointInTime.Page page,
+      NavigableMap<String, List<Version>> directories,
+      LongStream.Builder restrictedHashes) {
+    page.versionsByPath()
+        .forEach((path, versions) -> {
+          if (versions.stream()
+              .anyMatch(version ->
+                  version.item() instanceof Item.File file && file.permissions().isOwnerOnly())) {
+            restrictedHashes.add(NewPathRemover.hashPath(path));
+          }
+        });
     selectVersions(page, true)
         .forEach((path, versions) -> directories.merge(path, versions, SmallLists::concatLists));
     String nextPath = page.nextPath();
     return nextPath == null
         ? run.restorePaths(mapPaths.apply(directories))
-        : readCheckedPage(nextPath).thenCompose(next -> restoreDirectories(next, directories));
+        : readCheckedPage(nextPath)
+            .thenCompose(next -> restoreDirectories(next, directories, restrictedHashes));
   }
 
-  private CompletableFuture<Void> restoreFiles(String firstPath) {
+  private CompletableFuture<Void> restoreFiles(String firstPath, long[] restrictedHashes) {
     return readCheckedPage(firstPath)
         .thenCompose(page -> {
           String nextPath = page.nextPath();
-          return run.restorePaths(mapPaths.apply(selectVersions(page, false)))
-              .thenCompose(_ -> nextPath == null ? completedFuture(null) : restoreFiles(nextPath));
+          NavigableMap<String, List<Version>> files = selectVersions(page, false);
+          files.replaceAll((path, versions) ->
+              Arrays.binarySearch(restrictedHashes, NewPathRemover.hashPath(path)) < 0
+                  ? versions
+                  : SmallLists.mapList(versions, RestoreGuard::restrictVersion));
+          return run.restorePaths(mapPaths.apply(files))
+              .thenCompose(_ ->
+                  nextPath == null
+                      ? completedFuture(null)
+                      : restoreFiles(nextPath, restrictedHashes));
         });
   }
 

@@ -128,9 +128,11 @@ final class WorkingCopyDestination implements Destination {
     String directory = PathKeys.getParent(formerPath);
     // A restored directory is absent only on demand, or if it was skipped.
     boolean hasDirectory = directory.isEmpty() || getEntry(directory).isLocalDirectory();
+    // Without the prefix, it could be the path to which the version is restored beside a directory.
+    String name = "restore-" + PathKeys.getName(formerPath);
     String copyPath =
         CopyNames.getConflictPath(
-            hasDirectory ? formerPath : PathKeys.getName(formerPath), displaced.version());
+            PathKeys.joinPath(hasDirectory ? directory : "", name), displaced.version());
     return copies
         .createCopy(
             copyPath,

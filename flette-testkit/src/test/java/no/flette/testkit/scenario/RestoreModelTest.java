@@ -108,7 +108,8 @@ class RestoreModelTest extends BaseMilestoneScenarioTest {
       boolean isRestored =
           former != null
               && present != null
-              && Objects.equals(recorded.get(path), actual.get(path))
+              && (Objects.equals(recorded.get(path), actual.get(path))
+                  || listConflictTexts(recorded, path).equals(listConflictTexts(actual, path)))
               && (present.permissions().isOwnerOnly() || !former.permissions().isOwnerOnly());
       boolean isNamed = skipped.contains(path) || (!skipped.isEmpty() && CopyNames.hasMarker(path));
       boolean isConcurrent =
@@ -244,6 +245,16 @@ class RestoreModelTest extends BaseMilestoneScenarioTest {
         alpha,
         Map.of("a.dwg", "a", "b.dwg", "b", "D/a.dwg", "da", "D/b.dwg", "db", "E/a.dwg", "ea"));
     runActions(6, true);
+  }
+
+  /** Returns the text of {@code path} and of its copies. Any of them may get the plain name. */
+  private static List<String> listConflictTexts(Map<String, String> texts, String path) {
+    return texts.entrySet().stream()
+        .filter(
+            entry -> CopyNames.removeMarker(entry.getKey()).equals(CopyNames.removeMarker(path)))
+        .map(Map.Entry::getValue)
+        .sorted()
+        .toList();
   }
 
   private static List<String> listSkippedPaths(RestoreStatus status) {

@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import no.flette.device.history.FolderHistory;
 import no.flette.device.history.HistoryApi;
 import no.flette.device.history.HistoryApi.RestoreStatus;
 import no.flette.platform.fs.FileStat;
@@ -55,6 +56,32 @@ class RestorePlanScenarioTest extends BaseMilestoneScenarioTest {
     runFor(40);
     assertThat(restorePath(alpha, "", time).skipped()).isEmpty();
     assertEverywhere(FILES);
+  }
+
+  @Test
+  void movedFileSurvivesADirectoryThatKeepsItsFormerPath() throws IOException {
+    HistoryApi.Source time = markFormerTree();
+    runCommands("rm A/b.dwg; mv A/a.dwg A/b.dwg; write A/a.dwg/n.dwg new");
+    alpha.writeText("A/a.dwg/n.dwl", "lock");
+
+    restorePath(alpha, "", time);
+
+    cluster.awaitSynced();
+    assertThat(beta.readAllTexts().values()).containsExactlyInAnyOrder("a", "b", "c", "d", "new");
+  }
+
+  @Test
+  void conflictAcrossPagesKeepsItsRestriction() throws IOException {
+    runCommands("write a a; write z z; restrict z; pause; mv a c; beta mv z c; resume");
+    HistoryApi.Source time = markTime();
+    ((FolderHistory) getHistory(alpha)).setMaxPagePathCount(1);
+
+    restoreToOutput(alpha, "", time, "tree");
+
+    Map<String, FileStat> entries = alpha.getNode().getDisk(OUTPUT_DISK).listRecursively();
+    assertThat(entries.keySet().stream().filter(path -> path.startsWith("tree/")))
+        .hasSize(2)
+        .allSatisfy(path -> assertOwnerOnly(entries, path));
   }
 
   @ParameterizedTest
