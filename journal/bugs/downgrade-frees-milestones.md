@@ -14,4 +14,4 @@ milestones before the first new record, so that index is rebuilt instead of migr
 **Cost.** A server cannot return to any earlier release once it has written a record. The attempt discards its index, and with it its assignments
 until a peer supplies them. A server that never ran this release is not protected.
 
-**Tests.** `ShareStoreTest.indexThatAnOlderReleaseBeganToRebuildIsRebuilt`; the script, which needs the older release.
+**Tests.** `ShareStoreTest.indexThatAnOlderReleaseBeganToRebuildIsRebuilt`, `ServerIndexFixtureTest.serverWithMilestonesStartsOneVolumeThatOlderReleasesRefuse`; the script, which needs the older release.
