@@ -45,9 +45,12 @@ class RedundancyReportTest {
   private MovingGrid moving;
   private TestGrid grid;
 
+  /** The listed seeds have failed: the last on 0b4be7ca, and the others on 045537e3. */
   static LongStream listSeeds() {
-    return LongStream.iterate(Long.getLong("flette.firstSeed", 1), seed -> seed + 1)
-        .limit(Long.getLong("flette.seeds", 3));
+    return LongStream.concat(
+        LongStream.iterate(Long.getLong("flette.firstSeed", 1), seed -> seed + 1)
+            .limit(Long.getLong("flette.seeds", 3)),
+        LongStream.of(9, 17, 21, 30, 39, 900_055));
   }
 
   @ParameterizedTest
@@ -148,6 +151,24 @@ class RedundancyReportTest {
         .isEqualTo(GridStatus.State.DRAINING);
     grid.runForSeconds(60);
     assertThat(grid.readStatus().servers().get(number).state()).isEqualTo(GridStatus.State.DRAINED);
+  }
+
+  @Test
+  void substituteThatHasJustGotSpaceCountsAsIncomplete() throws IOException {
+    startGrid(1, 11);
+    moving.writeSegment(MovingGrid.SHARE_BYTES, SITE);
+    moving.setCapacity(10, 0);
+    assertThat(grid.readStatus().servers().get(10).state()).isEqualTo(GridStatus.State.FULL);
+    grid.runForSeconds(2);
+    removeServers(List.of(0));
+    grid.runForSeconds(30);
+    checkStatus();
+
+    moving.setCapacity(10, 100L * MovingGrid.SHARE_BYTES);
+
+    checkStatus();
+    grid.runForSeconds(30);
+    assertThat(grid.readStatus().minShareCount()).isEqualTo(10);
   }
 
   private void startGrid(long seed, int serverCount) throws IOException {

@@ -38,7 +38,9 @@ public final class SpaceMonitor {
     recordUsableBytes(fileSystem.getUsableBytes());
   }
 
-  /** Runs {@code newListener} now, when the disk becomes full, and after each poll. */
+  /**
+   * Runs {@code newListener} now, when the disk becomes or stops being full, and after each poll.
+   */
   public void startMonitoring(Runnable newListener) {
     listener = newListener;
     listener.run();
@@ -71,9 +73,14 @@ public final class SpaceMonitor {
     return scheduler
         .offloadWork(Lane.BULK, fileSystem::getUsableBytes)
         .thenApply(usableBytes -> {
+          boolean wasFull = isFull();
           resumeBytes = usableBytes < resumeBytes ? resumeBytes : 0;
           refusedBytes = usableBytes < refusedBytes ? refusedBytes : 0;
           recordUsableBytes(usableBytes);
+          if (wasFull && !isFull()) {
+            // A status must not show free space before the repairs that were postponed for it.
+            listener.run();
+          }
           return usableBytes;
         });
   }
