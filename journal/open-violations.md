@@ -55,13 +55,13 @@ These are open, beside the Open rows of [the items](#items). The fixed ones have
 | Wrong | A nested directory without a fetched file leaves its absent files behind | None |
 | Hang | [A busy writer takes the home's reserve](bugs/busy-writer-takes-home-reserve.md) | `busy_writer_takes_home_reserve.py` |
 | Hang | Collection waits for a writer | `collection_waits_for_writer.py` |
-| Hang | A milestone with lost pages stops the collection | None |
+| Hang | [A milestone with lost pages stops the collection](bugs/lost-milestone-pages-stop-collection.md) | `MilestoneScenarioTest#lostPagesStop*` |
 
 Leads, by reading unless a seed is named:
 
 - `ForgottenOperations` drops evidence beyond 200,000 paths.
 - A rename that a full queue postpones at a start may hold the first scan, and so all installs.
-- A writer waives the site rule after 10 s. 1,000 milestones make `archive-folder` fail after it has closed the folder.
+- A writer waives the site rule after 10 s.
 - In the mount: a kill between libfuse's two renames deletes an open target, and a wait through the API flushes no mapping.
 - An upgrade from ccf68664 without `state/` gave another tree in 6 of 16 random folders, each case once.
 - Not reproduced in 5 simulated variants: [a working copy beside a newer index loses its queued renames and deletes](recovery-journal.md).

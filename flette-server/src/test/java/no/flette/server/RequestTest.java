@@ -204,6 +204,18 @@ class RequestTest {
   }
 
   @Test
+  void limitOfMilestonesExemptsAnArchive() throws IOException {
+    grid.crashServers(TestGrid.listRange(1, 11));
+    for (int index = 0; index < 1000; index++) {
+      putMilestoneDraft(index, /* isArchive= */ false);
+    }
+
+    assertThatThrownBy(() -> putMilestoneDraft(1000, /* isArchive= */ false))
+        .hasMessageContaining("limit of 1000 milestones");
+    putMilestoneDraft(1000, /* isArchive= */ true);
+  }
+
+  @Test
   void fullDiskRefusesWritesAndServesReads() throws IOException {
     grid.storeSegment(segment, List.of(0));
     TestSegment next = grid.createSegment(50_000, FIRST_TEN);
@@ -278,5 +290,13 @@ class RequestTest {
     assertThatThrownBy(() -> device.callServer(0, request))
         .isInstanceOfSatisfying(
             RemoteException.class, refusal -> assertThat(refusal.getCode()).isEqualTo(expected));
+  }
+
+  private void putMilestoneDraft(int index, boolean isArchive) throws IOException {
+    grid.writer.callServer(
+        0,
+        Request.newBuilder()
+            .setFolderId(grid.folderId.value())
+            .setPutCheckpoint(grid.createMilestoneDraft(index, isArchive)));
   }
 }

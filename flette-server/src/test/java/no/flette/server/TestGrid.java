@@ -2,6 +2,7 @@ package no.flette.server;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -15,7 +16,10 @@ import java.util.function.BooleanSupplier;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 import no.flette.core.DotSet;
+import no.flette.core.Hash;
+import no.flette.core.ServerSet;
 import no.flette.grid.FolderId;
+import no.flette.grid.format.ParsedCheckpoint;
 import no.flette.grid.format.WireTypes;
 import no.flette.grid.inspect.GridInspector;
 import no.flette.grid.inspect.GridStatus;
@@ -26,12 +30,15 @@ import no.flette.grid.proto.CheckpointStatus;
 import no.flette.grid.proto.FeedCredit;
 import no.flette.grid.proto.ListCheckpoints;
 import no.flette.grid.proto.Notification;
+import no.flette.grid.proto.PutCheckpoint;
 import no.flette.grid.proto.Request;
 import no.flette.grid.proto.Response;
 import no.flette.grid.proto.Subscribe;
 import no.flette.grid.rpc.RpcChannel;
 import no.flette.grid.rpc.ServerLink;
 import no.flette.grid.trust.Administrator;
+import no.flette.grid.trust.Checkpoints;
+import no.flette.grid.trust.FolderPermissions;
 import no.flette.grid.trust.Identity;
 import no.flette.grid.trust.Membership;
 import no.flette.grid.trust.MembershipEdit;
@@ -282,6 +289,27 @@ final class TestGrid {
   TestCheckpoint createCheckpoint(List<TestSegment> live, List<TestSegment> dead)
       throws IOException {
     return createCheckpoint(live, TestSegment.collectDots(dead));
+  }
+
+  /** Returns the draft of a milestone without pages. {@code index} makes it distinct. */
+  PutCheckpoint createMilestoneDraft(int index, boolean isArchive) throws IOException {
+    FolderPermissions permissions =
+        new FolderPermissions(
+            writer.identity, isArchive ? administrator : null, writer.membership, folderId);
+    ByteString header = ParsedCheckpoint.encodeHeader(DotSet.EMPTY, List.of(), List.of());
+    Checkpoints.Draft draft =
+        new Checkpoints.Draft(
+            folderId,
+            permissions.getDeviceName(),
+            index,
+            Hash.computeHash(header.toByteArray()),
+            0,
+            new ServerSet(FIRST_TEN),
+            /* isVerified= */ false);
+    return PutCheckpoint.newBuilder()
+        .setCheckpoint(permissions.signMilestone(draft, Duration.ofDays(1)).signed())
+        .setHeader(header)
+        .build();
   }
 
   TestCheckpoint createCheckpoint(List<TestSegment> live, DotSet deadDots) throws IOException {

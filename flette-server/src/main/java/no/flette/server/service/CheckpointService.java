@@ -121,15 +121,19 @@ final class CheckpointService {
     }
   }
 
-  /** The limit applies to drafts, so that a refusal pins nothing, and with slack to the others. */
+  /**
+   * The limit applies to drafts, so that a refusal pins nothing, and with slack to the others. It
+   * exempts the administrator, whose archive follows the closing of the folder.
+   */
   private void checkNewMilestone(SignedCheckpoint milestone) throws RemoteException {
     try {
       Checkpoints.verifyMilestone(milestone, context.membership().getMembership());
     } catch (IOException e) {
       throw new RemoteException(Failure.Code.FORBIDDEN, String.valueOf(e.getMessage()));
     }
-    if (checkpoints.getMilestones().listMilestones(milestone.folder()).size()
-        >= (milestone.isVerified() ? 2 : 1) * MAX_MILESTONE_COUNT) {
+    if (!milestone.device().equals(Checkpoints.ADMINISTRATOR_NAME)
+        && checkpoints.getMilestones().listMilestones(milestone.folder()).size()
+            >= (milestone.isVerified() ? 2 : 1) * MAX_MILESTONE_COUNT) {
       throw new RemoteException(
           Failure.Code.UNAVAILABLE,
           "the folder has reached the limit of %d milestones".formatted(MAX_MILESTONE_COUNT));

@@ -1,11 +1,14 @@
 package no.flette.testkit.scenario;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -32,6 +35,7 @@ import no.flette.grid.trust.Identity;
 import no.flette.server.config.ServerConfig;
 import no.flette.simulation.DelayRange;
 import no.flette.simulation.SimulatedNode;
+import no.flette.testkit.ExpectedFailure;
 import no.flette.testkit.simulator.SimulatedCluster;
 import no.flette.testkit.simulator.SimulatedServer;
 import org.junit.jupiter.api.Test;
@@ -294,6 +298,68 @@ class MilestoneScenarioTest extends BaseMilestoneScenarioTest {
         .hasMessageContaining("has changes that its archive");
   }
 
+  @Test
+  @ExpectedFailure(messagePart = "share bytes after the retention")
+  void lostPagesStopNoCollection() throws IOException {
+    loseMilestonePages();
+
+    assertThat(sumShareBytes()).as("share bytes after the retention").isLessThan(FILE_BYTES / 100);
+  }
+
+  @Test
+  void lostPagesAreReportedAndTheirReleaseResumesTheCollection() throws IOException {
+    Hash id = loseMilestonePages();
+    assertThat(verifyGrid().problems().toString()).contains("milestone");
+
+    changeMembership(edit -> edit.setMilestoneRelease(getFolderId(), id, 1));
+    runFor(5);
+    shiftClocks(cluster.getServers(), Duration.ofDays(1));
+    runFor(2 * COLLECTION_SECONDS);
+
+    assertFreed();
+  }
+
+  /** Rebuilds every server's index without the pages, and then saves and deletes a file. */
+  private Hash loseMilestonePages() throws IOException {
+    writeAndSync(alpha, "note", "note");
+    runFor(COLLECTION_SECONDS);
+    List<ByteString> shares = new ArrayList<>();
+    cluster
+        .getWorld()
+        .getNetwork()
+        .addFrameObserver((_, _, _, message) ->
+            ((Frame) message)
+                .getRequest()
+                .getPutShares()
+                .getSharesList()
+                .forEach(share -> shares.add(share.getData())));
+    createMilestone(beta, "", "permit", YEAR);
+    runFor(10);
+    Hash id = findMilestoneId();
+    for (SimulatedServer server : cluster.getServers()) {
+      server.getNode().wipeStores();
+      for (String path : server.getDisk().listRecursively().keySet()) {
+        if (path.endsWith(".volume")) {
+          String bytes = new String(server.getDisk().readFile(path), ISO_8859_1);
+          for (ByteString share : shares) {
+            bytes = bytes.replace(share.toString(ISO_8859_1), "x".repeat(share.size()));
+          }
+          server.getDisk().writeFile(path, bytes.getBytes(ISO_8859_1));
+        }
+      }
+    }
+    cluster.startServers();
+    saveFile();
+    deleteAndCollect();
+    return id;
+  }
+
+  private Hash findMilestoneId() throws IOException {
+    return beta.awaitResult(() -> getMilestones(beta).getMilestones().findMilestone("", "permit"))
+        .signed()
+        .id();
+  }
+
   /** Returns the administrator's client. */
   private GridClient archiveFolder(String name, Predicate<DotSet> isIncluded) throws IOException {
     changeMembership(edit -> {
@@ -375,10 +441,7 @@ class MilestoneScenarioTest extends BaseMilestoneScenarioTest {
   }
 
   private void setRelease(long timeMillis) throws IOException {
-    Hash id =
-        beta.awaitResult(() -> getMilestones(beta).getMilestones().findMilestone("", "permit"))
-            .signed()
-            .id();
+    Hash id = findMilestoneId();
     changeMembership(edit -> edit.setMilestoneRelease(getFolderId(), id, timeMillis));
     runFor(5);
   }
