@@ -45,12 +45,12 @@ class RedundancyReportTest {
   private MovingGrid moving;
   private TestGrid grid;
 
-  /** The listed seeds have failed: the last on 0b4be7ca, and the others on 045537e3. */
+  /** The listed seeds have failed: the last two on 0b4be7ca, and the others on 045537e3. */
   static LongStream listSeeds() {
     return LongStream.concat(
         LongStream.iterate(Long.getLong("flette.firstSeed", 1), seed -> seed + 1)
             .limit(Long.getLong("flette.seeds", 3)),
-        LongStream.of(9, 17, 21, 30, 39, 900_055));
+        LongStream.of(9, 17, 21, 30, 39, 900_055, 910_136));
   }
 
   @ParameterizedTest

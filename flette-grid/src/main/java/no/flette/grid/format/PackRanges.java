@@ -63,6 +63,23 @@ public final class PackRanges {
     return result;
   }
 
+  /** Returns those of {@code ranges} that have no byte of {@code excluded}, in {@link #ORDER}. */
+  public static List<PackRange> selectDisjointRanges(
+      Collection<PackRange> ranges, Collection<PackRange> excluded) {
+    List<PackRange> cuts = coalesceRanges(excluded);
+    List<PackRange> result = new ArrayList<>();
+    int first = 0;
+    for (PackRange range : ranges.stream().sorted(ORDER).toList()) {
+      while (first < cuts.size() && isBefore(cuts.get(first), range)) {
+        first++;
+      }
+      if (first == cuts.size() || isBefore(range, cuts.get(first))) {
+        result.add(range);
+      }
+    }
+    return result;
+  }
+
   /**
    * Returns {@code ranges}, in order, as batches of at most {@code maxBytes} bytes and {@code
    * maxCount} ranges. Only a range that is longer than {@code maxBytes} is split.

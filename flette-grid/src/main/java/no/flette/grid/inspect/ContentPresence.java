@@ -39,6 +39,17 @@ final class ContentPresence {
         ranges, answers.stream().map(answer -> listHeldRanges(ranges, answer)).toList(), minCount);
   }
 
+  /** The same, but an answer counts only for whole ranges: a reader cannot use half of a share. */
+  static List<PackRange> findRareWholeRanges(
+      List<PackRange> ranges, List<InspectionLinks.Answer> answers, int minCount) {
+    return PackRanges.findRareRanges(
+        ranges,
+        answers.stream()
+            .map(answer -> PackRanges.selectDisjointRanges(ranges, parseMissingRanges(answer)))
+            .toList(),
+        minCount);
+  }
+
   /** Returns all of {@code ranges} if {@code answer} is a failure. */
   static List<PackRange> listHeldRanges(List<PackRange> ranges, InspectionLinks.Answer answer) {
     return PackRanges.subtractRanges(ranges, parseMissingRanges(answer));

@@ -269,8 +269,8 @@ final class DrainCheck {
                         folderId,
                         requirement.minCount() == 0
                             ? List.of()
-                            : ContentPresence.findRareRanges(
-                                coalesced,
+                            : ContentPresence.findRareWholeRanges(
+                                ranges,
                                 selectAnswers(answers, requirement),
                                 requirement.minCount()),
                         requirement.bound().stream().filter(candidates::contains).toList(),
