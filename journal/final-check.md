@@ -56,7 +56,7 @@ resolutions were refused, because the recorder named a file outside the folder. 
 |---|---|---|
 | 2: a file has its name from before a rename. | The renamer had deleted it afterwards, which removes the rename. A concurrent edit survived where its author had saved it. | The checker's error. The manual lacked this outcome, and has it now. |
 | 3, 4: `changes` lists former names, and calls surviving files deleted. | Reproduced without faults. | The product's: V4, fixed |
-| 4: an overwritten version returns for 40 s. | With the daemon stopped, its author saved three times and deleted a conflict copy. The daemon published the choice first, which kept the version against a colleague's delete of its successor. Nothing on the disk has to show that order. | The checker's. It now accepts that for saves and a choice during a stop. |
+| 4: an overwritten version returns for 40 s. | With the daemon stopped, its author saved three times and deleted a conflict copy. The daemon published the choice first, which kept the version against a colleague's delete of its successor. Nothing on the disk has to show that order. | The product's. It is gone: `ChoiceAfterSaveScenarioTest` has the history, and the checker rejects it. |
 | 4: a deleted conflict copy stays. | The user deleted it while the main file still had the same version, between the two steps of an install. | The checker's. Such a delete is no longer binding. |
 | 4: a directory's rename is undone. | A wiped device was joining. The script needs a directory that was created for a new save. | The product's: V1, fixed |
 | 4, 5: a file stays read-only after its claim. | A protected file was saved just after its directory's rename. | The product's: V2, fixed |

@@ -30,7 +30,7 @@ class Checker:
                 self.replacers[version].append(action)
             unfetched = [version for version, save in self.saves.items() if version.startswith("m") and save["start"] < action["acknowledged"]
                          ] if action.get("keeps_all") else []
-            for version in action.get("kept", []) + unfetched + self.list_overwritten_versions(action):
+            for version in action.get("kept", []) + unfetched:
                 self.keepers[version].append(action)
             if action.get("is_resolution"):
                 self.resolutions[get_document(action["version"])].append(action)
@@ -43,18 +43,6 @@ class Checker:
                 if event["kind"] in ("acknowledged", "wipe"):
                     return event["end"] if event["kind"] == "acknowledged" else math.inf
         return math.inf
-
-    def list_overwritten_versions(self, choice):
-        """A stopped daemon cannot order a choice and its user's saves, so the choice may keep their predecessor."""
-        is_stopped = lambda action: any(
-            fault["fault"] in ("kill", "stop", "lose_index") and action["device"] in fault["nodes"] and fault["start"] < action["end"] < fault["end"]
-            for fault in self.by_kind["fault"])
-        versions, pending = [], list(choice.get("kept", [])) if choice["kind"] == "delete" and is_stopped(choice) else []
-        while pending:
-            save = self.saves.get(pending.pop())
-            if save and save["device"] == choice["device"] and is_stopped(save):
-                versions, pending = versions + save["replaced"], pending + save["replaced"]
-        return versions
 
     def list_successors(self, version):
         actions, pending = [], [version]

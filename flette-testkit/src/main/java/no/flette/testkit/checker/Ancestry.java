@@ -169,6 +169,22 @@ final class Ancestry {
     return choices.isEmpty() || isDeletedLater(version.key.contentId()) ? choices : List.of();
   }
 
+  /**
+   * Returns whether a choice has kept {@code ancestor} against a delete, and a choice or a rename
+   * has kept {@code descendant} or a version between them. Any other successor hides it.
+   */
+  boolean areBothKept(Version ancestor, Version descendant) {
+    return !listChoicesAgainstDelete(ancestor).isEmpty()
+        && listVersions(descendant.key.file()).stream()
+            .filter(middle -> middle.equals(descendant) || isAncestor(middle, descendant))
+            .filter(middle -> isAncestor(ancestor, middle))
+            .anyMatch(middle ->
+                !listChoicesAgainstDelete(middle).isEmpty()
+                    || (isDeletedLater(middle.key.contentId())
+                        && (listAliases(middle).size() > 1
+                            || !listRepeatedWriters(middle).isEmpty())));
+  }
+
   /** Returns the renames that can keep {@code version} at its path against a delete. */
   List<Operation> listOwnerRenamesAgainstDelete(Version version) {
     String name = PathKeys.getName(version.key.file());

@@ -182,7 +182,9 @@ final class Checker {
           conflictingVersions.addAll(versions);
           for (Version first : versions) {
             for (Version second : versions) {
-              if (checkedPairs.add(List.of(first, second)) && ancestry.isAncestor(first, second)) {
+              if (checkedPairs.add(List.of(first, second))
+                  && ancestry.isAncestor(first, second)
+                  && !ancestry.areBothKept(first, second)) {
                 report.addViolation(
                     Promise.P2,
                     "%s flags at %s a conflict of %s with its descendant %s"
@@ -208,9 +210,7 @@ final class Checker {
                   version.writers.stream()
                       .anyMatch(writer -> writer.device().equals(listed.device())))
               .toList();
-      if (matches.size() == 1
-          && ancestry.listRepeatedWriters(matches.getFirst()).isEmpty()
-          && ancestry.listChoicesAgainstDelete(matches.getFirst()).isEmpty()) {
+      if (matches.size() == 1 && ancestry.listRepeatedWriters(matches.getFirst()).isEmpty()) {
         identified.add(matches.getFirst());
       }
     }

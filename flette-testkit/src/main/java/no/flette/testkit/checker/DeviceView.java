@@ -136,12 +136,16 @@ final class DeviceView {
     return scans.get(Math.min(index, scans.size() - 1)).timeMillis();
   }
 
-  /** Removing one version of a conflict is a choice, which keeps each of the others. */
+  /**
+   * Removing one version of a conflict is a choice, which keeps the others that are on the disk.
+   */
   private void addPossibleWrites(Operation operation) {
     int firstIndex =
         NodeHistory.findFirst(scans, scan -> scan.timeMillis() >= operation.getStartMillis());
     int lastIndex =
         NodeHistory.findFirst(scans, scan -> scan.startMillis() >= operation.acknowledgedMillis());
+    int nextIndex =
+        NodeHistory.findFirst(scans, scan -> scan.startMillis() >= operation.endMillis());
     for (FileContent displaced : operation.displaced()) {
       boolean isCopy = FileNames.isCopy(displaced.file());
       if (operation.getKind() == OperationKind.RENAME && !isCopy) {
@@ -157,7 +161,7 @@ final class DeviceView {
       ancestry.listVersions(FileNames.getOriginalPath(displaced.file())).stream()
           .flatMap(version -> ancestry.listAliases(version).stream())
           .distinct()
-          .filter(version -> isShownAsCopy(version, firstIndex - 1, lastIndex))
+          .filter(version -> isShownAsCopy(version, firstIndex - 1, nextIndex))
           .filter(version ->
               operation.displaced().stream()
                   .noneMatch(file -> file.contentId().equals(version.key.contentId())))

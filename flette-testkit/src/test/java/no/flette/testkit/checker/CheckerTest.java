@@ -617,18 +617,44 @@ class CheckerTest {
   }
 
   @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void acceptsAFlagOnAChosenAncestorOnlyAfterADelete(boolean isDeleted) {
+  @CsvSource({"false,false", "false,true", "true,false", "true,true"})
+  void acceptsAFlagOnAChosenAncestorOnlyIfItsSuccessorIsKeptAgainstADeleteToo(
+      boolean isDeleted, boolean isSuccessorChosen) {
     saveFile(SECOND, "v2", "v1");
     saveFile(FIRST, "rival");
     scanFiles(FIRST, Map.of(PATH, "rival", COPY, "v1"));
     runOperation(FIRST, OperationKind.DELETE, "choice", "rival");
+    if (isSuccessorChosen) {
+      scanFiles(READER, Map.of(PATH, "rival", COPY, "v2"));
+      runOperation(READER, OperationKind.DELETE, "second choice", "rival");
+    }
     if (isDeleted) {
       runOperation(SECOND, OperationKind.DELETE, "delete", "v2");
     }
     addEvent(FIRST, new Event.ConflictsListed(advanceTime(), List.of(createConflict("v1", "v2"))));
 
-    assertThat(listViolations().contains(Promise.P2)).isEqualTo(!isDeleted);
+    assertThat(listViolations().contains(Promise.P2)).isEqualTo(!(isDeleted && isSuccessorChosen));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void acceptsAChoiceOfACopyOnlyIfItWasOnTheDiskAtTheDelete(boolean isShown) {
+    saveFile(SECOND, "v2");
+    scanFiles(SECOND, isShown ? Map.of(PATH, "v2", COPY, "v1") : Map.of(PATH, "v2"));
+    addEvent(
+        SECOND,
+        new Event.OperationStarted(advanceTime(), "delete", OperationKind.DELETE, PATH, "", 0));
+    addEvent(
+        SECOND,
+        new Event.OperationEnded(
+            advanceTime(), "delete", List.of(), List.of(new FileContent(PATH, "v2"))));
+    scanFiles(SECOND, Map.of());
+    scanFiles(SECOND, Map.of(COPY, "v1"));
+    addEvent(SECOND, new Event.Acknowledged(advanceTime(), advanceTime()));
+    Event.Publication publication = new Event.Publication(SECOND, PATH, false, sizesById.get("v1"));
+    addEvent(READER, new Event.PublicationsListed(advanceTime(), List.of(publication)));
+
+    assertThat(finishWith(Map.of(PATH, "v1")).contains(Promise.USER_ACTION)).isEqualTo(!isShown);
   }
 
   @Test
