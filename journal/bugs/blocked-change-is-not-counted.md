@@ -4,6 +4,10 @@
 
 **Cause.** The change counter rises when content is copied or an operation starts its upload. A new directory or link in a blocked queue, as without write access, does neither.
 
-**Fix.** The timer that syncs such a queue also counts a change. An image that is restored before that timer fires still passes.
+**Fix.** `CaptureReader` counts a delete, a `chmod`, or a new directory or link before its capture. The timer that syncs a blocked queue counts the operations of commands.
 
-**Test.** `ChangeDuringRebuildScenarioTest#imageFrom*`.
+**Failed attempt.** The timer alone left 250 ms in which a crash and the restore of an image still published the old version.
+
+**Cost.** One sync of the counter for each batch of reads that has such a change; not measured.
+
+**Test.** `ChangeDuringRebuildScenarioTest#imageFrom*` and `#imageThatIsRestoredRightAfter*`.

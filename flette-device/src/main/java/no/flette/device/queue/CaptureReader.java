@@ -91,6 +91,7 @@ public final class CaptureReader {
       }
     }
     reader.syncHashedFiles(requests, captures);
+    reader.countChanges(requests, captures);
     workingCopy.verifyRoot();
     return captures;
   }
@@ -138,6 +139,37 @@ public final class CaptureReader {
         captures.set(position, new DiskState.Unreadable(Errors.describeError(e), true));
       }
     }
+  }
+
+  /**
+   * New bytes are counted when they are uploaded or spooled. Any other change is counted here, or
+   * an earlier image of the working copy would fit the index that has captured it.
+   */
+  private void countChanges(List<Request> requests, List<DiskState> captures) {
+    if (IntStream.range(0, requests.size())
+        .anyMatch(
+            position -> isContentlessChange(requests.get(position), captures.get(position)))) {
+      try {
+        workingCopy.syncChanges(List.of());
+      } catch (IOException _) {
+        // A delete must work on a failing disk too. The queue's timer repeats the count.
+      }
+    }
+  }
+
+  private static boolean isContentlessChange(Request request, DiskState state) {
+    LocalFile local = request.local();
+    if (!(state instanceof DiskState.Present present)) {
+      return state instanceof DiskState.Absent && local != null && local.isRemoved();
+    }
+    FileStat stat = present.stat();
+    if (local == null || request.needsHash()) {
+      return !request.needsHash() && stat.type() == FileStat.Type.SYMLINK;
+    }
+    return local.snapshot().hash().equals(present.hash())
+        ? !local.snapshot().stat().permissions().matchesRecorded(stat.permissions())
+            || (local.isUnpublished() && stat.type() != FileStat.Type.FILE)
+        : stat.type() != FileStat.Type.FILE;
   }
 
   private DiskState readCapture(Request request) throws IOException {

@@ -88,6 +88,35 @@ class ChangeDuringRebuildScenarioTest extends BaseSpoolScenarioTest {
     assertThat(containsText(alpha, "second")).isTrue();
   }
 
+  /** The delays span the capture of each change, and the timer that syncs the queue. */
+  @ParameterizedTest
+  @ValueSource(strings = {"rm plan && link plan", "rm plan", "restrict plan"})
+  void imageThatIsRestoredRightAfterABlockedChangeUndoesNothing(String commands)
+      throws IOException {
+    for (int delayMillis : List.of(100, 200, 1100, 1200)) {
+      startDefaultCluster();
+      writeAndSync(alpha, "plan", "first");
+      runFor(SETTLE_SECONDS);
+      changeMembership(edit -> edit.grantAccess(gamma.getDeviceName(), getFolderId(), false));
+      runFor(SETTLE_SECONDS);
+      SimulatedDisk.Snapshot image = gamma.getDisk().takeSnapshot();
+      for (String command : commands.split(" && ", -1)) {
+        runCommand(command);
+      }
+      cluster.getWorld().runFor(Duration.ofMillis(delayMillis));
+      gamma.getNode().crashNode();
+      gamma.getDisk().restoreSnapshot(image);
+      alpha.writeText("plan", "second");
+      gamma.startProcess();
+      changeMembership(edit -> edit.grantAccess(gamma.getDeviceName(), getFolderId(), true));
+
+      syncAfterDelay();
+      assertThat(alpha.readAllTexts().values())
+          .as("files after a crash at %d ms", delayMillis)
+          .containsExactly("second");
+    }
+  }
+
   @Test
   void offlineDeleteIsPublished() throws IOException {
     writeFiles(alpha, Map.of("D/a.txt", "a", "D/b.txt", "b"));
