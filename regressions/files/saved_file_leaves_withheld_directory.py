@@ -9,7 +9,7 @@ Steps: the rule `Payroll*` covers `Payroll/`. A colleague deletes .fletteignore,
   save: an application saves Payroll/march.ods through a temporary file.
   link: Payroll/march.ods has a second name outside the folder, as after `cp -al`.
 The user then runs `mv Payroll/march.ods "Payroll march.ods"`, a name that the lost rule covers too.
-Expected: nothing is published. Got: the file arrives on the colleague's device.
+Expected: nothing is published. With `link`, a synced file that has a second name in Payroll/ can still be renamed.
 """
 from harness import *
 
@@ -38,6 +38,14 @@ def move_withheld_file(cluster, owner, colleague):
     time.sleep(3)
     cluster.wait_for_sync()
     check_equal("files on the colleague's device", read_tree(colleague.root), {})
+    if uses_link:
+        write_file(owner.root / "plan.dwg", b"public")
+        cluster.wait_for_sync()
+        os.link(owner.root / "plan.dwg", owner.root / "Payroll/plan.dwg")
+        time.sleep(2)
+        (owner.root / "plan.dwg").rename(owner.root / "site.dwg")
+        cluster.wait_for_sync()
+        check_equal("files after the rename of a synced link", read_tree(colleague.root), {"site.dwg": b"public"})
 
 
 run_scenario(move_withheld_file)

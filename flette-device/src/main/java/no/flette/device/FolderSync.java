@@ -200,7 +200,7 @@ final class FolderSync implements Closeable {
     engine.getLoadedDocuments().close();
     engine.getRestoreDetector().close();
     engine.getQueue().close();
-
+    uncoveredPaths.close();
     monitor.close();
   }
 

@@ -1,5 +1,6 @@
 package no.flette.device;
 
+import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.NotDirectoryException;
@@ -31,7 +32,7 @@ import no.flette.platform.Scheduler;
 import no.flette.platform.fs.FileStat;
 
 /** Finds the paths that ended ignore rules have uncovered, and forgets those that are deleted. */
-final class UncoveredPaths {
+final class UncoveredPaths implements Closeable {
   private static final String REASON =
       "the path was ignored until a rename, a restore, the absence of .fletteignore or a change that is older than the history ended its rule; ignore it again, or publish it with 'flette folder withheld'";
 
@@ -82,10 +83,16 @@ final class UncoveredPaths {
     loader.setUnreadHistoryListener(this::startSearch);
     startSearch();
     loader.setEndedRulesListener(this::startScan);
-    loader.setWithheldEntryListener(this::startPolling);
+    loader.setWithheldEntryListener(this::trackWithheldEntries);
     startScan();
+    context.getScheduler().observeFuture(trees.walkTrees(), _ -> {});
     isPolling = true;
     context.getScheduler().observeFuture(firstScan, _ -> schedulePoll("", List.of()));
+  }
+
+  @Override
+  public void close() throws IOException {
+    trees.close();
   }
 
   /** Publishes the withheld paths. They were kept private on purpose, so none is discarded. */
@@ -175,6 +182,12 @@ final class UncoveredPaths {
               DELAYED_KINDS.forEach(kind -> generations.removeWork(kind, Generations.OLDEST));
               startPolling();
             });
+  }
+
+  /** A renamed directory has lost its watches. */
+  private void trackWithheldEntries() {
+    context.getScheduler().observeFuture(trees.walkTrees(), _ -> {});
+    startPolling();
   }
 
   private void startPolling() {

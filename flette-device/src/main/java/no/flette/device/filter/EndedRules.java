@@ -1,7 +1,9 @@
 package no.flette.device.filter;
 
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -30,6 +32,8 @@ import no.flette.platform.fs.FileStat;
  * then withheld: they count as ignored until their user releases them.
  */
 final class EndedRules {
+  /** The time of a save can follow its modification time by the coarsest timestamp tick. */
+  private static final Duration MAX_SAVE_LAG = Duration.ofSeconds(2);
 
   private enum State {
     CURRENT(0),
@@ -61,6 +65,9 @@ final class EndedRules {
 
   /** The modification times of the versions of the ignore file in its last conflict. */
   private Set<Long> conflictTimesNanos = Set.of();
+
+  /** By modification time, when a copy of an older file became a version of the ignore file. */
+  private final Map<Long, Long> saveNanosByModifiedNanos = new HashMap<>();
 
   /** The modification times of the live versions of the ignore file at the last observation. */
   private Set<Long> liveTimesNanos = Set.of();
@@ -116,6 +123,14 @@ final class EndedRules {
       setLostVersion(true);
     }
     liveTimesNanos = modifiedTimesNanos;
+  }
+
+  /** Sees that a version with {@code modifiedNanos} was saved at {@code saveMillis}. */
+  void observeSave(long modifiedNanos, long saveMillis) {
+    long saveNanos = TimeUnit.MILLISECONDS.toNanos(saveMillis) - MAX_SAVE_LAG.toNanos();
+    if (saveNanos > modifiedNanos) {
+      saveNanosByModifiedNanos.merge(modifiedNanos, saveNanos, Math::max);
+    }
   }
 
   /** Sees a record of the ignore file that was replaced before this device merged it. */
@@ -331,9 +346,13 @@ final class EndedRules {
     table.putPath(path, isDirectory);
   }
 
-  /** A restore keeps the modification time of its version, and so does a conflict's resolution. */
+  /**
+   * A restore keeps the modification time of its version, and so does a conflict's resolution. An
+   * edit follows the save of its predecessor, whose own modification time can be much older.
+   */
   private boolean isEditOf(long successorNanos, long previousNanos) {
-    return successorNanos >= previousNanos
+    return successorNanos == previousNanos
+        || successorNanos >= saveNanosByModifiedNanos.getOrDefault(previousNanos, previousNanos)
         || (conflictTimesNanos.contains(successorNanos)
             && conflictTimesNanos.contains(previousNanos));
   }

@@ -472,6 +472,10 @@ public final class FilterLoader {
                 file.rules(), "in the version by " + version.author() + ", " + file.problem()));
       }
     }
+    loadedEntry
+        .getLive()
+        .forEach(
+            version -> endedRules.observeSave(getModifiedNanos(version), version.timeMillis()));
     endedRules.observeLiveVersions(
         loadedEntry.getLive().stream()
             .map(FilterLoader::getModifiedNanos)

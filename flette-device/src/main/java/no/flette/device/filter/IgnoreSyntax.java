@@ -103,14 +103,29 @@ final class IgnoreSyntax {
         throw new IOException(ambiguity.message());
       }
     }
-    if (!rootPath.isEmpty()
-        && pattern.startsWith(rootPath + "/")
-        && pattern.length() > rootPath.length() + 1) {
+    if (isBelowRoot(pattern, rootPath)) {
       throw new IOException(ABSOLUTE_PATH_MESSAGE);
     }
     checkWildcards(pattern);
     checkCharacterClasses(unescaped);
     return compileRule(pattern, isNegation);
+  }
+
+  /**
+   * Another device's root has another parent directory, but usually the name of {@code rootPath}.
+   */
+  private static boolean isBelowRoot(String pattern, String rootPath) {
+    if (rootPath.isEmpty() || !pattern.startsWith("/")) {
+      return false;
+    }
+    String rootName = rootPath.substring(rootPath.lastIndexOf('/')) + "/";
+    int start =
+        pattern.startsWith(rootPath + "/")
+            ? rootPath.length() + 1 - rootName.length()
+            : pattern.indexOf(rootName, 1);
+    return start >= 0
+        && pattern.length() > start + rootName.length()
+        && !pattern.substring(0, start).contains("*");
   }
 
   /**

@@ -41,6 +41,14 @@ public final class WithheldIdentities {
     addEntry(directory + DESCENDANT_SUFFIX, stat);
   }
 
+  /** Forgets the entry with {@code stat} if it is recorded below a withheld directory. */
+  public void removeDescendant(FileStat stat) {
+    String path = findPath(stat);
+    if (path != null && path.endsWith(DESCENDANT_SUFFIX)) {
+      removeEntry(stat);
+    }
+  }
+
   /** Forgets those {@code identities} that are still recorded below {@code directory}. */
   public void removeDescendants(String directory, Set<Identity> identities) {
     listDescendants(directory).stream().filter(identities::contains).forEach(this::removeIdentity);

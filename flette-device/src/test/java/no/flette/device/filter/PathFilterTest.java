@@ -64,6 +64,7 @@ class PathFilterTest {
         "file:///data/a/Payroll => relative",
         "/data/Prosjekt Øya/Payroll/ => absolute",
         "!\"/DATA/prosjekt øya/a.tmp\" => absolute",
+        "/opt/share/Prosjekt Øya/Payroll => absolute",
         "/home/colleague/a/Payroll => absolute",
         "/Volumes/Work/a/Payroll => absolute",
         "- *.bak => prefix",

@@ -3,9 +3,14 @@ package no.flette.testkit.scenario;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import no.flette.device.history.HistoryApi;
+import no.flette.platform.fs.FileHandle;
+import no.flette.platform.fs.FileSystem.OpenMode;
 import no.flette.simulation.SimulatedDisk;
+import no.flette.testkit.ExpectedFailure;
 import no.flette.testkit.simulator.SimulatedCluster;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -158,6 +163,90 @@ class WithheldEntryScenarioTest extends BaseSpoolScenarioTest {
     beta.writeText("Payroll/bonus.ods", SECRET);
     runFor(30);
     beta.getDisk().renamePath("Payroll/bonus.ods", "bonus.ods");
+    assertPrivate();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"save", "create", "subdirectory"})
+  void recentFileStaysWithheldOutsideItsDirectory(String change) throws IOException {
+    withholdFiles();
+    String source = change.equals("subdirectory") ? "Payroll/2027/a.ods" : "Payroll/2026/march.ods";
+    beta.writeText(change.equals("save") ? "Payroll/save.tmp" : source + ".new", SECRET);
+    beta.getDisk()
+        .renameReplacing(change.equals("save") ? "Payroll/save.tmp" : source + ".new", source);
+    runFor(1);
+    beta.getDisk().renamePath(source, "march.ods");
+    assertPrivate();
+  }
+
+  @Test
+  @ExpectedFailure(messagePart = SECRET)
+  void fileThatIsCreatedAndMovedOutDuringAStopStaysWithheld() throws IOException {
+    withholdFiles();
+    beta.getNode().crashNode();
+    beta.writeText("Payroll/bonus.ods", SECRET);
+    beta.getDisk().renamePath("Payroll/bonus.ods", "bonus.ods");
+    beta.startProcess();
+    assertPrivate();
+  }
+
+  @Test
+  @ExpectedFailure(messagePart = SECRET)
+  void ruleWithTheRootOfAnotherDeviceLeaksNothing() throws IOException {
+    writeAndSync(alpha, IGNORE_FILE, "/data/x/Payroll/\n");
+    beta.writeText("Payroll/salaries.ods", SECRET);
+    assertPrivate();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"Site,1", "Site,60", "Site/plan,1", "Site/plan,60"})
+  void syncedEntryReturnsFromAWithheldDirectory(String path, int delaySeconds) throws IOException {
+    withholdFiles();
+    writeFiles(beta, Map.of("Site/plan", "plan", "Site/Photos/north", "north"));
+    runFor(SETTLE_SECONDS);
+    beta.getDisk().renamePath(path, "Payroll/moved");
+    runFor(delaySeconds);
+    beta.getDisk().renamePath("Payroll/moved", path);
+    syncAfterDelay();
+    assertThat(alpha.readAllTexts())
+        .isEqualTo(Map.of("Site/plan", "plan", "Site/Photos/north", "north"));
+  }
+
+  @Test
+  void changesInAWithheldDirectoryDoNotReturnWithASyncedOne() throws IOException {
+    withholdFiles();
+    writeFiles(beta, Map.of("Site/plan", "plan", "Site/notes", "notes"));
+    runFor(SETTLE_SECONDS);
+    beta.getDisk().renamePath("Site", "Payroll/Site");
+    runFor(60);
+    saveTexts(beta, "Payroll/Site/notes", List.of(SECRET));
+    saveTexts(beta, "Payroll/Site/new", List.of(SECRET));
+    beta.getDisk().renamePath("Payroll/Site", "Site");
+    assertPrivate();
+    assertThat(alpha.readAllTexts()).isEqualTo(Map.of("Site/plan", "plan"));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"alpha,false", "alpha,true", "beta,false"})
+  void restoreOfRulesWithANewerTimeWithholdsTheirFiles(String restorer, boolean isStopped)
+      throws IOException {
+    runFor(60);
+    writeAndSync(alpha, IGNORE_FILE, "*.bak\n");
+    HistoryApi.Source time = markTime();
+    alpha.writeText(IGNORE_FILE, "*.bak\nPayroll/\n");
+    try (FileHandle file = alpha.getDisk().openFile(IGNORE_FILE, OpenMode.READ_WRITE)) {
+      file.setAttributes(Duration.ofDays(365).toNanos(), false);
+    }
+    syncAfterDelay();
+    writeAndSync(beta, "Payroll/salaries.ods", SECRET);
+    if (isStopped) {
+      beta.getNode().crashNode();
+    }
+    restorePath(restorer.equals("alpha") ? alpha : beta, IGNORE_FILE, time);
+    runFor(SETTLE_SECONDS);
+    if (isStopped) {
+      beta.startProcess();
+    }
     assertPrivate();
   }
 
