@@ -6,10 +6,11 @@
 
 **Cause.** The hidden `.flette` survives the pattern. Its journal was replayed, and the first scan took each absent file for a delete.
 
-**Fix.** After a replay, `EmptiedRootCheck` counts the entries on disk. If none of several remains, or over half and over 100 are gone, the rows are marked like unselected ones, whose absence is no delete. A flag in the metadata repeats the check after a crash. Counts are used because a rename keeps them.
+**Fix.** After a replay, `EmptiedRootCheck` looks for each recorded entry by path and identity. If over half of the top-level entries are gone, or over half of the files and over 100, the rows are marked like unselected ones, whose absence is no delete. A flag in the metadata repeats the check after a crash. `flette status` reports the download for a day.
 
 **Failed attempts and wrong guesses.** A rebuild instead of the replay was rejected without a prototype: it loses the queued renames and deletes.
+The first fix compared only the number of entries, so one new or remaining entry in a small folder still deleted the others everywhere.
 
-**Cost.** After a lost index only: one pass over the index, and a listing of the tree up to all but 100 entries; not measured. A user who really deletes most of a folder while its index is missing must delete it again. Seeds 2730538, 2733252 and 2733985 of 9c1c8a67 delete all 3 entries then, and report their return; the evidence equals that of starting over. One optional metadata field.
+**Cost.** After a lost index only: one pass over the index, and a listing of the tree with 16 bytes per file; not measured. A user who really deletes most of a folder while its index is missing must delete it again. Seeds 2730538, 2733252 and 2733985 of 9c1c8a67 delete all 3 entries then, and report their return; the evidence equals that of starting over, as `deleteOfEveryEntryEqualsAReset*` shows. The simulator's oracle still expects such deletes to be published. One optional metadata field.
 
 **Tests.** `EmptiedRootScenarioTest`; `start_over_empties_folder.py`.

@@ -58,6 +58,8 @@ final class FolderStatusReporter {
         new ArrayList<>(isLogMerged ? filterLoader.listSelectionWarnings() : List.of());
     engine.findDiscardWarning().ifPresent(folderWarnings::add);
     engine.findRetentionWarning().ifPresent(folderWarnings::add);
+    Optional.ofNullable(index.getMetadata().getReplayWarning())
+        .ifPresent(warning -> folderWarnings.add(new PathWarning("", warning)));
     // A large upload on a working link is no failure of the folder.
     boolean isWritable = engine.findWriteProblem().isEmpty();
     Optional<String> spoolProblem = engine.findSpoolProblem();

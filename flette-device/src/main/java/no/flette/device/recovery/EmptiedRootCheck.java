@@ -1,16 +1,25 @@
 package no.flette.device.recovery;
 
 import java.io.IOException;
+import java.time.Duration;
 import java.util.ArrayDeque;
+import java.util.Arrays;
+import java.util.Collections;
 import java.util.Deque;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
+import java.util.stream.LongStream;
 import no.flette.core.PathKeys;
 import no.flette.device.filter.PathFilter;
 import no.flette.device.filter.StoredFilter;
 import no.flette.device.index.FolderIndex;
 import no.flette.device.index.IndexCursor;
+import no.flette.device.index.local.IgnoreTable.Identity;
 import no.flette.device.index.rows.LocalFile;
 import no.flette.platform.Lane;
 import no.flette.platform.Scheduler;
@@ -21,23 +30,35 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Recognizes a working copy that was emptied while its index was missing, as by {@code rm -r state
- * Projects/*}. Its absent entries are downloaded again instead of being deleted everywhere.
+ * Projects/*}. Its absent entries are downloaded again instead of being deleted everywhere. A user
+ * who meant to delete them leaves the same evidence, so the status reports the download.
  *
- * <p>It compares entry counts, which renames preserve. It omits ignored entries, and the hidden
- * names at the root, which a shell pattern skips.
+ * <p>An entry has survived if its path exists, or its file under any name. The check omits ignored
+ * entries, and the hidden names at the root, which a shell pattern skips.
  */
 public final class EmptiedRootCheck {
   private static final int PAGE_SIZE = 256;
 
-  /** Up to this many absent entries are ordinary deletes, unless none remains. */
+  /** Up to this many absent files below the surviving top-level entries are ordinary deletes. */
   private static final int MAX_DELETE_COUNT = 100;
+
+  private static final Duration WARNING_LIFETIME = Duration.ofDays(1);
 
   private final Scheduler scheduler;
   private final FileSystem root;
   private final String folderName;
   private final FolderIndex index;
   private final PathFilter filter;
-  private long recordedCount;
+
+  /** By top-level name, whether that entry or a file below it has survived. */
+  private final Map<String, Boolean> hasSurvivorByName = new HashMap<>();
+
+  /** An interrupted install can leave its path vacant. */
+  private final Set<String> installingPaths = new HashSet<>();
+
+  private long entryCount;
+  private long fileCount;
+  private long vanishedFileCount;
 
   public EmptiedRootCheck(
       Scheduler scheduler, FileSystem root, String folderName, FolderIndex index) {
@@ -53,21 +74,23 @@ public final class EmptiedRootCheck {
     if (!index.getMetadata().isReplayUnchecked()) {
       return CompletableFuture.completedFuture(null);
     }
-    return visitPresentRows(
-            (path, row) -> recordedCount += isCounted(path, row.isDirectory()) ? 1 : 0)
-        .thenCompose(_ -> scheduler.offloadWork(Lane.INTERACTIVE, this::isEmptied))
+    index.getJournal().listIntents().forEach(intent -> installingPaths.add(intent.path()));
+    return scheduler
+        .offloadWork(Lane.INTERACTIVE, this::readDiskKeys)
+        .thenCompose(keys -> visitPresentRows((path, row) -> countRow(path, row, keys)))
         .thenCompose(
-            isEmptied -> isEmptied ? markAllRows() : CompletableFuture.<Void>completedFuture(null))
+            _ -> isEmptied() ? markAllRows() : CompletableFuture.<Void>completedFuture(null))
         .thenRun(index.getMetadata()::finishReplayCheck);
   }
 
   /** The first scan clears the mark of each entry that it finds. */
   private CompletableFuture<Void> markAllRows() {
-    LoggerFactory.getLogger(EmptiedRootCheck.class)
-        .warn(
-            "folder {}: most of the {} recorded entries vanished with the index; they are downloaded again",
-            folderName,
-            recordedCount);
+    String warning =
+        "%d of %d files vanished together with the index, and are downloaded again; to remove them everywhere, delete them again"
+            .formatted(vanishedFileCount, fileCount);
+    LoggerFactory.getLogger(EmptiedRootCheck.class).warn("folder {}: {}", folderName, warning);
+    index.getMetadata().setReplayWarning(warning);
+    scheduler.scheduleTask(WARNING_LIFETIME, () -> index.getMetadata().setReplayWarning(null));
     return visitPresentRows(
         (path, row) -> index.setLocal(path, row.withPresence(LocalFile.Presence.OUT_OF_SCOPE)));
   }
@@ -85,30 +108,51 @@ public final class EmptiedRootCheck {
             });
   }
 
-  /** Blocking. Returns whether all of several entries are absent, or many and over half. */
-  private boolean isEmptied() throws IOException {
-    long minCount =
-        Math.max(1, Math.min(Math.ceilDiv(recordedCount, 2), recordedCount - MAX_DELETE_COUNT));
-    return recordedCount > 1 && countEntries(minCount) < minCount;
+  private void countRow(String path, LocalFile row, long[] diskKeys) {
+    if (!isCounted(path, row.isDirectory()) || installingPaths.contains(path)) {
+      return;
+    }
+    boolean hasSurvived =
+        Arrays.binarySearch(diskKeys, ShownVersion.hashPath(path)) >= 0
+            || (!row.isDirectory()
+                && Arrays.binarySearch(diskKeys, hashIdentity(row.snapshot().stat())) >= 0);
+    hasSurvivorByName.merge(path.split("/", 2)[0], hasSurvived, Boolean::logicalOr);
+    entryCount++;
+    if (!row.isDirectory()) {
+      fileCount++;
+      vanishedFileCount += hasSurvived ? 0 : 1;
+    }
   }
 
-  /** Stops at {@code limit}. Nothing below an unreadable directory is counted. */
-  private long countEntries(long limit) throws IOException {
-    long entryCount = 0;
+  /** The delete of one top-level entry counts only if it was the last, or had most files. */
+  private boolean isEmptied() {
+    long nameCount = hasSurvivorByName.size();
+    long vanishedNameCount = Collections.frequency(hasSurvivorByName.values(), false);
+    return entryCount > 1
+        && vanishedFileCount > 0
+        && (2 * vanishedNameCount > nameCount
+            || (vanishedFileCount > MAX_DELETE_COUNT && 2 * vanishedFileCount > fileCount));
+  }
+
+  /**
+   * Blocking. Returns the sorted hashes of all paths and file identities, except those below an
+   * unreadable directory.
+   */
+  private long[] readDiskKeys() throws IOException {
+    LongStream.Builder keys = LongStream.builder();
     Deque<String> directories = new ArrayDeque<>(List.of(""));
-    while (!directories.isEmpty() && entryCount < limit) {
+    while (!directories.isEmpty()) {
       String directory = directories.pop();
       try {
         for (DirectoryEntry entry : root.listDirectory(directory)) {
-          String path = PathKeys.joinPath(directory, entry.name());
+          String diskPath = PathKeys.joinPath(directory, entry.name());
+          String path = PathKeys.normalizePath(diskPath);
           FileStat stat = entry.stat();
-          if (isCounted(
-              PathKeys.normalizePath(path),
-              stat != null && stat.type() == FileStat.Type.DIRECTORY)) {
-            entryCount++;
-            if (stat != null && stat.type() == FileStat.Type.DIRECTORY && !stat.isMountPoint()) {
-              directories.push(path);
-            }
+          keys.add(ShownVersion.hashPath(path));
+          if (stat != null && stat.type() != FileStat.Type.DIRECTORY) {
+            keys.add(hashIdentity(stat));
+          } else if (stat != null && !stat.isMountPoint() && isCounted(path, true)) {
+            directories.push(diskPath);
           }
         }
       } catch (IOException e) {
@@ -117,7 +161,21 @@ public final class EmptiedRootCheck {
         }
       }
     }
-    return entryCount;
+    return keys.build().sorted().toArray();
+  }
+
+  /** Without an inode number, the size and the time identify a file. */
+  private static long hashIdentity(FileStat stat) {
+    Identity identity = Identity.of(stat);
+    return ShownVersion.hashPath(
+        stat.inode() == 0
+            ? "/" + stat.size() + "/" + stat.modifiedNanos()
+            : "/"
+                + identity.inode()
+                + "/"
+                + identity.generation()
+                + "/"
+                + identity.modifiedNanos());
   }
 
   private boolean isCounted(String path, boolean isDirectory) {

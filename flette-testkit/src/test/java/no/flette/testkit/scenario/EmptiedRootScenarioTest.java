@@ -10,6 +10,7 @@ import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The user of {@code gamma} removes its index together with files of its working copy. */
 class EmptiedRootScenarioTest extends BaseSpoolScenarioTest {
@@ -32,6 +33,48 @@ class EmptiedRootScenarioTest extends BaseSpoolScenarioTest {
     gamma.getDisk().deleteFile("top");
     files.remove("top");
     assertEverywhere(files);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"write new new", "mkdir New", "write d/0 0", "write kept edited"})
+  void resetThatLeavesOrAddsAnEntryDeletesNoFile(String command) throws IOException {
+    writeFiles(alpha, Map.of("e/a", "a", "kept", "kept"));
+    Map<String, String> files = writeTree(2);
+    gamma.getNode().wipeStores();
+    for (String path : List.of("d", "e", "top", "kept")) {
+      gamma.getDisk().deleteRecursively(path);
+    }
+    runCommand(command);
+    gamma.startProcess();
+    syncAfterDelay();
+    assertThat(alpha.readAllTexts())
+        .containsKeys("e/a", "kept")
+        .containsKeys(files.keySet().toArray(String[]::new));
+  }
+
+  /** The two histories leave the same disk, so the one outcome that loses no file serves both. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void deleteOfEveryEntryEqualsAResetAndIsReported(boolean isReset) throws IOException {
+    Map<String, String> files = writeTree(2);
+    gamma.getNode().crashNode();
+    if (isReset) {
+      gamma.getNode().wipeStores();
+    }
+    gamma.getDisk().deleteRecursively("d");
+    gamma.getDisk().deleteFile("top");
+    if (!isReset) {
+      gamma.getNode().wipeStores();
+    }
+    gamma.startProcess();
+    syncAfterDelay();
+    assertEverywhere(files);
+    assertThat(gamma.getFolderStatus().warnings())
+        .anyMatch(warning -> warning.toString().contains("3 of 3 files vanished"));
+
+    gamma.getDisk().deleteRecursively("d");
+    gamma.getDisk().deleteFile("top");
+    assertEverywhere(Map.of(".hidden", "hidden"));
   }
 
   @Test

@@ -52,6 +52,7 @@ public final class IndexMetadata {
   private boolean hasKeptLog;
   private boolean isRejected;
   private boolean isReplayUnchecked;
+  private @Nullable String replayWarning;
   private boolean hasLaterRecords;
   private long bootMillis;
   private long uptimeMillis;
@@ -193,6 +194,15 @@ public final class IndexMetadata {
   /** Returns whether the root is yet to be compared with the replayed recovery journal. */
   public boolean isReplayUnchecked() {
     return isReplayUnchecked;
+  }
+
+  /** Returns what that comparison has to report. It is not stored. */
+  public @Nullable String getReplayWarning() {
+    return replayWarning;
+  }
+
+  public void setReplayWarning(@Nullable String warning) {
+    replayWarning = warning;
   }
 
   public void finishReplayCheck() {
