@@ -143,7 +143,7 @@ final class Folder implements Closeable {
               shared.environment().scheduler(),
               store,
               shared.budgets().cachedEntries(),
-              IndexMigration::migrateIndex);
+              IndexMigration.createMigration(shared.environment().clock()));
       massDeletes = massDeletesFactory.createMassDeletes(index);
       stoppedStatus = null;
     } catch (IOException e) {

@@ -278,7 +278,7 @@ final class FolderTable {
         shared.environment().scheduler(),
         DamagedStores.openIndexStore(stores, Device.getStoreName(id)),
         shared.budgets().cachedEntries(),
-        IndexMigration::migrateIndex);
+        IndexMigration.createMigration(shared.environment().clock()));
   }
 
   private void openFolder(FolderAccess access, PendingFolder pending) throws IOException {

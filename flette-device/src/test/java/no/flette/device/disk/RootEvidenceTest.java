@@ -80,6 +80,6 @@ class RootEvidenceTest {
         node.getEnvironment().scheduler(),
         node.getStores().openStore("index"),
         QueueBudgets.createDefault().cachedEntries(),
-        IndexMigration::migrateIndex);
+        IndexMigration.createMigration(node.getEnvironment().clock()));
   }
 }

@@ -222,7 +222,7 @@ final class CheckedIndex {
             node.getEnvironment().scheduler(),
             store,
             QueueBudgets.createDefault().cachedEntries(),
-            IndexMigration::migrateIndex);
+            IndexMigration.createMigration(node.getEnvironment().clock()));
     index.setProjectionObserver(reportedPaths::add);
   }
 }

@@ -72,6 +72,6 @@ class DirectoryDigestsTest {
         node.getEnvironment().scheduler(),
         node.getStores().openStore("index"),
         QueueBudgets.createDefault().cachedEntries(),
-        IndexMigration::migrateIndex);
+        IndexMigration.createMigration(node.getEnvironment().clock()));
   }
 }

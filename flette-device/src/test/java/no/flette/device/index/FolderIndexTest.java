@@ -60,7 +60,7 @@ class FolderIndexTest {
             node.getEnvironment().scheduler(),
             store,
             QueueBudgets.createDefault().cachedEntries(),
-            IndexMigration::migrateIndex);
+            IndexMigration.createMigration(node.getEnvironment().clock()));
   }
 
   @Test

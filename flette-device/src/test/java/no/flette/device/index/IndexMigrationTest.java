@@ -136,6 +136,6 @@ class IndexMigrationTest {
         node.getEnvironment().scheduler(),
         store,
         QueueBudgets.createDefault().cachedEntries(),
-        IndexMigration::migrateIndex);
+        IndexMigration.createMigration(node.getEnvironment().clock()));
   }
 }

@@ -69,7 +69,7 @@ class PathTableTest {
             environment.scheduler(),
             node.getStores().openStore("index"),
             budgets.cachedEntries(),
-            IndexMigration::migrateIndex);
+            IndexMigration.createMigration(environment.clock()));
     List<Object> components =
         List.of(environment, budgets, index, new Generations(environment.scheduler()));
     Class<?>[] types =

@@ -36,6 +36,7 @@ import no.flette.grid.FolderId;
 import no.flette.grid.trust.MembershipStore;
 import no.flette.platform.EventLoop;
 import no.flette.platform.Lane;
+import no.flette.platform.SystemClock;
 import no.flette.platform.fs.FileSystems;
 import no.flette.platform.store.SqliteStore;
 
@@ -127,7 +128,7 @@ public final class PageBenchmark {
                   SqliteStore.createFactory(device.getStorageDirectory())
                       .openStore(Device.getStoreName(folderId)),
                   QueueBudgets.createDefault().cachedEntries(),
-                  IndexMigration::migrateIndex));
+                  IndexMigration.createMigration(new SystemClock())));
       for (Writer writer : writers) {
         for (int first = 0; first < writer.fileCount(); first += SEGMENT_RECORD_COUNT) {
           CommittedSegment segment = createSegment(writer, first);

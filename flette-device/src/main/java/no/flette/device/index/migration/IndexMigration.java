@@ -28,6 +28,7 @@ import no.flette.device.index.rows.RowCodec;
 import no.flette.device.index.rows.VersionRows;
 import no.flette.device.index.store.RowReader;
 import no.flette.device.index.store.Table;
+import no.flette.platform.Clock;
 import no.flette.platform.store.KeyValueStore;
 import org.jspecify.annotations.Nullable;
 
@@ -70,13 +71,14 @@ public final class IndexMigration {
     this.mergedState = mergedState;
   }
 
-  /** Implements {@link FolderIndex.Migration}. */
-  public static void migrateIndex(
-      FolderIndex index, KeyValueStore store, PendingSets pendingSets, MergedState mergedState) {
-    new IndexMigration(index, store, pendingSets, mergedState).runMigration();
+  /** {@code clock} dates the queued actions of which the old index has no time. */
+  public static FolderIndex.Migration createMigration(Clock clock) {
+    return (index, store, pendingSets, mergedState) ->
+        new IndexMigration(index, store, pendingSets, mergedState)
+            .runMigration(clock.getWallMillis());
   }
 
-  private void runMigration() {
+  private void runMigration(long wallMillis) {
     int storedVersion = index.getMetadata().getStoredVersion();
     if (storedVersion < FIRST_NODE_VERSION) {
       startMigration(storedVersion);
@@ -99,7 +101,7 @@ public final class IndexMigration {
       convertIntents();
       convertLoadedDocuments();
       convertVacatedPaths();
-      queue.finishMigration();
+      queue.finishMigration(wallMillis);
       OBSOLETE_PREFIXES
           .chars()
           .forEach(prefix -> listRows((byte) prefix).forEach(row -> store.deleteKey(row.key())));

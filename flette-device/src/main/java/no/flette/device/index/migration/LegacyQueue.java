@@ -139,7 +139,7 @@ final class LegacyQueue {
     }
   }
 
-  void finishMigration() {
+  void finishMigration(long wallMillis) {
     SequencedMap<Long, LegacySpoolRow> rowsBySequence = new LinkedHashMap<>();
     Table.LEGACY_SPOOL
         .scanAll(store)
@@ -162,7 +162,15 @@ final class LegacyQueue {
       }
     }
     moves.stream().sorted(Comparator.comparing(Move::targetPath)).forEach(this::captureMove);
-    rejectedDotsByPath.forEach(this::captureChoice);
+    // A choice has no time. The latest possible one keeps its conflict in every earlier restore.
+    Map<String, Long> saveMillisByPath = new HashMap<>();
+    rowsBySequence
+        .values()
+        .forEach(row ->
+            saveMillisByPath.merge(row.file().path(), row.file().getSaveMillis(), Math::min));
+    rejectedDotsByPath.forEach((path, dots) ->
+        captureChoice(
+            path, dots, dots.isEmpty() ? 0 : saveMillisByPath.getOrDefault(path, wallMillis)));
     rowsBySequence.values().stream()
         .filter(row -> row.removed() == null)
         .forEach(this::captureSave);
@@ -304,7 +312,7 @@ final class LegacyQueue {
             : !parentPath.isEmpty() && tree.getView(parentPath).findNode(parent) != null);
   }
 
-  private void captureChoice(String path, DotSet rejectedDots) {
+  private void captureChoice(String path, DotSet rejectedDots, long minMillis) {
     Entry entry = index.getEntry(path);
     long timeMillis =
         entry.getLive().stream()
@@ -313,7 +321,7 @@ final class LegacyQueue {
                 TimeUnit.NANOSECONDS.toMillis(
                     Objects.requireNonNull(entry.local()).snapshot().stat().getLastChangeNanos()),
                 Math::max);
-    RowCapture action = beginAction(timeMillis);
+    RowCapture action = beginAction(Math.max(timeMillis, minMillis));
     RowTree tree = action.getTree();
     tree.overrideView(
         path, tree.getView(path).mergeView(entry.view().selectVersions(rejectedDots)));
