@@ -35,10 +35,9 @@ These are open, beside the Open rows of [the items](#items). The fixed ones have
 |---|---|---|
 | Crash | [A mass withdrawal loads all its rows](bugs/offline-renames-exhaust-heap.md) | None |
 | Loss | [Three stale saves across a stop](bugs/deleted-unread-version.md): the rest of E3 and U22 | `DeletedUnreadVersionScenarioTest`, 3 methods |
-| Loss | [Starting over in a small folder with a remaining entry](bugs/start-over-empties-folder.md) | `OpenBugScenarioTest#resetWithOneNewFile*` |
-| Loss | [A disk image before a blocked queue's timer](bugs/blocked-change-is-not-counted.md) | None |
-| Leak | A recent or linked file leaves a withheld directory | `saved_file_leaves_withheld_directory.py` |
-| Leak | [A rule with another device's root](bugs/pasted-rules-and-paths.md); a restart during an exchange of directories (by reading) | None |
+| Leak | [A file that is created in a withheld directory and moved out during a stop](bugs/saved-file-leaves-withheld-directory.md) | `WithheldEntryScenarioTest#fileThatIsCreatedAndMovedOut*` |
+| Leak | [A rule with another device's root of another name](bugs/pasted-rules-and-paths.md) | `WithheldEntryScenarioTest#ruleWithTheRootOfAnotherDevice*` |
+| Leak | A restart during an exchange of directories (by reading) | None |
 | Wrong, perhaps caused | After a move of very many files one by one, 1 of 100 concurrent edits stayed at its old path, in one loaded run on 4cccc367 | `large_move_publishes_deletes.py`, still in the group `long` |
 | Wrong | A deleted conflict version returns | `edit_revives_deleted_conflict_version.py` |
 | Wrong | An overwritten twin returns | `concurrent_renames_revive_overwritten_twin.py` |
@@ -47,11 +46,6 @@ These are open, beside the Open rows of [the items](#items). The fixed ones have
 | Wrong | A link to a decomposed name | `link_to_decomposed_name_dangles.py` |
 | Wrong | An exchange makes a file owner-only | `exchange_makes_file_owner_only.py` |
 | Wrong, caused | A claim makes a new read-only file writable | `claim_lifts_read_only_of_new_file.py` |
-| Wrong | A rename after a copy misses a pending edit | `rename_after_copy_misses_pending_edit.py` |
-| Wrong | A copied exchange at the upgrade | `copied_exchange_conflicts_at_upgrade.py` |
-| Wrong, caused | A root whose user has deleted every entry while the index was missing is downloaded again | `OpenBugScenarioTest#deleteOfEveryEntry*`; seeds 2730538, 2733252 and 2733985 of 9c1c8a67 |
-| Wrong, caused | [A restored home withholds published saves](bugs/forgotten-saves-without-segments.md) | `restored_home_repeats_queue.py` |
-| Wrong | The upgrade backdates a queued choice | `upgrade_backdates_queued_choice.py` |
 | Wrong | A nested directory without a fetched file leaves its absent files behind | None |
 | Hang | [A busy writer takes the home's reserve](bugs/busy-writer-takes-home-reserve.md) | `busy_writer_takes_home_reserve.py` |
 | Hang | Collection waits for a writer | `collection_waits_for_writer.py` |
@@ -65,8 +59,7 @@ Leads, by reading unless a seed is named:
 - In the mount: a kill between libfuse's two renames deletes an open target, and a wait through the API flushes no mapping.
 - An upgrade from ccf68664 without `state/` gave another tree in 6 of 16 random folders, each case once.
 - Not reproduced in 5 simulated variants: [a working copy beside a newer index loses its queued renames and deletes](recovery-journal.md).
-- Seen once or twice: after a kill during an exchange, a colleague's edit stayed at the old path. A synced directory that was moved into a withheld one and back stayed withheld, and deleted
-  on other devices; 045537e3 publishes it again.
+- Seen once or twice: after a kill during an exchange, a colleague's edit stayed at the old path.
 - `import_on_slow_downlink.py` failed once on 4cccc367, on a loaded machine: a connection was closed as stalled. All files arrived.
 - Seed 1115 of `StoppedDevicePropertyScenarioTest`: the stopped device lacks a second copy of a version.
 

@@ -4,8 +4,11 @@
 
 **Symptom.** Under ccf68664 a paused laptop exchanged the names of two files. The new release first started on a copy of the working copy, with its `state/`. Both paths were in conflict.
 
-**Cause.** Not traced. The rebuild clears the local rows that had the bases, and the files are published as concurrent with everything.
+**Cause.** The exchange was not captured yet, because its old modification times looked like a restore. In the rebuild, `EditMatcher` took the same times for a stale backup, and gave the files no base.
+An exchange during a stop, followed by a copy, did the same without an upgrade.
 
-**Fix.** Open.
+**Wrong guess.** That the rebuild had dropped queued operations.
 
-**Tests.** `copied_exchange_conflicts_at_upgrade.py`.
+**Fix.** A file that has the recorded content of another changed path, while its own recorded content is in another such file, is an edit whatever its time. No content leaves the folder by that.
+
+**Tests.** `CopiedRootScenarioTest.exchangeThatPrecedesTheCopyIsNoConflict`; `copied_exchange_conflicts_at_upgrade.py`.

@@ -12,5 +12,9 @@
 
 **Tests.** `CollectedQueueScenarioTest.backupWithholdsCollectedSavesAfterARecentSaveOfItsDevice`. `disk_image_repeats_large_import.py` passes, in one run.
 
-**Open.** The fix has caused a milder bug. `restored_home_repeats_queue.py` failed in 2 of 3 runs, and passes on 045537e3: two queued saves that were published within the retention are withheld,
-so `wait` fails until their user discards them. By reading, `ForgottenSaves.mayBeCollected` no longer asks for the file's age. The fix stays, since deleted files returned without it. The script stays in the group `long`, where it fails now and then.
+**Regression.** That fix also withheld saves that were published within the retention, in 2 of 3 runs of `restored_home_repeats_queue.py`. A restored disk image had always done so.
+Asking for the file's age again was rejected: it is a guess, and deleted files return with it.
+
+**Second fix.** Before the merge of such a checkpoint, `ForgottenSegments` reads the device's own segments from the retained log, and they are compared with the queue as if the log had supplied them.
+Files are withheld only if a base checkpoint covers a forgotten dot, the search is incomplete, it exceeds 100,000 records, or a restart has interrupted the merge.
+That delays the checkpoint of a rolled-back device by one search. `RecoveryPropertyScenarioTest.recoveriesChangeNothing` has both cases.

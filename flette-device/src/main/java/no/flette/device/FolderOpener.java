@@ -188,8 +188,7 @@ final class FolderOpener {
   private boolean canKeepLog(RootEvidence evidence) {
     return evidence.isCurrentCopyOf(metadata.getRootBinding())
         && !metadata.isRejected()
-        && !metadata.isRebuilding()
-        && !metadata.isAwaitingLog();
+        && (metadata.hasKeptLog() || (!metadata.isRebuilding() && !metadata.isAwaitingLog()));
   }
 
   private CompletableFuture<Void> importDocuments(@Nullable StoredJournal stored) {

@@ -15,6 +15,7 @@ import no.flette.device.index.merged.IndexMetadata;
 import no.flette.device.rebuild.LogReplay;
 import no.flette.device.rebuild.Rebuild;
 import no.flette.device.recovery.ForgottenSaves;
+import no.flette.device.recovery.ForgottenSegments;
 import no.flette.device.work.FolderContext;
 import no.flette.device.work.SaveTrace;
 import no.flette.grid.checkpoint.CheckpointReader;
@@ -110,14 +111,35 @@ final class LogReceiver implements FolderLog.Listener {
   @Override
   public CompletableFuture<Void> mergeCheckpoint(CheckpointReader checkpoint) {
     Map<String, LatestDot> latestDots = checkpoint.getParsedCheckpoint().latestDotsByDevice();
-    engine.getRestoreDetector().observeCheckpoint(latestDots);
-    engine.getForgottenOperations().addCheckpoint(latestDots);
+    observeLatestDots(latestDots);
     index.getKnowledgeTable().addLatestDots(latestDots);
-    return merger.mergeCheckpoint(checkpoint);
+    if (ForgottenSaves.findForgottenDot(context, latestDots) == null) {
+      return merger.mergeCheckpoint(checkpoint);
+    }
+    return ForgottenSegments.searchLog(context, checkpoint.getVector())
+        .thenAccept(this::observeSkippedSegments)
+        .thenCompose(_ -> merger.mergeCheckpoint(checkpoint));
+  }
+
+  private void observeLatestDots(Map<String, LatestDot> latestDotsByDevice) {
+    engine.getRestoreDetector().observeCheckpoint(latestDotsByDevice);
+    engine.getForgottenOperations().addCheckpoint(latestDotsByDevice);
+  }
+
+  private void observeSkippedSegments(ForgottenSegments skipped) {
+    engine.getRestoreDetector().observeSkippedSegments(skipped);
+    engine.getForgottenOperations().addSkippedSegments(skipped);
   }
 
   @Override
   public Optional<CompletableFuture<DotSet>> resumeCheckpointMerge() {
+    Map<String, LatestDot> latestDots = index.getKnowledgeTable().getLatestDots();
+    if (index.isMergingCheckpoint()
+        && ForgottenSaves.findForgottenDot(context, latestDots) != null) {
+      // The previous run has not compared its queue with that checkpoint.
+      observeLatestDots(latestDots);
+      observeSkippedSegments(new ForgottenSegments(List.of(), false));
+    }
     return merger.resumeMerge();
   }
 

@@ -76,7 +76,11 @@ final class MatchProposer {
             visitIndex(entry -> {
               renames.addEntry(entry);
               rebuild.matcher().addEntry(entry);
-              proposeMatch(entry.path(), rebuild.matcher().findMatch(entry));
+              Step.Match match = rebuild.matcher().findMatch(entry);
+              if (match == null) {
+                edits.addEntry(entry);
+              }
+              proposeMatch(entry.path(), match);
             }))
         .thenCompose(
             _ -> matchAfterMoves(renames.visitInterruptedMoves(engine::captureUnrecordedRename)))

@@ -11,6 +11,7 @@ import no.flette.core.Dot;
 import no.flette.core.DotSet;
 import no.flette.core.Hash;
 import no.flette.core.PathKeys;
+import no.flette.core.Permissions;
 import no.flette.core.Version;
 import no.flette.device.index.rows.Entry;
 import no.flette.device.index.rows.LocalFile;
@@ -21,6 +22,7 @@ import no.flette.device.reconcile.HeuristicDelay;
 import no.flette.device.reconcile.RebuildPhase;
 import no.flette.device.reconcile.Step;
 import no.flette.device.recovery.ForgottenSaves;
+import no.flette.device.recovery.ForgottenSegments;
 import no.flette.device.recovery.FormerContents;
 import no.flette.device.recovery.RestoreBurst;
 import no.flette.device.recovery.RestoreBurst.Sign;
@@ -98,6 +100,11 @@ public final class RestoreDetector {
     }
   }
 
+  /** Notes the segments of this device that the observed checkpoint skips. */
+  public void observeSkippedSegments(ForgottenSegments skipped) {
+    forgottenSaves.addSkippedSegments(skipped);
+  }
+
   /** Returns whether the file of {@code entry} has a content that was replaced at its path. */
   public boolean hasFormerContent(Entry entry) {
     LocalFile file = entry.local();
@@ -118,8 +125,7 @@ public final class RestoreDetector {
   /** Returns whether a save must wait for the log, because an earlier run may have published it. */
   private boolean awaitsLog(FileStat stat, CatchUp catchUp) {
     return (catchUp.isRunning() && forgottenSaves.predatesRun(stat))
-        || (forgottenSaves.isAwaitingCheckpoint()
-            && forgottenSaves.mayBeCollected(stat, Long.MIN_VALUE));
+        || forgottenSaves.awaitsCheckpoint(stat);
   }
 
   /**
@@ -293,11 +299,12 @@ public final class RestoreDetector {
     for (Version live : entry.getLive()) {
       if (live.dot().equals(dot) && !present.isDirectory()) {
         return LocalFile.ofView(
-            null,
-            entry.view().selectVersions(DotSet.of(live.dot())),
-            live,
-            present.toSnapshot(),
-            task.getChange().diskName);
+                null,
+                entry.view().selectVersions(DotSet.of(live.dot())),
+                live,
+                present.toSnapshot(),
+                task.getChange().diskName)
+            .deferRestriction(Permissions.DEFAULT);
       }
     }
     Step.Match match =

@@ -603,17 +603,36 @@ public final class FolderIndex implements FolderState, Closeable {
     metadata.resetValues();
   }
 
-  /** Removes the local file of every entry, in several tasks. */
+  /**
+   * Removes the local file of every entry, in several tasks. The rebuild gets those of which the
+   * merged state no longer has the version.
+   */
   public CompletableFuture<Void> clearLocalFiles(Executor executor) {
     return new IndexCursor(this, CLEARED_PAGE_SIZE)
         .visitEntries(
             executor,
             () -> true,
             entry -> {
-              if (entry.local() != null) {
+              LocalFile file = entry.local();
+              if (file != null) {
+                if (isOutdated(entry, file)) {
+                  getMoves().rebuildLookups().putOutdatedRow(entry.path(), file);
+                }
                 setLocal(entry.path(), null);
               }
             });
+  }
+
+  /** A seal would not substitute the provisional dots of a stored row. */
+  private static boolean isOutdated(Entry entry, LocalFile file) {
+    return file.isPublished()
+        && !file.isDirectory()
+        && !file.isRemoved()
+        && file.copy() == null
+        && !entry.view().getVersionDots().containsAll(file.base())
+        && file.view().nodes().stream()
+            .flatMap(node -> node.records().stream())
+            .noneMatch(record -> record.dot().isProvisional());
   }
 
   /**

@@ -16,6 +16,9 @@ import org.jspecify.annotations.Nullable;
  * replay leaves an index that counts as lost.
  */
 public final class IndexReplay {
+  /** The inode of no store. */
+  private static final long REPLACED_STORE_INODE = -1;
+
   private final KeyValueStore store;
   private byte[] metadataRow = new byte[0];
   private long entryCount;
@@ -42,7 +45,11 @@ public final class IndexReplay {
     store.commitWrites();
   }
 
-  /** Rejects the result if the journal's snapshot was taken from a store that had lost entries. */
+  /**
+   * Rejects the result if the journal's snapshot was taken from a store that had lost entries.
+   *
+   * @param wallMillis 0 if the journal is a copy, so that the store counts as a restored one
+   */
   public void finishReplay(long wallMillis) throws IOException {
     MetadataProto metadata = MetadataProto.parseFrom(metadataRow);
     boolean isIncomplete = entryCount != metadata.getCountersOrDefault(Counter.ENTRIES.name(), 0);
@@ -51,6 +58,7 @@ public final class IndexReplay {
         metadata.toBuilder()
             .setIsRejected(metadata.getIsRejected() || isIncomplete)
             .setReplayMillis(wallMillis)
+            .setStoreInode(wallMillis == 0 ? REPLACED_STORE_INODE : metadata.getStoreInode())
             .setIsReplayUnchecked(true)
             .build()
             .toByteArray());

@@ -3,6 +3,7 @@ package no.flette.device.queue;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -29,6 +30,7 @@ import no.flette.device.index.rows.LocalFile;
 import no.flette.device.index.rows.Snapshot;
 import no.flette.device.index.rows.StoredNode;
 import no.flette.device.recovery.ForgottenSaves;
+import no.flette.device.recovery.ForgottenSegments;
 import no.flette.device.work.FolderContext;
 import no.flette.device.work.Generations;
 import no.flette.grid.format.LatestDot;
@@ -69,6 +71,12 @@ public final class ForgottenOperations {
   /** A dot of this device that only a checkpoint has shown, until that checkpoint is merged. */
   private @Nullable Dot checkpointDot;
 
+  /** By first dot, the forgotten segments that are compared once that checkpoint is merged. */
+  private final Map<Dot, CommittedSegment> skippedSegmentsByDot = new LinkedHashMap<>();
+
+  /** Whether some segments that it skips are collected, unreadable or too many. */
+  private boolean hasUnreadSegments;
+
   ForgottenOperations(FolderContext context, EntryStore store, UnitScheduler scheduler) {
     this.context = context;
     this.index = context.index();
@@ -106,6 +114,7 @@ public final class ForgottenOperations {
 
   /** Call after the merge of a segment of this device that the index lacked. */
   public void removePublished(CommittedSegment committed) {
+    skippedSegmentsByDot.remove(committed.segment().firstDot());
     SegmentMerge merge = new SegmentMerge(committed, index.getKnowledge());
     List<LogRecord> records = committed.segment().records();
     for (int recordIndex = 0; recordIndex < records.size(); recordIndex++) {
@@ -139,10 +148,31 @@ public final class ForgottenOperations {
     }
   }
 
+  /** Notes the segments that the checkpoint of {@link #addCheckpoint} skips. */
+  public void addSkippedSegments(ForgottenSegments skipped) {
+    skipped.segments().stream()
+        .filter(committed -> !index.getKnowledge().containsDot(committed.segment().firstDot()))
+        .forEach(committed -> skippedSegmentsByDot.put(committed.segment().firstDot(), committed));
+    hasUnreadSegments |= !skipped.isComplete();
+  }
+
   private void awaitCheckpoint(LatestDot latest) {
     context
         .getScheduler()
-        .observeFuture(index.awaitCheckpointMerge(), _ -> removeCollected(latest));
+        .observeFuture(index.awaitCheckpointMerge(), _ -> finishCheckpoint(latest));
+  }
+
+  private void finishCheckpoint(LatestDot latest) {
+    if (!index.getKnowledge().containsDot(latest.dot())) {
+      awaitCheckpoint(latest);
+      return;
+    }
+    List.copyOf(skippedSegmentsByDot.values()).forEach(this::removePublished);
+    checkpointDot = null;
+    if (hasUnreadSegments) {
+      removeCollected(latest);
+    }
+    scheduler.retryUnits();
   }
 
   /**
@@ -262,13 +292,6 @@ public final class ForgottenOperations {
    * others may be unpublished too, so their files are withheld unless the grid has a successor.
    */
   private void removeCollected(LatestDot latest) {
-    if (!index.getKnowledge().containsDot(latest.dot())) {
-      awaitCheckpoint(latest);
-      return;
-    }
-
-    checkpointDot = null;
-
     Set<FileId> unpublishedNodes = new HashSet<>();
     List<QueueEntry> collected = new ArrayList<>();
     for (QueueEntry entry : store.streamEntries().filter(this::isRemovable).toList()) {
@@ -298,7 +321,6 @@ public final class ForgottenOperations {
     if (!collected.isEmpty()) {
       scheduler.withdrawAutomatically(collected);
     }
-    scheduler.retryUnits();
   }
 
   /** Returns whether the withdrawal of {@code operation} loses a version if it is unpublished. */

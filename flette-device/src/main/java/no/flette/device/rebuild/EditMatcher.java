@@ -1,10 +1,13 @@
 package no.flette.device.rebuild;
 
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
+import no.flette.core.Hash;
 import no.flette.core.Item;
 import no.flette.core.PathView;
 import no.flette.core.Permissions;
@@ -39,6 +42,11 @@ public final class EditMatcher {
    */
   private final Map<String, PathView> movedBasesByPath = new HashMap<>();
 
+  /** The contents of the unmatched files that have a live base, and those of their bases. */
+  private final Set<Hash> editedHashes = new HashSet<>();
+
+  private final Set<Hash> baseHashes = new HashSet<>();
+
   /**
    * {@code hasFormerContent} tells whether an entry's file has a content that was replaced there.
    */
@@ -48,6 +56,18 @@ public final class EditMatcher {
     this.rebuild = rebuild;
     this.records = rebuild.records().getTable();
     this.hasFormerContent = hasFormerContent;
+  }
+
+  /** Reports an entry whose file matches no live version. */
+  public void addEntry(Entry entry) {
+    LocalFile file = entry.local();
+    if (file != null && file.hasUnknownBase() && !file.isDirectory()) {
+      findLiveBase(entry)
+          .ifPresent(view -> {
+            editedHashes.add(file.snapshot().hash());
+            baseHashes.add(Snapshot.getHash(view.listVersions().getFirst().item()));
+          });
+    }
   }
 
   /** Reports a version of the history that {@code path} may have shown, as the view of its node. */
@@ -135,10 +155,16 @@ public final class EditMatcher {
             && modifiedMillis > index.getMetadata().getRebuildStartMillis())) {
       return false;
     }
+    // An exchange of files keeps their times, and every content.
+    boolean isExchanged =
+        baseHashes.contains(file.snapshot().hash())
+            && editedHashes.contains(Snapshot.getHash(base.item()));
     // A backup may have read the file before the journal, and an aborted restore leaves a part of
     // it.
     return hasFormerContent.test(entry)
-        || modifiedMillis <= base.timeMillis()
-        || (stat.size() % COPY_BLOCK_BYTES == 0 && stat.size() < base.item().getFileSize());
+        || (!isExchanged
+            && (modifiedMillis <= base.timeMillis()
+                || (stat.size() % COPY_BLOCK_BYTES == 0
+                    && stat.size() < base.item().getFileSize())));
   }
 }

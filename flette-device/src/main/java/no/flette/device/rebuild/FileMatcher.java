@@ -83,9 +83,18 @@ public final class FileMatcher {
             : List.of(entry);
     owners.forEach(owner -> findMatches(owner.path(), owner.view(), keepBest));
     Step.Match match = matches.get(entry.path());
+    match = match != null ? match : matchOutdatedRow(entry, file);
     return match != null
         ? match
         : matchReplacedVersion(entry, file, findShownDot(entry.path(), file));
+  }
+
+  /** Matches a file in a whole copy with its former row, which needs no history. */
+  private Step.@Nullable Match matchOutdatedRow(Entry entry, LocalFile file) {
+    LocalFile row = index.getMoves().rebuildLookups().findOutdatedRow(entry.path());
+    return row != null && row.snapshot().hasContentOf(file.snapshot())
+        ? createMatch(entry, null, row.view(), row.version())
+        : null;
   }
 
   /**
@@ -227,11 +236,12 @@ public final class FileMatcher {
         target.getLive().stream().filter(live -> live.dot().equals(dot)).findAny().orElseThrow();
     return new Step.Match(
         LocalFile.ofView(
-            LocalFile.Copy.findCopy(entry.path(), moved, PathKeys.getName(target.path())),
-            selectVersion(target.view(), moved),
-            moved,
-            applyRecordedPermissions(entry.path(), file.snapshot(), moved),
-            file.diskName()),
+                LocalFile.Copy.findCopy(entry.path(), moved, PathKeys.getName(target.path())),
+                selectVersion(target.view(), moved),
+                moved,
+                applyRecordedPermissions(entry.path(), file.snapshot(), moved),
+                file.diskName())
+            .deferRestriction(Permissions.DEFAULT),
         !file.isDirectory());
   }
 

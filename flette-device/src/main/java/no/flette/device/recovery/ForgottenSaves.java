@@ -44,6 +44,9 @@ public final class ForgottenSaves {
   /** A dot of this device that only a checkpoint has shown, without the content of its segment. */
   private @Nullable LatestDot checkpointDot;
 
+  /** Whether some forgotten segments are collected, unreadable or too many. */
+  private boolean hasUnreadSegments;
+
   /** The monotonic time by which every file of the rolled-back disk was detected. */
   private long detectionEndNanos = Long.MAX_VALUE;
 
@@ -70,6 +73,7 @@ public final class ForgottenSaves {
     List<LogRecord> records = committed.segment().records();
     if (dotsByPath.size() >= MAX_PATH_COUNT) {
       // As after a checkpoint, any file from before this segment may be one of its versions.
+      hasUnreadSegments = true;
       addUnreadDot(
           new LatestDot(committed.segment().firstDot(), TimeUnit.NANOSECONDS.toMillis(startNanos)));
       return;
@@ -95,6 +99,12 @@ public final class ForgottenSaves {
     }
   }
 
+  /** Notes the segments that the checkpoint of {@link #addCheckpoint} skips. */
+  public void addSkippedSegments(ForgottenSegments skipped) {
+    skipped.segments().forEach(this::addSegment);
+    hasUnreadSegments |= !skipped.isComplete();
+  }
+
   private void addUnreadDot(LatestDot latest) {
     if (checkpointDot == null) {
       checkpointDot = latest;
@@ -106,10 +116,11 @@ public final class ForgottenSaves {
     }
   }
 
-  /** Returns whether a checkpoint with forgotten versions is not merged yet. */
-  public boolean isAwaitingCheckpoint() {
+  /** Returns whether a checkpoint that is not merged yet may cover a version with this file. */
+  public boolean awaitsCheckpoint(FileStat stat) {
     return checkpointDot != null
-        && !context.index().getKnowledge().containsDot(checkpointDot.dot());
+        && !context.index().getKnowledge().containsDot(checkpointDot.dot())
+        && predatesCheckpoint(stat);
   }
 
   /**
@@ -119,9 +130,11 @@ public final class ForgottenSaves {
    * @param detectionNanos the monotonic time at which this run found the file
    */
   public boolean mayBeCollected(FileStat stat, long detectionNanos) {
+    return hasUnreadSegments && detectionNanos <= detectionEndNanos && predatesCheckpoint(stat);
+  }
 
+  private boolean predatesCheckpoint(FileStat stat) {
     return checkpointDot != null
-        && detectionNanos <= detectionEndNanos
         && stat.type() != FileStat.Type.DIRECTORY
         && TimeUnit.NANOSECONDS.toMillis(stat.getLastChangeNanos())
             < checkpointDot.checkpointMillis()
@@ -156,11 +169,10 @@ public final class ForgottenSaves {
       return false;
     }
     IndexMetadata metadata = index.getMetadata();
-    if (!metadata.isRebuilding() && !metadata.isAwaitingLog()) {
+    if (metadata.hasKeptLog() || (!metadata.isRebuilding() && !metadata.isAwaitingLog())) {
       return true;
     }
-    DotSet previous =
-        metadata.isRestore() ? index.getJournal().readPreviousKnowledge() : DotSet.EMPTY;
+    DotSet previous = metadata.isJoin() ? DotSet.EMPTY : index.getJournal().readPreviousKnowledge();
     return !previous.isEmpty() && !previous.containsDot(dot);
   }
 

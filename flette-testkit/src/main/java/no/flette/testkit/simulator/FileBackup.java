@@ -36,22 +36,37 @@ public final class FileBackup {
 
   /** Writes the backup over the present files, in place. Other files stay. */
   public void restoreFiles(boolean keepsTimestamps) throws IOException {
+    writeFiles(disk, keepsTimestamps);
+  }
+
+  /** Replaces the root of {@code target} with the backup, including times and permissions. */
+  public void replaceRoot(SimulatedDisk target) throws IOException {
+    target.replaceRoot();
+    writeFiles(target, true);
+    for (Map.Entry<String, FileStat> entry : statsByPath.entrySet()) {
+      if (entry.getValue().type() == FileStat.Type.DIRECTORY) {
+        target.setPermissions(entry.getKey(), entry.getValue().permissions());
+      }
+    }
+  }
+
+  private void writeFiles(SimulatedDisk target, boolean keepsTimestamps) throws IOException {
     for (Map.Entry<String, FileStat> entry : statsByPath.entrySet()) {
       String path = entry.getKey();
       FileStat stat = entry.getValue();
-      FileStat present = disk.statPath(path);
+      FileStat present = target.statPath(path);
       if (present != null
           && (present.type() != stat.type() || stat.type() == FileStat.Type.SYMLINK)) {
-        disk.deleteRecursively(path);
+        target.deleteRecursively(path);
       }
       switch (stat.type()) {
-        case FILE -> disk.writeFile(path, Objects.requireNonNull(contentsByPath.get(path)));
+        case FILE -> target.writeFile(path, Objects.requireNonNull(contentsByPath.get(path)));
         case SYMLINK ->
-            disk.createSymlink(path, Objects.requireNonNull(symlinkTargetsByPath.get(path)));
-        case DIRECTORY, OTHER -> disk.createDirectories(path);
+            target.createSymlink(path, Objects.requireNonNull(symlinkTargetsByPath.get(path)));
+        case DIRECTORY, OTHER -> target.createDirectories(path);
       }
       if (keepsTimestamps && stat.type() == FileStat.Type.FILE) {
-        try (FileHandle file = disk.openFile(path, OpenMode.READ_WRITE)) {
+        try (FileHandle file = target.openFile(path, OpenMode.READ_WRITE)) {
           file.setAttributes(stat.modifiedNanos(), stat.permissions());
         }
       }

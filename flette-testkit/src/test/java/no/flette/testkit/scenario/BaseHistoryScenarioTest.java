@@ -124,6 +124,8 @@ abstract class BaseHistoryScenarioTest extends BaseScenarioTest {
       case "mv" -> device.getDisk().renamePath(words[1], words[2]);
       case "replace" -> device.getDisk().renameReplacing(words[1], words[2]);
       case "rm" -> device.getDisk().deleteRecursively(words[1]);
+      case "mkdir" -> device.getDisk().createDirectory(words[1]);
+      case "link" -> device.getDisk().createSymlink(words[1], "target");
       case "restrict" ->
           device.getDisk().setPermissions(words[1], Permissions.of(Permissions.OWNER_ONLY));
       case "unrestrict" -> device.getDisk().setPermissions(words[1], Permissions.DEFAULT);

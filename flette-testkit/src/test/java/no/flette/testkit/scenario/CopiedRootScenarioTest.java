@@ -9,6 +9,8 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.stream.IntStream;
 import no.flette.core.Permissions;
+import no.flette.platform.fs.FileHandle;
+import no.flette.platform.fs.FileSystem.OpenMode;
 import no.flette.simulation.SimulatedDisk;
 import no.flette.testkit.simulator.FileBackup;
 import no.flette.testkit.simulator.SimulatedDevice;
@@ -34,6 +36,43 @@ class CopiedRootScenarioTest extends BaseSpoolScenarioTest {
     syncAfterDelay();
     assertEverywhere(
         Map.of("Final/plan", "edited plan", "Final/section", "section", "minutes", "edited notes"));
+  }
+
+  @Test
+  void exchangeThatPrecedesTheCopyIsNoConflict() throws IOException {
+    writeFiles(alpha, Map.of("east", "first", "west", "second"));
+    runFor(SETTLE_SECONDS);
+    gamma.getNode().crashNode();
+    for (String command : List.of("mv east t", "mv west east", "mv t west")) {
+      runCommand(command);
+    }
+    restoreRoot(gamma, new FileBackup(gamma.getDisk()));
+    gamma.startProcess();
+    syncAfterDelay();
+    assertEverywhere(Map.of("east", "second", "west", "first"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void offlineRenameTakesAlongAnEditThatWasNotInstalled(boolean hasIndex) throws IOException {
+    writeAndSync(alpha, "plan", "first");
+    runFor(SETTLE_SECONDS);
+    try (FileHandle _ = gamma.getDisk().openFile("plan", OpenMode.READ_WRITE)) {
+      saveTexts(alpha, "plan", List.of("second"));
+      gamma.getNode().crashNode();
+    }
+    gamma.setIsolated(true);
+    if (!hasIndex) {
+      gamma.getNode().wipeStores();
+    }
+    gamma.getDisk().deleteFile(findPath(gamma, "second"));
+    restoreRoot(gamma, new FileBackup(gamma.getDisk()));
+    gamma.startProcess();
+    runFor(30);
+    runCommandsWithoutSync("mv plan ground");
+    gamma.setIsolated(false);
+    syncAfterDelay();
+    assertEverywhere(Map.of("ground", "second"));
   }
 
   @Test

@@ -5,9 +5,17 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import no.flette.core.Hash;
+import no.flette.core.PathView;
+import no.flette.device.index.rows.LocalFile;
+import no.flette.device.index.rows.LocalFileRows;
+import no.flette.device.index.rows.RowCodec;
+import no.flette.device.index.store.RowReader;
+import no.flette.device.index.store.RowWriter;
 import no.flette.device.index.store.Table;
 import no.flette.platform.store.KeyValueStore;
+import org.jspecify.annotations.Nullable;
 
 /** The tables with which a rebuild tells the old name of a renamed file from a deleted file. */
 public final class RebuildLookups {
@@ -57,12 +65,28 @@ public final class RebuildLookups {
     return sourcesByTarget;
   }
 
+  /** Keeps the row of a copied file whose replacement or move was merged, but not installed. */
+  public void putOutdatedRow(String path, LocalFile file) {
+    RowWriter row = new RowWriter();
+    LocalFileRows.writeLocal(row, file, PathView.EMPTY);
+    store.putValue(Table.OUTDATED_ROWS.getKey(path), row.toBytes());
+  }
+
+  public @Nullable LocalFile findOutdatedRow(String path) {
+    byte[] value = store.getValue(Table.OUTDATED_ROWS.getKey(path));
+    return value == null
+        ? null
+        : RowCodec.parseRow(() ->
+            Objects.requireNonNull(LocalFileRows.readLocal(new RowReader(value), PathView.EMPTY)));
+  }
+
   public RestoredRows getRestoredRows() {
     return new RestoredRows(store);
   }
 
   public void clearTables() {
     Table.RESTORED_ROWS.clearRows(store);
+    Table.OUTDATED_ROWS.clearRows(store);
     Table.CREATED_ENTRIES.clearRows(store);
     Table.RECORDED_PATHS.clearRows(store);
     Table.UNMATCHED_HASHES.clearRows(store);

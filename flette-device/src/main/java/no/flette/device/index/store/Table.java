@@ -49,6 +49,7 @@ public enum Table {
   CREATED_ENTRIES('+'),
   RECORDED_PATHS('['),
   RESTORED_ROWS('Y'),
+  OUTDATED_ROWS(']', Role.MERGED),
   INTENTS('i'),
   OUTBOX('o', Role.PERMANENT),
   SIGNED_COMMITS('l', Role.MERGED),

@@ -1,0 +1,12 @@
+# A second recovery repeated or undid queued work
+
+**Found by.** `RecoveryPropertyScenarioTest`, in 10 of its first 40 seeds. It compares a history with random copies, restores and index losses with the same history without them.
+
+| Symptom | Cause | Fix |
+|---|---|---|
+| A disk image that was taken during the offline rebuild of a copy published its queue again. | `ForgottenSaves.isUnknownToDisk` recognized the device's own later records only in the rebuild of a restore. | Every rebuild but that of a join does. |
+| So did a backup without `state/`, if the new store seemed as old as the index. | Only the store's birth time and inode told that the journal was a copy. | The replay records that. |
+| After two copies without a connection in between, a deleted conflict returned, and directories were published again. | The second rebuild dropped the merged state, since the first was unfinished. | It keeps a merged state that the first has kept. |
+| A restored file stayed readable if a colleague had moved and restricted it. | The match gave its row the restriction, which was therefore never installed. | The row defers it. |
+
+**Tests.** `RecoveryPropertyScenarioTest.recoveriesChangeNothing`. `-Dflette.firstSeed` and `-Dflette.seedCount` select other random histories.
