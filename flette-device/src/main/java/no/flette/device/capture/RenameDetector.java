@@ -339,13 +339,23 @@ public final class RenameDetector {
     proposeFileRenames(task, entry, generation);
   }
 
-  /** Examines the rename to {@code target} that invalid ignore rules have postponed, if any. */
+  /**
+   * Examines the rename to {@code target} that invalid ignore rules have postponed, if any. It
+   * stays postponed while another rename suspends the path.
+   */
   public void repeatProposal(PathTask target) {
     PathTask parent = table.findTask(PathKeys.getParent(target.path));
-    if (parent != null && parent.change != null && !suspensions.containsPath(parent.path)) {
+    LocalChange change = target.change;
+    if (change == null || !change.hasPostponedProposal) {
+      return;
+    }
+    if (parent != null) {
       repeatProposal(parent); // The rename of an ancestor includes this one.
     }
-    LocalChange change = target.getChange();
+    if (suspensions.containsPath(target.path)) {
+      return;
+    }
+    change.hasPostponedProposal = false;
     if (change.directoryStat == null) {
       proposeFileRenames(target, index.getEntry(target.path), change.generation);
     } else if (isNewDirectory(index.getEntry(target.path))) {
@@ -983,5 +993,6 @@ public final class RenameDetector {
         .filter(task -> task.isWaitingFor(WaitCondition.SUSPENSION))
         .forEach(table::wakeTask);
     suspensions.resumeRoots(suspension);
+    suspension.waitingTasks.forEach(this::repeatProposal);
   }
 }

@@ -499,13 +499,15 @@ public final class FolderEngine {
     List<WaitCondition> ended = List.of(conditions);
     if (ended.contains(WaitCondition.IGNORE_RULES)) {
       // No rename is examined while the rules are invalid.
-      table
-          .streamTasks()
-          .filter(task ->
-              task.change != null
-                  && (task.isWaitingFor(WaitCondition.IGNORE_RULES) || task.blockage != null))
-          .toList()
-          .forEach(renames::repeatProposal);
+      List<PathTask> postponed =
+          table
+              .streamTasks()
+              .filter(task ->
+                  task.change != null
+                      && (task.isWaitingFor(WaitCondition.IGNORE_RULES) || task.blockage != null))
+              .toList();
+      postponed.forEach(task -> task.getChange().hasPostponedProposal = true);
+      postponed.forEach(renames::repeatProposal);
       components.queue.resumePublishing();
     }
     retryTasks(task -> task.wait != null && ended.contains(task.wait.condition()));

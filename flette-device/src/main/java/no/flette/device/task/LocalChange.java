@@ -79,6 +79,9 @@ public final class LocalChange {
   /** The old paths that the {@code RenameDetector} has considered for this new file. */
   public List<String> probedSourcePaths = List.of();
 
+  /** Whether invalid ignore rules have postponed the examination of its rename. */
+  public boolean hasPostponedProposal;
+
   /** Whether this new file was found long after it was written. */
   public boolean mayBeRenamed;
 

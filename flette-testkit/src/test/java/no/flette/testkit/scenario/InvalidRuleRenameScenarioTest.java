@@ -74,6 +74,36 @@ class InvalidRuleRenameScenarioTest extends BaseSpoolScenarioTest {
     assertConflictEverywhere("Issued/plan.dwg", "from alpha", "from beta");
   }
 
+  /** Without inode numbers, the new parent is first examined as the new name. */
+  @Test
+  void editFollowsAMoveIntoANewParentWithoutInodeNumbers() throws IOException {
+    startCluster(1, SERVER_COUNT, FileSystemProfile.WINDOWS);
+    writeFiles(alpha, Map.of("Draft/plan", "plan", "Sketch/site", "site"));
+    runFor(5);
+    beta.writeText(".fletteignore", "Payroll\\*\n");
+    runFor(1);
+    beta.getDisk().createDirectories("Archive");
+    beta.getDisk().renamePath("Draft", "Archive/Final");
+    runFor(1);
+    beta.getDisk().renamePath("Sketch", "Issued");
+    runFor(3);
+    setPaused(alpha, true);
+    alpha.writeText("Draft/plan", "edited plan");
+    beta.writeText(".fletteignore", "Payroll/\n");
+    runFor(10);
+    setPaused(alpha, false);
+    syncAfterDelay();
+
+    assertEverywhere(
+        Map.of(
+            ".fletteignore",
+            "Payroll/\n",
+            "Archive/Final/plan",
+            "edited plan",
+            "Issued/site",
+            "site"));
+  }
+
   @Test
   void targetThatTheCorrectedRulesCoverIsNotPublished() throws IOException {
     writeAndSync(alpha, "Draft/plan", "plan");
