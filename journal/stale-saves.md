@@ -34,19 +34,19 @@ copy", and narrows that only for open documents. A backup or a virus scanner rea
 | A program reads `notes.txt` and exits. Later a script overwrites the next version. | An editor reads it, and later saves its buffer. | `staleSaveEqualsAnExport*` |
 | The editor reloads. | A preview reads the new version. | `previewEquals*` |
 | The editor reloads, on a volume without access times. | It does not. | `*WithoutAccessTimes` |
-| During a stop, a preview reads `a.dwg` and another drawing is edited. Later "Save As" overwrites the next version. | During a stop, `a.dwg` is loaded and its first lock file vanishes. The lock returns with the save. | `firstLockFile*` |
 | During a stop, `a.psd` is deleted and `b.psd` created. | It is renamed, and the stale buffer replaces `b.psd`. | `renameAndStaleSave*` |
 
 The replaced version stays in the history. Only the identity of the processes differs in the first two, and no unprivileged interface reports it. `lockless_types` is the user's statement
 that a type's readers are editors.
 
-In four more cases the evidence existed and is gone. The save is a conflict, which keeps both versions.
+In five more cases the evidence existed and is gone. The save is a conflict, which keeps both versions.
 
 | Stale save | Ordinary save with the same evidence | Test in `UndecidableCaseScenarioTest` |
 |---|---|---|
 | By rename, on a volume without hard links | The same after a reload since the last poll | `*WithoutHardLinks` |
 | In place, and an indexer reads the result before the daemon | The same after a reload since the last poll | `staleSaveInPlace*` |
 | On macOS and Windows, the lock file returns between the save and its capture. | An export, and then an open | None; `UnobservedSavesTest` has the oracle's rule |
+| During a stop, `a.dwg` is loaded and its first lock file vanishes. The lock returns with the save. | Another drawing is edited in that stop, and "Save As" overwrites the next version. | `firstLockFile*` |
 | The lock file returns and vanishes while the daemon is stopped. | A script's export in that period | `saveUnderALockFile*` |
 
 `StaleSaveScenarioTest` runs on the simulated disks, and the link's contract on Linux with the macOS code. Nothing has run on macOS or Windows, so neither have the two calls that keep the access time. If a mapping or a clone

@@ -7,14 +7,20 @@
 **Cause.** The delete of the unread version was published, and the save was a new file.
 
 **Fix.** `DeletedUnreadVersions` publishes the stored content again if a save follows at its path, or if a new document of its type appeared in the stop in which it
-vanished. A plain delete stays a delete. It remembers those versions in memory, and for half the retention, so a restart inside the vacancy still loses the conflict.
+vanished. A plain delete stays a delete. The index has those versions until the next boot, and they return for half the retention. The first fix kept them in memory, so a restart inside the vacancy lost the conflict.
+
+**A first lock file during a stop** leaves only its directory's time. So a file that predates the start, in a directory that has changed since the boot, is treated as if it had had one. Using the boot
+and not the last stop needs no stored time, and covers several restarts. Such a save conflicts only if a lock file is seen before it, and nobody has read the installed version.
+
+**Open.** If that save falls into a second stop, Linux has no evidence of a reload, and none that a lock file ever existed. A conflict would flag every edit during a stop of a file that a
+colleague has saved since an earlier restart, which the simulator's P2 rejects.
 
 **Rejected.** Never publishing the delete of an unread version: nearly every such file counts as loaded, so `rm -r` would leave files. The first version ranked the
 returning version above the save, which gave it the name.
 
 **Regression.** At first any new document brought back every unread one that was deleted in that stop, or even later, as a reviewer (a model) showed with
-`unrelated_file_revives_deleted_document.py`. Now it must be beside the only one of its directory that was absent at the start. A move to another directory during the stop is therefore still unprotected.
+`unrelated_file_revives_deleted_document.py`. Now only versions that were absent at the start return. A further restriction, to the only one in the new file's directory, left moves and several removals unprotected, and is gone.
 
-**Cost.** A deliberate delete of an unread version, followed by a new file of that name, brings it back. It then has this device as its author.
+**Cost.** A deliberate delete of an unread version, followed by a new file of that name, brings it back. So does any new file of its type in the same stop. It then has this device as its author. After a restart, "Save As" over an unread version can conflict.
 
 **Tests.** `DeletedUnreadVersionScenarioTest`; `UndecidableCaseScenarioTest#longVacancy*`, `#renameAndStaleSave*`, which expected the overwrite before.

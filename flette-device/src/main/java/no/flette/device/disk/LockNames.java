@@ -13,7 +13,9 @@ import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import no.flette.core.PathKeys;
 import no.flette.platform.Clock;
+import no.flette.platform.fs.DirectoryEntry;
 import no.flette.platform.fs.FileStat;
+import org.jspecify.annotations.Nullable;
 
 /** The names of the lock files that scans and events have shown, by directory. Thread-safe. */
 public final class LockNames {
@@ -23,6 +25,9 @@ public final class LockNames {
   private final RecentReleases releases;
   private final Map<String, List<String>> namesByDirectory = new ConcurrentHashMap<>();
   private final Map<String, Integer> entryCountsByLargeDirectory = new ConcurrentHashMap<>();
+
+  /** The directories that had changed since the boot when the first scan found them. */
+  private final Set<String> changedDirectories = ConcurrentHashMap.newKeySet();
 
   /** The minimum over all observations, so that a step of the wall clock expires no lock (I6). */
   private final AtomicLong bootWallMillis;
@@ -87,6 +92,25 @@ public final class LockNames {
         directory,
         List.of(diskName),
         (known, added) -> Stream.concat(known.stream(), added.stream()).distinct().toList());
+  }
+
+  public void observeEntries(String diskDirectory, List<DirectoryEntry> entries) {
+    if (!isScanned) {
+      entries.forEach(
+          entry -> observeDirectory(PathKeys.joinPath(diskDirectory, entry.name()), entry.stat()));
+    }
+  }
+
+  /** Call before this run has installed anything in {@code diskPath}. */
+  public void observeDirectory(String diskPath, @Nullable FileStat stat) {
+    if (stat != null && stat.type() == FileStat.Type.DIRECTORY && !isStale(stat)) {
+      changedDirectories.add(PathKeys.normalizePath(diskPath));
+    }
+  }
+
+  /** Returns whether a lock file may have come and gone beside {@code path} during a stop. */
+  public boolean mayHaveMissedLock(String path) {
+    return changedDirectories.contains(PathKeys.getParent(path));
   }
 
   public void markScanned() {

@@ -10,6 +10,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.SequencedMap;
 import java.util.SequencedSet;
 import java.util.Set;
@@ -47,6 +48,9 @@ public final class LoadedDocuments implements Closeable {
   /** A backup program reads every document. The least recently read ones are forgotten. */
   private static final int MAX_DOCUMENT_COUNT = 65_536;
 
+  /** A colleague's bulk change must not displace the documents that are known to be loaded. */
+  private static final int MAX_ASSUMED_LOCK_COUNT = MAX_DOCUMENT_COUNT / 2;
+
   /** Which file a read at this position of the event stream has read. */
   private enum Phase {
     /** The one that the current swap or move is about to replace. */
@@ -70,6 +74,9 @@ public final class LoadedDocuments implements Closeable {
   /** The documents of other types that have had a lock file since the boot. Oldest first. */
   private final SequencedSet<String> lockedPaths = new LinkedHashSet<>();
 
+  /** The unlocked documents whose only lock file, if any, has existed during a stop. */
+  private final Set<String> assumedLockPaths = new HashSet<>();
+
   /** Has the paths that are pinned or in a swap. */
   private final Map<String, Phase> phasesByPath = new HashMap<>();
 
@@ -83,8 +90,8 @@ public final class LoadedDocuments implements Closeable {
   /** Every access since this wall time is recorded. */
   private long completeSinceMillis;
 
-  /** The unread versions that were absent at the start. */
-  private final List<String> vanishedPaths;
+  /** The unread versions that were absent at the start, until a save may explain that. */
+  private final Set<String> vanishedPaths = new LinkedHashSet<>();
 
   public LoadedDocuments(
       FolderContext context, PathTable table, DeletedUnreadVersions deletedVersions) {
@@ -124,10 +131,16 @@ public final class LoadedDocuments implements Closeable {
       }
     }
     recoverLostEvents();
-    vanishedPaths =
-        Stream.concat(phasesByPath.keySet().stream(), unreadVersions.streamPaths())
-            .filter(path -> types.matchesPath(path) && hasUnreadVersion(path) && isAbsent(path))
-            .toList();
+    Stream.concat(phasesByPath.keySet().stream(), unreadVersions.streamPaths())
+        .filter(path -> hasUnreadVersion(path) && unreadVersions.isAbsentDocument(path))
+        .forEach(vanishedPaths::add);
+    deletedVersions.resumeVersions(path ->
+        unreadVersions.isOverwrittenBeforeBoot(context.index().getDiskPath(path), List.of()));
+    try {
+      context.lockNames().observeDirectory("", context.getFileSystem().statPath(""));
+    } catch (IOException _) {
+      // The scan reports the error.
+    }
     context.index().addLocalObserver(this::observeRow);
   }
 
@@ -136,6 +149,7 @@ public final class LoadedDocuments implements Closeable {
     String path = after.path();
     if (after.local() != null && !after.local().isRemoved()) {
       deletedVersions.removePath(path);
+      vanishedPaths.remove(path);
     } else if (after.local() == null
         && removed != null
         && removed.isRemoved()
@@ -161,23 +175,11 @@ public final class LoadedDocuments implements Closeable {
     if (TimeUnit.NANOSECONDS.toMillis(stat.getLastChangeNanos()) > startMillis) {
       return;
     }
-    List<String> siblings =
-        vanishedPaths.stream()
-            .filter(other -> PathKeys.getParent(other).equals(PathKeys.getParent(path)))
-            .filter(other -> !types.changesType(other, path))
-            .toList();
-    // One save explains only one absence.
-    if (siblings.size() == 1) {
-      deletedVersions.addReplacedPath(siblings.getFirst());
-    }
-  }
-
-  private boolean isAbsent(String path) {
-    try {
-      return context.getFileSystem().statPath(context.index().getDiskPath(path)) == null;
-    } catch (IOException _) {
-      return true; // Only a delete has a consequence, and that needs a successful read.
-    }
+    // Nothing shows which of them it has replaced.
+    List<String> candidates =
+        vanishedPaths.stream().filter(other -> !types.changesType(other, path)).toList();
+    candidates.forEach(vanishedPaths::remove);
+    candidates.forEach(deletedVersions::addReplacedPath);
   }
 
   /**
@@ -204,6 +206,9 @@ public final class LoadedDocuments implements Closeable {
    */
   public void recordLockedDocument(String path) {
     if (!types.matchesPath(path) && lockedPaths.add(path)) {
+      if (assumedLockPaths.remove(path)) {
+        putDocument(path, findPinned(path));
+      }
       updateLockedRow(path);
       if (lockedPaths.size() > MAX_DOCUMENT_COUNT) {
         updateLockedRow(lockedPaths.removeFirst());
@@ -224,8 +229,12 @@ public final class LoadedDocuments implements Closeable {
   }
 
   private void resumeLockedDocument(LoadedDocument document) {
-    lockedPaths.add(document.path());
-    context.lockNames().getReleases().addFormerlyLocked(document.path());
+    if (document.isLockAssumed()) {
+      assumedLockPaths.add(document.path());
+    } else {
+      lockedPaths.add(document.path());
+      context.lockNames().getReleases().addFormerlyLocked(document.path());
+    }
     if (document.pinned() != null && !monitor.equals(ReadMonitor.NONE)) {
       unlocked.addPath(document.path());
     }
@@ -276,21 +285,27 @@ public final class LoadedDocuments implements Closeable {
     }
   }
 
-  /** Delivers the earlier events, and pins {@code previous} if it has had a lock file. */
+  /** Delivers the earlier events, and pins {@code previous} if it may have had a lock file. */
   private void pinUnlockedDocument(String path, @Nullable LocalFile previous) {
+    boolean wasLocked = context.lockNames().getReleases().wasLocked(path);
     boolean isUnlocked =
         !monitor.equals(ReadMonitor.NONE)
             && previous != null
             && previous.copy() == null
             && previous.snapshot().isFile()
             && !types.matchesPath(path)
-            && context.lockNames().getReleases().wasLocked(path);
+            && (wasLocked
+                || (unreadVersions.mayHaveMissedLock(path, previous)
+                    && assumedLockPaths.size() < MAX_ASSUMED_LOCK_COUNT));
     if (isUnlocked || isMonitored(path)) {
       monitor.deliverEvents();
     }
     forgetEndedLock(path);
     if (isUnlocked && !unlocked.containsPath(path)) {
       unlocked.addPath(path);
+      if (!wasLocked) {
+        assumedLockPaths.add(path);
+      }
       putDocument(path, previous);
     }
   }
@@ -596,15 +611,24 @@ public final class LoadedDocuments implements Closeable {
     } else if (phase != Phase.INSTALLED || installed == null || table.isSwapping(path)) {
       return false;
     }
+    return findReadEvidence(path, installed).orElse(false);
+  }
+
+  private boolean mayBeReloaded(String path, LocalFile installed) {
+    return findReadEvidence(path, installed).orElseGet(() -> mayHaveLockFile(path));
+  }
+
+  /** Returns whether the access time shows a read of {@code installed}, if it has one. Blocking. */
+  private Optional<Boolean> findReadEvidence(String path, LocalFile installed) {
     try {
       String diskPath = context.index().getDiskPath(path);
       long accessMillis = context.getFileSystem().readAccessMillis(diskPath);
       FileStat stat = context.getFileSystem().statPath(diskPath);
-      return stat != null
-          && installed.snapshot().isSameFile(stat)
-          && accessMillis > TimeUnit.NANOSECONDS.toMillis(stat.changeNanos());
+      return stat != null && installed.snapshot().isSameFile(stat) && accessMillis != 0
+          ? Optional.of(accessMillis > TimeUnit.NANOSECONDS.toMillis(stat.changeNanos()))
+          : Optional.empty();
     } catch (IOException _) {
-      return false;
+      return Optional.empty();
     }
   }
 
@@ -623,6 +647,10 @@ public final class LoadedDocuments implements Closeable {
       LocalFile installed = Objects.requireNonNull(findDocumentRow(path));
       watchDocument(context.index().getDiskPath(path));
       boolean isOverwritten = !isOnDisk(path, installed.snapshot().stat());
+      if (assumedLockPaths.contains(path) && (isOverwritten || mayBeReloaded(path, installed))) {
+        removeDocument(path);
+        return;
+      }
       if (isOverwritten) {
         phasesByPath.put(path, Phase.OVERWRITTEN);
       }
@@ -695,7 +723,11 @@ public final class LoadedDocuments implements Closeable {
     long wallMillis = context.environment().clock().getWallMillis();
     LoadedDocument known = documentsByPath.get(path);
     LoadedDocument document =
-        new LoadedDocument(path, known == null ? wallMillis : known.readMillis(), pinned);
+        new LoadedDocument(
+            path,
+            known == null ? wallMillis : known.readMillis(),
+            pinned,
+            assumedLockPaths.contains(path));
     if (!document.equals(documentsByPath.putLast(path, document))) {
       journal.putLoaded(document);
     }
@@ -707,6 +739,7 @@ public final class LoadedDocuments implements Closeable {
 
   private void removeDocument(String path) {
     unlocked.removePath(path);
+    assumedLockPaths.remove(path);
     phasesByPath.remove(path);
     if (documentsByPath.remove(path) != null) {
       updateLockedRow(path);

@@ -10,6 +10,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
+import no.flette.core.PathKeys;
 import no.flette.device.filter.PathFilter;
 import no.flette.device.index.local.UnreadVersionTable;
 import no.flette.device.index.rows.Entry;
@@ -106,10 +107,14 @@ public final class UnreadVersions {
         || intent.isRebase()) {
       return Optional.empty();
     }
-    boolean needsLock =
+    boolean wasLocked =
         context.lockNames().getReleases().wasLocked(intent.path())
-            || (pin != null && pin.version().needsLock());
-    if (!needsLock && !context.locklessTypes().matchesPath(intent.path())) {
+            || (pin != null && pin.version().needsLock() && !pin.version().isLockAssumed());
+    boolean isLockless = context.locklessTypes().matchesPath(intent.path());
+    boolean isLockAssumed = !wasLocked && !isLockless;
+    if (isLockAssumed
+        && (pin == null || showsRead(pin))
+        && !mayHaveMissedLock(intent.path(), previous)) {
       return Optional.empty();
     }
     UnreadVersion version =
@@ -118,15 +123,16 @@ public final class UnreadVersions {
             next.snapshot(),
             pin == null || showsRead(pin) ? previous : pin.version().loaded(),
             VersionLinks.getLinkPath(intent),
-            needsLock,
-            context.environment().clock().getWallMillis());
+            wasLocked || isLockAssumed,
+            context.environment().clock().getWallMillis(),
+            isLockAssumed);
     try {
       boolean isLinked =
           isRecovery
               ? context.getFileSystem().statPath(version.linkPath()) != null
                   && (!predatesBoot(next.snapshot().stat())
                       || isOverwrittenBeforeBoot(intent.diskPath(), List.of(previous, next)))
-              : pin != null || needsLock || links.mayBeRead(intent);
+              : pin != null || wasLocked || links.mayBeRead(intent);
       if (isLinked && !isRecovery) {
         links.createLink(intent);
       }
@@ -134,6 +140,12 @@ public final class UnreadVersions {
     } catch (IOException _) {
       return Optional.of(version); // Without a link, the file itself shows a read.
     }
+  }
+
+  /** Returns whether {@code row} may have been loaded under a lock file during a stop. */
+  boolean mayHaveMissedLock(String path, LocalFile row) {
+    return context.lockNames().mayHaveMissedLock(path)
+        && TimeUnit.NANOSECONDS.toMillis(row.snapshot().stat().getLastChangeNanos()) < startMillis;
   }
 
   /** Undoes {@link #prepareSwap} for an intent that was not applied. Call on a worker. */
@@ -205,13 +217,28 @@ public final class UnreadVersions {
     }
   }
 
-  /** A reboot ends every editor, but an uncaptured save from before it may be stale. Blocking. */
+  /**
+   * A reboot ends every editor, but an uncaptured save from before it may be stale. That of an
+   * absent document may have another name. Blocking.
+   */
   boolean isOverwrittenBeforeBoot(String path) {
     LocalFile row = context.index().getEntry(path).getMain();
-    return row != null && isOverwrittenBeforeBoot(context.index().getDiskPath(path), List.of(row));
+    return row != null
+        && (isOverwrittenBeforeBoot(context.index().getDiskPath(path), List.of(row))
+            || isAbsentDocument(path));
   }
 
-  private boolean isOverwrittenBeforeBoot(String diskPath, List<LocalFile> knownFiles) {
+  /** Returns whether {@code path} has one of the lockless types, and no file. Blocking. */
+  boolean isAbsentDocument(String path) {
+    try {
+      return context.locklessTypes().matchesPath(path)
+          && context.getFileSystem().statPath(context.index().getDiskPath(path)) == null;
+    } catch (IOException _) {
+      return true; // Only a delete has a consequence, and that needs a successful read.
+    }
+  }
+
+  boolean isOverwrittenBeforeBoot(String diskPath, List<LocalFile> knownFiles) {
     try {
       FileStat stat = context.getFileSystem().statPath(diskPath);
       return stat != null
@@ -234,15 +261,25 @@ public final class UnreadVersions {
     if (!pin.version().needsLock()) {
       return context.locklessTypes().matchesPath(pin.version().path());
     }
+    Optional<String> lockName =
+        new OpenDocuments(context.getFileSystem(), filter, context.lockNames())
+            .findLockName(pin.diskPath());
+    if (pin.version().isLockAssumed() && lockName.isPresent()) {
+      // A later lock file is that of an application which has opened the save.
+      FileStat lock =
+          context
+              .getFileSystem()
+              .statPath(PathKeys.joinPath(PathKeys.getParent(pin.diskPath()), lockName.get()));
+      return lock == null || lock.modifiedNanos() <= saved.getLastChangeNanos();
+    }
     // After a backward step of the wall clock, later saves would seem to precede the start.
     long stopEndMillis =
         Math.min(
             startMillis, context.environment().clock().getBootWallMillis() + startUptimeMillis);
-    return (pin.version().installMillis() < stopEndMillis
+    return (!pin.version().isLockAssumed()
+            && pin.version().installMillis() < stopEndMillis
             && TimeUnit.NANOSECONDS.toMillis(saved.getLastChangeNanos()) <= stopEndMillis)
-        || new OpenDocuments(context.getFileSystem(), filter, context.lockNames())
-            .findLockName(pin.diskPath())
-            .isPresent()
+        || lockName.isPresent()
         || context.lockNames().getReleases().containsDocument(pin.diskPath());
   }
 

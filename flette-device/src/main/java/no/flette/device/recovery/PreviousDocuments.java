@@ -26,7 +26,12 @@ public record PreviousDocuments(List<LoadedDocument> loaded, List<UnreadVersion>
       if (pinned == null) {
         loaded.add(document);
       } else if (!isSavedSince(root, document.path(), journal.getModifiedMillis())) {
-        loaded.add(new LoadedDocument(document.path(), document.readMillis(), removeBase(pinned)));
+        loaded.add(
+            new LoadedDocument(
+                document.path(),
+                document.readMillis(),
+                removeBase(pinned),
+                document.isLockAssumed()));
       }
     }
     for (UnreadVersion version : journal.getRows().listUnreadVersions()) {
@@ -37,7 +42,8 @@ public record PreviousDocuments(List<LoadedDocument> loaded, List<UnreadVersion>
               removeBase(version.loaded()),
               version.linkPath(),
               version.needsLock(),
-              version.installMillis()));
+              version.installMillis(),
+              version.isLockAssumed()));
     }
     return new PreviousDocuments(loaded, unread);
   }

@@ -198,6 +198,7 @@ public final class Scanner {
 
   private void monitorEntries(String diskDirectory, List<DirectoryEntry> entries) {
     hardLinks.recordEntries(diskDirectory, entries);
+    context.lockNames().observeEntries(diskDirectory, entries);
     engine
         .getLoadedDocuments()
         .watchDirectory(diskDirectory, entries.stream().map(DirectoryEntry::name));

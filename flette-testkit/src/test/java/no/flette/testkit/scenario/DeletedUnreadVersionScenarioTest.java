@@ -31,6 +31,15 @@ class DeletedUnreadVersionScenarioTest extends BaseScenarioTest {
     "pause remote-delete delete wait save:a.psd wait resume, saved",
     "delete remote-delete wait save:a.psd, saved",
     "stop delete start wait save:b.psd, saved",
+    "delete wait stop start save:a.psd, unread saved",
+    "delete wait stop save:a.psd start, unread saved",
+    "delete wait stop save:a.psd reboot start, unread saved",
+    "delete wait stop reboot start save:a.psd, saved",
+    "delete wait stop start wait, ''",
+    "pause delete wait save:a.psd wait stop start resume, unread saved",
+    "pause remote-save delete wait stop start save:a.psd wait resume, saved later",
+    "stop delete save:other/a.psd start stop start, unread saved",
+    "stop delete save:other/a.psd reboot start, unread saved",
     "delete wait, ''"
   })
   void unreadVersionReturnsOnlyForAStaleSave(String script, String expectedTexts)
@@ -40,9 +49,7 @@ class DeletedUnreadVersionScenarioTest extends BaseScenarioTest {
       writeAndSync(alpha, "a.psd", "loaded");
       runAction("read");
       writeAndSync(alpha, "a.psd", "unread");
-      for (String action : script.split(" ", -1)) {
-        runAction(action);
-      }
+      runActions(script);
       runFor(60);
       syncAfterDelay();
 
@@ -73,7 +80,6 @@ class DeletedUnreadVersionScenarioTest extends BaseScenarioTest {
   }
 
   @Test
-  @ExpectedFailure(messagePart = "versions after the stale save")
   void documentWhoseFirstLockFileVanishedDuringAStopIsProtected() throws IOException {
     writeAndSync(alpha, "a.dwg", "loaded");
     runAction("stop");
@@ -89,14 +95,54 @@ class DeletedUnreadVersionScenarioTest extends BaseScenarioTest {
         .containsExactlyInAnyOrder("unread", "saved");
   }
 
+  @ParameterizedTest
+  @CsvSource({
+    "save:a.dwl save:a.dwg, unread saved",
+    "stop start wait save:a.dwl save:a.dwg, unread saved",
+    "save:a.dwg, saved",
+    "stop save:a.dwg start, saved",
+    "save:a.dwl read:a.dwg save:a.dwg, saved",
+    "stop save:a.dwl read:a.dwg save:a.dwg start, saved",
+    "stop reboot start wait save:a.dwl save:a.dwg, saved"
+  })
+  void possibleLockFileDuringAStopFlagsOnlyAnUnreadSaveUnderALockFile(
+      String script, String expectedTexts) throws IOException {
+    for (FileSystemProfile profile : List.of(FileSystemProfile.LINUX, FileSystemProfile.MACOS)) {
+      startCluster(1, SERVER_COUNT, profile);
+      writeAndSync(alpha, "a.dwg", "loaded");
+      runActions("stop save:a.dwl read:a.dwg");
+      beta.getDisk().deleteFile("a.dwl");
+      runAction("start");
+      writeAndSync(alpha, "a.dwg", "unread");
+      runActions(script + " wait");
+
+      assertThat(gamma.readAllTexts().values())
+          .as("%s", profile)
+          .containsExactlyInAnyOrder(expectedTexts.split(" ", -1));
+    }
+  }
+
   @Test
   @ExpectedFailure(messagePart = "versions after the stale save")
+  void staleSaveDuringASecondStopIsAConflict() throws IOException {
+    writeAndSync(alpha, "a.dwg", "loaded");
+    runActions("stop save:a.dwl read:a.dwg");
+    beta.getDisk().deleteFile("a.dwl");
+    runAction("start");
+    writeAndSync(alpha, "a.dwg", "unread");
+    runActions("stop save:a.dwl save:a.dwg start wait");
+
+    assertThat(gamma.readAllTexts().values())
+        .as("versions after the stale save")
+        .containsExactlyInAnyOrder("unread", "saved");
+  }
+
+  @Test
   void documentThatWasMovedDuringAStopIsProtected() throws IOException {
     assertBothVersionsAfter("stop delete save:other/a.psd start wait");
   }
 
   @Test
-  @ExpectedFailure(messagePart = "versions after the stale save")
   void restartDuringALongVacancyKeepsTheUnreadVersion() throws IOException {
     assertBothVersionsAfter("delete wait stop start save:a.psd wait");
   }
@@ -105,19 +151,24 @@ class DeletedUnreadVersionScenarioTest extends BaseScenarioTest {
     writeAndSync(alpha, "a.psd", "loaded");
     runAction("read");
     writeAndSync(alpha, "a.psd", "unread");
-    for (String action : script.split(" ", -1)) {
-      runAction(action);
-    }
+    runActions(script);
 
     assertThat(gamma.readAllTexts().values())
         .as("versions after the stale save")
         .containsExactlyInAnyOrder("unread", "saved");
   }
 
+  private void runActions(String script) throws IOException {
+    for (String action : script.split(" ", -1)) {
+      runAction(action);
+    }
+  }
+
   private void runAction(String action) throws IOException {
     switch (action) {
-      case "read" -> {
-        try (FileHandle file = beta.getDisk().openFile("a.psd", FileSystem.OpenMode.READ)) {
+      case "read", "read:a.dwg" -> {
+        String path = action.equals("read") ? "a.psd" : "a.dwg";
+        try (FileHandle file = beta.getDisk().openFile(path, FileSystem.OpenMode.READ)) {
           file.readBytes(0, new byte[1], 0, 1);
         }
         runFor(1);
@@ -135,6 +186,11 @@ class DeletedUnreadVersionScenarioTest extends BaseScenarioTest {
       case "stop" -> {
         runFor(10);
         beta.getNode().crashNode();
+      }
+      case "reboot" -> {
+        runFor(60);
+        beta.getDisk().syncAll();
+        beta.getNode().losePower();
       }
       case "start" -> {
         runFor(5);

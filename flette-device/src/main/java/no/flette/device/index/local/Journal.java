@@ -6,6 +6,7 @@ import java.util.Objects;
 import java.util.stream.Stream;
 import no.flette.core.DotSet;
 import no.flette.device.index.rows.BlockedEntry;
+import no.flette.device.index.rows.DeletedVersion;
 import no.flette.device.index.rows.Intent;
 import no.flette.device.index.rows.LoadedDocument;
 import no.flette.device.index.rows.ReplacedDots;
@@ -148,6 +149,22 @@ public final class Journal {
         .map(row ->
             RowCodec.parseRow(
                 () -> RowCodec.decodeLoaded(Table.readText(row.key(), 1), row.value())))
+        .toList();
+  }
+
+  public void putDeletedVersion(DeletedVersion deleted) {
+    putRow(Table.DELETED_VERSIONS.getKey(deleted.path()), RowCodec.encodeDeletedVersion(deleted));
+  }
+
+  public void removeDeletedVersion(String path) {
+    removeRow(Table.DELETED_VERSIONS.getKey(path));
+  }
+
+  public List<DeletedVersion> listDeletedVersions() {
+    return Table.DELETED_VERSIONS.scanAll(store).stream()
+        .map(row ->
+            RowCodec.parseRow(
+                () -> RowCodec.decodeDeletedVersion(Table.readText(row.key(), 1), row.value())))
         .toList();
   }
 

@@ -43,6 +43,9 @@ public final class UnreadVersionTable {
     row.writeText(version.linkPath());
     row.writeNumber(version.needsLock() ? 1 : 0);
     row.writeNumber(version.installMillis());
+    if (version.isLockAssumed()) {
+      row.writeNumber(1);
+    }
     store.putValue(getKey(version), row.toBytes());
     transactions.markDirty();
   }
@@ -93,6 +96,7 @@ public final class UnreadVersionTable {
             Objects.requireNonNull(LocalFileRows.readLocal(row, PathView.EMPTY)),
             row.readText(),
             row.readNumber() != 0,
-            row.readNumber()));
+            row.readNumber(),
+            row.hasRemaining() && row.readNumber() != 0));
   }
 }

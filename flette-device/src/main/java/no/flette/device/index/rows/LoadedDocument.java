@@ -7,5 +7,11 @@ import org.jspecify.annotations.Nullable;
  *
  * @param pinned the row of the version that was read, if an install or a move may have replaced it
  *     since
+ * @param isLockAssumed whether no lock file was seen, but one may have existed during a stop
  */
-public record LoadedDocument(String path, long readMillis, @Nullable LocalFile pinned) {}
+public record LoadedDocument(
+    String path, long readMillis, @Nullable LocalFile pinned, boolean isLockAssumed) {
+  public LoadedDocument(String path, long readMillis, @Nullable LocalFile pinned) {
+    this(path, readMillis, pinned, /* isLockAssumed= */ false);
+  }
+}

@@ -100,11 +100,31 @@ public final class RowCodec {
     RowWriter row = new RowWriter();
     row.writeNumber(document.readMillis());
     LocalFileRows.writeLocal(row, document.pinned(), PathView.EMPTY);
+    if (document.isLockAssumed()) {
+      row.writeNumber(1);
+    }
     return row.toBytes();
   }
 
   public static LoadedDocument decodeLoaded(String path, byte[] bytes) throws IOException {
     RowReader row = new RowReader(bytes);
-    return new LoadedDocument(path, row.readNumber(), LocalFileRows.readLocal(row, PathView.EMPTY));
+    return new LoadedDocument(
+        path,
+        row.readNumber(),
+        LocalFileRows.readLocal(row, PathView.EMPTY),
+        row.hasRemaining() && row.readNumber() != 0);
+  }
+
+  public static byte[] encodeDeletedVersion(DeletedVersion deleted) {
+    RowWriter row = new RowWriter();
+    LocalFileRows.writeLocal(row, deleted.file(), PathView.EMPTY);
+    row.writeNumber(deleted.isReplaced() ? 1 : 0);
+    return row.toBytes();
+  }
+
+  public static DeletedVersion decodeDeletedVersion(String path, byte[] bytes) throws IOException {
+    RowReader row = new RowReader(bytes);
+    return new DeletedVersion(
+        path, LocalFileRows.readLocal(row, PathView.EMPTY), row.readNumber() != 0);
   }
 }

@@ -8,6 +8,7 @@ package no.flette.device.index.rows;
  * @param linkPath a private hard link to the installed file, or an empty file if the volume has
  *     none
  * @param needsLock whether the document is open only while it has a lock file
+ * @param isLockAssumed whether no lock file was seen, but one may have existed during a stop
  */
 public record UnreadVersion(
     String path,
@@ -15,8 +16,10 @@ public record UnreadVersion(
     LocalFile loaded,
     String linkPath,
     boolean needsLock,
-    long installMillis) {
+    long installMillis,
+    boolean isLockAssumed) {
   public UnreadVersion withPath(String newPath) {
-    return new UnreadVersion(newPath, installed, loaded, linkPath, needsLock, installMillis);
+    return new UnreadVersion(
+        newPath, installed, loaded, linkPath, needsLock, installMillis, isLockAssumed);
   }
 }

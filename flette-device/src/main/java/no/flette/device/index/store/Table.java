@@ -65,6 +65,7 @@ public enum Table {
   REPLACED_DOTS('D'),
   LOADED_DOCUMENTS('L'),
   UNREAD_VERSIONS('^'),
+  DELETED_VERSIONS('~'),
   BLOCKED_ENTRIES('z'),
   RESTORE('B'),
   IGNORE_STATE('W', Role.PERMANENT),
