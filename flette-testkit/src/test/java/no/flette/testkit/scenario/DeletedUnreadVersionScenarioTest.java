@@ -25,7 +25,7 @@ class DeletedUnreadVersionScenarioTest extends BaseScenarioTest {
     "read delete wait save:a.psd, saved",
     "delete wait save:b.psd, saved",
     "stop delete save:b.blend start, saved",
-    "stop delete save:other/b.psd start, saved",
+    "stop delete save:other/b.psd start, unread saved",
     "pause delete wait save:a.psd wait resume, unread saved",
     "pause remote-save delete wait save:a.psd wait resume, saved later",
     "pause remote-delete delete wait save:a.psd wait resume, saved",
@@ -64,7 +64,7 @@ class DeletedUnreadVersionScenarioTest extends BaseScenarioTest {
   }
 
   @Test
-  void severalDeletesDuringAStopAreNoSave() throws IOException {
+  void anyOfSeveralDeletesDuringAStopMayBeASave() throws IOException {
     writeFiles(alpha, Map.of("a.psd", "loaded", "c.psd", "loaded"));
     runAction("stop");
     runAction("start");
@@ -76,7 +76,7 @@ class DeletedUnreadVersionScenarioTest extends BaseScenarioTest {
     runAction("start");
     runAction("wait");
 
-    assertEverywhere(Map.of("b.psd", "saved"));
+    assertEverywhere(Map.of("a.psd", "unread", "b.psd", "saved", "c.psd", "unread"));
   }
 
   @Test
