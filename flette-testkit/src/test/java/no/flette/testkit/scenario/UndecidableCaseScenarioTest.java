@@ -195,8 +195,8 @@ class UndecidableCaseScenarioTest extends BaseHistoryScenarioTest {
           writeAndSync(alpha, "a.dwg", "first");
           beta.getNode().crashNode();
         },
-        new UserHistory(() -> saveAfterUnobservedLock("b.dwl"), "a.dwg=third"),
-        new UserHistory(() -> saveAfterUnobservedLock("a.dwl"), "a.dwg=second", "a.dwg=third"));
+        new UserHistory(() -> saveAfterUnobservedLock("a.dwl"), "a.dwg=second", "a.dwg=third"),
+        new UserHistory(() -> saveAfterUnobservedLock("b.dwl"), "a.dwg=third"));
   }
 
   private void saveAfterUnobservedLock(String lockPath) throws IOException {
