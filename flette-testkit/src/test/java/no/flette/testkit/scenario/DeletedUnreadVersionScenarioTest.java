@@ -39,7 +39,7 @@ class DeletedUnreadVersionScenarioTest extends BaseScenarioTest {
     "pause delete wait save:a.psd wait stop start resume, unread saved",
     "pause remote-save delete wait stop start save:a.psd wait resume, saved later",
     "stop delete save:other/a.psd start stop start, unread saved",
-    "stop delete save:other/a.psd reboot start, unread saved",
+    "stop start stop delete save:other/a.psd reboot start, unread saved",
     "delete wait, ''"
   })
   void unreadVersionReturnsOnlyForAStaleSave(String script, String expectedTexts)
