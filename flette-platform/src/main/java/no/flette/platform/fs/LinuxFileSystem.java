@@ -255,9 +255,12 @@ final class LinuxFileSystem implements FileSystem {
     }
   }
 
+  /** FUSE or an unknown type is local only on a block device, whose major number is not 0. */
   @Override
   public boolean isNetworkDrive() throws IOException {
-    return root.getMount().type().isNetwork();
+    LinuxRoot.Mount mount = root.getMount();
+    int majorNumber = (int) mount.device();
+    return mount.type().isNetwork() || (!mount.type().isLocal() && majorNumber == 0);
   }
 
   @Override

@@ -70,7 +70,8 @@ interface NioHost {
 
   /** Implements {@link FileSystem#isNetworkDrive}. The types are those of macOS. */
   default boolean isNetworkDrive(Path root) throws IOException {
-    return Set.of("smbfs", "nfs", "afpfs", "webdav").contains(Files.getFileStore(root).type());
+    return Set.of("smbfs", "nfs", "afpfs", "webdav", "macfuse", "osxfuse")
+        .contains(Files.getFileStore(root).type());
   }
 
   /** Implements {@link FileSystem#selectClosedFiles} for existing {@code files}. */

@@ -22,6 +22,8 @@ record Statfs(int magic, long usableBytes) {
   private static final int BCACHEFS = 0xCA451A4E;
   private static final int CEPH = 0x00C36400;
   private static final int V9FS = 0x01021997;
+  private static final int GFS2 = 0x01161970;
+  private static final int OCFS2 = 0x7461636F;
   private static final int ECRYPTFS = 0xF15F;
 
   /** With fewer free inodes no space is usable, because opening one store takes several. */
@@ -62,7 +64,11 @@ record Statfs(int magic, long usableBytes) {
   }
 
   boolean isNetwork() {
-    return !hasReliableLeases() || magic == CEPH || magic == V9FS;
+    return !hasReliableLeases()
+        || magic == CEPH
+        || magic == V9FS
+        || magic == GFS2
+        || magic == OCFS2;
   }
 
   /** Network file systems refuse a lease whenever the server has not delegated the file. */

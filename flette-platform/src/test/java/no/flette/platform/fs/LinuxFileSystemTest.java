@@ -32,6 +32,13 @@ class LinuxFileSystemTest extends HostFileSystemContract {
     assertThat(root.resolve("later/child")).isDirectory();
   }
 
+  /** Like sshfs, procfs has neither a known type nor a block device. */
+  @Test
+  void unknownTypeWithoutABlockDeviceIsANetworkDrive() throws IOException {
+    assertThat(FileSystems.openRoot(Path.of("/proc")).isNetworkDrive()).isTrue();
+    assertThat(FileSystems.openRoot(Path.of("/dev/shm")).isNetworkDrive()).isFalse();
+  }
+
   @Test
   void treeChangeTimeShowsAMoveIntoALargeTree() throws Exception {
     runShell("mkdir -p a/b/c; touch file; (cd a; seq 50001 | xargs touch); sleep 0.05");
