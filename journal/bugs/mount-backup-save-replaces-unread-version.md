@@ -1,11 +1,14 @@
-# A save in the mount with a backup, or without truncation, replaces an unread version
+# In the mount, a save by a backup name or without truncation replaced an unread version
 
-**Found by.** An independent tester (a model), with `mount_backup_save_replaces_unread_version.py`. 045537e3 has it too.
+**Found by.** An independent tester (a model), on real processes.
 
-**Symptom.** Vim's `:w! NAME`, Word's save sequence, `rsync --inplace` and `dd conv=notrunc` overwrite a file that the device has never fetched.
-There is no conflict, and the colleague's version is only in the history. `cp -b` and `rsync -b` raise no conflict either, but keep their backup.
+**Symptom.** Vim's `:w!`, Word's save, `rsync --inplace` and `dd conv=notrunc` replaced a colleague's never-fetched file with no conflict. 045537e3 does the same.
 
-**Cause.** The mount downloads the file, which makes it the save's base, and does not mark it as unseen. `OverlayTree.renamePath` marks its source only if
-`hasOtherVersion`, and not if it is in `UnreadFiles`. `truncateDescriptor` marks only at size 0, and a write never does.
+**Cause.** The mount marked an unread version only before a truncation to 0, a delete or a rename over it.
 
-**Fix.** Open.
+**Fix.** Every call that removes bytes of such a version from its path marks it: also a rename away, a write below its end, and any truncation.
+With those saves, seeds 102 and 121 of `mount_model.py` then showed that the backup of a version behind an open file survived its delete. It is now deleted once the document exists again.
+
+**Cost.** A partial overwrite without a read is a conflict too. The rename of a file that was only just downloaded syncs the index.
+
+**Tests.** `mount_tools_replace_unread_version.py`, `mount_model.py`.

@@ -1,11 +1,11 @@
 """Random operations in the mount give the result of a plain directory, or an error that changes nothing. Needs fuse3.
 
-Usage: mount_model.py FIRST_SEED SEED_COUNT [ROUND_COUNT]
+Usage: mount_model.py FIRST_SEED SEED_COUNT [ROUND_COUNT [BATCH_SIZE]]
 In each round a program may keep a file open, then a colleague changes the folder or the laptop pins or frees a path, and then up to
 three operations run in the mount without a pause. Every version has its own content. A save conflicts with a version that was never
 on the laptop or that an open file hides, and never with one that was read or written in the mount.
+BATCH_SIZE seeds run interleaved, each in its own directory, and share the waits.
 """
-import contextlib
 import mmap
 import random
 
@@ -14,6 +14,7 @@ from mount_harness import mount_folder
 
 FIRST_SEED, SEED_COUNT = int(sys.argv[1]), int(sys.argv[2])
 ROUND_COUNT = int(sys.argv[3]) if len(sys.argv) > 3 else 12
+BATCH_SIZE = int(sys.argv[4]) if len(sys.argv) > 4 else 1
 
 
 def describe_tree(root):
@@ -32,6 +33,18 @@ def save_by_rename(path, content):
 def save_by_unlink(path, content):
     path.unlink()
     path.write_bytes(content)
+
+
+def save_by_backup(path, content):
+    path.rename(path.with_suffix(".tmp"))
+    path.write_bytes(content)
+    path.with_suffix(".tmp").unlink()
+
+
+def save_without_truncation(path, content):
+    with open(os.open(path, os.O_WRONLY), "wb") as file:
+        file.write(content)
+        file.truncate()
 
 
 def write_through_mapping(path, content):
@@ -54,10 +67,12 @@ def rename_over_empty_directory(source, target):
 
 
 class Episode:
+    """The generator methods yield whether the devices must sync before they continue. Each round yields four times."""
+
     def __init__(self, seed, cluster, laptop, desktop, mount_point):
         self.random = random.Random(seed)
         self.name = f"seed{seed}"
-        self.cluster, self.laptop, self.desktop = cluster, laptop, desktop
+        self.laptop = laptop
         self.mount, self.remote, self.local = mount_point / self.name, desktop.root / self.name, laptop.root / self.name
         self.model = cluster.temporary_directory / self.name
         self.seen_contents, self.downloaded_contents, self.required_conflicts = set(), set(), set()
@@ -89,6 +104,8 @@ class Episode:
                 ("save in place", file, lambda root: (root / file).write_bytes(content)),
                 ("save by rename", file, lambda root: save_by_rename(root / file, content)),
                 ("save by unlink", file, lambda root: save_by_unlink(root / file, content)),
+                ("save by backup", file, lambda root: save_by_backup(root / file, content)),
+                ("save without truncation", file, lambda root: save_without_truncation(root / file, content)),
                 ("append", file, lambda root: append_content(root / file, content)),
                 ("map", file, lambda root: write_through_mapping(root / file, content)),
                 ("chmod", file, lambda root: (root / file).chmod(0o755)),
@@ -101,8 +118,8 @@ class Episode:
                 ("rmdir", directory, lambda root: (root / directory).rmdir())]
         return self.random.choice(changes)
 
-    def sync_devices(self):
-        self.cluster.wait_for_sync()
+    def sync_devices(self, is_needed=True):
+        yield is_needed
         self.downloaded_contents.update(read_tree(self.local).values())
 
     def run_remote_step(self):
@@ -116,11 +133,13 @@ class Episode:
         else:
             path = self.choose_path(self.random.random() < 0.5) if action == "pin" else self.random.choice([Path(), self.open_path])
             print(action, path)
-            result = self.laptop.run_command(action, f"a/{self.name}/{path or ''}".rstrip("/."), check=False)
-            if action == "pin" and result.returncode == 0 and path:
+            folder_path = f"{self.name}/{path or ''}".rstrip("/.")
+            if action == "free":
+                self.laptop.call_api("POST", "files/free", path=folder_path)
+            elif self.laptop.run_command("pin", f"a/{folder_path}", check=False).returncode == 0 and path:
                 check_equal("pinned files", (read_file(self.local / path), read_tree(self.local / path)),
                             (read_file(self.model / path), read_tree(self.model / path)))
-        self.sync_devices()
+        yield from self.sync_devices()
 
     def run_mount_step(self, is_paused):
         """Returns whether further operations may follow before the devices are compared."""
@@ -152,17 +171,17 @@ class Episode:
         return not name.startswith("save") or previous in self.seen_contents
 
     def check_devices(self):
-        self.sync_devices()
+        yield from self.sync_devices()
         copies = {path: content for path, content in read_tree(self.remote).items() if ".conflict-" in path}
         expected_tree = read_tree(self.model)
         conflicting = {*copies.values(), *(read_file(self.remote / path) for path in expected_tree)} - set(expected_tree.values())
         check_equal("conflicts with seen versions", len(conflicting & self.seen_contents), 0)
         check_equal("missing conflicts", len(self.required_conflicts - conflicting), 0)
         self.required_conflicts.clear()
-        for path in self.laptop.list_conflict_paths():
-            self.laptop.run_command("resolve", self.laptop.root / path, "--keep", self.laptop.root / path)
-        if copies:
-            self.sync_devices()
+        for path in [conflict["path"] for conflict in self.laptop.call_api("GET", "conflicts")["conflicts"]]:
+            if Path(path).is_relative_to(self.name):
+                self.laptop.run_command("resolve", self.laptop.root / path, "--keep", self.laptop.root / path)
+        yield from self.sync_devices(bool(copies))
         remote_tree = read_tree(self.remote)
         check_equal("differing files", sorted(path for path in {*remote_tree, *expected_tree} if remote_tree.get(path) != expected_tree.get(path)), [])
         check_equal("listing of the mount", sorted(describe_tree(self.mount).items() ^ describe_tree(self.remote).items()), [])
@@ -177,39 +196,58 @@ class Episode:
                 self.open_content = viewer.readall()
                 check_equal("content", self.open_content, read_file(self.model / self.open_path))
                 self.seen_contents.add(self.open_content)
-            self.run_remote_step()
+            yield from self.run_remote_step()
             if self.open_path:
                 check_equal("size of the open file", os.fstat(viewer.fileno()).st_size, len(self.open_content))
                 check_equal("content of the open file", os.pread(viewer.fileno(), 1 << 20, 0), self.open_content)
             is_paused = self.random.random() < 0.15
             if is_paused:
-                self.laptop.run_command("pause")
-                stack.callback(self.laptop.run_command, "resume")
+                yield False  # The other seeds' operations need a connection.
+                self.laptop.call_api("POST", "pause")
+                stack.callback(self.laptop.call_api, "POST", "resume")
             for _ in range(self.random.randint(1, 3)):
                 if not self.run_mount_step(is_paused):
                     break
-        self.check_devices()
+        if not is_paused:
+            yield False
+        yield from self.check_devices()
 
     def run_rounds(self):
         for directory in ("a", "a/b", "c", "c/d/e"):
             for index in range(3):
                 write_file(self.model / directory / f"{index}.dwg", self.create_content())
         shutil.copytree(self.model, self.remote)
-        self.sync_devices()
-        failure_count = len(failed_checks)
+        yield from self.sync_devices()
         for index in range(ROUND_COUNT):
             print(f"{self.name}, round {index}", flush=True)
-            self.run_round()
+            yield from self.run_round()
+        print(f"{self.name} has ended")
+
+
+def run_batch(cluster, episodes):
+    steps_by_name = {episode.name: episode.run_rounds() for episode in episodes}
+    while steps_by_name:
+        needs_sync = False
+        for name, steps in list(steps_by_name.items()):
+            failure_count = len(failed_checks)
+            print(f"[{name}]")
+            result = next(steps, None)
+            needs_sync |= bool(result)
             if len(failed_checks) > failure_count:
-                print(f"{self.name} has failed")
-                return
+                print(f"{name} has failed")
+                result = None
+            if result is None:
+                steps_by_name.pop(name).close()
+        if needs_sync:
+            cluster.wait_for_sync()
 
 
 def run_seeds(cluster, laptop, desktop):
     laptop.run_command("folder", "on-demand", "a")
     with mount_folder(laptop) as mount_point:
-        for seed in range(FIRST_SEED, FIRST_SEED + SEED_COUNT):
-            Episode(seed, cluster, laptop, desktop, mount_point).run_rounds()
+        seeds = range(FIRST_SEED, FIRST_SEED + SEED_COUNT)
+        for start in range(0, SEED_COUNT, BATCH_SIZE):
+            run_batch(cluster, [Episode(seed, cluster, laptop, desktop, mount_point) for seed in seeds[start:start + BATCH_SIZE]])
 
 
 os.umask(0o022)

@@ -1,7 +1,7 @@
-"""A tool that opens or deletes a file in the mount before it writes it must not replace a version that nobody has read. Needs fuse3.
+"""A tool that opens, renames or deletes a file in the mount before it writes it must not replace a version that nobody has read. Needs fuse3.
 
 Promise: BR3, and docs/on-demand.md: overwriting a file that you never fetched is a conflict.
-Steps: rsync, tar, install and dd each overwrite a file that the laptop has never fetched, one that it has read, and one that it
+Steps: rsync, tar, install, dd and the saves of Vim and Word each overwrite a file that the laptop has never fetched, one that it has read, and one that it
 has read and evicted. An editor also saves a file in place and one by a rename, while it has the version before a colleague's open.
 Expected: only the versions that were not read stay, as conflicts.
 """
@@ -9,7 +9,10 @@ from harness import *
 from mount_harness import mount_folder
 
 COMMANDS_BY_TOOL = {"rsync": "rsync {source} {name}", "tar": "tar -cf - -C {directory} {name} | tar -xf -",
-                    "install": "install -m 644 {source} {name}", "dd": "truncate -s 0 {name}; dd if={source} of={name} conv=notrunc status=none"}
+                    "install": "install -m 644 {source} {name}", "dd": "truncate -s 0 {name}; dd if={source} of={name} conv=notrunc status=none",
+                    "inplace": "rsync --inplace {source} {name}", "notrunc": "dd if={source} of={name} conv=notrunc status=none",
+                    "backup": "mv {name} {name}~ && cp {source} {name} && rm {name}~",
+                    "word": "cp {source} new.tmp && mv {name} old.tmp && mv new.tmp {name} && rm old.tmp"}
 
 
 def test_tools(cluster, laptop, desktop):
@@ -37,6 +40,7 @@ def test_tools(cluster, laptop, desktop):
     cluster.wait_for_sync()
     conflict_names = sorted(name for name in names if name.endswith("absent") or name.startswith("open"))
     check_equal("conflicts", desktop.list_conflict_paths(), conflict_names)
+    check_equal("remaining backups", list(laptop.root.glob("*.tmp")), [])
     check_equal("contents", sorted(content.decode() for content in read_tree(desktop.root).values()),
                 sorted([f"saved {name}" for name in names] + [f"{'hidden' if name.startswith('open') else 'old'} {name}" for name in conflict_names]))
 

@@ -7,9 +7,8 @@ Expected: the desktop has the write after its `wait --until synced`, unless the 
 Got: it has the former bytes. The write is only in the page cache of the mount.
 Control: the program maps the file in the working copy.
 """
-import contextlib
-
 from harness import *
+from mount_harness import mount_folder
 
 IS_CONTROL = sys.argv[1:] == ["control"]
 WRITER_PROGRAM = """
@@ -17,24 +16,11 @@ import mmap, sys
 with open(sys.argv[1], "r+b") as file, mmap.mmap(file.fileno(), 0) as mapping:
     mapping[:3] = b"new"
     print("written", flush=True)
+    sys.stdin.readline()
+    mapping[:3] = b"api"
+    print("written", flush=True)
     sys.stdin.read()
 """
-
-
-@contextlib.contextmanager
-def mount_folder(device):
-    """Yields the mount point of folder `a`, and removes the mount afterwards."""
-    mount_point = device.cluster.temporary_directory / "mount"
-    process = subprocess.Popen([os.environ["FLETTE_BINARY"], "mount", "a", mount_point, "--home", device.home],
-                               stdout=subprocess.PIPE, text=True)
-    try:
-        if "is mounted" not in process.stdout.readline():
-            raise RuntimeError("flette mount did not start")
-        yield mount_point
-    finally:
-        subprocess.run(["fusermount3", "-u", "-z", mount_point], check=False)
-        process.kill()
-        process.wait()
 
 
 def test_mapping(cluster, laptop, desktop):
@@ -49,6 +35,12 @@ def test_mapping(cluster, laptop, desktop):
             if writer.stdout.readline():
                 cluster.wait_for_sync()
                 check_equal("bytes on the desktop", read_file(desktop.root / "model.db")[:3], b"new")
+                writer.stdin.write(b"\n")
+                writer.stdin.flush()
+                writer.stdout.readline()
+                laptop.call_api("GET", "wait/acknowledged", timeout_millis=60_000)
+                desktop.wait_for_state("synced")
+                check_equal("bytes after a wait through the API", read_file(desktop.root / "model.db")[:3], b"api")
 
 
 run_scenario(test_mapping)

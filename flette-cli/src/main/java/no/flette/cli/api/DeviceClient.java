@@ -211,6 +211,8 @@ public final class DeviceClient {
         WAIT_RESPONSE_MARGIN.plusMillis(Math.min(timeoutMillis, RESPONSE_TIMEOUT.toMillis()));
     Map<String, String> query = new HashMap<>(parameters);
     query.put("timeout_millis", Long.toString(timeoutMillis + 1));
+    // The wait command flushes the mounts of its own mount namespace.
+    query.put("flush_mounts", "false");
     WaitResult result =
         findApi().sendRequest("GET", "wait/" + condition, query, readTimeout, WaitResult.class);
     if (result.error() != null) {

@@ -22,17 +22,24 @@ import no.flette.platform.Futures;
 
 /** Exposes {@link DeviceApi} as routes of the local API. */
 public final class DeviceRoutes {
+  /** Writes the pages that applications have changed in a mount to the working copies. */
+  public interface MountFlusher {
+    void flushMounts(Deadline deadline) throws IOException;
+  }
+
   private final DeviceApi device;
+  private final MountFlusher mounts;
   private final LoopBridge loop;
 
-  private DeviceRoutes(DeviceApi device, LoopBridge loop) {
+  private DeviceRoutes(DeviceApi device, LoopBridge loop, MountFlusher mounts) {
+    this.mounts = mounts;
     this.device = device;
     this.loop = loop;
   }
 
   public static Map<String, LocalApiServer.Handler> createRoutes(
-      DeviceApi device, LoopBridge loop) {
-    DeviceRoutes routes = new DeviceRoutes(device, loop);
+      DeviceApi device, LoopBridge loop, MountFlusher mounts) {
+    DeviceRoutes routes = new DeviceRoutes(device, loop, mounts);
     Map<String, LocalApiServer.Handler> handlers =
         new HashMap<>(HistoryRoutes.createRoutes(device, loop));
     handlers.putAll(new MilestoneRoutes(device, loop).createRoutes());
@@ -125,14 +132,17 @@ public final class DeviceRoutes {
   private WaitResult waitUntil(
       ApiRequest request, LoopBridge.Operation<CompletableFuture<Void>> condition)
       throws IOException {
-    Duration timeout = Duration.ofMillis(request.getNumber("timeout_millis"));
+    Deadline deadline = new Deadline(Duration.ofMillis(request.getNumber("timeout_millis")));
+    if (!request.findParameter("flush_mounts").equals(Optional.of("false"))) {
+      mounts.flushMounts(deadline);
+    }
     // The status is read in the task that ends the wait, before any blocked path can recover.
     CompletableFuture<DeviceApi.Status> future =
         loop.startOperation(() ->
             Futures.composeCancellable(
                 condition.run(), _ -> CompletableFuture.completedFuture(device.getStatus())));
     try {
-      Optional<DeviceApi.Status> status = request.awaitResult(future, timeout);
+      Optional<DeviceApi.Status> status = request.awaitResult(future, deadline.getRemaining());
       return new WaitResult(status.isPresent(), status.orElse(null), null);
     } catch (InterruptedIOException error) {
       throw error;

@@ -23,6 +23,7 @@ import no.flette.cli.home.HomeReserve;
 import no.flette.cli.home.Release;
 import no.flette.cli.monitor.Monitor;
 import no.flette.cli.monitor.NodeReports;
+import no.flette.cli.mount.MountTable;
 import no.flette.cli.setup.FileOpener;
 import no.flette.device.Device;
 import no.flette.device.DeviceConfig;
@@ -111,7 +112,9 @@ public record DeviceNode(
             .whenComplete(
                 (_, _) -> Thread.ofPlatform().name("warm-up").daemon().start(CodingWarmUp::warmUp));
     Map<String, LocalApiServer.Handler> routes =
-        new HashMap<>(DeviceRoutes.createRoutes(device, context.loop()));
+        new HashMap<>(
+            DeviceRoutes.createRoutes(
+                device, context.loop(), deadline -> MountTable.flushMounts(home, deadline)));
     routes.putAll(
         PageRoutes.createRoutes(
             device,

@@ -67,7 +67,7 @@ public final class FolderMount {
     // The kernel has already applied the umask of the calling application.
     callLibc("umask", 0);
     IntSupplier getCallerId = () -> getCallerId(library);
-    HiddenFiles hiddenFiles = new HiddenFiles(folder.root(), getCallerId);
+    HiddenFiles hiddenFiles = new HiddenFiles(folder.root(), getCallerId, reportError);
     Fuse fuse =
         builder.build(
             new MountOperations(

@@ -163,10 +163,13 @@ final class MountOperations implements FuseOperations {
   public int write(String fusePath, ByteBuffer buffer, long count, long offset, FileInfo info) {
     return runCall(
         fusePath,
-        _ ->
-            (info.getFlags() & O_APPEND) != 0
-                ? appendBytes(buffer, info)
-                : transferBytes("pwrite", buffer, offset, info));
+        path -> {
+          if ((info.getFlags() & O_APPEND) != 0) {
+            return appendBytes(buffer, info);
+          }
+          tree.prepareWrite(path, getDescriptor(info), offset);
+          return transferBytes("pwrite", buffer, offset, info);
+        });
   }
 
   @Override

@@ -9,6 +9,7 @@ import java.nio.file.LinkOption;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.SortedSet;
@@ -67,6 +68,9 @@ final class OverlayTree {
   /** The absent links that an application has read, which takes no download. */
   private final Set<AbsentEntry> readLinks = ConcurrentHashMap.newKeySet();
 
+  /** The former paths of the versions that an open file hides, and that were renamed to backups. */
+  private final Map<Long, String> documentPathsByBackupInode = new ConcurrentHashMap<>();
+
   OverlayTree(Path root, AbsentTree absent, HiddenFiles hiddenFiles, Consumer<String> reportError)
       throws IOException {
     this.root = root;
@@ -107,6 +111,7 @@ final class OverlayTree {
 
   /** Fails without the daemon, because a partial listing would look like deleted files. */
   SortedSet<String> listNames(String directory) throws IOException {
+    hiddenFiles.endSystemCall();
     SortedSet<String> names = listRealNames(directory);
     names.addAll(absent.listNames(directory));
     // A file that was installed after the first listing is not absent any more.
@@ -170,7 +175,16 @@ final class OverlayTree {
   }
 
   void recordRead(int descriptor) {
-    unreadFiles.recordRead(openFiles.getInode(descriptor));
+    unreadFiles.removeInode(openFiles.getInode(descriptor));
+  }
+
+  /** Call before a write at {@code offset}. An append replaces nothing. */
+  void prepareWrite(String path, int descriptor, long offset) throws IOException {
+    long inode = openFiles.getInode(descriptor);
+    if (unreadFiles.containsInode(inode) && offset < FileStatus.readDescriptor(descriptor).size()) {
+      protectUnreadVersion(path);
+      unreadFiles.removeInode(inode);
+    }
   }
 
   void truncateFile(String path, long size) throws IOException {
@@ -183,7 +197,7 @@ final class OverlayTree {
   }
 
   void truncateDescriptor(String path, int descriptor, long size) throws IOException {
-    if (size == 0 && FileStatus.readDescriptor(descriptor).size() > 0) {
+    if (size < FileStatus.readDescriptor(descriptor).size()) {
       protectUnreadVersion(path);
     }
     callLibc("ftruncate", descriptor, size);
@@ -232,9 +246,13 @@ final class OverlayTree {
     Path targetFile =
         replaced != null && readLinks.contains(replaced) ? fetchPath(target) : fetchParent(target);
     Path sourceFile = fetchPath(source);
-    if (hasOtherVersion(source)) {
-      // A save may begin by renaming the document to a backup.
-      absent.markUnseen(source);
+    // A save may begin by renaming the document to a backup.
+    protectUnreadVersion(source);
+    FileStatus moved = findRealStatus(source);
+    if (moved != null
+        && hasOtherVersion(source)
+        && !PathKeys.getExtension(source).equals(PathKeys.getExtension(target))) {
+      documentPathsByBackupInode.put(moved.inode(), source);
     }
     protectUnreadVersion(target);
     callLibc("renameat2", AT_FDCWD, sourceFile, AT_FDCWD, targetFile, flags);
@@ -251,11 +269,14 @@ final class OverlayTree {
     FileStatus current = findStatus(path);
     if (current != null && (open == null || isReal(path) || open.hasSizeAndTimeOf(current))) {
       Path file = fetchPath(path);
-      if (hasOtherVersion(path)) {
+      FileStatus real = findRealStatus(path);
+      String documentPath = real == null ? null : documentPathsByBackupInode.remove(real.inode());
+      // After a save, the conflict has the version in its backup.
+      if (hasOtherVersion(path) && (documentPath == null || !isReal(documentPath))) {
         unreadFiles.addFile(current);
-      } else {
+      } else if (real != null) {
         protectUnreadVersion(path);
-        hiddenFiles.hideFile(file, hiddenPath);
+        hiddenFiles.hideFile(file, real.inode(), hiddenPath);
       }
     }
     openFiles.followRename(path, hiddenPath);

@@ -30,8 +30,12 @@ final class UnreadFiles {
     }
   }
 
-  synchronized void recordRead(long inode) {
+  synchronized void removeInode(long inode) {
     contentsByInode.remove(inode);
+  }
+
+  synchronized boolean containsInode(long inode) {
+    return contentsByInode.containsKey(inode);
   }
 
   synchronized boolean containsFile(FileStatus status) {

@@ -46,7 +46,9 @@ class LocalApiTest {
                           CompletableFuture.failedFuture(
                               new IOException("refused " + List.of(arguments)));
                     });
-    server = LocalApiServer.startServer(DeviceRoutes.createRoutes(device, new LoopBridge(loop)));
+    server =
+        LocalApiServer.startServer(
+            DeviceRoutes.createRoutes(device, new LoopBridge(loop), _ -> {}));
     client = new LocalApiClient(server.getEndpoint());
   }
 
