@@ -182,8 +182,18 @@ final class TreeOracle {
       return;
     }
     List<FileId> peers = view.nodes().stream().map(NodeView::getId).toList();
+    long replacedNodeCount =
+        view.listVersions().stream()
+            .filter(version -> command.removesContent(Fixtures.getText(version.item())))
+            .map(Version::node)
+            .distinct()
+            .count();
     boolean isChoice =
-        command.verb() == Verb.RM || (command.verb() == Verb.SAVE && peers.size() > 1);
+        command.verb() == Verb.RM || (command.verb() == Verb.SAVE && replacedNodeCount > 1);
+    // A save removes a peer that shows no version.
+    view.nodes().stream()
+        .filter(node -> command.verb() == Verb.SAVE && node.versions().isEmpty())
+        .forEach(node -> removedNodes.add(node.getId()));
     if (isOverwritten || isChoice) {
       removedNodes.addAll(peers);
     }
