@@ -39,8 +39,6 @@ These are open, beside the Open rows of [the items](#items). The fixed ones have
 | Leak | A restart during an exchange of directories (by reading) | None |
 | Loss | [A first lock file and the stale save in two stops](bugs/deleted-unread-version.md): the rest of U22 | `DeletedUnreadVersionScenarioTest#staleSaveDuringASecondStop*` |
 | Wrong, perhaps caused | After a move of very many files one by one, 1 of 100 concurrent edits stayed at its old path, in one loaded run on 4cccc367 | `large_move_publishes_deletes.py`, still in the group `long` |
-| Wrong | A deleted conflict version returns | `edit_revives_deleted_conflict_version.py` |
-| Wrong | An overwritten twin returns | `concurrent_renames_revive_overwritten_twin.py` |
 | Wrong | A directory takes a used name during a stop | `stopped_directory_takes_used_name.py replace` |
 | Wrong | A reused file name in a renamed directory, during a stop | `StoppedDevicePropertyScenarioTest#reusedFileName*` |
 | Wrong | A link to a decomposed name | `link_to_decomposed_name_dangles.py` |

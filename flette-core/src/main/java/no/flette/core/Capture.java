@@ -153,16 +153,19 @@ public final class Capture {
     if (permissions.isOwnerOnly() && !getPermissions(files).isOwnerOnly()) {
       buffer.addChmod(path, node, savedChain); // A delete replaces the SAVE, but not this record.
     }
+    boolean replacesPeer =
+        !node.getBase().containsAll(replaced.intersect(new PathView(files).getVersionDots()));
     for (NodeView other : files) {
       if (other.getId().equals(node.getId())) {
         continue;
       }
       Chain chain = setPermissions(buffer.getChain(path, other), permissions);
       DotSet shown = Version.collectDots(other.versions());
-      // This action may remove the peer's SAVE that supersedes such a KEEP.
+      // A replaced peer's SAVE may have superseded such a KEEP. Any other save keeps nothing.
       boolean hasHiddenKeep =
-          other.records().stream()
-              .anyMatch(record -> record.keepsDeadVersion() && !record.belongsTo(shown));
+          replacesPeer
+              && other.records().stream()
+                  .anyMatch(record -> record.keepsDeadVersion() && !record.belongsTo(shown));
       if (hasHiddenKeep || shown.isEmpty() || !shown.intersect(replaced).isEmpty()) {
         keepRemainingVersions(path, files, other, chain, replaced, null);
       } else if (!permissions.equals(getPermissions(files))) {
@@ -224,7 +227,8 @@ public final class Capture {
     List<NodeView> files = buffer.getView(sourcePath).listFiles();
     for (NodeView node : files) {
       Chain chain =
-          setPermissions(buffer.createMovedChain(targetPath, node), getPermissions(files));
+          setPermissions(
+              buffer.createMovedChain(targetPath, node, files.size() - 1), getPermissions(files));
       buffer.moveView(sourcePath, targetPath, node);
       keepRemainingVersions(targetPath, files, node, chain, DotSet.EMPTY, sourcePath);
     }
@@ -249,7 +253,8 @@ public final class Capture {
     List<Chain> chains = new ArrayList<>();
     List<RecordId> guard = new ArrayList<>();
     for (NodeView node : nodes) {
-      chains.add(setPermissions(buffer.createMovedChain(targetPath, node), getPermissions(nodes)));
+      chains.add(
+          setPermissions(buffer.createMovedChain(targetPath, node, 0), getPermissions(nodes)));
       for (BaseRecord record : node.records()) {
         if (record.kind() == BaseRecord.Kind.SAVE || record.keepsDeadVersion()) {
           guard.add(new RecordId(node.getId(), record.dot()));

@@ -93,14 +93,17 @@ final class CaptureBuffer {
         Link.ofNewNode(FileId.ofRandom(path, random.getAsLong()), PathKeys.getName(path)));
   }
 
-  /** Returns the chain of {@code node} after its rename. Of concurrent renames, the latest wins. */
-  Chain createMovedChain(String targetPath, NodeView node) {
+  /**
+   * Returns the chain of {@code node} after its rename. Of concurrent renames with an equal {@code
+   * peerCount}, the latest wins.
+   */
+  Chain createMovedChain(String targetPath, NodeView node, int peerCount) {
     long moveId =
         (wallMillis << MOVE_ID_RANDOM_BITS)
             | (random.getAsLong() >>> (Long.SIZE - MOVE_ID_RANDOM_BITS));
     return new Chain(
         getDirectoryChain(PathKeys.getParent(targetPath)),
-        node.link().applyRename(PathKeys.getName(targetPath), moveId));
+        node.link().applyRename(PathKeys.getName(targetPath), moveId, peerCount));
   }
 
   /**

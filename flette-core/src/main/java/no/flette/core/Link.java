@@ -8,7 +8,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * The name and permissions of a node. Its parent is the preceding link of a {@link Chain}.
  *
- * @param moveCount 0 for a new node. A rename adds 2, and a move that no user made adds 1.
+ * @param moveCount 0 for a new node. A rename adds 2 and {@link #PEER_WEIGHT} per other file at its
+ *     path, and a move that no user made adds 1.
  * @param moveId orders concurrent renames with equal {@code moveCount}; 0 for a new node
  * @param sources the files that this one was made from, newest first. Until its own owner-only flag
  *     changes, it inherits a concurrent restriction of theirs.
@@ -16,6 +17,12 @@ import org.jspecify.annotations.Nullable;
 public record Link(
     FileId node, String name, long moveCount, long moveId, ModeCounts modes, List<FileId> sources) {
   public static final int MAX_SOURCE_COUNT = 4;
+
+  /**
+   * Lets the rename of several files at one path win against renames of only some of them. They
+   * would otherwise part, and a kept version would lose the peer whose SAVE supersedes it.
+   */
+  private static final long PEER_WEIGHT = 1L << 20;
 
   /** The highest link of a node decides its name and its parent. */
   public static final Comparator<Link> MOVE_ORDER =
@@ -63,8 +70,16 @@ public record Link(
     return link.modes.ownerOnlyCount() == 0 ? link : link.withSources(List.of());
   }
 
-  Link applyRename(String newName, long newMoveId) {
-    return new Link(node, newName, moveCount + 2, newMoveId, modes, sources);
+  /**
+   * Returns how far {@code moveCount} is ahead of {@code otherCount} without the peers' weights.
+   */
+  public static long subtractMoveCounts(long moveCount, long otherCount) {
+    return Math.floorMod(moveCount - otherCount + PEER_WEIGHT / 2, PEER_WEIGHT) - PEER_WEIGHT / 2;
+  }
+
+  Link applyRename(String newName, long newMoveId, int peerCount) {
+    return new Link(
+        node, newName, moveCount + 2 + peerCount * PEER_WEIGHT, newMoveId, modes, sources);
   }
 
   /** Returns the link below another parent. It loses to any concurrent rename. */

@@ -24,7 +24,7 @@ class ChainTest {
   void outerLinkOfARepeatedNodeGetsAnotherNodeWithItsNameAndPermissions() {
     Link outer =
         Link.ofNewNode(Fixtures.NODE, "A").applyPermissions(Permissions.of(Permissions.OWNER_ONLY));
-    Link inner = outer.applyRename("B", 7);
+    Link inner = outer.applyRename("B", 7, 0);
     Chain directory = new Chain(new Chain(null, outer), inner);
     Chain file = new Chain(directory, Link.ofNewNode(FileId.ofRandom("A/f", 1), "f"));
 

@@ -69,7 +69,7 @@ class LegacyRecordsTest {
   @Test
   void newRenameWinsAgainstALocationAndOutlivesIt() {
     LiveRecord save = createSave(1, DIRECTORY, "a");
-    Link link = save.chain().link().applyRename("c", 1);
+    Link link = save.chain().link().applyRename("c", 1, 0);
     Change keep = new Change.Keep(save.findVersion(), List.of(), List.of(), DotSet.EMPTY);
     LiveRecord rename =
         new LiveRecord(new Dot(2, 1), "d", 0, ServerSet.EMPTY, new Chain(null, link), keep);

@@ -544,6 +544,7 @@ public final class PointInTime implements LogSearch.Visitor {
       nodes.addAll(NodeState.listNodes(listLiveRecords(homePath), this::isDead));
     }
     nodes.forEach(this::addGuardHomes);
+    nodes.forEach(this::addSourceHomes);
     if (nextPath != null || !firstPath.isEmpty()) {
       addHomesOfOtherPages(nodes);
     }
@@ -587,6 +588,15 @@ public final class PointInTime implements LogSearch.Visitor {
           .flatMap(record -> record.getGuard().stream())
           .filter(guard -> !hasReadRecords(guard.node()))
           .forEach(guard -> scope.addContextHome(guard.node().homePath()));
+    }
+  }
+
+  /** A file inherits a concurrent restriction of the files that it was made from. */
+  private void addSourceHomes(NodeState node) {
+    if (isInPage(node.id().homePath())) {
+      node.listSources().stream()
+          .filter(source -> !hasReadRecords(source))
+          .forEach(source -> scope.addContextHome(source.homePath()));
     }
   }
 

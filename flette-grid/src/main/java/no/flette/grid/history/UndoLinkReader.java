@@ -76,7 +76,7 @@ final class UndoLinkReader {
         && change.sourcePath() != null
         && !change.record().author().equals(device)
         && change.record().getGuard().isEmpty()
-        && link.moveCount() >= move.firstMoveCount()
+        && Link.subtractMoveCounts(link.moveCount(), move.firstMoveCount()) >= 0
         && Link.MOVE_ORDER.compare(link, move.chain().link()) < 0) {
       formerChainsByNode.merge(
           change.getNode(), change.record().chain(), UndoLinkReader::selectLaterChain);

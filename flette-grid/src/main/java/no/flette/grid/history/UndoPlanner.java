@@ -87,7 +87,7 @@ final class UndoPlanner {
   private static boolean isConsecutive(Link previous, Link next, boolean isRename) {
     // A rename adds 2 to the move count, and the end of a cycle adds 1.
     return isRename
-        ? next.moveCount() - previous.moveCount() < 4
+        ? Link.subtractMoveCounts(next.moveCount(), previous.moveCount()) < 4
         : next.moveId() == previous.moveId();
   }
 

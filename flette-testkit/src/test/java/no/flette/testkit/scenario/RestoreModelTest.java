@@ -47,6 +47,10 @@ class RestoreModelTest extends BaseMilestoneScenarioTest {
 
   private final Set<String> concurrentTexts = new TreeSet<>();
   private final Set<String> overwrittenTexts = new TreeSet<>();
+
+  /** What {@code beta} removed while {@code gamma} was offline, whose rename may have kept it. */
+  private final Set<String> concurrentlyRemovedTexts = new TreeSet<>();
+
   private int pagePathCount;
 
   @BeforeEach
@@ -221,6 +225,8 @@ class RestoreModelTest extends BaseMilestoneScenarioTest {
             && commands.stream()
                 .noneMatch(command -> command.matches(".*beta write \\S+ " + text + "(;.*)?")));
 
+    survivors.removeAll(concurrentlyRemovedTexts);
+
     UndoStatus preview = undoGamma(alpha, timeMillis, true);
     UndoStatus status = undoGamma(alpha, timeMillis, false);
 
@@ -263,18 +269,18 @@ class RestoreModelTest extends BaseMilestoneScenarioTest {
 
   private void runActions(int count, boolean hasColleague) throws IOException {
     for (int index = 0; index < count; index++) {
-      String command;
-      if (hasColleague && random.nextInt(4) == 0) {
-        String first = drawCommand(gamma, "text");
-        String second = drawCommand(beta, "other");
-        command =
-            first.isEmpty() || second.isEmpty()
-                ? ""
-                : "pause; %s; %s; resume".formatted(first, second);
-      } else {
-        command = drawCommand(!hasColleague || random.nextBoolean() ? gamma : beta, "text");
-      }
-      if (!command.isEmpty()) {
+      boolean isOffline = hasColleague && random.nextInt(4) == 0;
+      SimulatedDevice device = isOffline || !hasColleague || random.nextBoolean() ? gamma : beta;
+      String command = drawCommand(device, "text");
+      String concurrentCommand = isOffline ? drawCommand(beta, "other") : "";
+      if (!command.isEmpty() && !concurrentCommand.isEmpty()) {
+        commands.add("pause; %s; %s; resume".formatted(command, concurrentCommand));
+        Set<String> texts = new TreeSet<>(beta.readAllTexts().values());
+        runCommandsWithoutSync("pause; %s; %s".formatted(command, concurrentCommand));
+        texts.removeAll(beta.readAllTexts().values());
+        concurrentlyRemovedTexts.addAll(texts);
+        runCommands("resume");
+      } else if (!command.isEmpty()) {
         commands.add(command);
         runCommands(command);
       }
@@ -320,6 +326,13 @@ class RestoreModelTest extends BaseMilestoneScenarioTest {
   private String createMove(String source, String target, boolean isTaken, Set<String> files) {
     if (!isTaken) {
       return "mv %s %s".formatted(source, target);
+    }
+    // A conflict copy would take the name that an exchange vacates.
+    if (files.stream()
+        .filter(CopyNames::hasMarker)
+        .map(CopyNames::removeMarker)
+        .anyMatch(List.of(source, target)::contains)) {
+      return "";
     }
     return files.contains(source) && files.contains(target) && random.nextBoolean()
         ? "replace %s %s".formatted(source, target)

@@ -84,6 +84,17 @@ class RestorePlanScenarioTest extends BaseMilestoneScenarioTest {
         .allSatisfy(path -> assertOwnerOnly(entries, path));
   }
 
+  @Test
+  void outputKeepsARestrictionThatIsInheritedFromOutsideItsPath() throws IOException {
+    writeFiles(alpha, FILES);
+    runCommands("pause; restrict B/d.dwg; beta mv B/d.dwg A/d.bak; resume");
+
+    restoreToOutput(alpha, "A", markTime(), "tree");
+
+    assertOwnerOnly(beta.listEntries(), "A/d.bak");
+    assertOwnerOnly(alpha.getNode().getDisk(OUTPUT_DISK).listRecursively(), "tree/d.bak");
+  }
+
   @ParameterizedTest
   @CsvSource({"false, false", "true, false", "true, true"})
   void fileFromOutsideTheRootStays(boolean isMilestone, boolean isExpired) throws IOException {

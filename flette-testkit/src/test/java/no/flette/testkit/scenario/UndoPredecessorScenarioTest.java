@@ -130,6 +130,15 @@ class UndoPredecessorScenarioTest extends BaseHistoryScenarioTest {
     assertThat(beta.readAllTexts().values()).containsExactlyInAnyOrder("a", "d", "n", "file");
   }
 
+  /** The rename of two files at one path has a higher move count. */
+  @Test
+  void revertsConsecutiveRenamesOfTwoEqualFiles() throws IOException {
+    undoCommands(
+        "pause; write n.dwg n; beta write n.dwg n; resume", "mv n.dwg o.dwg; mv o.dwg p.dwg");
+
+    assertEverywhere(Map.of("a.dwg", "a", "D/d.dwg", "d", "n.dwg", "n"));
+  }
+
   @Test
   void listsADamagedFileThatAColleagueGaveAnotherExtension() throws IOException {
     UndoStatus status =
