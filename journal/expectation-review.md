@@ -210,3 +210,23 @@ The same reviewer read the later hunks that remove a line, and all changes of th
 | `chooseSuccessors`, `hasOnlyChangedDuplicates`, `listSiblings` | One history each, with a rejected one beside it. None excuses a missing version. |
 | A REMOVE of an unknown node counts as a directory's; a move is repeated only below the same parent | No test has a rejected history. A file's REMOVE that preceded its SAVE would get the looser check. |
 | `mount.py` no longer requires that a crash unmounts | Looser, as the manual now is. It requires that the next mount works. |
+
+## Made strict again
+
+| Check | Now | Result |
+|---|---|---|
+| Ordinary seeds without rebalancing | Every seed has the servers' default. | Seeds 1 to 200 pass. |
+| Any later commit replaces a lost segment | Later acknowledged commits must have all its paths. | The same. |
+| An overwritten version returns after a choice during a stop | The recorder rejects it. | `ChoiceAfterSaveScenarioTest` passes. The recorder was not run. |
+| A kept version's flags | Checked, unless a successor was kept against a delete too. | No report in one run of 4 minutes, with 1,189 operations and 161 deletes of copies. |
+| An offline delete chooses later copies | Only those of the scans before and after it. | The same run. |
+| `wipeStores` without a rebuild | `LostQueueScenarioTest` and `LostResolutionScenarioTest` also lose the index of a copied root. | They pass. Three other histories fail, below. |
+
+For the last row, `wipeStores` was replaced in the scenario tests, in two ways.
+
+| It also | Failed | Because |
+|---|---|---|
+| Deletes the identity file | 257 of 744 | The journal then counts as another moment's, so the queue is lost. The tests expect that queue. Not examined one by one. |
+| Copies the root to another disk | 28 of 507 | 10 assert that no rebuild runs. Others delete or rename a file around the copy, before a capture, and it is downloaded again, as `docs/recovery.md` says. An empty file, or an edit within the copy's timestamp, conflicts. Three random runs of `OnDemandFaultScenarioTest` are not traced. |
+
+`CopiedRootWithoutIndexScenarioTest` has the three bugs of the second way as expected failures.

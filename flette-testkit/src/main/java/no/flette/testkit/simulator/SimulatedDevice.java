@@ -143,6 +143,15 @@ public final class SimulatedDevice extends SimulatedHost<Device> {
     }
   }
 
+  /** Crashes the device, and moves its working copy to another disk without the index. */
+  public void copyRootWithoutIndex() throws IOException {
+    getNode().wipeStores();
+    FileBackup files = new FileBackup(getDisk());
+    getDisk().replaceRoot();
+    files.restoreFiles(/* keepsTimestamps= */ true);
+    getDisk().syncAll();
+  }
+
   /** Runs the world until every change made so far on this device is acknowledged. */
   public void awaitAcknowledged() throws IOException {
     awaitResult(getProgram()::awaitAcknowledged);

@@ -81,6 +81,8 @@ class LostQueueScenarioTest extends BaseSpoolScenarioTest {
     NONE,
     LOST_INDEX,
     DAMAGED_INDEX,
+    /** The journal is no longer that of the root, so the index is rebuilt. */
+    COPIED_ROOT,
     OFFLINE_RECOVERY
   }
 
@@ -90,13 +92,15 @@ class LostQueueScenarioTest extends BaseSpoolScenarioTest {
     Stream<Arguments> pairs =
         SCRIPT_PAIRS.stream()
             .map(pair -> pair.split(", ", -1))
-            .map(scripts -> Arguments.of(scripts[0], scripts[1], Fault.LOST_INDEX));
+            .flatMap(scripts ->
+                Stream.of(Fault.LOST_INDEX, Fault.COPIED_ROOT)
+                    .map(fault -> Arguments.of(scripts[0], scripts[1], fault)));
     return Stream.concat(
         pairs,
         LOCAL_SCRIPTS.stream()
             .flatMap(local ->
                 Stream.concat(
-                    Stream.of(Fault.DAMAGED_INDEX, Fault.OFFLINE_RECOVERY)
+                    Stream.of(Fault.DAMAGED_INDEX, Fault.COPIED_ROOT, Fault.OFFLINE_RECOVERY)
                         .map(fault -> Arguments.of(local, REMOTE_SCRIPTS.getFirst(), fault)),
                     REMOTE_SCRIPTS.stream()
                         .map(remote -> Arguments.of(local, remote, Fault.LOST_INDEX)))));
@@ -371,6 +375,7 @@ class LostQueueScenarioTest extends BaseSpoolScenarioTest {
       case NONE -> {}
       case LOST_INDEX -> gamma.getNode().wipeStores();
       case DAMAGED_INDEX -> gamma.getNode().damageStores();
+      case COPIED_ROOT -> gamma.copyRootWithoutIndex();
       case OFFLINE_RECOVERY -> recoverOffline();
     }
     gamma.getNode().crashNode();

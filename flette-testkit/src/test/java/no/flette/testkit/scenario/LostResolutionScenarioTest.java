@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.List;
 import no.flette.core.CopyNames;
 import no.flette.simulation.FileSystemProfile;
+import no.flette.simulation.SimulatedDisk.Action;
 import no.flette.testkit.simulator.SimulatedDevice;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -37,12 +38,14 @@ class LostResolutionScenarioTest extends BaseSpoolScenarioTest {
   })
   void indexLossDoesNotChangeTheOutcome(String localScript, String remoteScript)
       throws IOException {
-    List<String> expected = runCase(localScript, remoteScript, false);
-    startCluster(1, SERVER_COUNT, FileSystemProfile.LINUX);
-
-    assertThat(runCase(localScript, remoteScript, true))
-        .as("'%s' against '%s'", localScript, remoteScript)
-        .isEqualTo(expected);
+    List<String> expected = runCase(localScript, remoteScript, () -> {});
+    for (Action loss :
+        List.<Action>of(() -> gamma.getNode().wipeStores(), () -> gamma.copyRootWithoutIndex())) {
+      startCluster(1, SERVER_COUNT, FileSystemProfile.LINUX);
+      assertThat(runCase(localScript, remoteScript, loss))
+          .as("'%s' against '%s'", localScript, remoteScript)
+          .isEqualTo(expected);
+    }
   }
 
   @Test
@@ -56,7 +59,7 @@ class LostResolutionScenarioTest extends BaseSpoolScenarioTest {
   }
 
   /** Returns the contents on {@code beta}, its number of conflicts, and the history. */
-  private List<String> runCase(String localScript, String remoteScript, boolean losesIndex)
+  private List<String> runCase(String localScript, String remoteScript, Action fault)
       throws IOException {
     saveCount = 0;
     createConflict(MAIN_PATH);
@@ -64,9 +67,7 @@ class LostResolutionScenarioTest extends BaseSpoolScenarioTest {
     setPaused(gamma, true);
     runScript(gamma, localScript);
     runScript(alpha, remoteScript);
-    if (losesIndex) {
-      gamma.getNode().wipeStores();
-    }
+    fault.run();
     gamma.getNode().crashNode();
     runFor(SETTLE_SECONDS);
     gamma.startProcess();
