@@ -229,7 +229,7 @@ confirmed cause. Scripts are in `regressions/`.
 | U31 | Stall | In the long plan, a device with 2 cores, up to 300,000 files and 19 busy colleagues can take minutes to catch up after an outage, and to have its own changes acknowledged. | [The runs](promise-checker.md#the-long-plan-with-real-power-loss) | Open. The machines lost up to a third of their CPU time to other tenants. Of a late device's event loop, 25 to 31% still plans paths, mostly conflicts. The plan with power losses also had late imports. |
 | U32 | Wrong | Third long run: a directory was renamed, and an older version of one of its files returned at the old name. Two devices installed that before the move, so the newer version was at neither name for 0.5 s. | None; one report | Open |
 | U33 | Wrong | Third long run: a delete undid the renames of a file and its directory. Three devices showed the deleted content under the file's first name for 0.4 s, before a concurrent edit replaced it. `MoveView.isDeletedWithRename` should prevent that move. The plan with lost indexes showed it again on d659c3eb, without a directory's rename. | None; two cases | Open |
-| U34 | Lead | Third long run: the history lists an expired version of a renamed file once more, in one of two reports under its renamer's name. Probably a checkpoint's KEEP of a node with a generated home, which has no source path since the fix of U28, and so is listed as a choice. | None; two reports | Open |
+| U34 | Wrong | The history lists an expired version of a renamed file once more, under its renamer's name. | `HistoryLookupScenarioTest#renameFromBeforeTheRetention*` | Fixed: [cause](bugs/history-shows-generated-home-path.md) |
 | U35 | Wrong | Fourth long run: a file and its directory were renamed, and the directory was deleted. A device that was behind saved the file under its new name. That save appeared on every device under the file's earlier name. | None; one case | Open. Why the save lacked the rename's link is not traced. |
 | U36 | Wrong | Fourth long run: a version arrived just before a power loss. After the restart, a save of the open document replaced it on disk, but was published as a conflict with it. | None; one case | Open, not traced |
 | U40 | Wrong | Seed 29950 on 2d053e98, and 21267 and 70600 on d659c3eb: `mv D F`, a colleague's concurrent `mkdir D/new`, and `rm -r F` on a third device. A surviving edit of `F/new/file` ends in `D/new`, because only the nearest descendant names an implied directory. In 37440 on d659c3eb, an action below that implied directory has saved it under the earlier name before the edit arrives. In 88721, a concurrent SAVE of the directory probably outlives its delete, with the earlier name. | `UndoneDeleteScenarioTest#editBelowAnEarlierSubdirectory*`, an expected failure | Open. It needs another rule in `NodePosition`. |

@@ -14,6 +14,9 @@ unrestricted one, whose home paths were on different pages. With one page, all t
 `FileScope`, or on another page, is never added as a context home, so it counts as unrestricted. The versions of a conflict likewise share
 their permissions only within a page.
 
-**Fix.** Open.
+**Fix.** `PointInTime` reads the homes of the sources too. `RestrictedPaths` collects the owner-only files of all pages in a first pass, for restores and for milestones.
+`RestoreModelTest` found both cases too, once it had small pages. Existing milestones keep the mode that they have stored.
 
-**Tests.** `regressions/load/milestone_loses_inherited_owner_only.py` has the first case.
+**Cost.** One more pass over the history if a source is outside the path. A milestone or archive of over 150,000 paths reads the history twice. Not measured.
+
+**Tests.** `regressions/load/milestone_loses_inherited_owner_only.py` has the first case; `RestorePlanScenarioTest`: `#outputKeepsARestriction*`, `#conflictAcrossPages*`; `StateWindowsTest`.

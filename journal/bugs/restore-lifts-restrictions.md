@@ -8,8 +8,6 @@ The manual named the directories above a milestone.
 | A deleted or moved file returned without its later `chmod 600`. | The permissions were those of the version. | The node's last owner-only flag applies too. |
 | A directory that only its files imply lost mode 0700, also in milestones. | It has no version to carry the mode. | `PointInTime` gives it one. |
 | Above 150,000 paths a directory got the default mode, or lost its name to a file. | A moved file can be on an earlier page than its directory. | `PagedRestore` restores all directories in a first pass. |
-| Above 150,000 paths, a version of an owner-only conflict got the default mode (found by `RestoreModelTest`). | The restriction was that of a node on another page. | The first pass collects the paths of owner-only files. |
-| An output or milestone of a directory lacked a restriction that a renamed file had inherited (`RestoreModelTest`, and a tester's `milestone_loses_inherited_owner_only.py`). | The source was outside the path or the page. | `PointInTime` reads the homes of the sources too, in one more pass. |
 | A deleted directory above a milestone's root got the default mode. | Neither the milestone nor the retained history has it. | It is created owner-only, with a warning. |
 
 A second model showed with `restore_lifts_later_restriction.py` that the first row missed milestones and changed extensions. Every milestone restore into a working copy now
@@ -21,4 +19,4 @@ source, as the SAVE of a rename does. `cp -p`, `chmod 600` and `rm` leave the sa
 
 **Cost.** A restore of more than 150,000 paths reads the history twice; not measured. No format change.
 
-**Tests.** `RestorePlanScenarioTest`: `#restoredEntryKeepsALaterRestriction`, `#newerPrivateCopy*`, `#conflictAcrossPages*`, `#outputKeepsARestriction*`, `#impliedDirectory*`, `#expiredDirectoryAbove*`; `PagedRestoreTest`.
+**Tests.** `RestorePlanScenarioTest`: `#restoredEntryKeepsALaterRestriction`, `#newerPrivateCopy*`, `#impliedDirectory*`, `#expiredDirectoryAbove*`; `PagedRestoreTest`.

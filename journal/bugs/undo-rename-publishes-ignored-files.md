@@ -8,4 +8,8 @@ That happens even if the undo also restores the rule that covers them under the 
 **Cause.** `UndoMoves` renames on the disk, as a user would, so the ignored entries move too, and nothing withholds them. It waits for the publication of each round,
 and `DeviceUndo` restores `.fletteignore` only afterwards. An installed rename leaves ignored entries behind.
 
-**Fix.** Open.
+**Fix.** `MovedTreeCheck` lists the directory's tree before the rename, also in a dry run. If an ignored entry would not be ignored at the target, the directory is skipped with that reason.
+
+**Cost.** That listing, and the user has to move the entry or add a rule before repeating the undo. An entry that is created between the check and the rename still moves.
+
+**Test.** `UndoPredecessorScenarioTest#skipsADirectoryWithAnOpenOrIgnoredFile`.

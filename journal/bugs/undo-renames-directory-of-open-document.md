@@ -6,4 +6,8 @@
 
 **Cause.** `Restorations.renamePath` calls `requireClosed`, which checks only a regular file, and nothing below a directory.
 
-**Fix.** Open.
+**Fix.** `MovedTreeCheck` checks each file below the directory, which is skipped if one is open.
+
+**Cost.** One check per file of a renamed directory; not measured.
+
+**Test.** `UndoPredecessorScenarioTest#skipsADirectoryWithAnOpenOrIgnoredFile`.

@@ -166,7 +166,11 @@ before(async () => {
     },
   );
   process.env.PATH = programDirectory + path.delimiter + process.env.PATH;
-  runFlette("cluster", "init", cluster, "--servers=11", "--devices=2", `--folders=${FOLDER},Maler`);
+  const options = ["--servers=11", "--devices=2", `--folders=${FOLDER},Maler`];
+  if (process.env.BASE_PORT !== undefined) {
+    options.push(`--base-port=${process.env.BASE_PORT}`);
+  }
+  runFlette("cluster", "init", cluster, ...options);
   runFlette("cluster", "up", cluster);
   browser = await launchBrowser();
   const context = await browser.newContext({
@@ -1119,6 +1123,16 @@ test("files on demand are opened, pinned and freed", async () => {
   await saveScreenshot("on-demand");
   assert.deepEqual(fs.readdirSync(getPath("d000", "Befaring")), ["IMG-100.jpg"]);
 
+  runOnDevice("d000", "pause");
+  await page.getByRole("button", { name: "Pin Befaring" }).click();
+  await page.getByText("Befaring is pinned, but not ready yet.").waitFor();
+  await page.reload();
+  await page.getByText(/^Pinned: /).waitFor();
+  assert.deepEqual(fs.readdirSync(getPath("d000", "Befaring")), ["IMG-100.jpg"]);
+  assert.equal(await page.getByText(/all files here are kept|ready for offline use/).count(), 0);
+  runOnDevice("d000", "resume");
+  await page.getByRole("button", { name: "Free Befaring" }).click();
+
   await page.getByRole("button", { name: "Pin Befaring" }).click();
   await page.getByText("Befaring is ready for offline use: 220 files").waitFor();
   assert.equal(readFile("d000", "Befaring/IMG-319.jpg"), "photo 319");
@@ -1213,10 +1227,14 @@ test("a milestone is listed, paged and restored to a directory and to the folder
 
   await page.getByLabel("Copy to directory").fill("");
   await page.getByRole("button", { name: "Restore all" }).click();
+  await page.getByRole("button", { name: "Restore 1 item" }).waitFor();
+  writeFile("d001", "Innsendt/A-100.dwg", "saved after the preview");
+  syncDevices();
   await page.getByRole("button", { name: "Restore 1 item" }).click();
   await page.getByText("Innsendt: restored 1 item").waitFor();
   syncDevices();
   assert.equal(readFile("d001", "Innsendt/A-300.dwg"), "sheet 300");
+  assert.equal(readFile("d001", "Innsendt/A-100.dwg"), "saved after the preview");
 });
 
 test("an edit in a read-only folder needs attention and is not shown as syncing", async () => {

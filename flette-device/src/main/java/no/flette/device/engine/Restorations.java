@@ -280,7 +280,25 @@ public final class Restorations {
     if (!context.filter().isOnlyOnGrid(target)) {
       requireIdle(target, entry.showsDirectory());
     }
-    return requireClosed(entry, lane).thenApply(_ -> true);
+    CompletableFuture<Void> check =
+        entry.isLocalDirectory()
+            ? requireMovableTree(entry, path, targetPath, lane)
+            : requireClosed(entry, lane);
+    return check.thenApply(_ -> true);
+  }
+
+  /** A directory's rename on the disk takes its open and its ignored files along. */
+  private CompletableFuture<Void> requireMovableTree(
+      Entry directory, String path, String targetPath, Lane lane) {
+    MovedTreeCheck check =
+        new MovedTreeCheck(
+            context.getFileSystem(),
+            context.filter().toSharedRules(),
+            new OpenDocuments(context.getFileSystem(), context.filter(), context.lockNames()),
+            planned.getVacatedDiskPaths());
+    String diskPath = index.getDiskPath(directory.path());
+    return Workers.runAction(
+        context.getScheduler(), lane, () -> check.checkDirectory(diskPath, path, targetPath));
   }
 
   /** Fails if an application has the file of {@code entry} open. */

@@ -2,18 +2,17 @@ package no.flette.device.history;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
-import java.util.Arrays;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
-import java.util.stream.LongStream;
 import no.flette.core.Item;
 import no.flette.core.SmallLists;
 import no.flette.core.Version;
 import no.flette.grid.history.PointInTime;
+import no.flette.grid.history.RestrictedPaths;
 
 /**
  * Restores a tree that is read in pages. The pages go by home path, so a moved file can precede its
@@ -45,46 +44,34 @@ record PagedRestore(
   }
 
   private CompletableFuture<Void> restorePages(PointInTime.Page firstPage) {
-    LongStream.Builder restrictedHashes = LongStream.builder();
-    return restoreDirectories(firstPage, new TreeMap<>(), restrictedHashes)
-        .thenCompose(_ -> restoreFiles("", restrictedHashes.build().sorted().toArray()));
+    RestrictedPaths restricted = new RestrictedPaths();
+    return restoreDirectories(firstPage, new TreeMap<>(), restricted)
+        .thenCompose(_ -> restoreFiles("", restricted));
   }
 
   private CompletableFuture<Void> restoreDirectories(
       PointInTime.Page page,
       NavigableMap<String, List<Version>> directories,
-      LongStream.Builder restrictedHashes) {
-    page.versionsByPath()
-        .forEach((path, versions) -> {
-          if (versions.stream()
-              .anyMatch(version ->
-                  version.item() instanceof Item.File file && file.permissions().isOwnerOnly())) {
-            restrictedHashes.add(NewPathRemover.hashPath(path));
-          }
-        });
+      RestrictedPaths restricted) {
+    restricted.addPage(page);
     selectVersions(page, true)
         .forEach((path, versions) -> directories.merge(path, versions, SmallLists::concatLists));
     String nextPath = page.nextPath();
     return nextPath == null
         ? run.restorePaths(mapPaths.apply(directories))
         : readCheckedPage(nextPath)
-            .thenCompose(next -> restoreDirectories(next, directories, restrictedHashes));
+            .thenCompose(next -> restoreDirectories(next, directories, restricted));
   }
 
-  private CompletableFuture<Void> restoreFiles(String firstPath, long[] restrictedHashes) {
+  private CompletableFuture<Void> restoreFiles(String firstPath, RestrictedPaths restricted) {
     return readCheckedPage(firstPath)
         .thenCompose(page -> {
           String nextPath = page.nextPath();
           NavigableMap<String, List<Version>> files = selectVersions(page, false);
-          files.replaceAll((path, versions) ->
-              Arrays.binarySearch(restrictedHashes, NewPathRemover.hashPath(path)) < 0
-                  ? versions
-                  : SmallLists.mapList(versions, RestoreGuard::restrictVersion));
+          restricted.restrictFiles(files);
           return run.restorePaths(mapPaths.apply(files))
               .thenCompose(_ ->
-                  nextPath == null
-                      ? completedFuture(null)
-                      : restoreFiles(nextPath, restrictedHashes));
+                  nextPath == null ? completedFuture(null) : restoreFiles(nextPath, restricted));
         });
   }
 

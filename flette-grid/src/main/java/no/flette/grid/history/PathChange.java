@@ -42,6 +42,23 @@ public record PathChange(LiveRecord record, @Nullable String sourcePath) {
         .toList();
   }
 
+  /**
+   * Returns whether this KEEP of the checkpoint's {@code entry} may be a move, although it has no
+   * source path. Only a choice has no guard and the link of its version's SAVE.
+   */
+  boolean isMoveWithoutSource(CheckpointEntry entry) {
+    if (sourcePath != null || !(record.change() instanceof Change.Keep keep)) {
+      return false;
+    }
+    long savedMoveCount =
+        entry.state().live().stream()
+            .filter(save -> save.dot().equals(keep.version().dot()))
+            .mapToLong(save -> save.chain().link().moveCount())
+            .findAny()
+            .orElse(0);
+    return !keep.guard().isEmpty() || record.chain().link().moveCount() > savedMoveCount;
+  }
+
   public Dot getDot() {
     return record.dot();
   }

@@ -128,7 +128,9 @@ public final class RecentChanges implements LogSearch.Visitor {
 
   private void addBaseEntry(CheckpointEntry entry) {
     List<PathChange> baseChanges = PathChange.listBaseChanges(entry);
-    baseChanges.forEach(this::listChange);
+    baseChanges.stream()
+        .filter(change -> !change.isMoveWithoutSource(entry))
+        .forEach(this::listChange);
     baseChanges.forEach(this::listKeptVersion);
   }
 

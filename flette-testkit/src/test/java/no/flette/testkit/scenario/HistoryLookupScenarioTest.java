@@ -3,15 +3,19 @@ package no.flette.testkit.scenario;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import no.flette.core.PathKeys;
 import no.flette.device.history.HistoryApi;
 import no.flette.device.history.HistoryApi.HistoryEntry;
 import no.flette.device.history.NameQuery;
+import no.flette.simulation.FileSystemProfile;
+import no.flette.testkit.simulator.SimulatedCluster;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The history finds a file's versions, and a restore of one tells the truth about the file. */
 class HistoryLookupScenarioTest extends BaseHistoryScenarioTest {
@@ -48,6 +52,22 @@ class HistoryLookupScenarioTest extends BaseHistoryScenarioTest {
         .singleElement()
         .asString()
         .contains("unreadable");
+  }
+
+  /** The file has a generated home, because another has moved away from its first path. */
+  @ParameterizedTest
+  @ValueSource(strings = {"mv D/a.dwg D/c.dwg", "mv D E", "mv D/a.dwg D/c.dwg; mv D/c.dwg D/a.dwg"})
+  void renameFromBeforeTheRetentionIsNoSaveOfItsAuthor(String rename) throws IOException {
+    startCluster(
+        new SimulatedCluster(1, SERVER_COUNT, 3, Duration.ofSeconds(8)), FileSystemProfile.LINUX);
+    runCommands("beta write D/a.dwg other; beta mv D/a.dwg b.dwg; beta write D/a.dwg first");
+    runCommands("pause; beta write D/a.dwg second; %s; resume".formatted(rename));
+    runFor(90);
+
+    assertThat(listVersions(alpha, findPath(alpha, "second")))
+        .filteredOn(entry -> entry.kind().equals("file"))
+        .extracting(HistoryApi.HistoryEntry::device)
+        .containsOnly(beta.getDeviceName());
   }
 
   @Test

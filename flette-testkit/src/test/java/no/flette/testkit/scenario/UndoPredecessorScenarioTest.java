@@ -139,6 +139,20 @@ class UndoPredecessorScenarioTest extends BaseHistoryScenarioTest {
     assertEverywhere(Map.of("a.dwg", "a", "D/d.dwg", "d", "n.dwg", "n"));
   }
 
+  @ParameterizedTest
+  @CsvSource({"E/d.dwl, is open", "E/S/s.dwl, is open", "E/S/Private/p.xlsx, is ignored"})
+  void skipsADirectoryWithAnOpenOrIgnoredFile(String localPath, String reason) throws IOException {
+    long sinceMillis = runHistory("write D/S/s.dwg s; write .fletteignore E/S/Private/", "mv D E");
+    Map<String, String> before = beta.readAllTexts();
+    alpha.writeText(localPath, "local");
+
+    UndoStatus status = undoAfterDryRun(sinceMillis);
+
+    assertThat(status.paths()).singleElement().asString().contains("skipped", reason);
+    cluster.awaitSynced();
+    assertThat(beta.readAllTexts()).isEqualTo(before);
+  }
+
   @Test
   void listsADamagedFileThatAColleagueGaveAnotherExtension() throws IOException {
     UndoStatus status =
