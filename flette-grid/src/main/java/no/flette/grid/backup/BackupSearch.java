@@ -13,6 +13,7 @@ import java.util.StringJoiner;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import no.flette.core.CheckpointEntry;
 import no.flette.core.CommittedSegment;
 import no.flette.core.DotSet;
@@ -36,6 +37,7 @@ public final class BackupSearch implements LogSearch {
   private final Run run;
   private final long timeMillis;
   private final Set<Base> unreadableBases = new HashSet<>();
+  private final Set<Base> checkedBases = new HashSet<>();
   private List<Base> bases;
 
   private BackupSearch(Scheduler scheduler, BackupCatalog catalog, Run run, long timeMillis) {
@@ -95,16 +97,45 @@ public final class BackupSearch implements LogSearch {
   @Override
   public CompletableFuture<List<ParsedCheckpoint>> listBases() {
     List<Base> selected = bases;
-    return Futures.collectResults(selected.stream().map(reader::readHeader).toList())
-        .thenCompose(headers -> {
-          for (int index = 0; index < selected.size(); index++) {
-            if (hidesEarlierRun(selected.get(index), headers.get(index))) {
-              unreadableBases.add(selected.get(index));
-            }
-          }
+    List<Base> unchecked = selected.stream().filter(checkedBases::add).toList();
+    return AsyncLoop.runForEach(scheduler, unchecked, 1, this::checkBase)
+        .thenCompose(_ -> {
           bases = selectBases(catalog, run, timeMillis, unreadableBases);
-          return bases.equals(selected) ? completedFuture(headers) : listBases();
+          return bases.equals(selected)
+              ? Futures.collectResults(selected.stream().map(reader::readHeader).toList())
+              : listBases();
         });
+  }
+
+  /**
+   * Excludes {@code base} if its header is unreadable, or if a page is and the rest of the backup
+   * has all its changes. A scan reports what is then missing.
+   */
+  private CompletableFuture<Void> checkBase(Base base) {
+    return Futures.recoverFromFailure(
+        reader
+            .readHeader(base)
+            .thenCompose(header -> {
+              if (hidesEarlierRun(base, header)) {
+                unreadableBases.add(base);
+              } else if (isRedundant(base)) {
+                return AsyncLoop.runForEach(
+                    scheduler,
+                    IntStream.range(0, header.entryPages().size()).boxed().toList(),
+                    1,
+                    index -> reader.readPage(header, index).thenAccept(_ -> {}));
+              }
+              return completedFuture(null);
+            }),
+        _ -> unreadableBases.add(base));
+  }
+
+  private boolean isRedundant(Base base) {
+    Set<Base> excluded = new HashSet<>(unreadableBases);
+    excluded.add(base);
+    return BackupCatalog.collectBaseDots(selectBases(catalog, run, timeMillis, excluded))
+        .computeUnion(catalog.collectLogDots())
+        .containsAll(base.vector());
   }
 
   /** A base whose pages the grid did not serve must not replace what a complete run has copied. */

@@ -290,6 +290,29 @@ class OffsiteBackupScenarioTest extends BaseScenarioTest {
   }
 
   @Test
+  void damagedBaseCostsNothingThatTheCopiedLogHas() throws IOException {
+    alpha.writeText("old", "old");
+    recordTree();
+    runBackup();
+    runFor(COLLECTION_SECONDS);
+    runBackup();
+    String path = listVolumes().getLast();
+    alpha.writeText("new", "new");
+    recordTree();
+    runBackup();
+    byte[] intact = getBackupDisk().readFile(path);
+
+    // That volume ends with the base's page and header.
+    for (int distance = 1; distance < 400; distance += 40) {
+      byte[] damaged = intact.clone();
+      damaged[damaged.length - distance] ^= 1;
+      getBackupDisk().writeFile(path, damaged);
+
+      assertThat(restoreTree(LAST_RUN)).containsOnlyKeys("old", "new");
+    }
+  }
+
+  @Test
   void outageLeavesTheRunIncompleteUntilTheNextOne() throws IOException {
     saveFiles(2);
     List<SimulatedServer> unreachable = cluster.getServers().subList(2, SERVER_COUNT);
