@@ -99,14 +99,15 @@ public final class CaptureReader {
   /**
    * A matched file gets a base without being uploaded or installed, which would have synced it. If
    * a power loss then undid its content or its name, that would be published as an edit or a
-   * delete.
+   * delete. The same holds for a file that is written again with the bytes of its row.
    */
   private void syncHashedFiles(List<Request> requests, List<DiskState> captures) {
     List<Integer> positions =
         IntStream.range(0, requests.size())
             .filter(position ->
-                requests.get(position).needsHash()
-                    && captures.get(position) instanceof DiskState.Present)
+                captures.get(position) instanceof DiskState.Present present
+                    && (requests.get(position).needsHash()
+                        || mayBeRewritten(requests.get(position).local(), present)))
             .boxed()
             .toList();
     if (positions.isEmpty()) {
@@ -170,6 +171,13 @@ public final class CaptureReader {
         ? !local.snapshot().stat().permissions().matchesRecorded(stat.permissions())
             || (local.isUnpublished() && stat.type() != FileStat.Type.FILE)
         : stat.type() != FileStat.Type.FILE;
+  }
+
+  private static boolean mayBeRewritten(@Nullable LocalFile row, DiskState.Present present) {
+    return row != null
+        && row.snapshot().isFile()
+        && row.snapshot().hash().equals(present.hash())
+        && !row.snapshot().matchesStat(present.stat());
   }
 
   private DiskState readCapture(Request request) throws IOException {

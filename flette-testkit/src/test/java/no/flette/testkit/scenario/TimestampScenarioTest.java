@@ -8,6 +8,7 @@ import java.time.Duration;
 import java.util.Map;
 import no.flette.device.history.HistoryApi;
 import no.flette.platform.fs.FileHandle;
+import no.flette.platform.fs.FileStat;
 import no.flette.platform.fs.FileSystem.OpenMode;
 import no.flette.simulation.FileSystemProfile;
 import no.flette.testkit.simulator.SimulatedCluster;
@@ -60,6 +61,26 @@ class TimestampScenarioTest extends BaseHistoryScenarioTest {
     alpha.awaitAcknowledged();
     beta.startProcess();
     assertEverywhere(isDelete ? Map.of() : Map.of(PATH, "second"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void rewriteWithTheSameBytesSurvivesAPowerLossAfterAWait(boolean keepsTime) throws IOException {
+    for (int round = 0; round < 8; round++) {
+      FileStat stat = beta.getDisk().statPath(PATH);
+      beta.getDisk().deleteFile(PATH);
+      beta.writeText(PATH, "first");
+      try (FileHandle file = beta.getDisk().openFile(PATH, OpenMode.READ_WRITE)) {
+        file.setAttributes(
+            stat.modifiedNanos() + (keepsTime ? 0 : 5_000_000_000L), stat.permissions());
+      }
+      beta.awaitAcknowledged();
+      beta.getNode().losePower();
+      beta.startProcess();
+
+      assertEverywhere(Map.of(PATH, "first"));
+      runFor(5);
+    }
   }
 
   @Test
