@@ -28,6 +28,7 @@ missed one in the backlog. `QueueEntry.waiters` has those now.
 task, and a full table leaves the rest to later scans. It also waits online while units are being published, since a reconnect would otherwise capture them faster than the queue shrinks.
 Renames of single files and new directories are not limited, because other changes wait for them.
 
-**Open.** A withdrawal of very many operations at once, as by `discard`, loads all their rows (by reading).
+**Withdrawals.** A `discard` or a loss of write access loaded the rows of all its operations in one task and one transaction (by reading). It now takes 1,024 at a time, oldest first.
+An interrupted one is repeated. The heap was not measured with a million.
 
-**Tests.** `LongQueueScenarioTest`; `load/million_operations_after_upgrade.py`.
+**Tests.** `LongQueueScenarioTest`, `DiscardScenarioTest#largeDiscard*`; `load/million_operations_after_upgrade.py`.

@@ -9,6 +9,7 @@ import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.Deque;
 import java.util.EnumMap;
 import java.util.LinkedHashMap;
@@ -36,6 +37,7 @@ import no.flette.device.work.FolderContext;
 import no.flette.device.work.Generations;
 import no.flette.device.work.SaveTrace;
 import no.flette.grid.log.FolderLog;
+import no.flette.platform.AsyncLoop;
 import no.flette.platform.Errors;
 import no.flette.platform.Futures;
 import no.flette.platform.Lane;
@@ -48,6 +50,8 @@ final class UnitScheduler implements SegmentLane.Listener, Outbox.Listener {
 
   /** A unit is reported, and no longer awaited, after this many failures of the local disk. */
   private static final int BLOCKED_FAILURE_COUNT = 4;
+
+  private static final int WITHDRAWAL_SLICE_SIZE = 1024;
 
   private static final Duration ROW_POLL_INTERVAL = Duration.ofMillis(100);
 
@@ -257,7 +261,7 @@ final class UnitScheduler implements SegmentLane.Listener, Outbox.Listener {
     return (backup == null
             ? CompletableFuture.<Void>completedFuture(null)
             : runBackup.apply(backup))
-        .thenComposeAsync(_ -> withdrawWhenIdle(entries), context.getScheduler())
+        .thenComposeAsync(_ -> withdrawInSlices(entries), context.getScheduler())
         .whenComplete((_, error) -> {
           for (Unit unit : units) {
             if (unit.prerequisiteCount > 0) {
@@ -282,6 +286,30 @@ final class UnitScheduler implements SegmentLane.Listener, Outbox.Listener {
             withdrawAfterBackup(entries, backup -> backups.runBackup(Lane.BULK, backup)),
             _ -> {},
             _ -> {});
+  }
+
+  /**
+   * A removed entry has its row in memory, so each task takes few, oldest first, in whole units.
+   */
+  private CompletableFuture<Void> withdrawInSlices(List<QueueEntry> entries) {
+    if (entries.size() <= WITHDRAWAL_SLICE_SIZE) {
+      return withdrawWhenIdle(entries);
+    }
+    Deque<QueueEntry> remaining = new ArrayDeque<>(entries.size());
+    entries.stream()
+        .sorted(Comparator.comparingLong(QueueEntry::getSequence))
+        .forEach(remaining::add);
+    return AsyncLoop.repeatStep(
+        context.getScheduler(),
+        () -> {
+          List<QueueEntry> slice = new ArrayList<>();
+          while (!remaining.isEmpty()
+              && (slice.size() < WITHDRAWAL_SLICE_SIZE
+                  || remaining.getFirst().unit.equals(slice.getLast().unit))) {
+            slice.add(remaining.removeFirst());
+          }
+          return withdrawWhenIdle(slice).thenApply(_ -> !remaining.isEmpty());
+        });
   }
 
   /** The row that protects a withheld file must be set in the same task as the withdrawal. */

@@ -146,6 +146,40 @@ class DiscardScenarioTest extends BaseSpoolScenarioTest {
     assertThat(beta.getFolderStatus().queuedCount()).isZero();
   }
 
+  /** Each withdrawn operation has its row in memory until the end of its task. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void largeDiscardIsWithdrawnInSlices(boolean isInterrupted) throws IOException {
+    int fileCount = 1500;
+    setPaused(beta, false);
+    for (int index = 0; index < fileCount; index++) {
+      alpha.writeText("old/" + index, "text " + index);
+    }
+    syncAfterDelay();
+    setPaused(beta, true);
+    beta.getDisk().renamePath("old", "new");
+    runFor(SETTLE_SECONDS);
+    setWriteAccess(false);
+    setPaused(beta, false);
+    runFor(SETTLE_SECONDS);
+    long queuedCount = beta.getFolderStatus().queuedCount();
+    assertThat(queuedCount).isGreaterThanOrEqualTo(fileCount);
+
+    var _ = beta.getProgram().discardChanges(SimulatedCluster.FOLDER, "");
+    waitUntil(() -> beta.getFolderStatus().queuedCount() < queuedCount);
+    assertThat(beta.getFolderStatus().queuedCount()).isGreaterThan(fileCount / 4);
+    if (isInterrupted) {
+      beta.restartProcess();
+      runFor(SETTLE_SECONDS);
+      beta.awaitResult(() -> beta.getProgram().discardChanges(SimulatedCluster.FOLDER, ""));
+    }
+    runFor(SETTLE_SECONDS);
+    setWriteAccess(true);
+
+    assertThat(alpha.listEntries()).doesNotContainKey("new");
+    assertEverywhere(alpha.readAllTexts());
+  }
+
   private void setWriteAccess(boolean canWrite) throws IOException {
     changeMembership(edit -> edit.grantAccess(beta.getDeviceName(), getFolderId(), canWrite));
     runFor(SETTLE_SECONDS);
