@@ -33,14 +33,11 @@ These are open, beside the Open rows of [the items](#items). The fixed ones have
 
 | Harm | Bug | Expected failure |
 |---|---|---|
-| Crash | [A mass withdrawal loads all its rows](bugs/offline-renames-exhaust-heap.md) | None |
 | Leak | [A file that is created in a withheld directory and moved out during a stop](bugs/saved-file-leaves-withheld-directory.md) | `WithheldEntryScenarioTest#fileThatIsCreatedAndMovedOut*` |
 | Leak | [A rule with another device's root of another name](bugs/pasted-rules-and-paths.md) | `WithheldEntryScenarioTest#ruleWithTheRootOfAnotherDevice*` |
 | Leak | A restart during an exchange of directories (by reading) | None |
 | Loss | [A first lock file and the stale save in two stops](bugs/deleted-unread-version.md): the rest of U22 | `DeletedUnreadVersionScenarioTest#staleSaveDuringASecondStop*` |
-| Wrong, perhaps caused | After a move of very many files one by one, 1 of 100 concurrent edits stayed at its old path, in one loaded run on 4cccc367 | `large_move_publishes_deletes.py`, still in the group `long` |
-| Wrong | A directory takes a used name during a stop | `stopped_directory_takes_used_name.py replace` |
-| Wrong | A reused file name in a renamed directory, during a stop | `StoppedDevicePropertyScenarioTest#reusedFileName*` |
+| Wrong | [A colleague's new file stays in a directory that has replaced another](bugs/replacing-directory-leaves-edits.md) | `ReplacedDirectoryScenarioTest#newFileFollows*` |
 | Wrong | A link to a decomposed name | `link_to_decomposed_name_dangles.py` |
 | Wrong | An exchange makes a file owner-only | `exchange_makes_file_owner_only.py` |
 | Wrong, caused | A claim makes a new read-only file writable | `claim_lifts_read_only_of_new_file.py` |
@@ -58,9 +55,7 @@ Leads, by reading unless a seed is named:
 - A writer waives the site rule after 10 s.
 - An upgrade from ccf68664 without `state/` gave another tree in 6 of 16 random folders, each case once.
 - Not reproduced in 5 simulated variants: [a working copy beside a newer index loses its queued renames and deletes](recovery-journal.md).
-- Seen once or twice: after a kill during an exchange, a colleague's edit stayed at the old path.
 - `import_on_slow_downlink.py` failed once on 4cccc367, on a loaded machine: a connection was closed as stalled. All files arrived.
-- Seed 1115 of `StoppedDevicePropertyScenarioTest`: the stopped device lacks a second copy of a version.
 
 ## Items
 

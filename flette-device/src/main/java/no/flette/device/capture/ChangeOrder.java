@@ -9,12 +9,15 @@ import no.flette.core.PathKeys;
 import no.flette.device.index.rows.Entry;
 import no.flette.device.index.rows.LocalFile;
 import no.flette.device.reconcile.ChangeFacts;
+import no.flette.device.reconcile.DeleteRules;
 import no.flette.device.reconcile.DiskState;
 import no.flette.device.reconcile.WaitCondition;
+import no.flette.device.task.LocalChange;
 import no.flette.device.task.PathTable;
 import no.flette.device.task.PathTask;
 import no.flette.device.task.RenameSource;
 import no.flette.device.work.FolderContext;
+import no.flette.platform.fs.FileStat;
 import org.jspecify.annotations.Nullable;
 
 /** Finds the changes of other paths that must be captured before that of {@code task}. */
@@ -71,11 +74,33 @@ public record ChangeOrder(
                         task, source -> PathKeys.isWithin(PathKeys.getParent(task.path), source))
                     .findAny()
                     .isPresent(),
-        (deletesFile || isReplacedFile || hasRemovedParent || ownerPath != null)
+        (deletesFile
+                || isReplacedFile
+                || hasRemovedParent
+                || ownerPath != null
+                || isLateReplacement(task, row))
             && !hasPassedBarrier,
         renamedFrom == null || ownerPath == null
             ? null
             : findMovingOwner(task, renamedFrom, ownerPath));
+  }
+
+  /**
+   * Returns whether another file had the name of {@code row} long before a scan found it. The
+   * indexed file may then have been renamed even earlier, so that this is no save of it.
+   */
+  private boolean isLateReplacement(PathTask task, @Nullable LocalFile row) {
+    LocalChange change = task.getChange();
+    FileStat stat = change.newFileStat;
+    return row != null
+        && row.isPublished()
+        && stat != null
+        && stat.inode() != 0
+        && change.partner == null
+        && !context.index().getMetadata().isRebuilding()
+        && !context
+            .workingCopy()
+            .isRecent(stat, context.getElapsed(change.startNanos).plus(DeleteRules.SETTLE_DELAY));
   }
 
   /** Returns the uncaptured change that may bring the main file of {@code copy} beside it. */

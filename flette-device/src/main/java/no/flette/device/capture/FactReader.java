@@ -93,6 +93,8 @@ public record FactReader(
       case DiskState.Suspected _, DiskState.Present _ when awaitsFirstScan(entry, change) ->
           new ChangeFacts.Unread(true);
       case DiskState.Suspected _ -> new ChangeFacts.Unread(awaitsRenameSearch(task, entry, change));
+      case DiskState.Absent _ when entry.local() == null && precedesScan(change) ->
+          new ChangeFacts.Unread(true);
       case DiskState.Absent _ when isChangedBeforeMatch(task, entry, change) -> MATCH_RETRY;
       case DiskState.Absent _ -> readAbsent(task, entry, change);
       case DiskState.Queued _ ->
@@ -213,8 +215,8 @@ public record FactReader(
   }
 
   private boolean awaitsRenameSearch(PathTask task, Entry entry, LocalChange change) {
-    if (change.isResumed && change.scannedStat == null && !mayReadNewFile(change)) {
-      return true; // Only a scan relates the file to its former name.
+    if (precedesScan(change)) {
+      return true;
     }
     if (task.path.equals(PathFilter.IGNORE_FILE_PATH) && isSearchingRenames()) {
       // A rule that follows a rename would uncover other devices' files if it arrived first.
@@ -239,6 +241,11 @@ public record FactReader(
         && localRows.getLocalState(entry) instanceof LocalState.Absent
         && isSearchingRenames()
         && !mayReadNewFile(change);
+  }
+
+  /** Only a scan relates the entry to its former name. */
+  private boolean precedesScan(LocalChange change) {
+    return change.isResumed && change.scannedStat == null && !mayReadNewFile(change);
   }
 
   private boolean isSearchingRenames() {

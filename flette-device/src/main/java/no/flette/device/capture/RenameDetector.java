@@ -302,6 +302,14 @@ public final class RenameDetector {
     proposeFileRenames(task, entry, task.getChange().generation);
   }
 
+  /** The same while the task reads or stores an earlier state, whose pairing must stay. */
+  public void observeChangeDuringStep(PathTask task, Entry entry, FileStat stat) {
+    renameCandidates.addChange(task, entry, stat, context.getMonotonicNanos());
+    if (entry.local() != null) {
+      proposeFileRenames(task, entry, task.getChange().generation);
+    }
+  }
+
   /** Examines the renames of unread versions among {@code events}. */
   public void observeEvents(List<Watcher.Event> events) {
     LoadedDocuments documents = rowMover.getLoadedDocuments();
@@ -886,6 +894,11 @@ public final class RenameDetector {
             renamePairs.splitPair(task);
             renameCandidates.removeTask(task);
             task.getChange().renamedFrom = null;
+            if (successorOrigin != null && PathKeys.isWithin(task.path, move.sourcePath())) {
+              // A read must not overtake the scan that finds the second rename.
+              task.getChange().isResumed = true;
+              task.getChange().barrierRound = 0;
+            }
             task.getChange().setHint(new DiskState.Suspected(), context.getMonotonicNanos());
             table.wakeTask(task);
           }
@@ -925,7 +938,7 @@ public final class RenameDetector {
   private DirectoryInodes.@Nullable Directory findOrigin(FileStat stat, String path) {
     DirectoryInodes.Directory origin = index.getMoves().inodes().findDirectory(stat.inode());
     if (origin != null && origin.path().equals(path)) {
-      origin = formerDirectoriesByInode.get(stat.inode());
+      origin = findFormerDirectory(stat.inode(), origin);
     }
     return origin != null
             && origin.generation() != 0
@@ -934,6 +947,24 @@ public final class RenameDetector {
             && index.isLocalDirectory(origin.path())
         ? origin
         : null;
+  }
+
+  /**
+   * Returns where {@code directory} was before a scan, also of an earlier run, found it at its
+   * path.
+   */
+  private DirectoryInodes.@Nullable Directory findFormerDirectory(
+      long inode, DirectoryInodes.Directory directory) {
+    DirectoryInodes.Directory former = formerDirectoriesByInode.get(inode);
+    return former != null
+        ? former
+        : index.getMoves().inodes().listOrigins(directory.path()).stream()
+            .flatMap(node -> index.listLocalPaths(node).stream())
+            .findFirst()
+            .map(path ->
+                new DirectoryInodes.Directory(
+                    path, directory.changeNanos(), directory.generation()))
+            .orElse(null);
   }
 
   /**

@@ -403,6 +403,8 @@ public final class RowMover {
     }
     if (row.isDirectory()) {
       vacatedDirectories.add(path);
+    } else if (row.isRemoved() && isFileAt(targetPath, row)) {
+      row = row.markPresent(); // A scan of the old path has missed it.
     }
     LocalFile.Copy copy = row.copy();
     if (copy == null) {
@@ -415,6 +417,16 @@ public final class RowMover {
       String ownerPath = request.mapPath(copy.ownerPath());
       index.setLocal(targetPath, row.withCopy(new LocalFile.Copy(ownerPath, copy.isIncoming())));
       sweep.requestInstall(ownerPath, Lane.BULK, request.generation());
+    }
+  }
+
+  /** Blocking. */
+  private boolean isFileAt(String path, LocalFile row) {
+    try {
+      FileStat stat = context.getFileSystem().statPath(index.getDiskPath(path, row.diskName()));
+      return stat != null && (row.snapshot().hasInodeOf(stat) || row.snapshot().isSameFile(stat));
+    } catch (IOException _) {
+      return false; // The task of the path reports the error.
     }
   }
 

@@ -212,7 +212,7 @@ public final class FolderEngine {
     if (task.status == PathTask.Status.RUNNING || task.status == PathTask.Status.SWAPPING) {
       deferScan(task, generation);
       if (task.change != null && stat != null) {
-        components.renameCandidates.addTarget(task, entry.local(), stat);
+        renames.observeChangeDuringStep(task, entry, stat);
       } else if (task.change != null
           && entry.local() != null
           && DeleteRules.needsRemovalMark(entry.local(), context.filter().classifyEntry(entry))) {

@@ -53,6 +53,10 @@ public record UncapturedChanges(
         return entry;
       }
     }
+    Uncaptured removal = operation.impliesDirectory() ? findRemovalBelow(task) : null;
+    if (removal != null) {
+      return removal;
+    }
     for (String path : listRelatedPaths(operation)) {
       Uncaptured change = findRemoval(path, operation);
       if (change != null) {
@@ -60,6 +64,23 @@ public record UncapturedChanges(
       }
     }
     return null;
+  }
+
+  /** An action in an implied directory saves it again, so an earlier one would undo its delete. */
+  private @Nullable Uncaptured findRemovalBelow(PathTask directory) {
+    Long generation = barrier.requestGeneration(directory);
+    if (generation == null) {
+      return new Uncaptured.Unlisted();
+    }
+    return table.listTreeTasks(directory.path).stream()
+        .filter(task ->
+            task.change != null
+                && task.change.generation <= generation
+                && !task.isStalled()
+                && (hasVanished(task.path) || suspensions.containsPath(task.path)))
+        .findFirst()
+        .map(task -> new Uncaptured.Removal(task.path, /* isStalled= */ false))
+        .orElse(null);
   }
 
   /** Returns a new entry of the task's directory, whose capture takes its parent from that row. */

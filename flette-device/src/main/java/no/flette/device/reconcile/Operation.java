@@ -3,6 +3,7 @@ package no.flette.device.reconcile;
 import java.util.Objects;
 import no.flette.core.DotSet;
 import no.flette.core.Item;
+import no.flette.core.NodeView;
 import no.flette.core.PathView;
 import no.flette.core.Version;
 import no.flette.device.index.rows.LocalFile;
@@ -83,6 +84,15 @@ public record Operation(String path, @Nullable LocalFile previous, @Nullable Tar
         && target != null
         && (previous.listNodes().size() != target.view().nodes().size()
             || previous.listNodes().stream().anyMatch(id -> target.view().findNode(id) == null));
+  }
+
+  /** Returns whether it applies a directory's delete, and keeps that only for its entries. */
+  public boolean impliesDirectory() {
+    return previous != null
+        && previous.isDirectory()
+        && !previous.base().isEmpty()
+        && target != null
+        && target.view().nodes().stream().anyMatch(NodeView::isDerived);
   }
 
   /** Returns whether it only adds a conflict or incoming copy of {@code ownerPath}. */

@@ -88,7 +88,10 @@ public final class LocalChange {
   /** Whether its first event shows that it came from another path: see {@code PreexistingFiles}. */
   public boolean isMovedIn;
 
-  /** Whether it began with a delayed copy of an earlier run, and so before the first scan. */
+  /**
+   * Whether it began before the scan of its path: with a delayed copy of an earlier run, or under a
+   * rename.
+   */
   public boolean isResumed;
 
   /** The possible restore that this change is part of. */

@@ -199,8 +199,9 @@ public final class ScanQueue {
         .contains(new Key(directory, Scope.DIRECTORY));
   }
 
+  /** Returns whether any directory is {@link #isDeferred}, also during its repeated scan. */
   public boolean hasDeferredScans(ChangeType type) {
-    return !getDeferredDirectories(type).isEmpty();
+    return !Objects.requireNonNull(incompleteDirectories.get(type)).isEmpty();
   }
 
   /** Scans the deferred directories now, for the other halves of the queued renames. */

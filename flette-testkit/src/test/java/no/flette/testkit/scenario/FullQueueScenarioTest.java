@@ -7,11 +7,15 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.IntFunction;
 import no.flette.core.PathKeys;
 import no.flette.device.DeviceConfig;
 import no.flette.device.engine.ChangeDiscarder;
 import no.flette.device.filter.LocklessTypes;
 import no.flette.device.history.HistoryApi;
+import no.flette.simulation.DelayRange;
+import no.flette.simulation.OperationHook;
+import no.flette.simulation.SimulatedNode;
 import no.flette.testkit.simulator.SimulatedCluster;
 import no.flette.testkit.simulator.SimulatedDevice;
 import org.junit.jupiter.api.BeforeEach;
@@ -85,6 +89,53 @@ class FullQueueScenarioTest extends BaseScenarioTest {
     syncAfterDelay();
 
     assertEverywhere(expected);
+  }
+
+  /** The deferred scan of the new names overtakes that of the old ones. */
+  @Test
+  void newNameWaitsForTheRunningScanOfADeferredDirectory() throws IOException {
+    int fileCount = 600;
+    IntFunction<String> getOldPath =
+        index -> (index < fileCount / 2 ? "project/" : "project/a/b/") + index;
+    for (int index = 0; index < fileCount; index++) {
+      alpha.writeText(getOldPath.apply(index), "original " + index);
+    }
+    alpha.getDisk().createDirectories("sorted/by/type/and/size");
+    syncAfterDelay();
+    beta.getNode().crashNode();
+    setPaused(alpha, true);
+    Map<String, String> expected = new TreeMap<>();
+    for (int index = 0; index < fileCount; index++) {
+      alpha.writeText(getOldPath.apply(index), "edit " + index);
+      beta.getDisk().renamePath(getOldPath.apply(index), "sorted/by/type/and/size/" + index);
+      expected.put("sorted/by/type/and/size/" + index, "edit " + index);
+    }
+    runFor(5);
+    beta.startProcess();
+    cluster.getWorld().runFor(Duration.ofMillis(800));
+    delayListingsOfProject();
+    runFor(120);
+    beta.getNode().setOperationHook(OperationHook.NONE);
+    beta.getNode().setWorkDelay(SimulatedNode.DEFAULT_WORK_DELAY);
+    setPaused(alpha, false);
+
+    assertEverywhere(expected);
+  }
+
+  /** A worker's result is delayed by the node's work delay at the end of that work. */
+  private void delayListingsOfProject() {
+    DelayRange delay = DelayRange.of(Duration.ofSeconds(3), Duration.ofSeconds(3));
+    beta.getNode()
+        .setOperationHook((operation, _, path) -> {
+          if (operation == OperationHook.Operation.LIST && path.startsWith("project/")) {
+            beta.getNode().setWorkDelay(delay);
+            cluster
+                .getWorld()
+                .scheduleTask(
+                    Duration.ZERO,
+                    () -> beta.getNode().setWorkDelay(SimulatedNode.DEFAULT_WORK_DELAY));
+          }
+        });
   }
 
   @Test

@@ -3,6 +3,7 @@ package no.flette.testkit.scenario;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -14,16 +15,17 @@ import java.util.TreeMap;
 import java.util.stream.LongStream;
 import no.flette.core.PathKeys;
 import no.flette.platform.fs.FileStat;
+import no.flette.simulation.DelayRange;
 import no.flette.simulation.FileSystemProfile;
-import no.flette.testkit.ExpectedFailure;
+import no.flette.simulation.SimulatedNode;
 import no.flette.testkit.simulator.SimulatedDevice;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
 /**
- * The same random actions give the same tree on a stopped and on a paused device. A stopped daemon
- * sees only their net effect, so a user renames or deletes each entry at most once.
+ * The same random actions give the same tree on a stopped, a slow and a paused device. A stopped
+ * daemon sees only their net effect, so a user renames or deletes each entry at most once.
  */
 class StoppedDevicePropertyScenarioTest extends BaseScenarioTest {
   private static final List<String> DIRECTORIES = List.of("A", "A/S", "B", "B/T", "C");
@@ -56,6 +58,28 @@ class StoppedDevicePropertyScenarioTest extends BaseScenarioTest {
   void stoppedDeviceEndsLikeAPausedOne(long seed) throws IOException {
     createInitialTree(seed);
     beta.getNode().crashNode();
+    runRandomActions(seed);
+    beta.startProcess();
+
+    assertEqualsPausedRun(seed, readSyncedTree());
+  }
+
+  /** The daemon meets its user's actions and the colleague's at once, with slow workers. */
+  @ParameterizedTest
+  @MethodSource("listSeeds")
+  void slowDeviceEndsLikeAFastOne(long seed) throws IOException {
+    createInitialTree(seed);
+    beta.getNode().setPaused(true);
+    runRandomActions(seed);
+    beta.getNode().setWorkDelay(DelayRange.of(Duration.ZERO, Duration.ofMillis(8L << (seed % 8))));
+    beta.getNode().setPaused(false);
+    runFor(120);
+    beta.getNode().setWorkDelay(SimulatedNode.DEFAULT_WORK_DELAY);
+
+    assertEqualsPausedRun(seed, readSyncedTree());
+  }
+
+  private void runRandomActions(long seed) throws IOException {
     SplittableRandom random = new SplittableRandom(seed);
     for (int deviceIndex = 0; deviceIndex < 2; deviceIndex++) {
       changedInodes.clear();
@@ -63,9 +87,10 @@ class StoppedDevicePropertyScenarioTest extends BaseScenarioTest {
         tryRandomAction(deviceIndex, random);
       }
     }
-    beta.startProcess();
-    Map<String, List<String>> actual = readSyncedTree();
+  }
 
+  private void assertEqualsPausedRun(long seed, Map<String, List<String>> actual)
+      throws IOException {
     createInitialTree(seed);
     setPaused(beta, true);
     for (Action action : actions) {
@@ -82,9 +107,25 @@ class StoppedDevicePropertyScenarioTest extends BaseScenarioTest {
   }
 
   @Test
-  @ExpectedFailure(messagePart = "B/n6/n4.dwg")
   void reusedFileNameInARenamedDirectoryIsNoSave() throws IOException {
     stoppedDeviceEndsLikeAPausedOne(1084);
+  }
+
+  @Test
+  void editOfAConflictCopyInARenamedDirectoryKeepsTheMainFile() throws IOException {
+    stoppedDeviceEndsLikeAPausedOne(1115);
+  }
+
+  @Test
+  void deleteOfAFileDoesNotReviveItsDeletedDirectory() throws IOException {
+    stoppedDeviceEndsLikeAPausedOne(2098);
+    actions.clear();
+    slowDeviceEndsLikeAFastOne(2082);
+  }
+
+  @Test
+  void reusedFileNameThatIsFoundLateIsNoSave() throws IOException {
+    slowDeviceEndsLikeAFastOne(2055);
   }
 
   private void createInitialTree(long seed) throws IOException {

@@ -1,0 +1,16 @@
+# A directory that replaced another left a colleague's edits behind
+
+**Found by.** An independent tester (a model): `stopped_directory_takes_used_name.py replace`.
+
+**Symptom.** After `rm -r Current; mv Next Current`, a concurrent edit brought `Next` back, and `Current` kept the overwritten version.
+
+**Cause.** The replacement is captured entry by entry. A file whose name both directories had was a rename over a file, and so a new node.
+
+**Fix.** Such a file is a move if its change time shows that only an ancestor was renamed. The same action deletes the replaced file.
+
+**Rejected.** Moving the directory's node needs the deletes below `Current` first. Their rows would need a temporary path until the scans have found the files that had left,
+and a detour would publish that name.
+
+**Open.** A colleague's new file stays in `Next`. So does an edit if either file is in conflict, or the disk has no change times.
+
+**Test.** `ReplacedDirectoryScenarioTest#editFollowsADirectoryThatReplaces*`; `#newFileFollows*` is expected to fail.
