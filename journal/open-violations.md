@@ -43,8 +43,7 @@ These are open, beside the Open rows of [the items](#items). The fixed ones have
 | Wrong, caused | A claim makes a new read-only file writable | `claim_lifts_read_only_of_new_file.py` |
 | Wrong | A nested directory without a fetched file leaves its absent files behind | None |
 | Hang | [A busy writer takes the home's reserve](bugs/busy-writer-takes-home-reserve.md) | `busy_writer_takes_home_reserve.py` |
-| Loss | A file that is put back after its queued delete, in a copied root before the first start, is deleted | `CopiedRootWithoutIndexScenarioTest#fileThatIsPutBack*` |
-| Wrong | A copied root without its index revives a file that it had just installed, and gives a blocked rename both names | `CopiedRootWithoutIndexScenarioTest`, 2 methods |
+| Wrong | [A copied root gives an uncaptured rename both names](bugs/recoveries-in-sequence.md) | `CopiedRootWithoutIndexScenarioTest#renameThatAnInvalidRule*` |
 | Hang | Collection waits for a writer | `collection_waits_for_writer.py` |
 | Hang | [A milestone with lost pages stops the collection](bugs/lost-milestone-pages-stop-collection.md) | `MilestoneScenarioTest#lostPagesStop*` |
 

@@ -1,15 +1,13 @@
-# After a restored or copied home, a new file or an edit brings back a renamed directory
+# After a restored home, new files brought back the old name of a renamed directory
 
-**Found by.** An independent tester (a model), on real processes, first in a recorded run under faults. 045537e3 has it too.
+**Found by.** An independent tester (a model), on real processes.
 
-**Symptom.** A colleague had renamed `Draft`. The laptop's home was restored, or copied as to a new disk, and its user changed `Draft` before the daemon started.
-All 10 new files stayed in a second `Draft`, on every device. So did 9 of 10 edited files, which the renamed directory then lacked. Where the edit did follow,
-an empty `Draft` could remain. A stopped device without a restore puts all of them in the renamed directory.
+**Symptom.** A user created or edited files in `Draft` before the first start of a restored home. A colleague had renamed it to `Issued`. `Draft` returned everywhere with those files.
 
-**Cause.** By reading: the rebuild installs the rename while the changed files are still `Unmatched`, so the old directory's removal ends with `NOT_EMPTY`.
-After `DETACH_DELAY`, `InstallRules.isLeftoverDirectory` takes its nodes away, and the files that the search of the history releases later are captured in a new directory.
-`DetectionBarrier.hasListedFolder` and `requestGeneration` exempt a rebuild from the waits of `UncapturedChanges`.
+**Cause.** The rename was installed during the rebuild, and the unmatched files kept the old directory. After 1 s its row lost its nodes. That step waits for new entries that have a task, and an unmatched file has none.
 
-**Fix.** Open.
+**Fix.** No directory loses its nodes while the index is rebuilt.
 
-**Tests.** `new_file_after_restore_misses_rename.py`.
+**Wrong guess.** That the merge overtook the scan. A slow scan did not show it, and a slow search of the history did.
+
+**Tests.** `CopiedRootScenarioTest.newFilesAndEditsFollow*`; `new_file_after_restore_misses_rename.py`.

@@ -9,4 +9,12 @@
 | After two copies without a connection in between, a deleted conflict returned, and directories were published again. | The second rebuild dropped the merged state, since the first was unfinished. | It keeps a merged state that the first has kept. |
 | A restored file stayed readable if a colleague had moved and restricted it. | The match gave its row the restriction, which was therefore never installed. | The row defers it. |
 
+The tests of a lost queue, run with a rebuild, found three more. They are in `CopiedRootWithoutIndexScenarioTest`.
+
+| Symptom | Cause | Fix |
+|---|---|---|
+| A file that was put back after its queued delete, between a copy and the first start, was deleted. | It matched the version that the delete replaces. | The rebuild records the paths that queued operations had vacated. A first attempt took every unrecorded file for a new one, and revived the files of a backup that had read them before their delete. |
+| A file that was installed just before the copy returned after its delete was collected. | Its row was not written yet. | The rebuild keeps the rows of interrupted installs. |
+| A rename that was not captured before the copy gets both names. | Without inode numbers it equals a duplicated file whose original the copy lacks. | Open. Both files are kept. |
+
 **Tests.** `RecoveryPropertyScenarioTest.recoveriesChangeNothing`. `-Dflette.firstSeed` and `-Dflette.seedCount` select other random histories.

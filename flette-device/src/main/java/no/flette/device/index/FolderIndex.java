@@ -32,6 +32,7 @@ import no.flette.device.index.local.DirectoryDigests;
 import no.flette.device.index.local.IgnoreTable;
 import no.flette.device.index.local.Journal;
 import no.flette.device.index.local.LocalNodes;
+import no.flette.device.index.local.MoveJournal;
 import no.flette.device.index.local.MoveTables;
 import no.flette.device.index.local.OnDemandTable;
 import no.flette.device.index.local.UnmatchedCopies;
@@ -54,6 +55,7 @@ import no.flette.device.index.merged.ProjectionCursors;
 import no.flette.device.index.merged.StagedCheckpoint;
 import no.flette.device.index.rows.Counter;
 import no.flette.device.index.rows.Entry;
+import no.flette.device.index.rows.Intent;
 import no.flette.device.index.rows.LocalFile;
 import no.flette.device.index.rows.MovedDirectory;
 import no.flette.device.index.rows.PathSet;
@@ -608,6 +610,13 @@ public final class FolderIndex implements FolderState, Closeable {
    * merged state no longer has the version.
    */
   public CompletableFuture<Void> clearLocalFiles(Executor executor) {
+    // An interrupted install may have changed the disk, and no row.
+    for (Intent intent : getJournal().listIntents()) {
+      keepOutdatedRow(intent.path(), intent.next());
+    }
+    for (MoveJournal.Move move : getMoves().fileMoves().listMoves()) {
+      keepOutdatedRow(move.targetPath(), getEntry(move.sourcePath()).local());
+    }
     return new IndexCursor(this, CLEARED_PAGE_SIZE)
         .visitEntries(
             executor,
@@ -615,24 +624,30 @@ public final class FolderIndex implements FolderState, Closeable {
             entry -> {
               LocalFile file = entry.local();
               if (file != null) {
-                if (isOutdated(entry, file)) {
-                  getMoves().rebuildLookups().putOutdatedRow(entry.path(), file);
+                if (!entry.view().getVersionDots().containsAll(file.base())
+                    && getMoves().rebuildLookups().findOutdatedRow(entry.path()) == null) {
+                  keepOutdatedRow(entry.path(), file);
                 }
                 setLocal(entry.path(), null);
+              } else if (entry.nodes().stream()
+                  .anyMatch(node -> !node.queued().replacedDots().isEmpty())) {
+                getMoves().rebuildLookups().putVacatedPath(entry.path());
               }
             });
   }
 
   /** A seal would not substitute the provisional dots of a stored row. */
-  private static boolean isOutdated(Entry entry, LocalFile file) {
-    return file.isPublished()
+  private void keepOutdatedRow(String path, @Nullable LocalFile file) {
+    if (file != null
+        && file.isPublished()
         && !file.isDirectory()
         && !file.isRemoved()
         && file.copy() == null
-        && !entry.view().getVersionDots().containsAll(file.base())
         && file.view().nodes().stream()
             .flatMap(node -> node.records().stream())
-            .noneMatch(record -> record.dot().isProvisional());
+            .noneMatch(record -> record.dot().isProvisional())) {
+      getMoves().rebuildLookups().putOutdatedRow(path, file);
+    }
   }
 
   /**

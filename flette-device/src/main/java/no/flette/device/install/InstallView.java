@@ -153,10 +153,12 @@ public final class InstallView {
         || (entry.local() == null && index.getDirectoryDigest(task.path) != 0);
   }
 
+  /** The files that a rebuild has yet to match or capture need the nodes of their directory. */
   private boolean isLeftoverDirectory() {
     return task.install.hasFailed(Outcome.Kind.NOT_EMPTY)
         && entry.isLocalDirectory()
-        && index.findTarget(task.path) != null;
+        && index.findTarget(task.path) != null
+        && !index.getMetadata().isRebuilding();
   }
 
   private Move getMove() {

@@ -288,11 +288,13 @@ public final class FileMatcher {
   }
 
   /**
-   * Returns whether the directory of {@code entry} was created after the previous index, so that
-   * the dead {@code version} only has its name.
+   * Returns whether {@code entry} was created after the previous index, so that it only equals the
+   * dead {@code version}. A file counts only after a queued delete, since a backup may have read it
+   * before a published one.
    */
-  private boolean isUnrecordedDirectory(Entry entry, Version version) {
-    return version.item() instanceof Item.Directory
+  private boolean isUnrecordedEntry(Entry entry, Version version) {
+    return (version.item() instanceof Item.Directory
+            || index.getMoves().rebuildLookups().wasVacated(entry.path()))
         && index.getMetadata().hasKeptLog()
         && index.getMetadata().isRebuilding()
         && records.getTable().isComplete()
@@ -354,7 +356,7 @@ public final class FileMatcher {
         && file.hasUnknownBase()
         && file.snapshot().hasContentOf(version.item())
         && !isNewDirectory(path, file)
-        && !isUnrecordedDirectory(entry, version)) {
+        && !isUnrecordedEntry(entry, version)) {
       if (copy != null && !copy.isIncoming()) {
         conflictCopyDots.add(version.dot());
       }

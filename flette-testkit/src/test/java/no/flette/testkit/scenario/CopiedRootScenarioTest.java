@@ -3,14 +3,17 @@ package no.flette.testkit.scenario;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.stream.IntStream;
 import no.flette.core.Permissions;
 import no.flette.platform.fs.FileHandle;
 import no.flette.platform.fs.FileSystem.OpenMode;
+import no.flette.simulation.DelayRange;
 import no.flette.simulation.SimulatedDisk;
 import no.flette.testkit.simulator.FileBackup;
 import no.flette.testkit.simulator.SimulatedDevice;
@@ -36,6 +39,40 @@ class CopiedRootScenarioTest extends BaseSpoolScenarioTest {
     syncAfterDelay();
     assertEverywhere(
         Map.of("Final/plan", "edited plan", "Final/section", "section", "minutes", "edited notes"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void newFilesAndEditsFollowTheRenamesOfTheirDirectories(int renameCount) throws IOException {
+    Map<String, String> expected = new TreeMap<>();
+    for (int index = 0; index < 2; index++) {
+      for (String name : List.of("plan", "section")) {
+        alpha.writeText("p" + index + "/v0/" + name, name + index);
+        expected.put("p" + index + "/v" + renameCount + "/" + name, name + index);
+      }
+    }
+    syncAfterDelay();
+    gamma.getNode().restoreStores(gamma.getNode().takeSnapshot());
+    restoreRoot(gamma, new FileBackup(gamma.getDisk()));
+    for (int number = 0; number < renameCount; number++) {
+      for (int index = 0; index < 2; index++) {
+        alpha.getDisk().renamePath("p" + index + "/v" + number, "p" + index + "/v" + (number + 1));
+      }
+      alpha.awaitAcknowledged();
+    }
+    for (int index = 0; index < 2; index++) {
+      String name = index % 2 == 0 ? "new" : "plan";
+      gamma.writeText("p" + index + "/v0/" + name, "changed" + index);
+      expected.put("p" + index + "/v" + renameCount + "/" + name, "changed" + index);
+    }
+    // The renames are installed long before the search of the history ends.
+    cluster
+        .getWorld()
+        .getNetwork()
+        .setLatency(DelayRange.of(Duration.ofMillis(500), Duration.ofMillis(600)));
+    gamma.startProcess();
+    syncAfterDelay();
+    assertEverywhere(expected);
   }
 
   @Test

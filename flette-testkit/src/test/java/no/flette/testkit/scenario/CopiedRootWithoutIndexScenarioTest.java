@@ -29,7 +29,6 @@ class CopiedRootWithoutIndexScenarioTest extends BaseScenarioTest {
   }
 
   @Test
-  @ExpectedFailure(messagePart = "files on d000")
   void fileThatIsPutBackAfterItsQueuedDeleteSurvives() throws IOException {
     writeFiles(alpha, Map.of("plan", "plan", "notes", "notes"));
     runFor(5);
@@ -48,14 +47,8 @@ class CopiedRootWithoutIndexScenarioTest extends BaseScenarioTest {
     assertEverywhere(Map.of("plan", "plan", "notes", "notes"));
   }
 
-  @Test
-  @ExpectedFailure(messagePart = "keys not expected")
-  void fileThatWasJustInstalledDoesNotReturnAfterItsDeleteIsCollected() throws IOException {
-    installedFileDoesNotReturnAfterItsDeleteIsCollected(0);
-  }
-
   @ParameterizedTest
-  @ValueSource(ints = {1, 5})
+  @ValueSource(ints = {0, 1, 5})
   void installedFileDoesNotReturnAfterItsDeleteIsCollected(int delaySeconds) throws IOException {
     startCluster(
         new SimulatedCluster(1, SERVER_COUNT, 3, Duration.ofSeconds(8)), FileSystemProfile.LINUX);

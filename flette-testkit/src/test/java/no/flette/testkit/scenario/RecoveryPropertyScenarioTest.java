@@ -123,6 +123,9 @@ class RecoveryPropertyScenarioTest extends BaseSpoolScenarioTest {
     for (int index = 0; index < QUEUED_ACTION_COUNT; index++) {
       runRandomAction(gamma, random);
       if (random.nextInt(4) == 0) {
+        runRandomAction(alpha, random);
+      }
+      if (random.nextInt(4) == 0) {
         steps.add(chooseElement(MIGRATIONS, random));
       }
     }

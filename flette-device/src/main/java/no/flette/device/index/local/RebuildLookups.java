@@ -72,9 +72,19 @@ public final class RebuildLookups {
     store.putValue(Table.OUTDATED_ROWS.getKey(path), row.toBytes());
   }
 
+  /** Records that a queued operation had removed the file at {@code path} before the copy. */
+  public void putVacatedPath(String path) {
+    store.putValue(Table.OUTDATED_ROWS.getKey(path), new byte[0]);
+  }
+
+  public boolean wasVacated(String path) {
+    byte[] value = store.getValue(Table.OUTDATED_ROWS.getKey(path));
+    return value != null && value.length == 0;
+  }
+
   public @Nullable LocalFile findOutdatedRow(String path) {
     byte[] value = store.getValue(Table.OUTDATED_ROWS.getKey(path));
-    return value == null
+    return value == null || value.length == 0
         ? null
         : RowCodec.parseRow(() ->
             Objects.requireNonNull(LocalFileRows.readLocal(new RowReader(value), PathView.EMPTY)));
