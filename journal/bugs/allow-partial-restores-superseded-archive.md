@@ -1,0 +1,14 @@
+# `backup restore --allow-partial` restores the archive of a reopened folder instead of its later changes
+
+Found by: an independent tester (a model).
+
+**Symptom.** A folder is archived, backed up and reopened, and a user saves a new version. Most servers are lost before the next run, which copies that
+version and exits with 1. `backup restore --allow-partial` writes the archive's old version, with exit code 0 and no warning. Without the
+archive, it writes the new one. 045537e3 has this too.
+
+**Cause.** `BackupMilestones.indexFinalArchives` ignores every partial run, because the runs of a closed folder are partial too. `BackupRestoreCommand.selectArchive`
+so takes the archive for the newest state, whatever `--allow-partial` says.
+
+**Fix.** Open.
+
+**Tests.** `regressions/load/allow_partial_restores_superseded_archive.py`
