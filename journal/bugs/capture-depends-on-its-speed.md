@@ -8,6 +8,7 @@ The first row is from one loaded run of `large_move_publishes_deletes.py`, and t
 | After a move of very many files, edits stayed at their old paths. | A new name waited for the deferred scans of old names, but not while the last ones were running. | It waits until they have ended. | `FullQueueScenarioTest#newNameWaits*` |
 | After `mv a b` and a new `a`, that file followed a colleague's rename of `a`. | Only the first scan let a replaced file wait for its new name. | So does any replacement that is found over 1 s late. | Seed 2055 |
 | The same in a renamed directory. | A scan that met a running read of the old name recorded no rename source. | It records one, and proposes the rename. | Seed 1084 |
+| A file that left a renamed directory became a new one, without its conflict. | Its rename was rejected, and its read overtook the scan that proposes the next. | It waits for that scan and the directory's rename. | Seeds 3025 and 3102 |
 | A deleted directory returned, empty. | Its delete was installed first. The capture of an earlier removal in it then saved it again. | That install waits for a `DetectionBarrier` and those removals. | Seeds 2082 and 2098 |
 | The edit of a conflict copy in a renamed directory deleted the main file's version. | The moved row kept the removal mark of its old path. | A row whose file has moved loses it. | Seed 1115 |
 | An exchange with pauses of 0.1 to 0.3 s gave a false conflict. | After the second rename, reads of the old name overtook the scan that finds the third. | They wait for it. | `ReplacedDirectoryScenarioTest#concurrentChangesFollow*` |

@@ -754,6 +754,9 @@ public final class RenameDetector {
     } else if (source == null && rename.mayBeBundle && hasIndexedSuccessor(rename)) {
       rename.mayBeBundle = false;
       probes.addValue(rename);
+    } else if (source == null && hasSuspendedSourceParent(rename)) {
+      // The file at the old name may be in another directory, which the probe cannot know.
+      context.getScheduler().scheduleTask(BUSY_POLL_INTERVAL, () -> probes.addValue(rename));
     } else if (source == null) {
       rejectRename(rename);
     } else if (!rename.hasSettled) {
@@ -824,7 +827,30 @@ public final class RenameDetector {
         && (target == null || target.view().isEmpty())) {
       rejectedDirectories.add(rename.targetPath);
     }
+    PathTask task = table.findTask(rename.targetPath);
+    if (!rename.isDirectory
+        && task != null
+        && task.change != null
+        && rename.sources.stream()
+            .anyMatch(source -> index.getEntry(source.path()).local() == null)) {
+      renameCandidates.removeTask(task);
+      awaitScan(task.change);
+    }
     resumePaths(rename);
+  }
+
+  private boolean hasSuspendedSourceParent(Rename rename) {
+    return !rename.isDirectory
+        && rename.sources.stream()
+            .anyMatch(source ->
+                index.getEntry(source.path()).local() != null
+                    && suspensions.containsPath(PathKeys.getParent(source.path())));
+  }
+
+  /** A read of {@code change} must not overtake the scan that finds another rename. */
+  private void awaitScan(LocalChange change) {
+    change.isResumed = true;
+    change.barrierRound = 0;
   }
 
   /** A step that began before the suspension still owns its row, and so does another row move. */
@@ -895,9 +921,7 @@ public final class RenameDetector {
             renameCandidates.removeTask(task);
             task.getChange().renamedFrom = null;
             if (successorOrigin != null && PathKeys.isWithin(task.path, move.sourcePath())) {
-              // A read must not overtake the scan that finds the second rename.
-              task.getChange().isResumed = true;
-              task.getChange().barrierRound = 0;
+              awaitScan(task.getChange());
             }
             task.getChange().setHint(new DiskState.Suspected(), context.getMonotonicNanos());
             table.wakeTask(task);

@@ -128,6 +128,13 @@ class StoppedDevicePropertyScenarioTest extends BaseScenarioTest {
     slowDeviceEndsLikeAFastOne(2055);
   }
 
+  @Test
+  void fileThatLeavesARenamedDirectoryKeepsItsConflict() throws IOException {
+    slowDeviceEndsLikeAFastOne(3025);
+    actions.clear();
+    stoppedDeviceEndsLikeAPausedOne(3102);
+  }
+
   private void createInitialTree(long seed) throws IOException {
     startCluster(seed, SERVER_COUNT, FileSystemProfile.LINUX);
     for (String directory : DIRECTORIES) {
