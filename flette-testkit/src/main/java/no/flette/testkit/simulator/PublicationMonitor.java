@@ -192,6 +192,9 @@ final class PublicationMonitor implements SimulatedNetwork.FrameObserver {
             !keep.guard().isEmpty(),
             Objects.requireNonNullElse(previousSequence, 0L));
       }
+      // Like the SAVE of an implied directory, this needs an action below the directory.
+      case Change.Attribute _ when directoryIds.contains(record.getNode()) ->
+          oracle.checkDirectory(path, false);
       case Change.Attribute _ -> oracle.checkAttribute(path);
       case Change.Remove remove
           when remove.isResolution() && !directoryIds.contains(record.getNode()) ->
