@@ -226,7 +226,7 @@ confirmed cause. Scripts are in `regressions/`.
 | U34 | Wrong | The history lists an expired version of a renamed file once more, under its renamer's name. | `HistoryLookupScenarioTest#renameFromBeforeTheRetention*` | Fixed: [cause](bugs/history-shows-generated-home-path.md) |
 | U35 | Wrong | Fourth long run: a file and its directory were renamed, and the directory was deleted. A device that was behind saved the file under its new name. That save appeared on every device under the file's earlier name. | None; one case | Open. Why the save lacked the rename's link is not traced. |
 | U36 | Wrong | Fourth long run: a version arrived just before a power loss. After the restart, a save of the open document replaced it on disk, but was published as a conflict with it. | None; one case | Open, not traced |
-| U40 | Wrong | Seed 29950 on 2d053e98, and 21267 and 70600 on d659c3eb: `mv D F`, a colleague's concurrent `mkdir D/new`, and `rm -r F` on a third device. A surviving edit of `F/new/file` ends in `D/new`, because only the nearest descendant names an implied directory. In 37440 on d659c3eb, an action below that implied directory has saved it under the earlier name before the edit arrives. In 88721, a concurrent SAVE of the directory probably outlives its delete, with the earlier name. | `UndoneDeleteScenarioTest#editBelowAnEarlierSubdirectory*`, an expected failure | Open. It needs another rule in `NodePosition`. |
+| U40 | Wrong | Seed 29950 on 2d053e98, and 21267 and 70600 on d659c3eb: `mv D F`, a colleague's concurrent `mkdir D/new`, and `rm -r F` on a third device. A surviving edit of `F/new/file` ends in `D/new`, because only the nearest descendant names an implied directory. In 37440 on d659c3eb, an action below that implied directory has saved it under the earlier name before the edit arrives. In 88721, a concurrent SAVE of the directory probably outlives its delete, with the earlier name. | `UndoneDeleteScenarioTest#editBelowAnEarlierSubdirectory*` | [Fixed](bugs/edit-ends-under-former-directory-name.md) for the first sequence. 37440 and 88721 were not replayed. |
 | U41 | Wrong | Seed 32115: a directory is deleted within the clock tick of its install, and a new one gets its inode and birth time. | `UndecidableCaseScenarioTest#newDirectoryWithTheInode*` | Open on file systems with inode generations, such as ext4: the argument is [refuted](undecidable-cases.md#third-review) |
 | U42 | Loss | Seed 300233: a restore destroys the queued save of `mv draft final`, and both files are deleted. | `IgnoredOverwriteScenarioTest#overwrittenFileStaysIfARestore*` | [Fixed](bugs/destroyed-save-deletes-its-sources.md) |
 | U44 | Stall | A save that follows 2 MiB of new files in its directory waits for the whole of an earlier import. | `ImportScenarioTest#smallBurst*` | [Fixed](bugs/small-burst-waits-for-import.md) |

@@ -213,6 +213,7 @@ final class CaptureBuffer {
               && node.link().equals(Link.ofNewNode(node.getId(), node.link().name()));
       if (!isAlias) {
         saveIfDerived(parent, node);
+        renewAncestorNames(parent, node);
       }
     }
   }
@@ -251,6 +252,33 @@ final class CaptureBuffer {
   DotSet getReplacedDots() {
     return DotSet.ofIntervals(
         operations.stream().flatMap(added -> added.base().listIntervals().stream()).toList());
+  }
+
+  /**
+   * Only its nearest descendants name an implied directory. So a directory that was created during
+   * an ancestor's rename must state that rename, or a delete would undo it for the actions below.
+   */
+  private void renewAncestorNames(String path, NodeView node) {
+    if (node.isDerived() || node.parent() == null || node.getId().isLegacy()) {
+      return;
+    }
+    Chain chain = getChain(path, node);
+    if (Stream.iterate(chain.parent(), Objects::nonNull, Chain::parent)
+        .map(Chain::link)
+        .anyMatch(link -> link.moveCount() > 0 && !statesLink(node.getId(), link))) {
+      addChmod(path, node, chain);
+    }
+  }
+
+  /** Returns whether a record of {@code node} has the ancestor's {@code link}, or a later one. */
+  private boolean statesLink(FileId node, Link link) {
+    return Stream.concat(
+            tree.getState(node).records().stream().map(LiveRecord::chain),
+            operations.stream()
+                .map(NodeOperation::chain)
+                .filter(chain -> chain.getNode().equals(node)))
+        .map(chain -> chain.findPrefix(link.node()))
+        .anyMatch(prefix -> prefix != null && Link.MOVE_ORDER.compare(prefix.link(), link) >= 0);
   }
 
   private void saveIfDerived(String path, NodeView node) {

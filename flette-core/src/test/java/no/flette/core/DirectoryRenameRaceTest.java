@@ -107,6 +107,18 @@ class DirectoryRenameRaceTest {
   }
 
   @Test
+  void editBelowAnEarlierSubdirectoryKeepsTheNewName() {
+    History history = createDirectory().publishCommands("mv D/ F/").syncDevices();
+    int renamedCount = history.syncedCount;
+    history.syncedCount = createDirectory().syncedCount;
+    history.publishCommands("mkdir D/S/; save D/S/n x").syncDevices();
+    history.publishCommands("save F/S/n y x");
+    history.syncedCount = renamedCount;
+
+    assertThat(history.publishCommands("rm F/").formatTree()).isEqualTo("F/ F/S/ F/S/n=y");
+  }
+
+  @Test
   void saveBelowMergedRenamesHasAValidPath() {
     String name = "n".repeat(PathKeys.MAX_NAME_BYTES - 1);
     String first = name + "1/" + name + "2/";

@@ -120,7 +120,6 @@ class UndoneDeleteScenarioTest extends BaseScenarioTest {
   }
 
   @Test
-  @ExpectedFailure(messagePart = "D/new/file")
   void editBelowAnEarlierSubdirectorySurvivesADeleteUnderTheNewName() throws IOException {
     writeAndSync(alpha, "D/old", "old");
     runFor(3);
