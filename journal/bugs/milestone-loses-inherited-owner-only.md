@@ -6,9 +6,9 @@ Found by: an independent tester (a model).
 gives the new file mode 0600. A milestone of `Issued` stores it as 0644, and `restore --output` from the milestone or with `--at` writes it so.
 045537e3 has this too, and also restores the deleted file into the folder as 0644.
 
-In one random run with 151,000 further files, a backup restore, a milestone and the archive of the whole folder also wrote one version of a
-conflict as 0644, which had 0600 in the working copy. Two concurrent directory renames had given one path to a restricted file and an
-unrestricted one, whose home paths were on different pages. With one page, all three were right.
+In a folder with over 150,000 paths, a backup restore, a milestone and the archive of the whole folder can also write one version of a
+conflict as 0644, which has 0600 in the working copies. Two concurrent renames have given one path to a restricted file and an
+unrestricted one, whose home paths are on different pages. This case was not run on 045537e3.
 
 **Cause.** From reading: `TreeProjection` resolves `NodeState.listSources` among the nodes that `PointInTime` has read. A source outside the
 `FileScope`, or on another page, is never added as a context home, so it counts as unrestricted. The versions of a conflict likewise share
