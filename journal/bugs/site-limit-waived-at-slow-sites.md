@@ -8,3 +8,17 @@ delay of 2.5 s at the other sites, a version depended on the writer's site. The 
 **Fix.** The timeout is 10 s, which is also when a server reports its disk as stalled. 16 of 16 seeds then passed.
 
 **Cost.** While all other sites hang but answer probes, each step of a save takes up to 10 s instead of 5.
+
+## Slow links
+
+**Found.** By a model that read the manual. With 15 to 20 KB/s to the other sites, 4 of 8 scenario runs acknowledged a version with 8 holders at the writer's site.
+
+**Cause.** Lateness waived the limit in two ways: by that timeout, and because an overdue or slowly answering server left the plan. Removing only the timeout changed nothing.
+
+**Fix.** The timeout is gone. If the timely servers cannot meet the limit, the write waits for the overdue ones, and probes them. It gives up the limit only for
+a closed connection, a failed request, or a disk that its server reports as full or stalled. 12 of 12 runs pass. At 10 KB/s and less, the servers' own replication fails, and the limit is still waived.
+
+**Cost.** A save is as slow as the links to the other sites. If all of them fall silent, it waits up to 10 s for their connections to close. Three saves took 103 s instead of 74 while all their disks hung,
+and 279 s instead of 104 while each disk operation took 9 s.
+
+**Tests.** `SiteScenarioTest#writerSpreadsFilesOverSitesWithSlowLinks` and `#disksOfOtherSitesThatNeverAnswerBlockNoSave`.

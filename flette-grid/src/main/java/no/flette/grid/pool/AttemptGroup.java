@@ -172,6 +172,10 @@ public final class AttemptGroup {
     return running.stream().filter(attempt -> !attempt.isOverdue).map(Attempt::getServer).toList();
   }
 
+  List<GridServer> listOverdueServers() {
+    return running.stream().filter(Attempt::isOverdue).map(Attempt::getServer).toList();
+  }
+
   int countTimelyAttempts() {
     int count = 0;
     for (Attempt attempt : running) {

@@ -3,7 +3,6 @@ package no.flette.grid.pool;
 import static no.flette.grid.placement.Placement.HOLDER_COUNT;
 
 import java.io.IOException;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
@@ -15,14 +14,13 @@ import no.flette.grid.pool.AttemptGroup.Attempt;
 import no.flette.grid.proto.Failure;
 import no.flette.grid.rpc.RemoteException;
 import no.flette.platform.Lane;
-import no.flette.platform.Scheduler;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Runs an idempotent write until it has succeeded on 10 distinct servers. A server that fails or is
  * overdue is substituted by the best one not tried yet, and the first 10 successes within the
- * {@linkplain Sites site limit} win. If the usable servers cannot meet that limit, any 10 do, and
- * repair adds shares at other sites.
+ * {@linkplain Sites site limit} win. If the reachable servers with working disks cannot meet that
+ * limit, any 10 do, and repair adds shares at other sites.
  */
 public final class QuorumWrite {
   /** The write to one server. */
@@ -38,24 +36,15 @@ public final class QuorumWrite {
     default void releaseServer(GridServer server, boolean hasQuorum) {}
   }
 
-  /**
-   * How long the site limit may delay a write with 7 holders, so that it cannot block a save. It
-   * exceeds a write's two disk operations and a preceding one, at a server that is not yet stalled.
-   */
-  private static final Duration SITE_LIMIT_TIMEOUT = Duration.ofSeconds(10);
-
   private final ServerPool pool;
   private final Supplier<List<GridServer>> candidates;
   private final Action action;
   private final AttemptGroup attempts;
   private final BitSet triedNumbers = new BitSet();
-  private final BitSet skippedNumbers = new BitSet();
   private final List<GridServer> holders = new ArrayList<>();
   private final List<GridServer> releasedServers = new ArrayList<>();
   private final CompletableFuture<ServerSet> result = new CompletableFuture<>();
   private @Nullable IOException lastFailure;
-  private Scheduler.@Nullable Timer siteLimitTimer;
-  private boolean hasSiteLimit = true;
 
   private QuorumWrite(
       ServerPool pool, Lane lane, Supplier<List<GridServer>> candidates, Action action) {
@@ -101,11 +90,6 @@ public final class QuorumWrite {
         .forEach(this::startAttempt);
     if (attempts.isIdle()) {
       finishWrite(/* hasQuorum= */ false);
-    } else if (siteLimitTimer == null
-        && !skippedNumbers.isEmpty()
-        && holders.size() >= Sites.MAX_HOLDER_COUNT) {
-      siteLimitTimer =
-          pool.getEnvironment().scheduler().scheduleTask(SITE_LIMIT_TIMEOUT, this::removeSiteLimit);
     }
   }
 
@@ -132,34 +116,34 @@ public final class QuorumWrite {
     return refusing.isEmpty() ? planned : refusing;
   }
 
-  /** Selects among the finished servers, then the timely ones, then those not tried yet. */
+  /**
+   * Selects among the finished servers, then the timely ones, then those not tried yet. Overdue
+   * ones serve only the site limit.
+   */
   private List<Integer> planHolders() {
     List<Integer> order = new ArrayList<>(listNumbers(holders));
     order.addAll(listNumbers(attempts.listTimelyServers()));
-    List<Integer> planned = selectHolders(order);
+    List<Integer> planned = pool.selectHolders(order);
     if (planned.size() == HOLDER_COUNT && !pool.getSites().exceedsLimit(planned)) {
       return planned;
     }
     order.addAll(listNumbers(listUntriedServers()));
-    List<Integer> extended = selectHolders(order);
-    order.stream()
-        .limit(HOLDER_COUNT)
-        .filter(number -> !extended.contains(number))
-        .forEach(skippedNumbers::set);
-    return extended;
-  }
-
-  private List<Integer> selectHolders(List<Integer> order) {
-    return hasSiteLimit ? pool.selectHolders(order) : Sites.NONE.selectHolders(order);
-  }
-
-  /** Also hedges timely attempts: a server that replicates stored ranges is never compared. */
-  private void removeSiteLimit() {
-    hasSiteLimit = false;
-    listUntriedServers().stream()
-        .filter(server -> skippedNumbers.get(server.getNumber()))
-        .forEach(this::startAttempt);
-    advanceWrite();
+    planned = pool.selectHolders(order);
+    if (!pool.getSites().exceedsLimit(planned)) {
+      return planned;
+    }
+    // Lateness is no reason to exceed the limit. A silent server's connection closes by itself.
+    order.addAll(listNumbers(attempts.listOverdueServers()));
+    if (!attempts.isIdle()) {
+      pool.probeServers();
+    }
+    long nowNanos = pool.getEnvironment().clock().getMonotonicNanos();
+    List<Integer> workingNumbers =
+        listNumbers(
+            pool.listReachableServers().stream()
+                .filter(server -> server.getHealth().hasWorkingDisk(nowNanos))
+                .toList());
+    return pool.getSites().selectHolders(order, workingNumbers::contains);
   }
 
   private List<GridServer> listUntriedServers() {
@@ -197,9 +181,6 @@ public final class QuorumWrite {
 
   private void finishWrite(boolean hasQuorum) {
     attempts.close();
-    if (siteLimitTimer != null) {
-      siteLimitTimer.cancel();
-    }
     releasedServers.forEach(server -> action.releaseServer(server, hasQuorum));
     if (hasQuorum) {
       result.complete(new ServerSet(holders.stream().map(GridServer::getNumber).toList()));

@@ -104,6 +104,11 @@ public final class ServerHealth {
             || nowNanos - probeDeadlineNanos < CROSS_SITE_PROBE_TIMEOUT.toNanos());
   }
 
+  /** Returns whether the server has reported neither a full nor a stalled disk. */
+  boolean hasWorkingDisk(long nowNanos) {
+    return !isDiskFull(nowNanos) && nowNanos >= slowDiskEndNanos;
+  }
+
   /** Returns whether a request is overdue or recently was. */
   public boolean isSlow(long nowNanos) {
     return overdueRequestCount > 0 || nowNanos < penaltyEndNanos;

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
@@ -15,6 +16,9 @@ import java.util.function.Function;
 import java.util.stream.Stream;
 import no.flette.device.DeviceApi;
 import no.flette.grid.inspect.VerifyReport;
+import no.flette.grid.proto.Frame;
+import no.flette.grid.proto.Signed;
+import no.flette.grid.trust.Commits;
 import no.flette.server.config.ServerConfig;
 import no.flette.simulation.DelayRange;
 import no.flette.simulation.FileSystemProfile;
@@ -91,6 +95,40 @@ class SiteScenarioTest extends BaseScenarioTest {
     wipeSite(0);
     applyToRemoteNodes(node -> node.setWorkDelay(SimulatedNode.DEFAULT_WORK_DELAY));
     assertNewDeviceReadsAllFiles();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {15_000, 20_000})
+  void writerSpreadsFilesOverSitesWithSlowLinks(int bytesPerSecond) throws IOException {
+    startDefaultCluster();
+    SimulatedNetwork network = cluster.getWorld().getNetwork();
+    applyToRemoteNodes(node -> network.limitDownlink(node, bytesPerSecond));
+    List<Signed> commits = new ArrayList<>();
+    network.addFrameObserver((_, _, _, message) -> {
+      if (((Frame) message).getRequest().hasPutCommit()) {
+        commits.add(((Frame) message).getRequest().getPutCommit().getCommit());
+      }
+    });
+
+    saveFiles("plan");
+
+    for (Signed commit : commits) {
+      assertThat(Commits.parseCommit(commit).holders().numbers())
+          .filteredOn(number -> number >= SITE_SIZE)
+          .hasSizeGreaterThanOrEqualTo(3);
+    }
+  }
+
+  @Test
+  void disksOfOtherSitesThatNeverAnswerBlockNoSave() throws IOException {
+    startDefaultCluster();
+    delayRemoteDisks(Duration.ofDays(1));
+    long startNanos = cluster.getWorld().getNanos();
+
+    saveFiles("plan");
+
+    assertThat(Duration.ofNanos(cluster.getWorld().getNanos() - startNanos))
+        .isLessThan(Duration.ofMinutes(3));
   }
 
   @ParameterizedTest
