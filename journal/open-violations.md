@@ -51,7 +51,6 @@ Leads, by reading unless a seed is named:
 
 - `ForgottenOperations` drops evidence beyond 200,000 paths.
 - A rename that a full queue postpones at a start may hold the first scan, and so all installs.
-- A writer waives the site rule after 10 s.
 - An upgrade from ccf68664 without `state/` gave another tree in 6 of 16 random folders, each case once.
 - Not reproduced in 5 simulated variants: [a working copy beside a newer index loses its queued renames and deletes](recovery-journal.md).
 - `import_on_slow_downlink.py` failed once on 4cccc367, on a loaded machine: a connection was closed as stalled. All files arrived.

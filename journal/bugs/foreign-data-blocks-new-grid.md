@@ -9,6 +9,7 @@ Only the others' logs name it: "Importing the log of server 0 failed: device 'd0
 **Cause.** A store is tied to a server number, but not to a grid, so `server run` accepts it. `CommitImporter.verifySegments` fails on the first foreign commit at
 every attempt, and `RecoveryRule` needs the log of every reachable peer in a new grid.
 
-**Fix.** Open.
+**Fix.** The first start puts the grid's ID into `data/`, as the name of an empty file, and a start beside another grid's fails. A disk that only earlier releases
+have used has no such file, and is not recognized. An unknown folder in the store is no evidence: the home may be a backup that predates it.
 
-**Tests.** `regressions/load/foreign_data_blocks_new_grid.py`
+**Tests.** `GridMarkerTest`; `regressions/load/foreign_data_blocks_new_grid.py`

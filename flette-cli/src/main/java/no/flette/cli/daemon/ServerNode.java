@@ -6,6 +6,7 @@ import java.nio.file.Files;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import no.flette.cli.home.GridMarker;
 import no.flette.cli.home.Home;
 import no.flette.cli.home.HomeReserve;
 import no.flette.cli.home.ServerSettings;
@@ -30,6 +31,7 @@ public record ServerNode(Home home, ServerSettings settings) implements Node {
   public Running startNode(Context context) throws IOException {
     Files.createDirectories(home.getDataDirectory());
     HomeReserve.releaseDataReserve(home);
+    GridMarker.claimDirectory(home.getDataDirectory(), context.membership().getMembership());
     StorageServer server =
         StorageServer.startServer(
             context.environment(),

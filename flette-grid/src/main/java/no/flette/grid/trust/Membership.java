@@ -8,6 +8,7 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.HashSet;
+import java.util.HexFormat;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -100,6 +101,11 @@ public final class Membership {
     Membership claimed = parseMembership(bytes, SignatureVerifier.ED25519);
     return new Membership(claimed.authority, claimed.verifier, List.of())
         .mergeStatements(claimed.listStatements());
+  }
+
+  /** Returns 16 hexadecimal digits that differ between grids, and never change. */
+  public String computeGridId() {
+    return HexFormat.of().formatHex(authority.signingKey().toByteArray(), 0, Long.BYTES);
   }
 
   public boolean hasSameAdministrator(Membership other) {
