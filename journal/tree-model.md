@@ -67,3 +67,20 @@ The first run of the device's conflict, rename and permission scenarios failed 7
 | A working copy is the projection of its applied records | The installer moves a directory file by file, so both paths exist for a while. A backup that an editor wrote to the old one conflicted with the moved one. | The old row loses its nodes. |
 | A directory has one node | During a gap, a renamed directory and its successor share a path. The local access rights of the first were lost. | They are kept per node. |
 | A working copy never shows a version beside its successor | An old conflict copy stays until the new one is installed. An edit of the new one kept the old one, which returned (simulator seed 1427). | An action ignores a replaced copy beside its author's later save. |
+
+## Attempts at the remaining returns
+
+Each prototype ran on the production core with `TreeHistory`, and on 1,000 random histories. None was kept.
+
+| Item | Prototype | Result |
+|---|---|---|
+| A28, B1 | A file's own delete leaves a live record that disables the KEEPs of a directory's rename. | B1 passes. But a slow `rm -r` is a series of such deletes, so `mv D/ F/` against `rm D/a; rm D/b; rm D/` loses the renamed files. The oracle rejects 42 histories, 33 for a lost file. It would also need a new protocol. |
+| B1 | The rename of an implied directory keeps no descendant. | B1 passes, but a concurrent `rm -r` then leaves the renamed directory empty. That trades a returning file for lost ones. |
+| U20 | A kept version without its SAVE hides every SAVE of its node with fewer edits, departed or not. | Its test passes. In 10 histories a gap hides a concurrent version that nobody has removed. |
+
+U33 and U35 were not reproduced. The scenarios renamed a file, its directory or both, and deleted it under the new name:
+
+| Item | Tried, with 4 kinds of rename each |
+|---|---|
+| U33 | A concurrent edit before and after the delete; a reader that was paused, restarted, or had lost its index with and without the journal. Its disk was listed every 2 ms. |
+| U35 | A save 0 to 200 ms after the new name arrived, with and without a pending edit; a save of an open document 20 ms to 20 s after a start without an index or journal. |
