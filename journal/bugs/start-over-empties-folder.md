@@ -6,7 +6,7 @@
 
 **Cause.** The hidden `.flette` survives the pattern. Its journal was replayed, and the first scan took each absent file for a delete.
 
-**Fix.** After a replay, `EmptiedRootCheck` looks for each recorded entry by path and identity. If over half of the top-level entries are gone, or over half of the files and over 100, the rows are marked like unselected ones, whose absence is no delete. A flag in the metadata repeats the check after a crash. `flette status` reports the download for a day.
+**Fix.** After a replay, `EmptiedRootCheck` looks for each recorded entry by path and identity. If over half of the top-level entries are gone, or over half of the files and over 100, the rows are marked like unselected ones, whose absence is no delete. A flag in the metadata repeats the check after a crash. `flette status` reports the download for a day. A damaged index skips the check, since no user has removed it.
 
 **Failed attempts and wrong guesses.** A rebuild instead of the replay was rejected without a prototype: it loses the queued renames and deletes.
 The first fix compared only the number of entries, so one new or remaining entry in a small folder still deleted the others everywhere.

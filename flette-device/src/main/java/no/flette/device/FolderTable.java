@@ -11,6 +11,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Stream;
 import no.flette.device.filter.SelectionSetting;
 import no.flette.device.history.DeleteLog;
@@ -274,11 +275,16 @@ final class FolderTable {
   }
 
   private FolderIndex openIndex(FolderId id) throws IOException {
-    return new FolderIndex(
-        shared.environment().scheduler(),
-        DamagedStores.openIndexStore(stores, Device.getStoreName(id)),
-        shared.budgets().cachedEntries(),
-        IndexMigration.createMigration(shared.environment().clock()));
+    AtomicBoolean wasDamaged = new AtomicBoolean();
+    FolderIndex index =
+        new FolderIndex(
+            shared.environment().scheduler(),
+            DamagedStores.openIndexStore(
+                stores, Device.getStoreName(id), () -> wasDamaged.set(true)),
+            shared.budgets().cachedEntries(),
+            IndexMigration.createMigration(shared.environment().clock()));
+    index.getMetadata().setDamaged(wasDamaged.get());
+    return index;
   }
 
   private void openFolder(FolderAccess access, PendingFolder pending) throws IOException {

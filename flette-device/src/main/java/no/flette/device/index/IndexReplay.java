@@ -20,10 +20,13 @@ public final class IndexReplay {
   private static final long REPLACED_STORE_INODE = -1;
 
   private final KeyValueStore store;
+  private final boolean mayBeReset;
   private byte[] metadataRow = new byte[0];
   private long entryCount;
 
-  IndexReplay(KeyValueStore store) {
+  /** {@code mayBeReset} is false if damage, and so no user, has removed the index. */
+  IndexReplay(KeyValueStore store, boolean mayBeReset) {
+    this.mayBeReset = mayBeReset;
     this.store = store;
     clearRows();
   }
@@ -59,7 +62,7 @@ public final class IndexReplay {
             .setIsRejected(metadata.getIsRejected() || isIncomplete)
             .setReplayMillis(wallMillis)
             .setStoreInode(wallMillis == 0 ? REPLACED_STORE_INODE : metadata.getStoreInode())
-            .setIsReplayUnchecked(true)
+            .setIsReplayUnchecked(mayBeReset || metadata.getIsReplayUnchecked())
             .build()
             .toByteArray());
     store.commitWrites();

@@ -39,7 +39,12 @@ public record IndexRecovery(
         .thenCompose(source ->
             source.isEmpty()
                 ? CompletableFuture.completedFuture(null)
-                : replayJournal(source.get(), index.getMirror().startReplay(), onReplaced));
+                : replayJournal(
+                    source.get(),
+                    index
+                        .getMirror()
+                        .startReplay(/* mayBeReset= */ !index.getMetadata().wasDamaged()),
+                    onReplaced));
   }
 
   private Optional<Source> findNewerJournal(RootBinding binding) throws IOException {

@@ -112,7 +112,10 @@ public final class EditMatcher {
     }
     snapshot = rebuild.matcher().applyRecordedPermissions(entry.path(), snapshot, base);
     return new Step.Match(
-        LocalFile.ofView(null, view, base, snapshot, file.diskName()).markUnpublished(view), true);
+        LocalFile.ofView(null, view, base, snapshot, file.diskName())
+            .markUnpublished(view)
+            .deferRestriction(Permissions.DEFAULT),
+        true);
   }
 
   /** The recorded version may have been a queued save, which had no dot yet. */

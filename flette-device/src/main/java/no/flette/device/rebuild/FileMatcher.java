@@ -84,9 +84,16 @@ public final class FileMatcher {
     owners.forEach(owner -> findMatches(owner.path(), owner.view(), keepBest));
     Step.Match match = matches.get(entry.path());
     match = match != null ? match : matchOutdatedRow(entry, file);
-    return match != null
+    return match != null || mayHaveNewRestriction(entry, file)
         ? match
         : matchReplacedVersion(entry, file, findShownDot(entry.path(), file));
+  }
+
+  /** The capture of a chmod needs the version from the history, and not only its dot. */
+  private static boolean mayHaveNewRestriction(Entry entry, LocalFile file) {
+    return file.snapshot().stat().permissions().isOwnerOnly()
+        && !entry.getLive().isEmpty()
+        && !entry.view().getPermissions().isOwnerOnly();
   }
 
   /** Matches a file in a whole copy with its former row, which needs no history. */
@@ -133,6 +140,13 @@ public final class FileMatcher {
     LocalFile file = entry.local();
     if (file == null || !file.hasUnknownBase()) {
       return null;
+    }
+    Step.Match replaced =
+        mayHaveNewRestriction(entry, file)
+            ? matchReplacedVersion(entry, file, findShownDot(entry.path(), file))
+            : null;
+    if (replaced != null) {
+      return replaced;
     }
     Dot movedDot =
         records.getTable().findDot(entry.path(), file.snapshot(), ShownVersion.Kind.MOVED);

@@ -75,6 +75,29 @@ class CopiedRootScenarioTest extends BaseSpoolScenarioTest {
     assertEverywhere(expected);
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "alpha restrict fees; write fees last",
+        "alpha write fees second; alpha write fees last; restrict fees"
+      })
+  void restrictionAppliesToAConcurrentEdit(String commands) throws IOException {
+    writeFiles(alpha, Map.of("fees", "first", "other", "other"));
+    runFor(SETTLE_SECONDS);
+    gamma.getNode().restoreStores(gamma.getNode().takeSnapshot());
+    restoreRoot(gamma, new FileBackup(gamma.getDisk()));
+    runCommandsWithoutSync(commands);
+    // The merge overtakes the hashing.
+    gamma.getDisk().makeUnreadable("fees");
+    gamma.startProcess();
+    waitUntil(gamma::isAdopting);
+    cluster.getWorld().runFor(Duration.ofMillis(200));
+    gamma.getDisk().makeAllReadable();
+    syncAfterDelay();
+    assertEverywhere(Map.of("fees", "last", "other", "other"));
+    assertThat(cluster.getDevices()).allMatch(device -> isOwnerOnly(device, "fees"));
+  }
+
   @Test
   void exchangeThatPrecedesTheCopyIsNoConflict() throws IOException {
     writeFiles(alpha, Map.of("east", "first", "west", "second"));

@@ -78,6 +78,18 @@ class EmptiedRootScenarioTest extends BaseSpoolScenarioTest {
   }
 
   @Test
+  void damagedIndexIsNoReset() throws IOException {
+    var _ = writeTree(2);
+    gamma.getNode().damageStores();
+    gamma.getNode().crashNode();
+    gamma.getDisk().deleteRecursively("d");
+    gamma.getDisk().deleteFile("top");
+    gamma.startProcess();
+    syncAfterDelay();
+    assertEverywhere(Map.of(".hidden", "hidden"));
+  }
+
+  @Test
   void ignoredFilesDoNotCountAsRemaining() throws IOException {
     writeAndSync(alpha, ".fletteignore", "Render/\n");
     for (int index = 0; index < 5; index++) {
