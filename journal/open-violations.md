@@ -44,7 +44,7 @@ These are open, beside the Open rows of [the items](#items). The fixed ones have
 | Wrong | A nested directory without a fetched file leaves its absent files behind | None |
 | Hang | [A busy writer takes the home's reserve](bugs/busy-writer-takes-home-reserve.md) | `busy_writer_takes_home_reserve.py` |
 | Wrong | [A copied root gives an uncaptured rename both names](bugs/recoveries-in-sequence.md) | `CopiedRootWithoutIndexScenarioTest#renameThatAnInvalidRule*` |
-| Hang | Collection waits for a writer | `collection_waits_for_writer.py` |
+| Hang | [Collection waits for a writer](bugs/collection-waits-for-writer.md) | `collection_waits_for_writer.py` |
 | Hang | [A milestone with lost pages stops the collection](bugs/lost-milestone-pages-stop-collection.md) | `MilestoneScenarioTest#lostPagesStop*` |
 
 Leads, by reading unless a seed is named:
