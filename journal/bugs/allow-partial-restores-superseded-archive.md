@@ -9,6 +9,7 @@ archive, it writes the new one. 045537e3 has this too.
 **Cause.** `BackupMilestones.indexFinalArchives` ignores every partial run, because the runs of a closed folder are partial too. `BackupRestoreCommand.selectArchive`
 so takes the archive for the newest state, whatever `--allow-partial` says.
 
-**Fix.** Open.
+**Fix.** A run records whether the folder was open. If such a run follows the archive, the restore needs `--allow-partial`, and then uses that run. Runs of earlier releases lack the flag.
+A grown vector is no substitute for it: the run of a closed folder also counts what an interrupted run has left.
 
-**Tests.** `regressions/load/allow_partial_restores_superseded_archive.py`
+**Tests.** `MilestoneScenarioTest#partialRunSupersedesAnArchiveOnlyIfTheFolderWasReopened`; `regressions/load/allow_partial_restores_superseded_archive.py`

@@ -108,6 +108,14 @@ final class BackupRestoreCommand extends BackupReadCommand {
     if (archive == null) {
       return null;
     }
+    if (milestones.precedesPartialRun(timeMillis)) {
+      if (allowsPartialView) {
+        return null;
+      }
+      throw new IOException(
+          "the folder was reopened after its archive, and no later run is complete; --allow-partial restores what they copied, and --milestone %s the archive"
+              .formatted(archive.id()));
+    }
     checkGap(milestones.findGap(timeMillis));
     return archive.id();
   }

@@ -57,7 +57,7 @@ public final class BackupCatalog {
   record MilestoneCopy(Base pages, MilestoneLabel label) {}
 
   /** A finished run, which knew the first {@code baseCount} bases. */
-  record Run(long timeMillis, DotSet vector, boolean isPartial, int baseCount) {}
+  record Run(long timeMillis, DotSet vector, boolean isPartial, boolean wasOpen, int baseCount) {}
 
   /** The frame of {@code chunk}, whose range and key epoch are those of the backup's copy. */
   record StoredChunk(int volumeNumber, long position, ChunkRef chunk) {}
@@ -388,7 +388,8 @@ public final class BackupCatalog {
     if (contents.hasRun()) {
       BackupRun run = contents.getRun();
       DotSet vector = WireTypes.fromProto(run.getVector());
-      runs.add(new Run(run.getTimeMillis(), vector, run.getIsPartial(), bases.size()));
+      runs.add(
+          new Run(run.getTimeMillis(), vector, run.getIsPartial(), run.getWasOpen(), bases.size()));
       lastRunVolumeNumber = contents.getNumber();
       folderName = run.getFolderName();
       isFolderPurged |= run.getIsPurged();

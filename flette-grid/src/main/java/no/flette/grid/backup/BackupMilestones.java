@@ -48,6 +48,21 @@ public record BackupMilestones(BackupCatalog catalog) {
                     Instant.ofEpochMilli(previous.getKey()), Instant.ofEpochMilli(next.getKey())));
   }
 
+  /**
+   * Returns whether that archive is not the backup's newest state at {@code timeMillis}: the folder
+   * was reopened, and an incomplete run has copied some of its later changes.
+   */
+  public boolean precedesPartialRun(long timeMillis) {
+    NavigableMap<Long, BackupCatalog.MilestoneCopy> archives = indexFinalArchives();
+    Long archiveMillis = archives.floorKey(timeMillis);
+    Long nextMillis = archives.higherKey(timeMillis);
+    return archiveMillis != null
+        && archiveMillis < timeMillis
+        && catalog.runs.stream()
+            .filter(run -> run.wasOpen() && run.timeMillis() > archiveMillis)
+            .anyMatch(run -> nextMillis == null || run.timeMillis() < nextMillis);
+  }
+
   private NavigableMap<Long, BackupCatalog.MilestoneCopy> indexFinalArchives() {
     NavigableMap<Long, BackupCatalog.MilestoneCopy> archivesByTime = new TreeMap<>();
     for (BackupCatalog.MilestoneCopy copy : catalog.milestonesById.values()) {

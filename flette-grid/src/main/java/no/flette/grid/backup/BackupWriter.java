@@ -137,6 +137,7 @@ public final class BackupWriter {
             .setTimeMillis(attempt.startMillis)
             .setVector(WireTypes.toProto(collectStoredDots()))
             .setIsPartial(attempt.isPartial)
+            .setWasOpen(attempt.wasOpen)
             .setIsPurged(milestones.getMembership().isPurged(catalog.folderId))
             .addAllRepairedVolumes(problems.isEmpty() ? catalog.damageByVolume.keySet() : Set.of())
             .build();
@@ -175,6 +176,7 @@ public final class BackupWriter {
     final Problems problems = new Problems();
     long startMillis;
     boolean isPartial;
+    boolean wasOpen;
 
     private final ContentWalk walk =
         new ContentWalk(
@@ -201,6 +203,7 @@ public final class BackupWriter {
         isPartial = true;
         return completedFuture(null);
       }
+      wasOpen = true;
       return copyBases()
           .thenCompose(_ -> AsyncLoop.repeatStep(scheduler, this::copyNextCommits))
           // The servers may have truncated their logs during the listing.

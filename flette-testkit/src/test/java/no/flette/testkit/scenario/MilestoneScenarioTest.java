@@ -21,6 +21,7 @@ import no.flette.device.history.BackupRestore;
 import no.flette.device.history.HistoryApi;
 import no.flette.grid.backup.ArchiveVerifier;
 import no.flette.grid.backup.BackupCatalog;
+import no.flette.grid.backup.BackupMilestones;
 import no.flette.grid.backup.BackupWriter;
 import no.flette.grid.client.GridClient;
 import no.flette.grid.format.FormatException;
@@ -284,6 +285,22 @@ class MilestoneScenarioTest extends BaseMilestoneScenarioTest {
                 output)
             .awaitCompletion());
     assertThat(gamma.getNode().getDisk(OUTPUT_DISK).readFile("set/plan")).isEqualTo(CONTENT);
+  }
+
+  @Test
+  void partialRunSupersedesAnArchiveOnlyIfTheFolderWasReopened() throws IOException {
+    saveFile();
+    archiveFolder("archive", _ -> true);
+    runBackup();
+    assertThat(new BackupMilestones(loadBackup()).precedesPartialRun(Long.MAX_VALUE)).isFalse();
+    changeMembership(edit -> edit.cancelRetirement(getFolderId()));
+    runFor(10);
+    writeAndSync(alpha, "set/plan", "second");
+    cluster.getServers().subList(2, SERVER_COUNT).forEach(server -> server.getNode().crashNode());
+
+    assertThat(runBackup().problems()).isNotEmpty();
+
+    assertThat(new BackupMilestones(loadBackup()).precedesPartialRun(Long.MAX_VALUE)).isTrue();
   }
 
   @Test
