@@ -8,6 +8,8 @@ device. 045537e3 does the same.
 **Cause.** By reading: the first install gives its path the restriction of its source. `InstallAccess.tryInheritFromSource` then sees a
 restriction at both paths of the second install, and chooses owner-only.
 
-**Fix.** Open.
+**Fix.** Two equal restrictions need no stricter one: `FileSystem.hasEqualAccess` compares mode, group and access list. Both files end with 0640.
+
+**Cost.** On Windows two explicit lists still give owner-only.
 
 **Tests.** `regressions/files/exchange_makes_file_owner_only.py`.

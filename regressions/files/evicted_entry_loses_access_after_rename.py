@@ -6,11 +6,11 @@ Steps: a laptop with files on demand fetches three files. Its user sets mode 064
 second. The laptop fetches all three again.
 Expected: 0640 and 0750, as for the third file, which was not renamed.
 Got: the first file has 0644. The second has 0644 in a directory with 0755, so every local user can read it.
-Control (--control): nothing is evicted.
+Control: nothing is evicted.
 """
 from harness import *
 
-IS_CONTROL = sys.argv[1:] == ["--control"]
+IS_CONTROL = sys.argv[1:] == ["control"]
 TARGETS_BY_SOURCE = {"Fees/draft.xlsx": "Fees/final.xlsx", "Staff/salaries.xlsx": "Personnel/salaries.xlsx",
                      "Board/minutes.odt": "Board/minutes.odt"}
 

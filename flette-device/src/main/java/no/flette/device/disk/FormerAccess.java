@@ -17,11 +17,12 @@ import no.flette.platform.fs.NoSpaceException;
 
 /**
  * Passes the local access restrictions of a removed entry to the next one that is installed at its
- * path, and those of a directory also to one that was made from it. An empty private entry, the
- * template, has them meanwhile. Blocking; one instance serves one batch.
+ * path or for its node, and those of a directory also to one that was made from it. An empty
+ * private entry, the template, has them meanwhile. Blocking; one instance serves one batch.
  */
 public final class FormerAccess {
   private static final String DIRECTORY = PathKeys.METADATA_DIRECTORY + "/access-v1";
+  private static final String MODEL_DIRECTORY = PathKeys.METADATA_DIRECTORY + "/moving-v1";
 
   private final FileSystem fileSystem;
   private boolean isDirectoryExamined;
@@ -37,9 +38,9 @@ public final class FormerAccess {
     if (removed.copy() != null || stat.type() == FileStat.Type.SYMLINK) {
       return List.of();
     }
-    String templatePath = getTemplatePath(diskPath, stat.type());
+    List<String> templatePaths = listTemplatePaths(diskPath, removed);
     if (hasTemplates()) {
-      PrivateArea.discardFiles(fileSystem, List.of(templatePath));
+      PrivateArea.discardFiles(fileSystem, templatePaths);
     }
     // A synced restriction belongs to its version, and not to the path.
     boolean isRestrictionSynced =
@@ -52,17 +53,12 @@ public final class FormerAccess {
     try {
       FileOperations.ensureDirectory(fileSystem, DIRECTORY);
       hasTemplates = true;
-      List<String> templatePaths = new ArrayList<>(List.of(templatePath));
-      if (removed.isDirectory()) {
-        fileSystem.createDirectory(templatePath);
-        for (FileId node : removed.listNodes()) {
-          templatePaths.add(getTemplatePath(node));
-          FileOperations.ensureDirectory(fileSystem, templatePaths.getLast());
-        }
-      } else {
-        fileSystem.openFile(templatePath, FileSystem.OpenMode.CREATE_NEW).close();
-      }
       for (String path : templatePaths) {
+        if (removed.isDirectory()) {
+          FileOperations.ensureDirectory(fileSystem, path);
+        } else {
+          fileSystem.openFile(path, FileSystem.OpenMode.CREATE_NEW).close();
+        }
         fileSystem.inheritAccess(
             path, diskPath, Permissions.of(false, stat.permissions().isOwnerOnly(), false));
       }
@@ -75,25 +71,37 @@ public final class FormerAccess {
   }
 
   /**
-   * Gives {@code entryPath}, which is new at {@code diskPath}, the rights of that path's template.
-   * Returns false if it has none.
+   * Gives {@code entryPath}, which is new at {@code diskPath}, the rights of a template of {@code
+   * file} or of that path. Returns false if there is none.
    */
   public boolean tryApplyTemplate(
-      String entryPath, String diskPath, FileStat.Type type, Permissions permissions)
+      String entryPath, String diskPath, LocalFile file, Permissions permissions)
       throws IOException {
     if (!hasTemplates()) {
       return false;
     }
-    String templatePath = getTemplatePath(diskPath, type);
-    FileStat template = fileSystem.statPath(templatePath);
-    if (template != null) {
-      fileSystem.inheritAccess(
-          entryPath,
-          templatePath,
-          Permissions.of(
-              permissions.bits() | (template.permissions().bits() & Permissions.OWNER_ONLY)));
+    for (String templatePath : listTemplatePaths(diskPath, file)) {
+      FileStat template = fileSystem.statPath(templatePath);
+      if (template != null && template.type() == file.snapshot().stat().type()) {
+        fileSystem.inheritAccess(
+            entryPath,
+            templatePath,
+            Permissions.of(
+                permissions.bits() | (template.permissions().bits() & Permissions.OWNER_ONLY)));
+        return true;
+      }
     }
-    return template != null;
+    return false;
+  }
+
+  /** The nodes come first, since an evicted entry may be renamed before it returns. */
+  private static List<String> listTemplatePaths(String diskPath, LocalFile file) {
+    List<String> paths = new ArrayList<>();
+    if (file.copy() == null) {
+      file.listNodes().forEach(node -> paths.add(getTemplatePath(node)));
+    }
+    paths.add(getTemplatePath(diskPath, file.snapshot().stat().type()));
+    return paths;
   }
 
   private boolean hasTemplates() throws IOException {
@@ -104,13 +112,43 @@ public final class FormerAccess {
     return hasTemplates;
   }
 
-  /**
-   * Returns the path of the template that the directory {@code node} has left, if it was
-   * restricted.
-   */
+  /** Returns the path of the template that {@code node} has left, if it was restricted. */
   static String getTemplatePath(FileId node) {
+    return DIRECTORY + "/n" + hashNode(node);
+  }
+
+  /** Returns the path of the directory that has the rights of {@code node} during its move. */
+  public static String getModelPath(FileId node) {
+    return PathKeys.joinPath(MODEL_DIRECTORY, hashNode(node).toString());
+  }
+
+  /** Returns the models that earlier runs have left. */
+  public List<String> listModelPaths() throws IOException {
+    return fileSystem.statPath(MODEL_DIRECTORY) == null
+        ? List.of()
+        : fileSystem.listNames(MODEL_DIRECTORY).stream()
+            .map(name -> PathKeys.joinPath(MODEL_DIRECTORY, name))
+            .toList();
+  }
+
+  /**
+   * Copies the rights of {@code diskPath} to {@code modelPath}. A restricted model stays, because
+   * an interrupted install may have given that path the rights of another directory.
+   */
+  void saveModel(String modelPath, String diskPath, Permissions permissions) throws IOException {
+    FileOperations.ensureDirectory(fileSystem, MODEL_DIRECTORY);
+    if (fileSystem.statPath(modelPath) == null || !fileSystem.hasRestrictedAccess(modelPath)) {
+      FileOperations.ensureDirectory(fileSystem, modelPath);
+      fileSystem.inheritAccess(modelPath, diskPath, permissions);
+    }
+    if (fileSystem.hasRestrictedAccess(diskPath)) {
+      fileSystem.syncPaths(List.of(modelPath, MODEL_DIRECTORY, PathKeys.METADATA_DIRECTORY));
+    }
+  }
+
+  private static Hash hashNode(FileId node) {
     String name = node.homePath() + '\0' + node.nonce().replicaId() + '/' + node.nonce().counter();
-    return DIRECTORY + "/n" + Hash.computeHash(name.getBytes(StandardCharsets.UTF_8));
+    return Hash.computeHash(name.getBytes(StandardCharsets.UTF_8));
   }
 
   private static String getTemplatePath(String diskPath, FileStat.Type type) {

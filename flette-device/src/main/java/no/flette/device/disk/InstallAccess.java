@@ -10,7 +10,6 @@ import no.flette.core.PathKeys;
 import no.flette.core.Permissions;
 import no.flette.device.index.rows.LocalFile;
 import no.flette.device.index.rows.Snapshot;
-import no.flette.platform.fs.FileOperations;
 import no.flette.platform.fs.FileStat;
 import no.flette.platform.fs.FileSystem;
 import org.jspecify.annotations.Nullable;
@@ -58,8 +57,7 @@ public final class InstallAccess {
   public void saveModel(String diskPath, LocalFile previous) throws IOException {
     String modelPath = modelPathsByPath.get(diskPath);
     if (modelPath != null) {
-      FileOperations.ensureDirectory(fileSystem, modelPath);
-      fileSystem.inheritAccess(modelPath, diskPath, previous.snapshot().stat().permissions());
+      formerAccess.saveModel(modelPath, diskPath, previous.snapshot().stat().permissions());
     }
   }
 
@@ -75,7 +73,7 @@ public final class InstallAccess {
         || tryInheritFromPredecessor(stagedPath, diskPath, next)
         || (previous == null
             && formerAccess.tryApplyTemplate(
-                stagedPath, diskPath, next.snapshot().stat().type(), getShownPermissions(next)))) {
+                stagedPath, diskPath, next, getShownPermissions(next)))) {
       return;
     }
     Permissions permissions = getShownPermissions(next);
@@ -110,8 +108,7 @@ public final class InstallAccess {
         ? tryInheritFromPredecessor(diskPath, diskPath, next)
             || tryInheritFromSource(diskPath, diskPath, previous, next)
         : next.version() == null
-            && formerAccess.tryApplyTemplate(
-                diskPath, diskPath, stat.type(), Permissions.DEFAULT)) {
+            && formerAccess.tryApplyTemplate(diskPath, diskPath, next, Permissions.DEFAULT)) {
       fileSystem.syncPaths(List.of(diskPath));
       return readSnapshot(diskPath, next);
     }
@@ -136,17 +133,25 @@ public final class InstallAccess {
   private boolean tryInheritFromPredecessor(String entryPath, String diskPath, LocalFile next)
       throws IOException {
     Predecessor predecessor = predecessorsByPath.get(diskPath);
-    if (predecessor == null || fileSystem.statPath(predecessor.diskPath()) == null) {
+    FileStat stat = predecessor == null ? null : fileSystem.statPath(predecessor.diskPath());
+    if (predecessor == null || stat == null) {
       return false;
     }
+    // The row of a directory's model ends with the run that has saved it.
+    Permissions permissions = keepRestrictions(next, predecessor.file());
     fileSystem.inheritAccess(
-        entryPath, predecessor.diskPath(), keepRestrictions(next, predecessor.file()));
+        entryPath,
+        predecessor.diskPath(),
+        next.isDirectory()
+            ? permissions.keepLocalRestrictions(
+                stat.permissions(), getShownPermissions(predecessor.file()))
+            : permissions);
     return true;
   }
 
   /**
    * Passes on the local restrictions of an entry whose rename has made a new node, and a chmod of
-   * the source that is not captured yet. If both entries have one, only owner-only satisfies both.
+   * the source that is not captured yet. Only owner-only satisfies two different ones.
    */
   private boolean tryInheritFromSource(
       String entryPath, String diskPath, @Nullable LocalFile previous, LocalFile next)
@@ -163,7 +168,9 @@ public final class InstallAccess {
             previous == null ? getShownPermissions(next) : keepRestrictions(next, previous);
         boolean isOwnerOnly =
             stat.permissions().isOwnerOnly()
-                || (previous != null && fileSystem.hasRestrictedAccess(diskPath));
+                || (previous != null
+                    && fileSystem.hasRestrictedAccess(diskPath)
+                    && !fileSystem.hasEqualAccess(diskPath, source.diskPath()));
         fileSystem.inheritAccess(
             entryPath,
             source.diskPath(),

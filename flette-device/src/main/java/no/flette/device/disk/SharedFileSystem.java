@@ -237,6 +237,16 @@ public final class SharedFileSystem implements FileSystem {
   }
 
   @Override
+  public boolean hasEqualAccess(String firstPath, String secondPath) throws IOException {
+    return delegate.hasEqualAccess(firstPath, secondPath);
+  }
+
+  @Override
+  public boolean mayBeReadSinceChange(String path) throws IOException {
+    return delegate.mayBeReadSinceChange(path);
+  }
+
+  @Override
   public String getRootPath() {
     return delegate.getRootPath();
   }

@@ -73,7 +73,7 @@ record EvictedRows(FolderContext context) {
       if (!context.getFileSystem().hasRestrictedAccess(diskPath)) {
         var _ =
             new FormerAccess(context.getFileSystem())
-                .tryApplyTemplate(diskPath, diskPath, stat.type(), permissions);
+                .tryApplyTemplate(diskPath, diskPath, evicted, permissions);
       }
       return true;
     } catch (IOException _) {

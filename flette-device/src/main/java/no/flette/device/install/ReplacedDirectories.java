@@ -1,12 +1,15 @@
 package no.flette.device.install;
 
+import java.io.IOException;
 import java.util.Collections;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import no.flette.core.FileId;
-import no.flette.core.PathKeys;
+import no.flette.device.disk.FormerAccess;
 import no.flette.device.disk.InstallAccess;
 import no.flette.device.filter.PathFilter;
 import no.flette.device.index.FolderIndex;
@@ -19,7 +22,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps the local access rights of a renamed directory whose old path is removed, or taken by
- * another directory, before its new path shows it. An empty private directory has them meanwhile.
+ * another directory, before its new path shows it. An empty private directory has them meanwhile,
+ * also across a restart.
  */
 final class ReplacedDirectories {
 
@@ -27,9 +31,18 @@ final class ReplacedDirectories {
   private final FolderIndex index;
   private final Map<FileId, InstallAccess.Predecessor> modelsById = new HashMap<>();
 
+  /** The models of earlier runs; null if they could not be listed. */
+  private @Nullable Set<String> storedModelPaths;
+
+  /** Blocking. */
   ReplacedDirectories(FolderContext context) {
     this.context = context;
     this.index = context.index();
+    try {
+      storedModelPaths = new HashSet<>(new FormerAccess(context.getFileSystem()).listModelPaths());
+    } catch (IOException _) {
+      // Each install then looks for its model.
+    }
   }
 
   /** Returns whether {@code intent} makes an existing directory show an unrelated one. */
@@ -55,11 +68,7 @@ final class ReplacedDirectories {
     if (previous == null || node == null) {
       return null;
     }
-    InstallAccess.Predecessor earlier = modelsById.get(node.id());
-    String modelPath =
-        earlier != null
-            ? earlier.diskPath()
-            : context.privateArea().allocatePath(PathKeys.getParent(intent.stagedPath()));
+    String modelPath = FormerAccess.getModelPath(node.id());
     modelsById.put(node.id(), new InstallAccess.Predecessor(modelPath, previous));
 
     return modelPath;
@@ -67,17 +76,32 @@ final class ReplacedDirectories {
 
   InstallAccess.@Nullable Predecessor findModel(Intent intent) {
     return listDirectoryNodes(intent.next()).stream()
-        .map(modelsById::get)
+        .map(id -> findModel(id, intent))
         .filter(Objects::nonNull)
         .findFirst()
         .orElse(null);
   }
 
+  private InstallAccess.@Nullable Predecessor findModel(FileId id, Intent intent) {
+    InstallAccess.Predecessor model = modelsById.get(id);
+    if (model != null || (storedModelPaths != null && storedModelPaths.isEmpty())) {
+      return model;
+    }
+    String modelPath = FormerAccess.getModelPath(id);
+    return storedModelPaths == null || storedModelPaths.contains(modelPath)
+        ? new InstallAccess.Predecessor(modelPath, Objects.requireNonNull(intent.next()))
+        : null;
+  }
+
   /** Adds the model of the directory that {@code applied} has installed to {@code garbage}. */
   void releaseModel(Intent applied, List<String> garbage) {
     for (FileId id : listDirectoryNodes(applied.next())) {
-      InstallAccess.Predecessor model = modelsById.remove(id);
+      InstallAccess.Predecessor model = findModel(id, applied);
       if (model != null) {
+        modelsById.remove(id);
+        if (storedModelPaths != null) {
+          storedModelPaths.remove(model.diskPath());
+        }
         garbage.add(model.diskPath());
       }
     }

@@ -244,6 +244,13 @@ public final class SwapExecutor {
     String displacedPath = DisplacedName.formatPath(intent);
     boolean isApplied;
     if (intent.isRebase()) {
+      FileStat indexed = Objects.requireNonNull(previous).snapshot().stat();
+      FileStat stat = isDirectory(indexed) ? fileSystem.statPath(intent.diskPath()) : null;
+      if (stat != null && isDirectory(stat) && !stat.permissions().equals(indexed.permissions())) {
+        // A scan would publish the inherited permissions as a chmod.
+        directoriesToSync.add(intent.diskPath());
+        return new Result(Outcome.of(Kind.APPLIED), Snapshot.ofDirectory(stat.permissions()), null);
+      }
       isApplied = false;
     } else if ((next != null && next.isDirectory())
         || (previous != null && previous.isDirectory())) {

@@ -104,7 +104,7 @@ public final class SwapSteps {
             ? staged.privatePath()
             : privateArea.allocatePath(privateArea.chooseDirectory(task.lane));
     Intent intent = new Intent(task.path, index.getDiskPath(task.path), stagedPath, previous, next);
-    if (!intent.isRebase()) {
+    if (!intent.isRebase() || mayInheritAccess(intent)) {
       index.getJournal().putIntent(intent);
     }
     if (previous == null && staged != null && staged.directoryStat() != null) {
@@ -261,6 +261,13 @@ public final class SwapSteps {
             new InstallAccess.Predecessor(
                 index.getDiskPath(path), Objects.requireNonNull(index.getEntry(path).local())))
         .toList();
+  }
+
+  /** Returns whether a directory that stays on the disk may get the rights of another. */
+  private static boolean mayInheritAccess(Intent intent) {
+    return ReplacedDirectories.replacesDirectory(intent)
+        || (Objects.requireNonNull(intent.previous()).isDirectory()
+            && !listSourceNodes(intent.previous()).containsAll(listSourceNodes(intent.next())));
   }
 
   private static List<FileId> listSourceNodes(@Nullable LocalFile row) {

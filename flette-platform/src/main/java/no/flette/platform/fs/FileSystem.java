@@ -220,6 +220,16 @@ public interface FileSystem {
     return stat != null && stat.permissions().isOwnerOnly();
   }
 
+  /** Returns true only if two existing entries give other users the same rights. */
+  default boolean hasEqualAccess(String firstPath, String secondPath) throws IOException {
+    return false;
+  }
+
+  /** Returns false only if no process has read the file since its last change of any kind. */
+  default boolean mayBeReadSinceChange(String path) throws IOException {
+    return true;
+  }
+
   /** Returns the absolute path of the root, or an empty string if the tree is not the host's. */
   default String getRootPath() {
     return "";

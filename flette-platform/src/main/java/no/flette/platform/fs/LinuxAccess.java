@@ -90,6 +90,20 @@ final class LinuxAccess {
     }
   }
 
+  /** Implements {@link FileSystem#hasEqualAccess}. */
+  static boolean hasEqualAccess(LinuxRoot root, String firstPath, String secondPath)
+      throws IOException {
+    Statx first = root.statEntry(firstPath);
+    Statx second = root.statEntry(secondPath);
+    return first != null
+        && second != null
+        && first.groupId() == second.groupId()
+        && PosixModes.haveEqualSharedRights(first.mode(), second.mode())
+        && Arrays.equals(
+            readAcl(root.resolvePath(firstPath), ACCESS_ACL),
+            readAcl(root.resolvePath(secondPath), ACCESS_ACL));
+  }
+
   /** A list has a header of 4 bytes and entries of 8, whose third byte has the permissions. */
   private static byte[] clearExecuteBits(byte[] acl) {
     for (int offset = 6; offset < acl.length; offset += 8) {

@@ -16,6 +16,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import no.flette.core.PathKeys;
@@ -109,10 +110,9 @@ final class LinuxFileSystem implements FileSystem {
       if (file.getStat().getType() != FileStat.Type.FILE) {
         throw FileErrors.createNotRegularFile(file.path());
       }
-      if (root.isMonitored(path)) {
-        // The access time shows another process's mapping. This fails for another user's file.
-        Syscall.FCNTL.invoke(file.number(), F_SETFL, O_NOATIME | Descriptor.O_NONBLOCK);
-      }
+      // The access time shows another process's mapping or copy. This fails for another user's
+      // file.
+      Syscall.FCNTL.invoke(file.number(), F_SETFL, O_NOATIME | Descriptor.O_NONBLOCK);
       return new LinuxFileHandle(
           root, file, read -> root.runOwnCall(ReadMonitor.Kind.READ, path, read::readBytes));
     } catch (IOException e) {
@@ -315,6 +315,20 @@ final class LinuxFileSystem implements FileSystem {
   @Override
   public boolean hasRestrictedAccess(String path) throws IOException {
     return LinuxAccess.hasRestrictedAccess(root, path);
+  }
+
+  @Override
+  public boolean hasEqualAccess(String firstPath, String secondPath) throws IOException {
+    return LinuxAccess.hasEqualAccess(root, firstPath, secondPath);
+  }
+
+  /** Also with {@code relatime}, the first read after a change sets the access time. */
+  @Override
+  public boolean mayBeReadSinceChange(String path) throws IOException {
+    FileStat stat = statPath(path);
+    return stat == null
+        || !root.getMount().type().hasAccessTimes()
+        || readAccessMillis(path) >= TimeUnit.NANOSECONDS.toMillis(stat.changeNanos());
   }
 
   @Override

@@ -60,11 +60,6 @@ final class LinuxRoot {
     readMonitor = monitor;
   }
 
-  boolean isMonitored(String path) {
-    InotifyReadMonitor monitor = readMonitor;
-    return monitor != null && monitor.isMonitored(path);
-  }
-
   /** Hides the event that {@code call} causes from the read monitor. */
   <T extends @Nullable Object> T runOwnCall(
       ReadMonitor.Kind kind, String path, InotifyReadMonitor.OwnCall<T> call) throws IOException {

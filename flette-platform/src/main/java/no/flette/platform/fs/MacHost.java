@@ -123,6 +123,13 @@ class MacHost implements NioHost {
   }
 
   @Override
+  public boolean hasEqualAccess(Path first, Path second) throws IOException {
+    return PosixModes.haveEqualSharedRights(readMode(first), readMode(second))
+        && Files.getAttribute(first, "unix:gid", NOFOLLOW_LINKS)
+            .equals(Files.getAttribute(second, "unix:gid", NOFOLLOW_LINKS));
+  }
+
+  @Override
   public void makePrivate(Path directory) {
     LIBC.callFunction("chmod", directory, 0700);
   }

@@ -281,6 +281,11 @@ final class NioFileSystem implements FileSystem {
   }
 
   @Override
+  public boolean hasEqualAccess(String firstPath, String secondPath) throws IOException {
+    return host.hasEqualAccess(resolveEntry(firstPath), resolveEntry(secondPath));
+  }
+
+  @Override
   public String getRootPath() {
     return root.toString();
   }

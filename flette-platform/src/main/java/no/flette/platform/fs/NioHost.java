@@ -28,6 +28,11 @@ interface NioHost {
   /** Implements {@link FileSystem#hasRestrictedAccess}. */
   boolean hasRestrictedAccess(Path entry) throws IOException;
 
+  /** Implements {@link FileSystem#hasEqualAccess}. */
+  default boolean hasEqualAccess(Path first, Path second) throws IOException {
+    return false;
+  }
+
   /** Implements {@link FileSystem#makePrivate}. */
   void makePrivate(Path directory) throws IOException;
 

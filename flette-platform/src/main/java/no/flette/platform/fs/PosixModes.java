@@ -84,4 +84,9 @@ final class PosixModes {
     int defaultBits = ((ownerBits >> 3) | (ownerBits >> 6)) & ~umask;
     return (defaultBits & ~(hasDefaultGroup ? mode : restrictGroup(mode))) != 0;
   }
+
+  /** Compares the rights of the group and of others. */
+  static boolean haveEqualSharedRights(int firstMode, int secondMode) {
+    return ((firstMode ^ secondMode) & 077) == 0;
+  }
 }

@@ -5,7 +5,7 @@ import java.nio.ByteBuffer;
 import no.flette.platform.fs.NativeBuffers.Region;
 
 /** The type and free space of a Linux file system, from the 64-bit {@code struct statfs}. */
-record Statfs(int magic, long usableBytes) {
+record Statfs(int magic, long usableBytes, long mountFlags) {
   private static final int EXT4 = 0xEF53;
   private static final int XFS = 0x58465342;
   private static final int BTRFS = 0x9123683E;
@@ -26,6 +26,8 @@ record Statfs(int magic, long usableBytes) {
   private static final int OCFS2 = 0x7461636F;
   private static final int ECRYPTFS = 0xF15F;
 
+  private static final int ST_NOATIME = 0x400;
+
   /** With fewer free inodes no space is usable, because opening one store takes several. */
   private static final int MIN_FREE_INODE_COUNT = 16;
 
@@ -35,12 +37,13 @@ record Statfs(int magic, long usableBytes) {
     ByteBuffer bytes = structure.bytes();
     long availableBlocks = bytes.getLong(32);
     long blockBytes = bytes.getLong(72);
-    Statfs result = new Statfs((int) bytes.getLong(0), availableBlocks * blockBytes);
+    Statfs result =
+        new Statfs((int) bytes.getLong(0), availableBlocks * blockBytes, bytes.getLong(80));
     long inodeCount = bytes.getLong(40);
     long freeInodeCount = bytes.getLong(48);
     // Btrfs reports no inodes, and the counts of FUSE and network file systems can be arbitrary.
     return result.isNative() && inodeCount > 0 && freeInodeCount < MIN_FREE_INODE_COUNT
-        ? new Statfs(result.magic, 0)
+        ? new Statfs(result.magic, 0, result.mountFlags)
         : result;
   }
 
@@ -61,6 +64,10 @@ record Statfs(int magic, long usableBytes) {
       case VFAT, EXFAT, NTFS3, ZFS, BCACHEFS, ECRYPTFS -> true;
       default -> isNative();
     };
+  }
+
+  boolean hasAccessTimes() {
+    return isNative() && (mountFlags & ST_NOATIME) == 0;
   }
 
   boolean isNetwork() {

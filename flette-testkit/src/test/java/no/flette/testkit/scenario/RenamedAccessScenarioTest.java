@@ -5,11 +5,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.HexFormat;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import no.flette.core.PathKeys;
 import no.flette.simulation.DelayRange;
 import no.flette.simulation.FileSystemProfile;
+import no.flette.simulation.OperationHook;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -125,6 +127,37 @@ class RenamedAccessScenarioTest extends BaseScenarioTest {
     assertThat(isOwnerOnly(target)).isTrue();
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {0, 4})
+  void powerLossDuringAnExchangeOfDirectoriesLosesNoRestriction(int gapSeconds) throws IOException {
+    boolean hasCrashed = true;
+    for (int step = 1; hasCrashed; step++) {
+      startCluster(step, 10, FileSystemProfile.LINUX);
+      writeRestricted("Payroll/2027/salaries", "salaries");
+      writeAndSync(alpha, "Public/2027/menu", "menu");
+      runFor(3);
+      setPaused(gamma, true);
+      for (String rename : List.of("Public>Old", "Payroll>Public", "Old>Payroll")) {
+        alpha.getDisk().renamePath(rename.split(">", -1)[0], rename.split(">", -1)[1]);
+        runFor(gapSeconds);
+      }
+      alpha.awaitAcknowledged();
+      setPaused(gamma, false);
+      losePowerAtStep(gamma, step);
+      runFor(5);
+      hasCrashed = !gamma.isRunning();
+      gamma.getNode().setOperationHook(OperationHook.NONE);
+      cluster.startAll();
+      syncAfterDelay();
+
+      assertEverywhere(Map.of("Public/2027/salaries", "salaries", "Payroll/2027/menu", "menu"));
+      assertThat(List.of("Public", "Public/2027")).as("step %d", step).allMatch(this::isOwnerOnly);
+      assertThat(beta.listEntries().values())
+          .as("step %d", step)
+          .noneMatch(stat -> stat.permissions().isOwnerOnly());
+    }
+  }
+
   @Test
   void filesThatAreExchangedAtOnceLoseNoRestriction() throws IOException {
     writeRestricted("salaries.txt", "salaries");
@@ -196,6 +229,26 @@ class RenamedAccessScenarioTest extends BaseScenarioTest {
     runFor(120);
 
     assertThat(isOwnerOnly("salaries")).isTrue();
+  }
+
+  @Test
+  void entriesThatAreRenamedWhileTheyAreNotOnTheDiskKeepTheirRights() throws IOException {
+    writeAndSync(alpha, "Office/menu", "menu");
+    writeRestricted("Office/Staff/salaries.txt", "salaries");
+    restartWithSelection(gamma, List.of(), List.of("Office"));
+    runFor(30);
+    assertThat(gamma.listEntries()).isEmpty();
+    alpha.getDisk().renamePath("Office/Staff/salaries.txt", "Office/Staff/wages.txt");
+    runFor(5);
+    alpha.getDisk().renamePath("Office/Staff", "Office/Personnel");
+    syncAfterDelay();
+
+    restartWithSelection(gamma, List.of(), List.of());
+    syncAfterDelay();
+
+    assertThat(gamma.listEntries().keySet())
+        .filteredOn(this::isOwnerOnly)
+        .containsExactly("Office/Personnel", "Office/Personnel/wages.txt");
   }
 
   @Test
