@@ -26,8 +26,8 @@ def recreate_tree(cluster, colleague, reader):
     write_tree()
 
     check_equal("modes on the reader", read_modes(reader), expected_modes)
-    # One by path for the restricted directory and the restricted file, and one by the directory's node.
-    check_equal("template kinds", sorted(path.name[0] for path in (reader.root / ".flette").glob("access-v1/*")), ["d", "f", "n"])
+    # One by path and one by node, for the restricted directory and the restricted file.
+    check_equal("template kinds", sorted(path.name[0] for path in (reader.root / ".flette").glob("access-v1/*")), ["d", "f", "n", "n"])
 
 
 run_scenario(recreate_tree)
