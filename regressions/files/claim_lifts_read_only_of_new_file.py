@@ -2,7 +2,8 @@
 
 Promise: docs/working-copy.md: the read-only mode is synced; docs/claims.md: a file that was read-only stays so.
 Steps: the desktop claims plan.dwg. The laptop's user writes issued.dwg with the same bytes, and at once runs chmod 444 on it.
-Expected: issued.dwg is read-only on every device.
+It also copies plan.dwg with cp, with cp -p, and with cp and a later chmod 444.
+Expected: the files that had a chmod are read-only on every device, and the other copies writable.
 Got: it is writable on every device.
 Control: no claim.
 """
@@ -23,8 +24,13 @@ def test_mode(cluster, laptop, desktop):
     (laptop.root / "issued.dwg").chmod(0o444)
     time.sleep(CAPTURE_DELAY_SECONDS)
     cluster.wait_for_sync()
+    subprocess.run("cp plan.dwg copy.dwg; cp -p plan.dwg backup.dwg; cp plan.dwg signed.dwg; sleep 0.02; chmod 444 signed.dwg",
+                   shell=True, cwd=laptop.root, check=True)
+    time.sleep(CAPTURE_DELAY_SECONDS)
+    cluster.wait_for_sync()
     for device in (laptop, desktop):
-        check_equal(f"write bits on {device.name}", (device.root / "issued.dwg").stat().st_mode & 0o222, 0)
+        for name, is_writable in {"issued": False, "copy": True, "backup": True, "signed": False}.items():
+            check_equal(f"{name}.dwg is writable on {device.name}", bool((device.root / f"{name}.dwg").stat().st_mode & 0o222), is_writable)
 
 
 run_scenario(test_mode)

@@ -9,7 +9,7 @@ import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 import no.flette.core.Change;
-import no.flette.core.Hash;
+import no.flette.device.claims.ProtectedContents.ProtectedFile;
 import no.flette.device.disk.ProtectedFiles;
 import no.flette.device.index.FolderIndex;
 import no.flette.device.index.rows.Entry;
@@ -98,7 +98,8 @@ public final class ClaimProtection {
         || (before.local() != null && before.local().isPublished())) {
       return;
     }
-    if (contents.containsHash(copy.snapshot().hash())) {
+    List<ProtectedFile> originals = contents.listWithHash(copy.snapshot().hash());
+    if (!originals.isEmpty()) {
       String diskPath = index.getDiskPath(after.path());
       context
           .getScheduler()
@@ -107,7 +108,13 @@ public final class ClaimProtection {
                   Workers.runAction(
                       context.getScheduler(),
                       Lane.INTERACTIVE,
-                      () -> context.getFileSystem().setOwnerWritable(diskPath, true))),
+                      () -> {
+                        for (ProtectedFile original : originals) {
+                          if (original.isOriginalOf(copy.snapshot().stat())) {
+                            context.getFileSystem().setOwnerWritable(diskPath, true);
+                          }
+                        }
+                      })),
               _ -> {});
     }
   }
@@ -197,14 +204,16 @@ public final class ClaimProtection {
   }
 
   private void recordContents(Set<String> paths) {
-    Map<String, Hash> hashesByPath = new HashMap<>();
+    Map<String, ProtectedFile> filesByPath = new HashMap<>();
     for (String path : paths) {
       LocalFile row = index.getEntry(path).getMain();
       if (row != null && !row.snapshot().stat().permissions().isReadOnly()) {
-        hashesByPath.put(path, row.snapshot().hash());
+        filesByPath.put(
+            path,
+            new ProtectedFile(context.getFileSystem(), index.getDiskPath(path), row.snapshot()));
       }
     }
-    contents.updateFolder(context.folderName(), paths, hashesByPath);
+    contents.updateFolder(context.folderName(), paths, filesByPath);
   }
 
   private Set<String> selectDiskPaths(List<FileClaim> current) {
