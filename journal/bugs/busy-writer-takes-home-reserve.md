@@ -6,7 +6,9 @@
 
 **Cause.** `HomeReserve.runWithReserve` releases the whole reserve for each automatic restart, and the writer takes that space.
 
-**Fix.** Open; nothing was built. Releasing slices with a backoff only delays the loss, and a floor for commands leaves the daemon unable to start and apply them.
-The cause goes away if a start with suspended folders needs no new block: `run/daemon.json` and the store of the settings still do.
+**Fix.** A series of failing restarts gets 1 MiB of the reserve. The rest waits for a command: after a change of the configuration, the daemon uses it to open its folders.
+The first attempt started with suspended folders then, so the exclusion succeeded and freed nothing.
 
-**Tests.** `files/busy_writer_takes_home_reserve.py`, which is expected to fail.
+**Cost.** Once that 1 MiB is lost the daemon has no API, so `flette free` needs a preceding change of the configuration or a restart. A command that runs while the writer is still active can lose the rest.
+
+**Tests.** `files/busy_writer_takes_home_reserve.py`.

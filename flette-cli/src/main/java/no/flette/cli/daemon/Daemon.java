@@ -42,6 +42,13 @@ public final class Daemon implements Closeable {
 
   private static final Duration LOCK_POLL_INTERVAL = Duration.ofSeconds(2);
 
+  /**
+   * The automatic restarts since the last successful start or change of the configuration.
+   *
+   * @param keptReserveBytes the part of the reserve that they leave to the next command
+   */
+  private record Restarts(int keptReserveBytes, long configMillis) {}
+
   private final Home home;
   private final HomeLock lock;
   private final DaemonApi api = new DaemonApi();
@@ -49,6 +56,7 @@ public final class Daemon implements Closeable {
   private @Nullable Node startedNode;
   private long nextRecoveryNanos = System.nanoTime();
   private String summary = "";
+  private @Nullable Restarts restarts;
 
   private Daemon(Home home) throws IOException {
     this.home = home;
@@ -126,9 +134,19 @@ public final class Daemon implements Closeable {
   }
 
   private synchronized void startNode(Node node) throws IOException {
-    HomeReserve.runWithReserve(home, () -> summary = run.startNode(home, lock, api, node));
+    HomeReserve.runWithReserve(
+        home, getKeptReserveBytes(), () -> summary = run.startNode(home, lock, api, node));
+    restarts = null;
     startedNode = node;
     node.fillReserve();
+  }
+
+  private int getKeptReserveBytes() {
+    return restarts == null ? 0 : restarts.keptReserveBytes();
+  }
+
+  private long getConfigMillis() {
+    return home.getConfigFile(NodeKind.DEVICE).toFile().lastModified();
   }
 
   /** Returns the successor that {@code node} asks for, or the one that overcomes its failure. */
@@ -148,6 +166,13 @@ public final class Daemon implements Closeable {
     }
     IOException cause = Futures.requireIoException(failure);
     Node.Loader recovery = findRecovery(failure).orElseThrow(() -> cause);
+    if (restarts == null) {
+      restarts = new Restarts(HomeReserve.getCommandBytes(home), getConfigMillis());
+    } else if (restarts.configMillis() != getConfigMillis()) {
+      // A command has changed the selection, perhaps to free space.
+      restarts = null;
+      return () -> DeviceNode.loadUnsuspended(home);
+    }
     LOGGER.warn("restarting: {}", Errors.describeError(cause));
     return () -> {
       LockSupport.parkNanos(nextRecoveryNanos - System.nanoTime());
@@ -159,7 +184,7 @@ public final class Daemon implements Closeable {
   /** Keeps the lock, so that no client takes the restart for the end of the daemon. */
   private synchronized void stopForRestart() throws IOException {
     try (var _ = run) {
-      HomeReserve.runWithReserve(home, lock::publishStarting);
+      HomeReserve.runWithReserve(home, getKeptReserveBytes(), lock::publishStarting);
     } catch (IOException error) {
       if (findRecovery(error).isEmpty()) {
         throw error;

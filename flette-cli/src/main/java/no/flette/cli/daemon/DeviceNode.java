@@ -175,10 +175,12 @@ public record DeviceNode(
 
   /** Opens the folders even on a full disk, because a new selection or {@code free} makes room. */
   private void requestRestart() {
-    successor.complete(() -> {
-      HomeReserve.releaseForIndexes(home);
-      return loadNode(home, false);
-    });
+    successor.complete(() -> loadUnsuspended(home));
+  }
+
+  static DeviceNode loadUnsuspended(Home home) throws IOException {
+    HomeReserve.releaseForIndexes(home);
+    return loadNode(home, false);
   }
 
   private void pollDiskSpace(Scheduler scheduler, Duration delay) {

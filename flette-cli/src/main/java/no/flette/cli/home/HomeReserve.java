@@ -1,9 +1,11 @@
 package no.flette.cli.home;
 
 import java.io.IOException;
-import java.io.OutputStream;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.util.concurrent.ThreadLocalRandom;
 import no.flette.platform.Workers;
 import org.slf4j.LoggerFactory;
@@ -17,6 +19,9 @@ public final class HomeReserve {
 
   /** Enough to open a server's index and to announce the daemon. */
   private static final int SERVER_START_BYTES = 1 << 20;
+
+  /** What a series of automatic restarts may lose to a process that keeps filling the disk. */
+  private static final int RESTART_BYTES = 2 * CONTROL_BYTES;
 
   private HomeReserve() {}
 
@@ -36,12 +41,23 @@ public final class HomeReserve {
 
   /** Runs small {@code writes}. On a full disk, they get the space of the reserve. */
   public static void runWithReserve(Home home, Workers.Action writes) throws IOException {
+    runWithReserve(home, 0, writes);
+  }
+
+  /** Returns the bytes that must stay in the reserve while automatic restarts use the others. */
+  public static int getCommandBytes(Home home) {
+    return Math.max(0, getSize(home) - RESTART_BYTES);
+  }
+
+  /** Releases all but {@code keptBytes}, since another process may take the space for good. */
+  public static void runWithReserve(Home home, int keptBytes, Workers.Action writes)
+      throws IOException {
     int size = getSize(home);
-    if (size == 0 || !DiskSpace.isDiskFull(home)) {
+    if (size <= keptBytes || !DiskSpace.isDiskFull(home)) {
       writes.run();
       return;
     }
-    Files.deleteIfExists(getFile(home));
+    writeReserve(getFile(home), keptBytes);
     try {
       writes.run();
     } finally {
@@ -77,13 +93,18 @@ public final class HomeReserve {
     return home.getDataDirectory().resolve("reserve");
   }
 
+  /** Keeps the blocks that {@code file} has below {@code size}. */
   private static void writeReserve(Path file, int size) {
     // Zeros would occupy no space on a file system that compresses.
     byte[] block = new byte[64 << 10];
-    try (OutputStream output = Files.newOutputStream(file)) {
-      for (int offset = 0; offset < size; offset += block.length) {
+    try (FileChannel output =
+        FileChannel.open(file, StandardOpenOption.CREATE, StandardOpenOption.WRITE)) {
+      output.truncate(size);
+      for (long offset = output.size(); offset < size; ) {
         ThreadLocalRandom.current().nextBytes(block);
-        output.write(block);
+        offset +=
+            output.write(
+                ByteBuffer.wrap(block, 0, (int) Math.min(block.length, size - offset)), offset);
       }
     } catch (IOException error) {
       LoggerFactory.getLogger(HomeReserve.class).debug("the reserve stays smaller", error);
