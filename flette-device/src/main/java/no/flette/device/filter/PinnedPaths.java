@@ -74,7 +74,9 @@ public final class PinnedPaths {
     // A rebuild merges nodes in any order.
     List<Pin> pins =
         pinsByPath.isEmpty() || index.getMetadata().isAwaitingLog() ? List.of() : listPins(path);
+    // A file can outlast its nodes, which the pin needs to find their successors.
     if (!pins.isEmpty()
+        && !listNodes(path).isEmpty()
         && !pins.contains(createPin(path))
         && pins.stream().noneMatch(pin -> hasOtherOrigin(path, pin))) {
       addPin(path);

@@ -41,6 +41,23 @@ class PinScenarioTest extends BaseOnDemandScenarioTest {
     assertThat(beta.readAllTexts()).isEqualTo(Map.of("final.pdf", "plan"));
   }
 
+  /** A claim's protection also updates the row, by the file's change time. */
+  @Test
+  void pinFollowsARenameAlthoughTheOldFileIsReadAgain() throws IOException {
+    pinPaths("d/plan.dwg");
+    beta.writeText("d/plan.dwl", "lock");
+    cluster.getWorld().getNetwork().limitDownlink(beta.getNode(), 50_000);
+    alpha.getDisk().renamePath("d/plan.dwg", "d/plan.v2.dwg");
+    alpha.getDisk().writeFile("d/plan.v2.dwg", createRandomBytes(1_000_000, 1));
+    runFor(10);
+    beta.getDisk().setPermissions("d/plan.dwg", Permissions.DEFAULT);
+    runFor(60);
+    beta.getDisk().deleteFile("d/plan.dwl");
+    syncAfterDelay();
+
+    assertThat(listPins()).contains("d/plan.v2.dwg");
+  }
+
   @Test
   void documentStaysPinnedAfterASlowSaveWithABackup() throws IOException {
     pinPaths("d/plan.dwg");
