@@ -13,7 +13,7 @@ entry by entry from the disk, which lacks those entries.
 
 **Failed attempt.** The first fix trusted the inode alone, but a path also keeps its former one. After `mv A /outside; cp -r /outside A; mv /outside A/old`, the
 copy's files were removed everywhere. A reviewer (a model) found it: `nested_original_removes_copy.py` and `quick_directory_renames_misplace_file.py`. Now none of
-the first 256 rows may have its file in place, and a nested directory must have one of those files. A nested directory without such a file is captured entry by entry.
+the first 256 rows may have its file in place, and a nested directory must have one of those files. Without any local file, as with files on demand, its path must have got the new directory at most 1 s before the nesting.
 
 **Considered.** Moving the rows directly would publish no third name, but a row move cannot end inside its own source or on occupied paths.
 
@@ -21,5 +21,5 @@ the first 256 rows may have its file in place, and a nested directory must have 
 
 **Cost.** One more rename of the directory, whose name colleagues may see for a second and the history lists. One blocking `stat` when a directory is found at another indexed path. Not measured.
 
-**Tests.** `DirectoryIdentityScenarioTest.exchangedOrNestedDirectory*`, the former expected failure
+**Tests.** `DirectoryIdentityScenarioTest.exchangedOrNestedDirectory*` and `#*WithoutALocalFile*`, the former expected failure
 `OnDemandScenarioTest.exchangeOfAbsentFilesWithOneNameFlagsNoConflict`, `excluded_directory_misses_rename.py` and `absent_files_miss_directory_rename.py nested`.

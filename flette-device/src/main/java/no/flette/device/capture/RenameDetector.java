@@ -70,6 +70,9 @@ public final class RenameDetector {
   /** A save is found sooner than this after its last write. */
   private static final Duration MIN_RENAMED_FILE_AGE = Duration.ofMillis(250);
 
+  /** From the creation of a directory until its predecessor is moved into it. */
+  private static final Duration MAX_NESTING_GAP = Duration.ofSeconds(1);
+
   private static final Duration BUSY_POLL_INTERVAL = Duration.ofMillis(100);
 
   /** A suspended save is not spooled, so a rename waits only this many polls for the servers. */
@@ -506,7 +509,7 @@ public final class RenameDetector {
         || suspensions.containsPath(path)
         || context.filter().classifyPath(path, true) == PathFilter.Verdict.IGNORED
         || !(PathKeys.isWithin(path, origin.path()) || isExchanged(origin.path(), path))
-        || !haveRowsMoved(origin.path(), path)) {
+        || !haveRowsMoved(origin.path(), path, stat)) {
       return false;
     }
     String name =
@@ -529,9 +532,11 @@ public final class RenameDetector {
 
   /**
    * Blocking. A path also keeps a former inode, so only its files show which directory its rows
-   * describe. None may be in place, and a nested directory must have one of them.
+   * describe. None may be in place, and a nested directory must have one of them. If there is none,
+   * it must have left its path only just now.
    */
-  private boolean haveRowsMoved(String sourcePath, String foundPath) {
+  private boolean haveRowsMoved(String sourcePath, String foundPath, FileStat found) {
+    boolean hasFile = false;
     boolean hasMovedFile = false;
     try {
       for (Entry entry : index.listDescendants(sourcePath, "", MAX_BATCH_SIZE)) {
@@ -540,15 +545,27 @@ public final class RenameDetector {
           if (hasInode(entry.path(), row)) {
             return false;
           }
+          hasFile = true;
           hasMovedFile =
               hasMovedFile
                   || hasInode(PathKeys.replacePrefix(entry.path(), sourcePath, foundPath), row);
         }
       }
+      if (!hasFile && isJustReplaced(sourcePath, found)) {
+        return true;
+      }
     } catch (IOException _) {
       return false; // The scan of that path reports the error.
     }
     return hasMovedFile || !PathKeys.isWithin(foundPath, sourcePath);
+  }
+
+  /** Blocking. Returns whether {@code path} was indexed with {@code found} until its last move. */
+  private boolean isJustReplaced(String path, FileStat found) throws IOException {
+    DirectoryInodes inodes = index.getMoves().inodes();
+    FileStat current = context.getFileSystem().statPath(index.getDiskPath(path));
+    return (current != null && inodes.isReplaced(path, current))
+        || found.changeNanos() - inodes.getReplacementNanos(path) < MAX_NESTING_GAP.toNanos();
   }
 
   private boolean hasInode(String path, LocalFile row) throws IOException {

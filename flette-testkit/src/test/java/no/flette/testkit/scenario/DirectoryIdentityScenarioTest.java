@@ -132,6 +132,41 @@ class DirectoryIdentityScenarioTest extends BaseScenarioTest {
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
+  void nestedDirectoryWithoutALocalFileTakesItsExcludedFilesAlong(boolean isStopped)
+      throws IOException {
+    writeAndSync(alpha, "A/Scans/site", "excluded");
+    restartWithSelection(beta, List.of(), List.of("A/Scans"));
+    runFor(10);
+    if (isStopped) {
+      beta.getNode().crashNode();
+    }
+    beta.getDisk().renamePath("A", "T");
+    beta.getDisk().createDirectories("A");
+    beta.getDisk().renamePath("T", "A/2026");
+    cluster.startAll();
+    runFor(10);
+    syncAfterDelay();
+
+    assertThat(gamma.readAllTexts()).isEqualTo(Map.of("A/2026/Scans/site", "excluded"));
+  }
+
+  @Test
+  void originalWithoutALocalFileThatIsMovedIntoItsCopyTakesNoExcludedFile() throws IOException {
+    writeAndSync(alpha, "A/Scans/site", "excluded");
+    restartWithSelection(beta, List.of(), List.of("A/Scans"));
+    runFor(10);
+    beta.getDisk().renamePath("A", ".flette/outside");
+    beta.getDisk().createDirectories("A");
+    runFor(60);
+    beta.getDisk().renamePath(".flette/outside", "A/Original");
+    runFor(10);
+    syncAfterDelay();
+
+    assertThat(gamma.readAllTexts()).isEqualTo(Map.of("A/Scans/site", "excluded"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
   void openDocumentFollowsTheRenameAlthoughACopyTakesItsPath(boolean areMergedTogether)
       throws IOException {
     writeAndSync(alpha, "Draft/minutes.odt", "first");
