@@ -35,14 +35,9 @@ These are open, beside the Open rows of [the items](#items). The fixed ones have
 |---|---|---|
 | Leak | [A file that is created in a withheld directory and moved out during a stop](bugs/saved-file-leaves-withheld-directory.md) | `WithheldEntryScenarioTest#fileThatIsCreatedAndMovedOut*` |
 | Leak | [A rule with another device's root of another name](bugs/pasted-rules-and-paths.md) | `WithheldEntryScenarioTest#ruleWithTheRootOfAnotherDevice*` |
-| Leak | A restart during an exchange of directories (by reading) | None |
 | Loss | [A first lock file and the stale save in two stops](bugs/deleted-unread-version.md): the rest of U22 | `DeletedUnreadVersionScenarioTest#staleSaveDuringASecondStop*` |
 | Wrong | [A colleague's new file stays in a directory that has replaced another](bugs/replacing-directory-leaves-edits.md) | `ReplacedDirectoryScenarioTest#newFileFollows*` |
-| Wrong | A link to a decomposed name | `link_to_decomposed_name_dangles.py` |
-| Wrong | An exchange makes a file owner-only | `exchange_makes_file_owner_only.py` |
-| Wrong, caused | A claim makes a new read-only file writable | `claim_lifts_read_only_of_new_file.py` |
-| Wrong | A nested directory without a fetched file leaves its absent files behind | None |
-| Hang | [A busy writer takes the home's reserve](bugs/busy-writer-takes-home-reserve.md) | `busy_writer_takes_home_reserve.py` |
+| Wrong | A link to a decomposed name | `link_to_decomposed_name_dangles.py strict` |
 | Wrong | [A copied root gives an uncaptured rename both names](bugs/recoveries-in-sequence.md) | `CopiedRootWithoutIndexScenarioTest#renameThatAnInvalidRule*` |
 | Hang | [Collection waits for a writer](bugs/collection-waits-for-writer.md) | `collection_waits_for_writer.py` |
 | Hang | [A milestone with lost pages stops the collection](bugs/lost-milestone-pages-stop-collection.md) | `MilestoneScenarioTest#lostPagesStop*` |

@@ -7,6 +7,9 @@ status` had no warning.
 
 **Cause:** Names are installed in NFC, but a link's target is copied byte for byte.
 
-**Fix.** Open.
+**Fix.** Open. `flette status` now names the link.
 
-**Tests:** `regressions/files/link_to_decomposed_name_dangles.py`.
+**Considered, not built.** Composing the target when it is read changes the hash of links that earlier releases have published: each device would then publish an edit that no user made.
+Composing it at the install has the same effect. Either way, a colleague's link would dangle on the device that has the decomposed name. A fix needs a local spelling of each link, as rows have for names.
+
+**Tests:** `regressions/files/link_to_decomposed_name_dangles.py`, and with `strict` the expected failure.

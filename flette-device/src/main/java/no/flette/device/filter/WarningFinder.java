@@ -83,9 +83,13 @@ public record WarningFinder(FileSystem fileSystem, PathFilter filter) {
 
   private @Nullable String describeLink(String path) throws IOException {
     String target = fileSystem.readSymlink(path);
-    return LinkTargets.resolveTarget(path, target).isEmpty()
-        ? "only the symbolic link is synced, not the files at its target '" + target + "'"
-        : null;
+    if (LinkTargets.resolveTarget(path, target).isEmpty()) {
+      return "only the symbolic link is synced, not the files at its target '" + target + "'";
+    }
+    return PathKeys.normalizePath(target).equals(target)
+        ? null
+        : "the link's target '%s' is in decomposed Unicode, but other devices get composed names; rename the target and link it again in composed form"
+            .formatted(target);
   }
 
   /**
