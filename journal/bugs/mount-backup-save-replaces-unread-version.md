@@ -6,7 +6,7 @@
 
 **Cause.** The mount marked an unread version only before a truncation to 0, a delete or a rename over it.
 
-**Fix.** Every call that removes bytes of such a version from its path marks it: also a rename away, a write below its end, and any truncation.
+**Fix.** Every call that removes bytes of such a version from its path marks it: also a rename away, a write below its end, and any truncation. A `touch` keeps it unread.
 With those saves, seeds 102 and 121 of `mount_model.py` then showed that the backup of a version behind an open file survived its delete. It is now deleted once the document exists again.
 
 **Cost.** A partial overwrite without a read is a conflict too. The rename of a file that was only just downloaded syncs the index.

@@ -11,6 +11,7 @@ from mount_harness import mount_folder
 COMMANDS_BY_TOOL = {"rsync": "rsync {source} {name}", "tar": "tar -cf - -C {directory} {name} | tar -xf -",
                     "install": "install -m 644 {source} {name}", "dd": "truncate -s 0 {name}; dd if={source} of={name} conv=notrunc status=none",
                     "inplace": "rsync --inplace {source} {name}", "notrunc": "dd if={source} of={name} conv=notrunc status=none",
+                    "touch": "touch {name} && cp {source} {name}",
                     "backup": "mv {name} {name}~ && cp {source} {name} && rm {name}~",
                     "word": "cp {source} new.tmp && mv {name} old.tmp && mv new.tmp {name} && rm old.tmp"}
 

@@ -33,8 +33,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Translates the calls of FUSE for an {@link OverlayTree}, and its failures into error numbers. */
 final class MountOperations implements FuseOperations {
-  private static final int AT_FDCWD = -100;
-  private static final int AT_SYMLINK_NOFOLLOW = 0x100;
   private static final long UTIME_OMIT = (1L << 30) - 2;
   private static final int O_APPEND = 02000;
   private static final int RWF_APPEND = 0x10;
@@ -256,7 +254,7 @@ final class MountOperations implements FuseOperations {
               MemorySegment times =
                   arena.allocateFrom(
                       ValueLayout.JAVA_LONG, 0, UTIME_OMIT, time.getEpochSecond(), time.getNano());
-              callLibc("utimensat", AT_FDCWD, tree.fetchPath(path), times, AT_SYMLINK_NOFOLLOW);
+              tree.setTimes(path, times);
             }
           }
         });

@@ -3,6 +3,7 @@ package no.flette.cli.mount;
 import static no.flette.cli.mount.ErrnoException.callLibc;
 
 import java.io.IOException;
+import java.lang.foreign.MemorySegment;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.LinkOption;
@@ -48,6 +49,7 @@ final class OverlayTree {
   private static final int OWNER_WRITE = 0200;
 
   private static final int AT_FDCWD = -100;
+  private static final int AT_SYMLINK_NOFOLLOW = 0x100;
   private static final int RENAME_NOREPLACE = 1;
 
   /** A colleague may add files during the download of a tree, and a command may free some. */
@@ -187,6 +189,18 @@ final class OverlayTree {
     }
   }
 
+  /** A file that no application has read stays so with the new {@code times}. */
+  void setTimes(String path, MemorySegment times) throws IOException {
+    Path file = fetchPath(path);
+    FileStatus before = findRealStatus(path);
+    callLibc("utimensat", AT_FDCWD, file, times, AT_SYMLINK_NOFOLLOW);
+    FileStatus after =
+        before != null && unreadFiles.containsFile(before) ? findRealStatus(path) : null;
+    if (after != null) {
+      unreadFiles.addFile(after);
+    }
+  }
+
   void truncateFile(String path, long size) throws IOException {
     int descriptor = openFile(path, O_WRONLY);
     try {
@@ -216,7 +230,7 @@ final class OverlayTree {
       return;
     }
     Path file = fetchPath(path);
-    protectUnreadVersion(path);
+    prepareDelete(path);
     callLibc("unlink", file);
     absent.clearCache();
   }
@@ -275,12 +289,18 @@ final class OverlayTree {
       if (hasOtherVersion(path) && (documentPath == null || !isReal(documentPath))) {
         unreadFiles.addFile(current);
       } else if (real != null) {
-        protectUnreadVersion(path);
+        prepareDelete(path);
         hiddenFiles.hideFile(file, real.inode(), hiddenPath);
       }
     }
     openFiles.followRename(path, hiddenPath);
     absent.clearCache();
+  }
+
+  /** A save may follow, which could not create its file while the daemon does not answer. */
+  private void prepareDelete(String path) throws IOException {
+    var _ = absent.lookUpPath(path);
+    protectUnreadVersion(path);
   }
 
   /** Call before a change that may be part of a save over the real file at {@code path}. */
