@@ -383,7 +383,11 @@ public final class BackupCatalog {
     }
     for (BackupMilestone milestone : contents.getMilestonesList()) {
       Base pages = parseBase(milestone.getPages());
-      milestonesById.put(pages.checkpoint().id(), new MilestoneCopy(pages, milestone.getLabel()));
+      // What a failed repair lacks of a complete copy is damage, and no gap of the grid.
+      milestonesById.merge(
+          pages.checkpoint().id(),
+          new MilestoneCopy(pages, milestone.getLabel()),
+          (earlier, later) -> earlier.pages().isComplete() ? earlier : later);
     }
     if (contents.hasRun()) {
       BackupRun run = contents.getRun();

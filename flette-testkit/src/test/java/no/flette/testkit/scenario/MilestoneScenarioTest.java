@@ -22,6 +22,7 @@ import no.flette.device.history.HistoryApi;
 import no.flette.grid.backup.ArchiveVerifier;
 import no.flette.grid.backup.BackupCatalog;
 import no.flette.grid.backup.BackupMilestones;
+import no.flette.grid.backup.BackupVerifier;
 import no.flette.grid.backup.BackupWriter;
 import no.flette.grid.client.GridClient;
 import no.flette.grid.format.FormatException;
@@ -35,6 +36,7 @@ import no.flette.grid.trust.Administrator;
 import no.flette.grid.trust.Identity;
 import no.flette.server.config.ServerConfig;
 import no.flette.simulation.DelayRange;
+import no.flette.simulation.SimulatedDisk;
 import no.flette.simulation.SimulatedNode;
 import no.flette.testkit.ExpectedFailure;
 import no.flette.testkit.simulator.SimulatedCluster;
@@ -288,6 +290,32 @@ class MilestoneScenarioTest extends BaseMilestoneScenarioTest {
   }
 
   @Test
+  void failedRepairHidesNoDamageOfItsBackup() throws IOException {
+    saveAndCollect(YEAR);
+    runBackup();
+    SimulatedDisk disk = gamma.getNode().getDisk("backup");
+    String volume = getFolderId() + "/00000000.volume";
+    byte[] bytes = disk.readFile(volume);
+    bytes[FILE_BYTES / 2] ^= 1;
+    disk.writeFile(volume, bytes);
+    List<SimulatedServer> holders = listHolders().subList(0, 8);
+    holders.forEach(server -> server.getNode().crashNode());
+    assertThat(runBackup(/* isRepair= */ true).problems()).isNotEmpty();
+    cluster.startServers();
+    setRelease(1);
+    shiftClocks(cluster.getServers(), Duration.ofDays(1));
+    runFor(COLLECTION_SECONDS);
+    runBackup(/* isRepair= */ true);
+
+    BackupVerifier.Report report =
+        gamma.awaitResult(() ->
+            new BackupVerifier(gamma.getEnvironment().scheduler(), loadBackup())
+                .verifyBackup(_ -> {}));
+
+    assertThat(report.problems()).as("%s", report).anyMatch(problem -> problem.contains("plan"));
+  }
+
+  @Test
   void partialRunSupersedesAnArchiveOnlyIfTheFolderWasReopened() throws IOException {
     saveFile();
     archiveFolder("archive", _ -> true);
@@ -411,9 +439,13 @@ class MilestoneScenarioTest extends BaseMilestoneScenarioTest {
   }
 
   private BackupWriter.Report runBackup() throws IOException {
+    return runBackup(/* isRepair= */ false);
+  }
+
+  private BackupWriter.Report runBackup(boolean isRepair) throws IOException {
     BackupWriter.Settings settings =
         new BackupWriter.Settings(
-            false,
+            isRepair,
             BackupWriter.DEFAULT_VOLUME_BYTES,
             BackupWriter.DEFAULT_LISTED_COMMIT_COUNT,
             _ -> {});
