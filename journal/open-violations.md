@@ -38,6 +38,7 @@ These are open, beside the Open rows of [the items](#items). The fixed ones have
 | Loss | [A first lock file and the stale save in two stops](bugs/deleted-unread-version.md): the rest of U22 | `DeletedUnreadVersionScenarioTest#staleSaveDuringASecondStop*` |
 | Wrong | [A colleague's new file stays in a directory that has replaced another](bugs/replacing-directory-leaves-edits.md) | `ReplacedDirectoryScenarioTest#newFileFollows*` |
 | Wrong | A link to a decomposed name | `link_to_decomposed_name_dangles.py strict` |
+| Wrong | [A copied root keeps a permission that a colleague has removed](bugs/copied-home-misses-colleagues-chmod.md) | `CopiedRootScenarioTest#colleaguesRemovalOf*` |
 | Wrong | [A copied root gives an uncaptured rename both names](bugs/recoveries-in-sequence.md) | `CopiedRootWithoutIndexScenarioTest#renameThatAnInvalidRule*` |
 | Hang | [Collection waits for a writer](bugs/collection-waits-for-writer.md) | `collection_waits_for_writer.py` |
 | Hang | [A milestone with lost pages stops the collection](bugs/lost-milestone-pages-stop-collection.md) | `MilestoneScenarioTest#lostPagesStop*` |

@@ -8,6 +8,8 @@ The daemon overwrote the edit and removed the new file, with no conflict and no 
 **Cause.** `FileMatcher.matchFile` accepts any version of the history with equal content, before `EditMatcher` is asked. `working-copy.md` describes that rule, but the evidence
 tells the cases apart: the copy's journal records a later version or no file, and the file's modification time is later than the old version's and the journal's.
 
-**Fix.** Open.
+**Fix.** In a whole copy that has kept the modification times, a file that was modified after the copy matches no version that the copy had already replaced. It is an edit of its recorded version, or a new file.
 
-**Tests.** `save_after_copy_matches_old_version.py`.
+**Cost.** One optional marker record. A copy without times, or a file that is put back with its old time, still matches the old version.
+
+**Tests.** `CopiedRootScenarioTest.savesAfterTheCopy*`; `save_after_copy_matches_old_version.py`.

@@ -153,6 +153,7 @@ public final class EditMatcher {
     FileStat stat = file.snapshot().stat();
     long modifiedMillis = TimeUnit.NANOSECONDS.toMillis(stat.modifiedNanos());
     if (records.hasQueuedSave(path, file.snapshot())
+        || rebuild.matcher().postdatesCopy(file)
         || (stat.size() > 0 && rebuild.records().hasRemovedContent(file.snapshot().hash()))
         || (index.getMetadata().isRootIntact()
             && modifiedMillis > index.getMetadata().getRebuildStartMillis())) {

@@ -256,7 +256,7 @@ public final class FileMatcher {
                 applyRecordedPermissions(entry.path(), file.snapshot(), moved),
                 file.diskName())
             .deferRestriction(Permissions.DEFAULT),
-        !file.isDirectory());
+        !file.isDirectory() && (file.isRemoved() || !lacksPermissions(file, moved)));
   }
 
   /** Returns the part of {@code view} that a file or directory with {@code version} has applied. */
@@ -316,6 +316,33 @@ public final class FileMatcher {
         && records.getTable().findUncheckedDot(getRecordedPath(entry.path())) == null;
   }
 
+  /** Returns whether a user has saved {@code file} in a whole copy, after the copy was made. */
+  boolean postdatesCopy(LocalFile file) {
+    RootIdentity identity = index.getMetadata().getRootIdentity();
+    long modifiedNanos = file.snapshot().stat().modifiedNanos();
+    return index.getMetadata().hasKeptLog()
+        && identity != null
+        && records.getTable().hasMarker(RootTraits.Marker.KEPT_TIMES)
+        && modifiedNanos > identity.changeNanos()
+        && modifiedNanos <= file.snapshot().stat().changeNanos();
+  }
+
+  /** Returns whether such a save only equals a {@code version} that the copy had replaced. */
+  private boolean repeatsFormerContent(Entry entry, LocalFile file, Version version) {
+    return postdatesCopy(file)
+        && !CopyNames.hasMarker(PathKeys.getName(entry.path()))
+        && !isLive(entry, version.dot())
+        && records.getKnowledge().containsDot(version.dot())
+        && !version.dot().equals(records.getTable().findUncheckedDot(entry.path()));
+  }
+
+  /** Only the probe of a match adds such permissions. */
+  private static boolean lacksPermissions(LocalFile file, Version version) {
+    int missingBits =
+        version.item().permissions().bits() & ~file.snapshot().stat().permissions().bits();
+    return (file.isRemoved() ? missingBits & Permissions.OWNER_ONLY : missingBits) != 0;
+  }
+
   /** Omits a dot that a rename has left live at its old path. */
   private @Nullable Dot findShownDot(String path, LocalFile file) {
     if (isNewDirectory(path, file)) {
@@ -370,7 +397,8 @@ public final class FileMatcher {
         && file.hasUnknownBase()
         && file.snapshot().hasContentOf(version.item())
         && !isNewDirectory(path, file)
-        && !isUnrecordedEntry(entry, version)) {
+        && !isUnrecordedEntry(entry, version)
+        && !repeatsFormerContent(entry, file, version)) {
       if (copy != null && !copy.isIncoming()) {
         conflictCopyDots.add(version.dot());
       }
@@ -384,11 +412,10 @@ public final class FileMatcher {
     Snapshot snapshot = applyRecordedPermissions(entry.path(), file.snapshot(), version);
     return new Step.Match(
         LocalFile.ofView(copy, view, version, snapshot, file.diskName()),
-        // A directory's listing can be stale. Only the probe of a match adds a missing restriction.
+        // A directory's listing can be stale.
         (!file.isDirectory() || file.isRemoved())
             && version != null
-            && (!version.item().permissions().isOwnerOnly()
-                || file.snapshot().stat().permissions().isOwnerOnly())
+            && !lacksPermissions(file, version)
             && (version.dot().equals(records.getTable().findDot(entry.path(), snapshot))
                 || (file.isRemoved()
                     && version.dot().equals(findRecordedBase(entry.path(), file)))));

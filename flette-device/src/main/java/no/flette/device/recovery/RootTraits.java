@@ -2,6 +2,7 @@ package no.flette.device.recovery;
 
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.time.Duration;
 import java.util.List;
 import java.util.stream.Stream;
 import no.flette.device.disk.RootMarker;
@@ -15,8 +16,11 @@ import no.flette.platform.fs.FileSystem;
  * @param hasLegacyLogs whether an earlier release has written them, whose queued deletes and moves
  *     are records of {@link ShownVersion} instead of operations
  * @param hasKeptModes whether the root, if it is a copy, was made without restricting every file
+ * @param hasKeptTimes whether the root is a copy that has the original modification times
  */
-public record RootTraits(boolean hasLegacyLogs, boolean hasKeptModes) {
+public record RootTraits(boolean hasLegacyLogs, boolean hasKeptModes, boolean hasKeptTimes) {
+  private static final Duration TIMESTAMP_TICK = Duration.ofSeconds(2);
+
   /** A trait that is stored as a record of the {@link ShownVersionTable}. */
   public enum Marker {
     /** The removed records are deletes that the queue lacks. */
@@ -24,7 +28,9 @@ public record RootTraits(boolean hasLegacyLogs, boolean hasKeptModes) {
     /** The moved records are renames that the queue lacks. */
     UNQUEUED_MOVES("/moves"),
     /** An owner-only entry is not the work of a copy tool. */
-    KEPT_MODES("/modes");
+    KEPT_MODES("/modes"),
+    /** A file that was modified after the copy began is not the work of a copy tool. */
+    KEPT_TIMES("/times");
 
     final String path;
 
@@ -37,7 +43,10 @@ public record RootTraits(boolean hasLegacyLogs, boolean hasKeptModes) {
   public static RootTraits readTraits(FileSystem root, FolderId folderId) throws IOException {
     FileStat identity = root.statPath(RootMarker.getIdentityPath(folderId));
     return new RootTraits(
-        LegacyLogs.hasLogs(root), identity != null && !identity.permissions().isOwnerOnly());
+        LegacyLogs.hasLogs(root),
+        identity != null && !identity.permissions().isOwnerOnly(),
+        identity != null
+            && identity.changeNanos() - identity.modifiedNanos() > TIMESTAMP_TICK.toNanos());
   }
 
   /**
@@ -58,6 +67,7 @@ public record RootTraits(boolean hasLegacyLogs, boolean hasKeptModes) {
                   case UNQUEUED_DELETES -> hasLegacyLogs;
                   case UNQUEUED_MOVES -> hasLegacyLogs && isIndexLost;
                   case KEPT_MODES -> hasKeptModes;
+                  case KEPT_TIMES -> hasKeptTimes;
                 })
             .map(marker -> new ShownVersion(marker.path, ShownVersion.Kind.SHOWN, null, null))
             .toList();

@@ -15,6 +15,7 @@ import no.flette.platform.fs.FileHandle;
 import no.flette.platform.fs.FileSystem.OpenMode;
 import no.flette.simulation.DelayRange;
 import no.flette.simulation.SimulatedDisk;
+import no.flette.testkit.ExpectedFailure;
 import no.flette.testkit.simulator.FileBackup;
 import no.flette.testkit.simulator.SimulatedDevice;
 import org.junit.jupiter.api.Test;
@@ -84,18 +85,40 @@ class CopiedRootScenarioTest extends BaseSpoolScenarioTest {
   void restrictionAppliesToAConcurrentEdit(String commands) throws IOException {
     writeFiles(alpha, Map.of("fees", "first", "other", "other"));
     runFor(SETTLE_SECONDS);
-    gamma.getNode().restoreStores(gamma.getNode().takeSnapshot());
-    restoreRoot(gamma, new FileBackup(gamma.getDisk()));
-    runCommandsWithoutSync(commands);
-    // The merge overtakes the hashing.
-    gamma.getDisk().makeUnreadable("fees");
-    gamma.startProcess();
-    waitUntil(gamma::isAdopting);
-    cluster.getWorld().runFor(Duration.ofMillis(200));
-    gamma.getDisk().makeAllReadable();
-    syncAfterDelay();
+    runChmodDuringCopy(commands, "fees");
     assertEverywhere(Map.of("fees", "last", "other", "other"));
     assertThat(cluster.getDevices()).allMatch(device -> isOwnerOnly(device, "fees"));
+  }
+
+  @Test
+  void savesAfterTheCopyMayRepeatFormerContents() throws IOException {
+    runCommands("write sheet template && write settings mm; rm sheet && write settings inch");
+    gamma.getNode().restoreStores(gamma.getNode().takeSnapshot());
+    restoreRoot(gamma, new FileBackup(gamma.getDisk()));
+    runCommandsWithoutSync("write sheet template && write settings mm");
+    gamma.startProcess();
+    syncAfterDelay();
+    assertEverywhere(Map.of("sheet", "template", "settings", "mm"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"tool", "moved"})
+  void colleaguesNewPermissionIsInstalled(String path) throws IOException {
+    runCommands("write tool text");
+    runChmodDuringCopy(
+        (path.equals("tool") ? "" : "alpha mv tool moved; ") + "alpha executable " + path, "tool");
+    assertThat(gamma.listEntries().get(path).permissions())
+        .isEqualTo(alpha.listEntries().get(path).permissions());
+  }
+
+  @Test
+  @ExpectedFailure(messagePart = "permissions of tool")
+  void colleaguesRemovalOfAPermissionIsInstalled() throws IOException {
+    runCommands("write tool text; executable tool");
+    runChmodDuringCopy("alpha unrestrict tool", "tool");
+    assertThat(gamma.listEntries().get("tool").permissions())
+        .as("permissions of tool")
+        .isEqualTo(Permissions.DEFAULT);
   }
 
   @Test
@@ -264,6 +287,19 @@ class CopiedRootScenarioTest extends BaseSpoolScenarioTest {
     gamma.startProcess();
     runFor(60);
     assertThat(paths).allMatch(path -> isOwnerOnly(alpha, path));
+  }
+
+  /** The merge of {@code commands} overtakes the hashing of {@code path}. */
+  private void runChmodDuringCopy(String commands, String path) throws IOException {
+    gamma.getNode().restoreStores(gamma.getNode().takeSnapshot());
+    restoreRoot(gamma, new FileBackup(gamma.getDisk()));
+    runCommandsWithoutSync(commands);
+    gamma.getDisk().makeUnreadable(path);
+    gamma.startProcess();
+    waitUntil(gamma::isAdopting);
+    cluster.getWorld().runFor(Duration.ofMillis(200));
+    gamma.getDisk().makeAllReadable();
+    syncAfterDelay();
   }
 
   private void restoreRoot(SimulatedDevice device, FileBackup files) throws IOException {
