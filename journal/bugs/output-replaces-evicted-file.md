@@ -7,4 +7,6 @@ version on every device, with no conflict. At the path of a file that was never 
 
 **Cause.** `OutputDestination.requireAbsent` asks only the disk. The daemon then takes the output for a save of the evicted version (`EvictedRows`).
 
-**Fix.** Open.
+**Fix.** The daemon refuses an output at a path that a joined folder has, on this device or not. `backup restore` runs without a daemon, and cannot know that.
+
+**Test.** `output_replaces_evicted_file.py`.

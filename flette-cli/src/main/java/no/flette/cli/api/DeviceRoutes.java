@@ -37,11 +37,10 @@ public final class DeviceRoutes {
     this.loop = loop;
   }
 
-  public static Map<String, LocalApiServer.Handler> createRoutes(
-      DeviceApi device, LoopBridge loop, MountFlusher mounts) {
+  public static Map<String, LocalApiServer.Handler> createRoutes(DeviceApi device, LoopBridge loop, MountFlusher mounts, HistoryRoutes.RootReader roots) {
     DeviceRoutes routes = new DeviceRoutes(device, loop, mounts);
     Map<String, LocalApiServer.Handler> handlers =
-        new HashMap<>(HistoryRoutes.createRoutes(device, loop));
+        new HashMap<>(HistoryRoutes.createRoutes(device, loop, roots));
     handlers.putAll(new MilestoneRoutes(device, loop).createRoutes());
     handlers.putAll(new ClaimRoutes(device, loop).createRoutes());
     handlers.putAll(new OnDemandRoutes(device, loop).createRoutes());

@@ -1,5 +1,7 @@
 package no.flette.cli.api;
 
+import no.flette.core.PathKeys;
+
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.InvalidPathException;
@@ -22,19 +24,26 @@ import no.flette.platform.fs.FileSystems;
 /** Exposes {@link HistoryApi} as routes of the local API. */
 public final class HistoryRoutes {
 
+  /** Returns the real path of each working copy, by the name of its folder. */
+  public interface RootReader {
+    Map<String, Path> readRoots() throws IOException;
+  }
+
   /** How long a request for a restore's status waits for its end. */
   private static final Duration STATUS_TIMEOUT = Duration.ofMillis(200);
 
   private final DeviceApi device;
   private final LoopBridge loop;
+ private final RootReader roots;
 
-  private HistoryRoutes(DeviceApi device, LoopBridge loop) {
+  private HistoryRoutes(DeviceApi device, LoopBridge loop, RootReader roots) {
     this.device = device;
     this.loop = loop;
+ this.roots = roots;
   }
 
-  static Map<String, LocalApiServer.Handler> createRoutes(DeviceApi device, LoopBridge loop) {
-    HistoryRoutes routes = new HistoryRoutes(device, loop);
+  static Map<String, LocalApiServer.Handler> createRoutes(DeviceApi device, LoopBridge loop, RootReader roots) {
+    HistoryRoutes routes = new HistoryRoutes(device, loop, roots);
     return Map.of(
         "GET history",
         routes::readHistory,
@@ -103,7 +112,7 @@ public final class HistoryRoutes {
                 request.getFlag("remove_new"),
                 request.getFlag("dry_run"));
     Optional<String> outputPath = request.findParameter("output");
-    HistoryApi.Output output = outputPath.isPresent() ? openOutput(outputPath.get()) : null;
+    HistoryApi.Output output = outputPath.isPresent() ? openUnusedOutput(outputPath.get()) : null;
     return loop.runOperation(
         () -> getOnlineHistory(folder).startRestore(path, source, output).getStatus());
   }
@@ -124,7 +133,7 @@ public final class HistoryRoutes {
             request.getFlag("remove_new"),
             request.getFlag("dry_run"));
     Optional<String> outputPath = request.findParameter("output");
-    HistoryApi.Output output = outputPath.isPresent() ? openOutput(outputPath.get()) : null;
+    HistoryApi.Output output = outputPath.isPresent() ? openUnusedOutput(outputPath.get()) : null;
     return loop.runOperation(() -> {
       MilestoneRoutes.requireOnline(device);
       return output == null
@@ -230,6 +239,28 @@ public final class HistoryRoutes {
       throw new IOException("syncing is paused; resume it to read the history or to restore");
     }
     return device.getHistory(folder);
+  }
+
+  /** In a working copy, an output would be a save of a file that is evicted or not selected. */
+  private HistoryApi.Output openUnusedOutput(String text) throws IOException {
+    HistoryApi.Output output = openOutput(text);
+    Path path = Path.of(text);
+    Path realPath = path.resolveSibling("").toRealPath().resolve(path.getFileName());
+    for (Map.Entry<String, Path> root : roots.readRoots().entrySet()) {
+      if (realPath.startsWith(root.getValue())) {
+        String folderPath =
+            PathKeys.normalizePath(
+                root.getValue().relativize(realPath).toString().replace(path.getFileSystem().getSeparator(), "/"));
+        if (PathKeys.findProblem(folderPath).isEmpty() && !loop.runOperation(() -> device.getView(root.getKey()).getVersions(folderPath))
+            .versions()
+            .isEmpty()) {
+          throw new IOException(
+              "output '%s' exists in folder %s, although not on this device, and is not overwritten"
+                  .formatted(text, root.getKey()));
+        }
+      }
+    }
+    return output;
   }
 
   public static HistoryApi.Output openOutput(String text) throws IOException {

@@ -48,7 +48,7 @@ class LocalApiTest {
                     });
     server =
         LocalApiServer.startServer(
-            DeviceRoutes.createRoutes(device, new LoopBridge(loop), _ -> {}));
+            DeviceRoutes.createRoutes(device, new LoopBridge(loop), _ -> {}, Map::of));
     client = new LocalApiClient(server.getEndpoint());
   }
 

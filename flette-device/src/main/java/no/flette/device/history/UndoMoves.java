@@ -272,7 +272,7 @@ final class UndoMoves {
             throw new IOException("it was renamed or deleted during the undo");
           }
           if (!restorations.getEntry(step.path()).view().nodes().stream()
-              .allMatch(node -> sharesSource(node, step))) {
+              .allMatch(node -> tree.findPath(node.getId()) == null || sharesSource(node, step))) {
             throw new IOException(
                 "another file or directory has got this name too, so it is not renamed to '%s'"
                     .formatted(step.targetPath()));

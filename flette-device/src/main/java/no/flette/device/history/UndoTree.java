@@ -1,5 +1,6 @@
 package no.flette.device.history;
 
+import no.flette.device.index.rows.Entry;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import java.util.ArrayList;
@@ -43,7 +44,8 @@ final class UndoTree {
   private final IndexTree tree;
   private final Map<FileId, Location> locations;
   private final Map<FileId, UndoPlan.Move> movesByNode = new LinkedHashMap<>();
-  private final Set<String> createdDirectories = new HashSet<>();
+  private final Set<FileId> rejectedNodes = new HashSet<>();
+ private final Set<String> createdDirectories = new HashSet<>();
   private final Map<String, CompletableFuture<Boolean>> directoriesByPath = new HashMap<>();
 
   UndoTree(FolderContext context, Restorations restorations, UndoPlan plan) {
@@ -106,7 +108,17 @@ final class UndoTree {
   /** Returns the path that shows {@code node}, if any, also after the changes of a dry run. */
   @Nullable String findPath(FileId node) {
     String presentPath = tree.findPath(node);
-    return presentPath == null ? null : restorations.findPlannedPath(presentPath);
+    return presentPath == null || rejectedNodes.contains(node)
+        ? null
+        : restorations.findPlannedPath(presentPath);
+  }
+
+  /** Records a resolution that ends the other files of {@code entry}, also in a dry run. */
+  void addResolution(Entry entry, FileId keptNode) {
+    entry.view().listFiles().stream()
+        .map(NodeView::getId)
+        .filter(node -> !node.equals(keptNode))
+        .forEach(rejectedNodes::add);
   }
 
   /** Returns the name of {@code path} in the directory that the index has for its parent. */

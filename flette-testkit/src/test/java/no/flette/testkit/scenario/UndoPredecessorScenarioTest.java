@@ -154,6 +154,11 @@ class UndoPredecessorScenarioTest extends BaseHistoryScenarioTest {
   }
 
   @Test
+  void dryRunKnowsThatAResolutionEndsTheRenamedFile() throws IOException {
+    undoCommands(null, "pause; write t.dwg t; mv t.dwg u.dwg; beta write u.dwg y; resume");
+  }
+
+  @Test
   void listsADamagedFileThatAColleagueGaveAnotherExtension() throws IOException {
     UndoStatus status =
         undoCommands(null, "write a.dwg x; pause; beta mv a.dwg a.dxf; write a.dwg y; resume");
