@@ -33,6 +33,7 @@ These are open, beside the Open rows of [the items](#items). The fixed ones have
 
 | Harm | Bug | Expected failure |
 |---|---|---|
+| Leak | [`--remove-new` lifts local rights](bugs/remove-new-loses-local-access.md) | `remove_new_loses_local_access.py milestone` |
 | Leak | [A file that is created in a withheld directory and moved out during a stop](bugs/saved-file-leaves-withheld-directory.md) | `WithheldEntryScenarioTest#fileThatIsCreatedAndMovedOut*` |
 | Leak | [A rule with another device's root of another name](bugs/pasted-rules-and-paths.md) | `WithheldEntryScenarioTest#ruleWithTheRootOfAnotherDevice*` |
 | Loss | [A first lock file and the stale save in two stops](bugs/deleted-unread-version.md): the rest of U22 | `DeletedUnreadVersionScenarioTest#staleSaveDuringASecondStop*` |

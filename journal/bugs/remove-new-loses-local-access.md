@@ -8,4 +8,9 @@ In the same way, a device downloads an excluded directory, because its exclusion
 **Cause.** The restore creates a new node at the former path and deletes the renamed one. `FormerAccess` keeps a file's rights only under the path that it was deleted at.
 [The lost pin](remove-new-loses-pin-of-renamed-directory.md) has the same origin.
 
-**Fix.** Open.
+**Fix, for a file that is restored to a time.** Its new node names the renamed one as its source, as after a change of the extension. Each device then copies the local rights.
+
+**Open.** A milestone names no nodes. A directory is created without a source, so it loses its own rights, pin and exclusion. Exchanged files keep the rights of their paths.
+The complete fix is to rename nodes back, as the undo does. That was not attempted.
+
+**Test.** `remove_new_loses_local_access.py`; with `milestone` it is an expected failure.

@@ -5,11 +5,13 @@ Steps: the accountant sets mode 0640 on fees.xlsx and Staff/salaries.xlsx. A col
 directory, and reverts both with `restore --at --remove-new`.
 Expected: both files have 0640 on the accountant's device, as they do after the renames.
 Got: 0644.
+With the argument `milestone`, the restore is of a milestone.
 Control (--control): the colleague reverts the renames with `undo`.
 """
 from harness import *
 
 IS_CONTROL = sys.argv[1:] == ["--control"]
+IS_MILESTONE = sys.argv[1:] == ["milestone"]
 PATHS = ["fees.xlsx", "Staff/salaries.xlsx"]
 
 
@@ -23,11 +25,15 @@ def test_restore_of_renamed_files(cluster, accountant, colleague):
     time.sleep(1)
     time_millis = int(time.time() * 1000)
     time.sleep(1)
+    if IS_MILESTONE:
+        colleague.run_command("milestone", "create", "a", "Issued", "--keep", "1d")
     os.rename(colleague.root / "fees.xlsx", colleague.root / "mistake.xlsx")
     os.rename(colleague.root / "Staff", colleague.root / "Mistake")
     cluster.wait_for_sync()
     if IS_CONTROL:
         colleague.run_command("undo", "a", "--device", colleague.name, "--since", time_millis)
+    elif IS_MILESTONE:
+        colleague.run_command("restore", "a", "--milestone", "Issued", "--remove-new")
     else:
         colleague.run_command("restore", "a", "--at", time_millis, "--remove-new")
     cluster.wait_for_sync()

@@ -73,9 +73,13 @@ public final class Capture {
     buffer.saveDirectory(path, chain.withLink(link), DotSet.EMPTY, null);
   }
 
-  /** Captures the restore of a version of a deleted file. The history links the two nodes. */
-  public void restoreNode(String path, Item item, Dot restoredDot) {
-    addCreation(path, item, PathView.EMPTY, DotSet.of(restoredDot), wallMillis);
+  /**
+   * Captures the restore of a version as a new file. The history links the two nodes.
+   *
+   * @param source the version's file, if that still exists under another name
+   */
+  public void restoreNode(String path, Item item, Dot restoredDot, PathView source) {
+    addCreation(path, item, source, DotSet.of(restoredDot), wallMillis);
   }
 
   private void addCreation(

@@ -37,7 +37,8 @@ public final class DeviceRoutes {
     this.loop = loop;
   }
 
-  public static Map<String, LocalApiServer.Handler> createRoutes(DeviceApi device, LoopBridge loop, MountFlusher mounts, HistoryRoutes.RootReader roots) {
+  public static Map<String, LocalApiServer.Handler> createRoutes(
+      DeviceApi device, LoopBridge loop, MountFlusher mounts, HistoryRoutes.RootReader roots) {
     DeviceRoutes routes = new DeviceRoutes(device, loop, mounts);
     Map<String, LocalApiServer.Handler> handlers =
         new HashMap<>(HistoryRoutes.createRoutes(device, loop, roots));

@@ -1,7 +1,5 @@
 package no.flette.cli.api;
 
-import no.flette.core.PathKeys;
-
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.InvalidPathException;
@@ -15,6 +13,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import no.flette.cli.api.ApiMessages.MassDeleteList;
+import no.flette.core.PathKeys;
 import no.flette.device.DeviceApi;
 import no.flette.device.history.HistoryApi;
 import no.flette.device.history.HistoryApi.RestoreStatus;
@@ -34,15 +33,16 @@ public final class HistoryRoutes {
 
   private final DeviceApi device;
   private final LoopBridge loop;
- private final RootReader roots;
+  private final RootReader roots;
 
   private HistoryRoutes(DeviceApi device, LoopBridge loop, RootReader roots) {
     this.device = device;
     this.loop = loop;
- this.roots = roots;
+    this.roots = roots;
   }
 
-  static Map<String, LocalApiServer.Handler> createRoutes(DeviceApi device, LoopBridge loop, RootReader roots) {
+  static Map<String, LocalApiServer.Handler> createRoutes(
+      DeviceApi device, LoopBridge loop, RootReader roots) {
     HistoryRoutes routes = new HistoryRoutes(device, loop, roots);
     return Map.of(
         "GET history",
@@ -250,10 +250,14 @@ public final class HistoryRoutes {
       if (realPath.startsWith(root.getValue())) {
         String folderPath =
             PathKeys.normalizePath(
-                root.getValue().relativize(realPath).toString().replace(path.getFileSystem().getSeparator(), "/"));
-        if (PathKeys.findProblem(folderPath).isEmpty() && !loop.runOperation(() -> device.getView(root.getKey()).getVersions(folderPath))
-            .versions()
-            .isEmpty()) {
+                root.getValue()
+                    .relativize(realPath)
+                    .toString()
+                    .replace(path.getFileSystem().getSeparator(), "/"));
+        if (PathKeys.findProblem(folderPath).isEmpty()
+            && !loop.runOperation(() -> device.getView(root.getKey()).getVersions(folderPath))
+                .versions()
+                .isEmpty()) {
           throw new IOException(
               "output '%s' exists in folder %s, although not on this device, and is not overwritten"
                   .formatted(text, root.getKey()));

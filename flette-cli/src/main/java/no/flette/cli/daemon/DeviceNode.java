@@ -114,8 +114,10 @@ public record DeviceNode(
     Map<String, LocalApiServer.Handler> routes =
         new HashMap<>(
             DeviceRoutes.createRoutes(
-                device, context.loop(), deadline -> MountTable.flushMounts(home, deadline),
- () -> DeviceSettings.readSettings(home).rootsByFolderName()));
+                device,
+                context.loop(),
+                deadline -> MountTable.flushMounts(home, deadline),
+                () -> DeviceSettings.readSettings(home).rootsByFolderName()));
     routes.putAll(
         PageRoutes.createRoutes(
             device,

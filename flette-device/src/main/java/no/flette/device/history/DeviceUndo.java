@@ -400,7 +400,7 @@ final class DeviceUndo {
                         : failedFuture(createChangedPathError()))
             .thenCompose(_ -> {
               report.countResolution();
- tree.addResolution(entry, kept.node());
+              tree.addResolution(entry, kept.node());
               return markChanged(
                   kept.node(),
                   "saved concurrently by %s, whose version is kept".formatted(kept.getWriter()));

@@ -1,6 +1,5 @@
 package no.flette.device.history;
 
-import no.flette.device.index.rows.Entry;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import java.util.ArrayList;
@@ -26,6 +25,7 @@ import no.flette.core.Permissions;
 import no.flette.core.ServerSet;
 import no.flette.core.Version;
 import no.flette.device.engine.Restorations;
+import no.flette.device.index.rows.Entry;
 import no.flette.device.index.rows.StoredNode;
 import no.flette.device.work.FolderContext;
 import no.flette.grid.history.UndoPlan;
@@ -45,7 +45,7 @@ final class UndoTree {
   private final Map<FileId, Location> locations;
   private final Map<FileId, UndoPlan.Move> movesByNode = new LinkedHashMap<>();
   private final Set<FileId> rejectedNodes = new HashSet<>();
- private final Set<String> createdDirectories = new HashSet<>();
+  private final Set<String> createdDirectories = new HashSet<>();
   private final Map<String, CompletableFuture<Boolean>> directoriesByPath = new HashMap<>();
 
   UndoTree(FolderContext context, Restorations restorations, UndoPlan plan) {

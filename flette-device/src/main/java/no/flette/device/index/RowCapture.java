@@ -27,6 +27,7 @@ import no.flette.core.Version;
 import no.flette.device.index.local.DirectoryInodes;
 import no.flette.device.index.rows.Entry;
 import no.flette.device.index.rows.LocalFile;
+import no.flette.device.index.rows.StoredNode;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -324,6 +325,13 @@ public final class RowCapture {
     return getView(path).selectDirectories();
   }
 
+  /** Returns the projection of {@code node} alone, which is empty if no path shows it. */
+  private PathView getShownView(FileId node) {
+    StoredNode stored = index.findNode(node);
+    NodeView view = stored == null ? null : index.getEntry(stored.path()).view().findNode(node);
+    return view == null ? PathView.EMPTY : new PathView(List.of(view));
+  }
+
   /** Returns the view of the new version. */
   private PathView saveFile(@Nullable LocalFile main, Save save) {
     String path = save.path();
@@ -342,7 +350,7 @@ public final class RowCapture {
     }
     Version restored = main == null || !main.view().isEmpty() ? null : main.version();
     if (restored != null && source == null && !restored.dot().isProvisional()) {
-      capture.restoreNode(path, save.item(), restored.dot());
+      capture.restoreNode(path, save.item(), restored.dot(), getShownView(restored.node()));
     } else if (replaced.isEmpty()) {
       LocalFile origin = source == null && main == null ? index.getEntry(path).local() : source;
       PathView sources = origin == null ? PathView.EMPTY : origin.view();
