@@ -18,4 +18,6 @@ and write to holders that rebalancing has relieved. The holders have prepared th
 
 **Wrong guess.** The log line "rebuilding the index after a restore" in that trace was another device's.
 
-**Test.** `LostCommitScenarioTest#waitAfterALostOutboxNeedsTenServers`. With the fix, the seed passes on its commit; `WireMonitor` counts the answers of that lookup.
+A rebuild that discards the merged state empties the set, because the servers may have lost such a commit since.
+
+**Tests.** `LostCommitScenarioTest#waitAfterALostOutboxNeedsTenServers` and `#waitNeedsNoLostCommit*`. With the fix, the seed passes on its commit; `WireMonitor` counts the answers of that lookup.

@@ -14,6 +14,7 @@ import no.flette.grid.proto.PutCommit;
 import no.flette.grid.proto.Request;
 import no.flette.simulation.SimulatedNetwork;
 import no.flette.simulation.SimulatedNode;
+import no.flette.testkit.simulator.FileBackup;
 import no.flette.testkit.simulator.SimulatedServer;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -186,6 +187,31 @@ class LostCommitScenarioTest extends BaseScenarioTest {
     waitUntil(wait::isDone);
     assertThat(wait).isCompleted();
     assertThat(alpha.getFolderStatus().problems().toString()).doesNotContain("fewer than 10");
+    assertEverywhere(Map.of("old", "old", "new", "new"));
+  }
+
+  @Test
+  void waitNeedsNoLostCommitThatASecondRebuildHasForgotten() throws IOException {
+    beta.getNode().crashNode();
+    gamma.getNode().crashNode();
+    List<SimulatedServer> holders = corruptFirstCommitAfterOneServer();
+    alpha.writeText("new", "new");
+    waitUntil(() -> !holders.isEmpty());
+    runFor(1);
+    alpha.wipeIndexAndJournal();
+    alpha.startProcess();
+    runFor(5);
+    FileBackup files = new FileBackup(alpha.getDisk());
+    alpha.restartProcess();
+    runFor(5);
+    alpha.getNode().crashNode();
+    holders.getFirst().getNode().wipeDisks();
+    alpha.getDisk().replaceRoot();
+    files.restoreFiles(/* keepsTimestamps= */ true);
+    cluster.getWorld().getNetwork().healPartitions();
+
+    cluster.startAll();
+
     assertEverywhere(Map.of("old", "old", "new", "new"));
   }
 

@@ -356,6 +356,7 @@ public final class IndexMetadata {
 
   public void resetRootValues(boolean keepsLog) {
     hasKeptLog = keepsLog;
+    unconfirmedDots = keepsLog ? unconfirmedDots : DotSet.EMPTY;
     isRejected = false;
     forgottenDots = DotSet.EMPTY;
     isReplayUnchecked = false;
