@@ -8,6 +8,8 @@
 
 **Fix.** Such a file is a move if its change time shows that only an ancestor was renamed. The same action deletes the replaced file.
 
+A receiver that still has the replaced file copies the moved one, and gave it the replaced file's local rights. It now also takes those of its old path.
+
 **Rejected.** Moving the directory's node needs the deletes below `Current` first. Their rows would need a temporary path until the scans have found the files that had left,
 and a detour would publish that name.
 

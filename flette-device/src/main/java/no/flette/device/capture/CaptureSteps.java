@@ -361,15 +361,45 @@ public record CaptureSteps(
       recreations.forgetAncestors(task.path);
     }
     Save save = renameCandidates.describeSave(task, draft);
-    action.addSave(save);
-    if (source != null) {
-      action.addSourceDelete(source.path, save);
+    if (source != null && hasMovedWithDirectory(source.path, save)) {
+      action.addDelete(task.path);
+      action.addFileMove(source.path, task.path, draft.diskName());
+    } else {
+      action.addSave(save);
+      if (source != null) {
+        action.addSourceDelete(source.path, save);
+      }
     }
     commitAction(action, task.lane, task.getChange().generation, draft.content(), dependencies);
     if (!action.getSavedDots().isEmpty()) {
       renameCandidates.addCapturedTarget(
           task.path, draft.snapshot().stat(), queue.getNextSequence() - 1);
     }
+  }
+
+  /**
+   * Returns whether {@code save} is the file of {@code sourcePath}, whose directory has replaced
+   * another. Only the rename of an ancestor leaves the change time as it is.
+   */
+  private boolean hasMovedWithDirectory(String sourcePath, Save save) {
+    Entry source = context.index().getEntry(sourcePath);
+    FileStat stat = save.snapshot().stat();
+    return save.isReplacement()
+        && stat.changeNanos() != 0
+        && PathKeys.getName(sourcePath).equals(PathKeys.getName(save.path()))
+        && isSingleFile(source)
+        && isSingleFile(context.index().getEntry(save.path()))
+        && Objects.requireNonNull(source.local()).snapshot().matchesStat(stat)
+        && source.local().snapshot().hasContentOf(save.snapshot());
+  }
+
+  private boolean isSingleFile(Entry entry) {
+    LocalFile row = entry.getMain();
+    return row != null
+        && row.isPublished()
+        && row.snapshot().isFile()
+        && entry.copyPaths().isEmpty()
+        && !RowCapture.isDuplicate(context.index(), entry.path(), row);
   }
 
   /**

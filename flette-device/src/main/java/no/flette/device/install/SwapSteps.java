@@ -252,9 +252,12 @@ public final class SwapSteps {
    * already be replaced by another of its dependents.
    */
   private List<InstallAccess.Predecessor> listNewSources(Intent intent) {
-    return listSourceNodes(intent.next()).stream()
-        .filter(source -> !listSourceNodes(intent.previous()).contains(source))
-        .flatMap(source -> Stream.concat(Stream.of(source), index.listDependents(source).stream()))
+    Stream<FileId> sources =
+        listSourceNodes(intent.next()).stream()
+            .filter(source -> !listSourceNodes(intent.previous()).contains(source))
+            .flatMap(
+                source -> Stream.concat(Stream.of(source), index.listDependents(source).stream()));
+    return Stream.concat(streamArrivingNodes(intent), sources)
         .flatMap(node -> index.listLocalPaths(node).stream())
         .filter(path -> !path.equals(intent.path()))
         .map(path ->
@@ -268,6 +271,15 @@ public final class SwapSteps {
     return ReplacedDirectories.replacesDirectory(intent)
         || (Objects.requireNonNull(intent.previous()).isDirectory()
             && !listSourceNodes(intent.previous()).containsAll(listSourceNodes(intent.next())));
+  }
+
+  /** A file that moves to the name of a deleted one is copied, and is its own source. */
+  private static Stream<FileId> streamArrivingNodes(Intent intent) {
+    LocalFile previous = intent.previous();
+    LocalFile next = intent.next();
+    return previous == null || next == null || !next.snapshot().isFile()
+        ? Stream.empty()
+        : next.listNodes().stream().filter(node -> !previous.listNodes().contains(node));
   }
 
   private static List<FileId> listSourceNodes(@Nullable LocalFile row) {
