@@ -37,6 +37,7 @@ These are open, beside the Open rows of [the items](#items). The fixed ones have
 | Leak | [A file that is created in a withheld directory and moved out during a stop](bugs/saved-file-leaves-withheld-directory.md) | `WithheldEntryScenarioTest#fileThatIsCreatedAndMovedOut*` |
 | Leak | [A rule with another device's root of another name](bugs/pasted-rules-and-paths.md) | `WithheldEntryScenarioTest#ruleWithTheRootOfAnotherDevice*` |
 | Loss | [A first lock file and the stale save in two stops](bugs/deleted-unread-version.md): the rest of U22 | `DeletedUnreadVersionScenarioTest#staleSaveDuringASecondStop*` |
+| Wrong | [Nested renames with a reused name during a stop](bugs/capture-depends-on-its-speed.md) | None: seed 5094 of `StoppedDevicePropertyScenarioTest` fails on ed65a3c9, and depends on timing |
 | Wrong | [A colleague's new file stays in a directory that has replaced another](bugs/replacing-directory-leaves-edits.md) | `ReplacedDirectoryScenarioTest#newFileFollows*` |
 | Wrong | A link to a decomposed name | `link_to_decomposed_name_dangles.py strict` |
 | Wrong | [A copied root keeps a permission that a colleague has removed](bugs/copied-home-misses-colleagues-chmod.md) | `CopiedRootScenarioTest#colleaguesRemovalOf*` |
@@ -46,6 +47,7 @@ These are open, beside the Open rows of [the items](#items). The fixed ones have
 
 Leads, by reading unless a seed is named:
 
+- Seed 4100454 on ed65a3c9: a file is renamed over a main file, whose version a colleague has kept concurrently, and P2 reports that version. The rule allows it; why the oracle does not was not traced.
 - `ForgottenOperations` drops evidence beyond 200,000 paths.
 - A rename that a full queue postpones at a start may hold the first scan, and so all installs.
 - An upgrade from ccf68664 without `state/` gave another tree in 6 of 16 random folders, each case once.
@@ -223,7 +225,7 @@ confirmed cause. Scripts are in `regressions/`.
 | U35 | Wrong | Fourth long run: a file and its directory were renamed, and the directory was deleted. A device that was behind saved the file under its new name. That save appeared on every device under the file's earlier name. | None; one case | Open. Why the save lacked the rename's link is not traced. [Directed scenarios](tree-model.md#attempts-at-the-remaining-returns) did not reproduce it. |
 | U36 | Wrong | Fourth long run: a version arrived just before a power loss. After the restart, a save of the open document replaced it on disk, but was published as a conflict with it. | None; one case | Open, not traced |
 | U40 | Wrong | Seed 29950 on 2d053e98, and 21267 and 70600 on d659c3eb: `mv D F`, a colleague's concurrent `mkdir D/new`, and `rm -r F` on a third device. A surviving edit of `F/new/file` ends in `D/new`, because only the nearest descendant names an implied directory. In 37440 on d659c3eb, an action below that implied directory has saved it under the earlier name before the edit arrives. In 88721, a concurrent SAVE of the directory probably outlives its delete, with the earlier name. | `UndoneDeleteScenarioTest#editBelowAnEarlierSubdirectory*` | [Fixed](bugs/edit-ends-under-former-directory-name.md) for the first sequence. 37440 and 88721 were not replayed. |
-| U41 | Wrong | Seed 32115: a directory is deleted within the clock tick of its install, and a new one gets its inode and birth time. | `UndecidableCaseScenarioTest#newDirectoryWithTheInode*` | Open on file systems with inode generations, such as ext4: the argument is [refuted](undecidable-cases.md#third-review) |
+| U41 | Wrong | Seed 32115: a directory is deleted within the clock tick of its install, and a new one gets its inode and birth time. | `ReplacedDirectoryScenarioTest#directoryThatIsDeletedAtItsArrival*` | Fixed for ticks of up to 10 ms: [record](bugs/directory-reuses-birth-time.md) |
 | U42 | Loss | Seed 300233: a restore destroys the queued save of `mv draft final`, and both files are deleted. | `IgnoredOverwriteScenarioTest#overwrittenFileStaysIfARestore*` | [Fixed](bugs/destroyed-save-deletes-its-sources.md) |
 | U44 | Stall | A save that follows 2 MiB of new files in its directory waits for the whole of an earlier import. | `ImportScenarioTest#smallBurst*` | [Fixed](bugs/small-burst-waits-for-import.md) |
 | U45 | Wrong | Seed 30001 on 2d053e98: a new file whose event is late stays in a renamed directory whose name a colleague has used again. | `RenameIdentityScenarioTest#fileWithALateEvent*` | Fixed: [installs wait for the capture](bugs/install-overtakes-capture.md) |

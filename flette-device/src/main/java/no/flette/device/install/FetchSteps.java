@@ -2,6 +2,7 @@ package no.flette.device.install;
 
 import java.io.IOException;
 import java.nio.file.NoSuchFileException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -28,10 +29,14 @@ import no.flette.grid.Priority;
 import no.flette.platform.Futures;
 import no.flette.platform.Lane;
 import no.flette.platform.Workers;
+import no.flette.platform.fs.FileStat;
 import org.jspecify.annotations.Nullable;
 
 /** Runs {@link Step.Fetch}: stages an operation's content in the private area, and syncs it. */
 public final class FetchSteps {
+  /** That of the timestamps of a kernel with HZ=100. */
+  private static final Duration MAX_CLOCK_TICK = Duration.ofMillis(11);
+
   private record Fetch(PathTask task, FileStager.Result result) {}
 
   private final FolderContext context;
@@ -209,6 +214,18 @@ public final class FetchSteps {
   }
 
   private void finishFetch(PathTask task, FileStager.Result result) {
+    // A directory that is created in the same clock tick can get the inode and the birth time.
+    if (result instanceof FileStager.Staged(_, _, FileStat stat)
+        && stat != null
+        && stat.generation() != 0
+        && context.workingCopy().isRecent(stat, MAX_CLOCK_TICK)) {
+      context.getScheduler().scheduleTask(MAX_CLOCK_TICK, () -> recordFetch(task, result));
+    } else {
+      recordFetch(task, result);
+    }
+  }
+
+  private void recordFetch(PathTask task, FileStager.Result result) {
     boolean hasEnded = !task.install.isDownloading;
     task.install.isDownloading = false;
     switch (result) {

@@ -16,6 +16,7 @@ import no.flette.platform.fs.FileSystem.OpenMode;
 import no.flette.simulation.FileSystemProfile;
 import no.flette.simulation.OperationHook;
 import no.flette.simulation.SimulatedDisk;
+import no.flette.testkit.ExpectedFailure;
 import no.flette.testkit.simulator.FileBackup;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -146,6 +147,95 @@ class ReplacedDirectoryScenarioTest extends BaseHistoryScenarioTest {
 
     resumeDevices();
     assertConflictEverywhere("D/a", "edit", "third", "fourth");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void editFollowsADirectoryThatReplacesOneWithTheSameNames(boolean isStopped) throws IOException {
+    writeFiles(
+        alpha,
+        Map.of("Current/a", "old", "Current/s/b", "old b", "Next/a", "next", "Next/s/b", "next b"));
+    runFor(5);
+    setPaused(alpha, true);
+    alpha.writeText("Next/a", "edit");
+    alpha.writeText("Next/s/b", "edit b");
+    if (isStopped) {
+      beta.getNode().crashNode();
+    }
+    beta.getDisk().deleteRecursively("Current");
+    beta.getDisk().renamePath("Next", "Current");
+
+    resumeDevices();
+    assertEverywhere(Map.of("Current/a", "edit", "Current/s/b", "edit b"));
+    assertThat(gamma.listEntries()).doesNotContainKey("Next");
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "0, 1400",
+    "300, 1400",
+    "100, 9000",
+    "300, 9000",
+    "600, 9000",
+    "900, 700",
+    "900, 9000"
+  })
+  void concurrentChangesFollowAnExchangeOfDirectories(int gapMillis, int crashDelayMillis)
+      throws IOException {
+    writeFiles(alpha, Map.of("A/a", "a", "A/s/x", "ax", "B/a", "b", "B/s/x", "bx", "B/o", "o"));
+    runFor(10);
+    setPaused(alpha, true);
+    alpha.writeText("A/a", "edit a");
+    alpha.writeText("A/new", "new");
+    alpha.writeText("B/s/x", "edit bx");
+    runFor(3);
+    beta.getDisk().renamePath("A", "T");
+    cluster.getWorld().runFor(Duration.ofMillis(gapMillis));
+    beta.getDisk().renamePath("B", "A");
+    cluster.getWorld().runFor(Duration.ofMillis(gapMillis));
+    beta.getDisk().renamePath("T", "B");
+    cluster.getWorld().runFor(Duration.ofMillis(crashDelayMillis));
+    beta.getNode().crashNode();
+
+    resumeDevices();
+    assertEverywhere(
+        Map.of(
+            "A/a", "b", "A/s/x", "edit bx", "A/o", "o", "B/a", "edit a", "B/s/x", "ax", "B/new",
+            "new"));
+  }
+
+  @Test
+  @ExpectedFailure(messagePart = "Next/new")
+  void newFileFollowsADirectoryThatReplacesAnother() throws IOException {
+    writeFiles(alpha, Map.of("Current/a", "old", "Next/a", "next"));
+    runFor(5);
+    beta.getNode().crashNode();
+    alpha.writeText("Next/new", "new");
+    beta.getDisk().deleteRecursively("Current");
+    beta.getDisk().renamePath("Next", "Current");
+
+    resumeDevices();
+    assertEverywhere(Map.of("Current/a", "next", "Current/new", "new"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 3, 6})
+  void directoryThatIsDeletedAtItsArrivalIsNotTakenForTheNextOne(int delayMillis)
+      throws IOException {
+    SimulatedDisk disk = beta.getDisk();
+    disk.setTimestampTick(Duration.ofMillis(10).plusNanos(1));
+    disk.enableInodeReuse();
+    cluster.getWorld().runFor(Duration.ofMillis(delayMillis));
+    alpha.getDisk().createDirectory("D");
+    waitUntil(() -> beta.listEntries().containsKey("D"));
+    cluster.getWorld().runFor(Duration.ofMillis(1));
+    disk.runDurably(() -> disk.deleteRecursively("D"));
+    disk.createDirectory("E");
+    setPaused(alpha, true);
+    alpha.writeText("D/n", "concurrent");
+
+    resumeDevices();
+    assertEverywhere(Map.of("D/n", "concurrent"));
   }
 
   @Test
