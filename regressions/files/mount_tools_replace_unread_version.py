@@ -38,10 +38,10 @@ def test_tools(cluster, laptop, desktop):
                              "open-backup": "cp {source} a.tmp && mv {name} b.tmp && mv a.tmp {name} && rm b.tmp"}
         for name, command in commands_by_name.items():
             subprocess.run(command.format(name=name, source=directory / name, directory=directory), shell=True, cwd=mount, check=True)
+        check_equal("remaining backups", list(mount.glob("*.tmp")), [])
     cluster.wait_for_sync()
     conflict_names = sorted(name for name in names if name.endswith("absent") or name.startswith("open"))
     check_equal("conflicts", desktop.list_conflict_paths(), conflict_names)
-    check_equal("remaining backups", list(laptop.root.glob("*.tmp")), [])
     check_equal("contents", sorted(content.decode() for content in read_tree(desktop.root).values()),
                 sorted([f"saved {name}" for name in names] + [f"{'hidden' if name.startswith('open') else 'old'} {name}" for name in conflict_names]))
 
