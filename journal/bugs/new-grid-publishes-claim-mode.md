@@ -1,13 +1,11 @@
-# The move to a new grid publishes the read-only mode of claimed files
+# The steps for a lost grid published a claim's mode
 
-Found by: an independent tester (a model).
+**Found by.** An independent tester (a model), on real processes.
 
-**Symptom.** A colleague has claimed `plan.dwg` when the grid is lost. After the steps of "Lost grid" in `docs/recovery.md`, the file is read-only on every
-device, also on the claimer's, although the new grid has no claim. 045537e3 has this too.
+**Symptom.** A claimed file was read-only on every device of the new grid.
 
-**Cause.** Only `.flette` records which modes a claim has set (`ProtectedFiles`). `folder leave` resets them, but step 2 moves `.flette` away instead.
-The join then takes mode 0444 for the user's, and the other devices add it to their equal files.
+**Cause.** The steps removed `.flette`, which has the only record that the mode is a claim's.
 
-**Fix.** Open.
+**Fix.** The steps first leave the folder, which needs no server and makes those files writable. The product is unchanged.
 
-**Tests.** `regressions/load/new_grid_publishes_claim_mode.py`
+**Tests.** `load/new_grid_publishes_claim_mode.py`, which follows the new steps.
