@@ -182,6 +182,7 @@ final class MountOperations implements FuseOperations {
         : runAction(
             fusePath,
             path -> {
+              tree.applyPendingDeletes();
               if (tree.isReal(path)) {
                 try (FileChannel directory = FileChannel.open(tree.getRealPath(path))) {
                   directory.force(true);

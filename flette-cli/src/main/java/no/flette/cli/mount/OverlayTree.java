@@ -122,6 +122,10 @@ final class OverlayTree {
     return names;
   }
 
+  void applyPendingDeletes() throws IOException {
+    hiddenFiles.endSystemCall();
+  }
+
   String readLink(String path) throws IOException {
     AbsentEntry entry = isReal(path) ? null : absent.findEntry(path);
     if (entry != null && entry.linkTarget() != null) {
