@@ -39,6 +39,8 @@ These are open, beside the Open rows of [the items](#items). The fixed ones have
 | Loss | [A first lock file and the stale save in two stops](bugs/deleted-unread-version.md): the rest of U22 | `DeletedUnreadVersionScenarioTest#staleSaveDuringASecondStop*` |
 | Wrong | [Nested renames with a reused name during a stop](bugs/capture-depends-on-its-speed.md) | None: seed 5094 of `StoppedDevicePropertyScenarioTest` fails on ed65a3c9, and depends on timing |
 | Wrong | [A colleague's new file stays in a directory that has replaced another](bugs/replacing-directory-leaves-edits.md) | `ReplacedDirectoryScenarioTest#newFileFollows*` |
+| Wrong, caused | A copy of a claimed file that looks like a user's `chmod` stays read-only | `claim_lifts_read_only_of_new_file.py rsync` |
+| Wrong | A restore with `--remove-new` ends a renamed directory's pin; not attempted | `remove_new_loses_pin_of_renamed_directory.py` |
 | Wrong | A link to a decomposed name | `link_to_decomposed_name_dangles.py strict` |
 | Wrong | [A copied root keeps a permission that a colleague has removed](bugs/copied-home-misses-colleagues-chmod.md) | `CopiedRootScenarioTest#colleaguesRemovalOf*` |
 | Wrong | [A copied root gives an uncaptured rename both names](bugs/recoveries-in-sequence.md) | `CopiedRootWithoutIndexScenarioTest#renameThatAnInvalidRule*` |

@@ -5,11 +5,12 @@ Steps: the desktop claims plan.dwg. The laptop's user writes issued.dwg with the
 It also copies plan.dwg with cp, with cp -p, and with cp and a later chmod 444.
 Expected: the files that had a chmod are read-only on every device, and the other copies writable.
 Got: it is writable on every device.
-Control: no claim.
+Control: no claim. With `rsync`, that tool makes the plain copy, which stays read-only.
 """
 from harness import *
 
 IS_CONTROL = sys.argv[1:] == ["control"]
+COPY_TOOL = "rsync" if sys.argv[1:] == ["rsync"] else "cp"
 CAPTURE_DELAY_SECONDS = 5
 
 
@@ -24,7 +25,7 @@ def test_mode(cluster, laptop, desktop):
     (laptop.root / "issued.dwg").chmod(0o444)
     time.sleep(CAPTURE_DELAY_SECONDS)
     cluster.wait_for_sync()
-    subprocess.run("cp plan.dwg copy.dwg; cp -p plan.dwg backup.dwg; cp plan.dwg signed.dwg; sleep 0.02; chmod 444 signed.dwg",
+    subprocess.run(f"{COPY_TOOL} plan.dwg copy.dwg; cp -p plan.dwg backup.dwg; cp plan.dwg signed.dwg; sleep 0.02; chmod 444 signed.dwg",
                    shell=True, cwd=laptop.root, check=True)
     time.sleep(CAPTURE_DELAY_SECONDS)
     cluster.wait_for_sync()
