@@ -11,4 +11,6 @@ An exchange during a stop, followed by a copy, did the same without an upgrade.
 
 **Fix.** A file that has the recorded content of another changed path, while its own recorded content is in another such file, is an edit whatever its time. No content leaves the folder by that.
 
+**Regression.** The first fix counted files that the history matched later. After an exchange with a backup of its former version, that content left the folder. Only files that stay unmatched count now.
+
 **Tests.** `CopiedRootScenarioTest.exchangeThatPrecedesTheCopyIsNoConflict`; `copied_exchange_conflicts_at_upgrade.py`.

@@ -6,7 +6,8 @@
 
 **Cause.** The rename was installed during the rebuild, and the unmatched files kept the old directory. After 1 s its row lost its nodes. That step waits for new entries that have a task, and an unmatched file has none.
 
-**Fix.** No directory loses its nodes while the index is rebuilt.
+**Fix.** No directory loses its nodes while the index is rebuilt, or while a matched edit in it is not captured.
+Without the second condition, the script failed in 2 of 6 runs: the directory lost its nodes during the edit's upload. No simulated timing shows that half.
 
 **Wrong guess.** That the merge overtook the scan. A slow scan did not show it, and a slow search of the history did.
 

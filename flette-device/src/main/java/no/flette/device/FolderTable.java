@@ -11,7 +11,6 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Stream;
 import no.flette.device.filter.SelectionSetting;
 import no.flette.device.history.DeleteLog;
@@ -275,16 +274,11 @@ final class FolderTable {
   }
 
   private FolderIndex openIndex(FolderId id) throws IOException {
-    AtomicBoolean wasDamaged = new AtomicBoolean();
-    FolderIndex index =
-        new FolderIndex(
-            shared.environment().scheduler(),
-            DamagedStores.openIndexStore(
-                stores, Device.getStoreName(id), () -> wasDamaged.set(true)),
-            shared.budgets().cachedEntries(),
-            IndexMigration.createMigration(shared.environment().clock()));
-    index.getMetadata().setDamaged(wasDamaged.get());
-    return index;
+    return new FolderIndex(
+        shared.environment().scheduler(),
+        DamagedStores.openIndexStore(stores, Device.getStoreName(id)),
+        shared.budgets().cachedEntries(),
+        IndexMigration.createMigration(shared.environment().clock()));
   }
 
   private void openFolder(FolderAccess access, PendingFolder pending) throws IOException {

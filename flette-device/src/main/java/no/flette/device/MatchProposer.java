@@ -76,11 +76,7 @@ final class MatchProposer {
             visitIndex(entry -> {
               renames.addEntry(entry);
               rebuild.matcher().addEntry(entry);
-              Step.Match match = rebuild.matcher().findMatch(entry);
-              if (match == null) {
-                edits.addEntry(entry);
-              }
-              proposeMatch(entry.path(), match);
+              proposeMatch(entry.path(), rebuild.matcher().findMatch(entry));
             }))
         .thenCompose(
             _ -> matchAfterMoves(renames.visitInterruptedMoves(engine::captureUnrecordedRename)))
@@ -89,6 +85,7 @@ final class MatchProposer {
             awaitProposals()
                 .thenCompose(_ -> recoverRenames(renames))
                 .thenCompose(_ -> matchMovedCopies(movedCopiesByPath))
+                .thenCompose(_ -> visitIndex(edits::addEntry))
                 .thenCompose(
                     _ -> visitIndex(entry -> decideUnmatchedFile(entry, edits, startMillis))))
         .thenCompose(_ -> awaitProposals())

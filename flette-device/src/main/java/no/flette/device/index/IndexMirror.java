@@ -82,8 +82,8 @@ public final class IndexMirror {
   }
 
   /** Empties the store for a replay. This index then reads no rows and discards its writes. */
-  public IndexReplay startReplay(boolean mayBeReset) {
+  public IndexReplay startReplay() {
     transactions.commitTransaction();
-    return new IndexReplay(store.detachStore(), mayBeReset);
+    return new IndexReplay(store.detachStore());
   }
 }

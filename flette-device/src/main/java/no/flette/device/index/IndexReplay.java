@@ -20,13 +20,10 @@ public final class IndexReplay {
   private static final long REPLACED_STORE_INODE = -1;
 
   private final KeyValueStore store;
-  private final boolean mayBeReset;
   private byte[] metadataRow = new byte[0];
   private long entryCount;
 
-  /** {@code mayBeReset} is false if damage, and so no user, has removed the index. */
-  IndexReplay(KeyValueStore store, boolean mayBeReset) {
-    this.mayBeReset = mayBeReset;
+  IndexReplay(KeyValueStore store) {
     this.store = store;
     clearRows();
   }
@@ -62,7 +59,7 @@ public final class IndexReplay {
             .setIsRejected(metadata.getIsRejected() || isIncomplete)
             .setReplayMillis(wallMillis)
             .setStoreInode(wallMillis == 0 ? REPLACED_STORE_INODE : metadata.getStoreInode())
-            .setIsReplayUnchecked(mayBeReset || metadata.getIsReplayUnchecked())
+            .setIsReplayUnchecked(true)
             .build()
             .toByteArray());
     store.commitWrites();

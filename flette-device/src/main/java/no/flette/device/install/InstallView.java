@@ -158,7 +158,10 @@ public final class InstallView {
     return task.install.hasFailed(Outcome.Kind.NOT_EMPTY)
         && entry.isLocalDirectory()
         && index.findTarget(task.path) != null
-        && !index.getMetadata().isRebuilding();
+        && !index.getMetadata().isRebuilding()
+        && index.listChildren(task.path).stream()
+            .map(Entry::local)
+            .noneMatch(row -> row != null && row.isUnpublished() && !row.hasUnknownBase());
   }
 
   private Move getMove() {

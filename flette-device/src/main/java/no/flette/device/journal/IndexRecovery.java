@@ -39,12 +39,7 @@ public record IndexRecovery(
         .thenCompose(source ->
             source.isEmpty()
                 ? CompletableFuture.completedFuture(null)
-                : replayJournal(
-                    source.get(),
-                    index
-                        .getMirror()
-                        .startReplay(/* mayBeReset= */ !index.getMetadata().wasDamaged()),
-                    onReplaced));
+                : replayJournal(source.get(), index.getMirror().startReplay(), onReplaced));
   }
 
   private Optional<Source> findNewerJournal(RootBinding binding) throws IOException {

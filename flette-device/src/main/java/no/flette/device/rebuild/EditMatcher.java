@@ -58,7 +58,7 @@ public final class EditMatcher {
     this.hasFormerContent = hasFormerContent;
   }
 
-  /** Reports an entry whose file matches no live version. */
+  /** Reports each entry after the search of the history, which may replace a matched file. */
   public void addEntry(Entry entry) {
     LocalFile file = entry.local();
     if (file != null && file.hasUnknownBase() && !file.isDirectory()) {

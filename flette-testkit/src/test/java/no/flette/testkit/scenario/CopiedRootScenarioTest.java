@@ -122,6 +122,17 @@ class CopiedRootScenarioTest extends BaseSpoolScenarioTest {
   }
 
   @Test
+  void exchangeWithAFormerVersionKeepsBothContents() throws IOException {
+    runCommands("write plan.dwg first; write plan.bak first && write plan.dwg second");
+    gamma.getNode().crashNode();
+    restoreRoot(gamma, new FileBackup(gamma.getDisk()));
+    runCommandsWithoutSync("mv plan.dwg t && mv plan.bak plan.dwg && mv t plan.bak");
+    gamma.startProcess();
+    syncAfterDelay();
+    assertThat(alpha.readAllTexts().values()).contains("first", "second");
+  }
+
+  @Test
   void exchangeThatPrecedesTheCopyIsNoConflict() throws IOException {
     writeFiles(alpha, Map.of("east", "first", "west", "second"));
     runFor(SETTLE_SECONDS);

@@ -78,15 +78,15 @@ class EmptiedRootScenarioTest extends BaseSpoolScenarioTest {
   }
 
   @Test
-  void damagedIndexIsNoReset() throws IOException {
-    var _ = writeTree(2);
+  void resetBesideADamagedIndexDeletesNoFile() throws IOException {
+    Map<String, String> files = writeTree(2);
     gamma.getNode().damageStores();
     gamma.getNode().crashNode();
     gamma.getDisk().deleteRecursively("d");
     gamma.getDisk().deleteFile("top");
     gamma.startProcess();
     syncAfterDelay();
-    assertEverywhere(Map.of(".hidden", "hidden"));
+    assertEverywhere(files);
   }
 
   @Test

@@ -52,7 +52,6 @@ public final class IndexMetadata {
   private boolean hasKeptLog;
   private boolean isRejected;
   private boolean isReplayUnchecked;
-  private boolean wasDamaged;
   private @Nullable String replayWarning;
   private boolean hasLaterRecords;
   private long bootMillis;
@@ -204,15 +203,6 @@ public final class IndexMetadata {
 
   public void setReplayWarning(@Nullable String warning) {
     replayWarning = warning;
-  }
-
-  /** Returns whether this run has replaced a damaged store. It is not stored. */
-  public boolean wasDamaged() {
-    return wasDamaged;
-  }
-
-  public void setDamaged(boolean isDamaged) {
-    wasDamaged = isDamaged;
   }
 
   public void finishReplayCheck() {

@@ -18,15 +18,9 @@ public final class DamagedStores {
   private DamagedStores() {}
 
   /** Keeps no row of a damaged index, because the recovery journal has them all. */
-  public static KeyValueStore openIndexStore(
-      KeyValueStore.Factory stores, String name, Runnable onDamage) throws IOException {
-    return openStore(
-        stores,
-        name,
-        () -> {
-          onDamage.run();
-          return List.of();
-        });
+  public static KeyValueStore openIndexStore(KeyValueStore.Factory stores, String name)
+      throws IOException {
+    return openStore(stores, name, List::of);
   }
 
   public static KeyValueStore openStore(KeyValueStore.Factory stores, String name, Salvage salvage)
