@@ -54,7 +54,7 @@ Leads, by reading unless a seed is named:
 - A rename that a full queue postpones at a start may hold the first scan, and so all installs.
 - An upgrade from ccf68664 without `state/` gave another tree in 6 of 16 random folders, each case once.
 - Not reproduced in 5 simulated variants: [a working copy beside a newer index loses its queued renames and deletes](recovery-journal.md).
-- `import_on_slow_downlink.py` failed once on 4cccc367, on a loaded machine: a connection was closed as stalled. All files arrived.
+- `import_on_slow_downlink.py` failed once on 4cccc367, on a loaded machine: a connection was closed as stalled. All files arrived. One further run, at a load average of 300, passed. Its queue dropped 2,219 of 7,314 packets, so a TCP backoff beyond the 10 s is the guess.
 
 ## Items
 
