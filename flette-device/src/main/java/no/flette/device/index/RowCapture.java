@@ -202,7 +202,7 @@ public final class RowCapture {
     }
   }
 
-  /** Like a file, a directory that was renamed over another is made from both. */
+  /** Like a file, a directory is made from the one that it replaces, and from its origin. */
   private List<FileId> takeSources(String path) {
     DirectoryInodes inodes = index.getMoves().inodes();
     List<FileId> origins = inodes.listOrigins(path);
@@ -211,7 +211,7 @@ public final class RowCapture {
         getView(path).listDirectories().stream()
             .filter(node -> !node.hasInstalledRestriction())
             .map(NodeView::getId);
-    return origins.isEmpty() ? origins : Stream.concat(origins.stream(), replaced).toList();
+    return Stream.concat(origins.stream(), replaced).toList();
   }
 
   /** Adds the rename of a file. Its copies keep their names until the installer replaces them. */

@@ -2,6 +2,7 @@ package no.flette.testkit.scenario;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import no.flette.testkit.simulator.SimulatedDevice;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
@@ -236,6 +237,22 @@ class ReplacedDirectoryScenarioTest extends BaseHistoryScenarioTest {
 
     resumeDevices();
     assertEverywhere(Map.of("D/n", "concurrent"));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"D, true", "D/s, true", "D, false"})
+  void recreatedDirectoryInheritsAConcurrentRestriction(String path, boolean hasAllNames) throws IOException {
+    runCommands("write D/a first && write D/s/b second");
+    runCommandsWithoutSync("pause; restrict " + path);
+    runCommandsWithoutSync("beta rm D && beta write D/s/b fourth" + (hasAllNames ? " && beta write D/a third" : ""));
+    runCommands("resume");
+
+    syncAfterDelay();
+    for (SimulatedDevice device : cluster.getDevices()) {
+      assertThat(device.getDisk().statPath(path).permissions().isOwnerOnly())
+          .as("owner-only flag of %s on %s", path, device)
+          .isTrue();
+    }
   }
 
   @Test
