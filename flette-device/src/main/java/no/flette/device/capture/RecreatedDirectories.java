@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import no.flette.core.FileId;
 import no.flette.core.Hash;
@@ -192,7 +193,9 @@ public record RecreatedDirectories(FolderContext context, PathTable table) {
   private boolean hasLostFile(String directory) {
     return hasLostSampledFile(directory)
         || (isInconclusive(directory)
-            && table.listTreeTasks(directory).stream().anyMatch(task -> isLostVersion(task.path)));
+            && table.listTreeTasks(directory).stream()
+                .map(task -> task.path)
+                .anyMatch(getLossTest(directory)));
   }
 
   /** Returns the replaced directories above {@code path}, innermost first. */
@@ -248,7 +251,15 @@ public record RecreatedDirectories(FolderContext context, PathTable table) {
   }
 
   private boolean hasLostSampledFile(String directory) {
-    return getFormerFiles().getSample(directory).keySet().stream().anyMatch(this::isLostVersion);
+    return getFormerFiles().getSample(directory).keySet().stream().anyMatch(getLossTest(directory));
+  }
+
+  /** A saved bundle with a conflict stays a save, because a delete there would be a choice. */
+  private Predicate<String> getLossTest(String directory) {
+    return getFormerFiles().getSample(directory).keySet().stream()
+            .allMatch(path -> context.index().getEntry(path).copyPaths().isEmpty())
+        ? this::isLostVersion
+        : this::isLostFile;
   }
 
   /** Returns whether the former file at {@code path} is absent, or differs from the scanned one. */

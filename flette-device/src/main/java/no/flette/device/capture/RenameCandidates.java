@@ -364,6 +364,8 @@ public final class RenameCandidates {
     return !ownerPath.equals(path)
         && (!mayBeSave(ownerPath, source.file(), path, deviceName)
             || (!path.equals(PathFilter.IGNORE_FILE_PATH)
+                // A delete in a conflict would be a choice, which revives other versions.
+                && index.getEntry(path).copyPaths().isEmpty()
                 && hasSettledBefore(source.file(), draft)))
         && Collections.disjoint(source.file().listNodes(), row.listNodes());
   }

@@ -10,6 +10,7 @@ import no.flette.simulation.FileSystemProfile;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** {@code alpha} renames a file over one that {@code beta} changes concurrently. */
 class OverwritingRenameScenarioTest extends BaseSpoolScenarioTest {
@@ -195,6 +196,27 @@ class OverwritingRenameScenarioTest extends BaseSpoolScenarioTest {
     reconnectDevices(schedule);
 
     assertConflictEverywhere("x", "other file", "edit");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void slowSaveOfAConflictIsNoChoice(boolean isBundle) throws IOException {
+    createConflict("D/plan.txt");
+    runFor(SETTLE_SECONDS);
+    setPaused(alpha, true);
+    alpha.getDisk().deleteFile("D/plan.txt");
+    if (isBundle) {
+      String copyPath = findPath(beta, "from alpha");
+      beta.getDisk().deleteRecursively("D");
+      beta.writeText(copyPath, "from alpha");
+      beta.writeText("D/plan.txt", "second save");
+    } else {
+      beta.writeText("D/plan.new", "second save");
+      runFor(3);
+      beta.getDisk().renameReplacing("D/plan.new", "D/plan.txt");
+    }
+
+    assertAfterReconnect(Schedule.ALPHA_OFFLINE, Map.of("D/plan.txt", "second save"));
   }
 
   @Test

@@ -2,7 +2,6 @@ package no.flette.testkit.scenario;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import no.flette.testkit.simulator.SimulatedDevice;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
@@ -19,6 +18,7 @@ import no.flette.simulation.OperationHook;
 import no.flette.simulation.SimulatedDisk;
 import no.flette.testkit.ExpectedFailure;
 import no.flette.testkit.simulator.FileBackup;
+import no.flette.testkit.simulator.SimulatedDevice;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -241,10 +241,12 @@ class ReplacedDirectoryScenarioTest extends BaseHistoryScenarioTest {
 
   @ParameterizedTest
   @CsvSource({"D, true", "D/s, true", "D, false"})
-  void recreatedDirectoryInheritsAConcurrentRestriction(String path, boolean hasAllNames) throws IOException {
+  void recreatedDirectoryInheritsAConcurrentRestriction(String path, boolean hasAllNames)
+      throws IOException {
     runCommands("write D/a first && write D/s/b second");
     runCommandsWithoutSync("pause; restrict " + path);
-    runCommandsWithoutSync("beta rm D && beta write D/s/b fourth" + (hasAllNames ? " && beta write D/a third" : ""));
+    runCommandsWithoutSync(
+        "beta rm D && beta write D/s/b fourth" + (hasAllNames ? " && beta write D/a third" : ""));
     runCommands("resume");
 
     syncAfterDelay();
