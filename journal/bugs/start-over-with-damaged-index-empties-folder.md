@@ -1,0 +1,11 @@
+# Starting over with a damaged index empties the folder on every device
+
+**Found by.** An independent tester (a model), on real processes.
+
+**Symptom.** With the daemon stopped, `rm state/*.db; rm -r Projects/*` deletes all files everywhere. So does a disk fault that damages the index and loses the directories. 0b4be7ca downloads them again.
+
+**Cause.** Since c82284c9, `IndexRecovery` skips `EmptiedRootCheck` after a `StoreDamagedException`. A partly removed store raises that too, and damage is itself a reason to start over.
+
+**Fix.** Open.
+
+**Test.** `start_over_with_damaged_index_empties_folder.py`.
