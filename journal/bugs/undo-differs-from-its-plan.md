@@ -22,7 +22,8 @@ And a rename was skipped because of a new directory that a later rename emptied;
 `RestoreModelTest` requires equal counts of every outcome, where it had compared only whether anything was skipped.
 
 That test also found that a deleted file was listed as `kept`, and not restored, if a directory had its name (`#restoresAFileThatWasInConflictWithADirectory`). It now returns as a copy.
-And the dry run still renamed a file that its own resolution had ended (`#dryRunKnowsThatAResolution*`).
+And the dry run still renamed a file that its own resolution had ended (`#dryRunKnowsThatAResolution*`), and left its conflict copies behind (`#dryRunKnowsThatConflictCopies*`).
+A restored file took the name of a directory that had to return too; it now becomes a copy (`#restoresAFileBeside*`).
 
 **Rejected on paper.** Refusing whenever the device has made any further change: a device that is still writing could never be undone from the page.
 

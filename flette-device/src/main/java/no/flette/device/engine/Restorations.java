@@ -264,6 +264,8 @@ public final class Restorations {
           if (!isDryRun) {
             return commands.renamePath(path, targetPath, lane).thenApply(_ -> true);
           }
+          // The conflict copies follow their file.
+          entry.copyPaths().forEach(copy -> planned.removeEntry(copy, index.getDiskPath(copy)));
           planned.renameEntry(entry.path(), index.getDiskPath(entry.path()), path, targetPath);
           return CompletableFuture.completedFuture(true);
         });

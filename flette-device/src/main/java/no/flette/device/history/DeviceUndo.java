@@ -12,6 +12,7 @@ import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
@@ -83,7 +84,7 @@ final class DeviceUndo {
   private final Map<String, CompletableFuture<Boolean>> copyWritesByPath = new HashMap<>();
   private final List<Edit> overwrites = new ArrayList<>();
   private final Set<FileId> newDirectories = new LinkedHashSet<>();
-  private final Map<String, List<Restoration>> restorationsByPath = new TreeMap<>();
+  private final NavigableMap<String, List<Restoration>> restorationsByPath = new TreeMap<>();
   private final Map<FileId, String> reasonsByChangedNode = new LinkedHashMap<>();
   private final Set<FileId> newNodes = new HashSet<>();
   private final Set<FileId> removedNodes = new HashSet<>();
@@ -604,7 +605,8 @@ final class DeviceUndo {
                 .sorted(Comparator.comparing(Version::dot))
                 .toList(),
             context.deviceName(),
-            false);
+            !entry.hasLiveFile()
+                && !restorationsByPath.subMap(entry.path() + "/", entry.path() + "0").isEmpty());
     for (RestorePlanner.Step step : RestorePlanner.planSteps(former, entry, Set.of())) {
       if (others.stream().noneMatch(step.version()::hasContentOf)) {
         isChanged =

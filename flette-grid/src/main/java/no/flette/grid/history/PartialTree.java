@@ -3,8 +3,10 @@ package no.flette.grid.history;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.BinaryOperator;
 import java.util.function.Predicate;
 import no.flette.core.Chain;
@@ -47,12 +49,24 @@ final class PartialTree {
   TreeProjection projectNodes(List<NodeState> nodes, Predicate<FileId> isRead) {
     List<NodeState> allNodes = new ArrayList<>(nodes);
     Change save = new Change.Save(new Item.Directory(), 0);
+    Set<FileId> ancestors = new HashSet<>();
+    nodes.forEach(
+        node -> node.records().forEach(record -> collectAncestors(record.chain(), ancestors)));
     chainsByAncestor.forEach((id, chain) -> {
-      if (!isRead.test(id)) {
+      if (!isRead.test(id) && ancestors.contains(id)) {
         LiveRecord record = new LiveRecord(Dot.ofSequence(0), "", 0, ServerSet.EMPTY, chain, save);
         allNodes.add(new NodeState(id, List.of(record), DotSet.EMPTY));
       }
     });
     return new TreeProjection(allNodes);
+  }
+
+  /** A directory that only replaced records name may be deleted, and must not restrict its path. */
+  private void collectAncestors(Chain chain, Set<FileId> ancestors) {
+    for (Chain ancestor = chain.parent(); ancestor != null; ancestor = ancestor.parent()) {
+      if (ancestors.add(ancestor.getNode())) {
+        collectAncestors(chainsByAncestor.getOrDefault(ancestor.getNode(), ancestor), ancestors);
+      }
+    }
   }
 }

@@ -31,6 +31,7 @@ import no.flette.testkit.simulator.SimulatedDevice;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * Restores a recorded tree after random work that reuses few names, also offline. The seeds are
@@ -128,6 +129,8 @@ class RestoreModelTest extends BaseMilestoneScenarioTest {
 
   @ParameterizedTest
   @MethodSource("no.flette.testkit.scenario.UndoModelTest#listSeeds")
+  @ValueSource(
+      longs = 2105) // A deleted owner-only directory is on another page than its successor.
   void outputsOfTheGridAndOfABackupEqualTheRecordedTree(long seed) throws IOException {
     writeFirstTree(seed);
     runActions(8, true);
@@ -236,7 +239,9 @@ class RestoreModelTest extends BaseMilestoneScenarioTest {
     assertThat(beta.readAllTexts().values()).as("%s", description).containsAll(survivors);
     assertThat(preview.counts()).as("%s", description).isEqualTo(status.counts());
     if (!hasColleague) {
-      assertThat(status.counts().skipped() > 0 || beta.readAllTexts().equals(recorded))
+      assertThat(
+              status.counts().skipped() > 0
+                  || describeTexts(beta.readAllTexts()).equals(describeTexts(recorded)))
           .as("%s in %s", description, beta.readAllTexts())
           .isTrue();
     }
@@ -259,6 +264,13 @@ class RestoreModelTest extends BaseMilestoneScenarioTest {
         .filter(
             entry -> CopyNames.removeMarker(entry.getKey()).equals(CopyNames.removeMarker(path)))
         .map(Map.Entry::getValue)
+        .sorted()
+        .toList();
+  }
+
+  private static List<String> describeTexts(Map<String, String> texts) {
+    return texts.entrySet().stream()
+        .map(entry -> CopyNames.removeMarker(entry.getKey()) + " " + entry.getValue())
         .sorted()
         .toList();
   }

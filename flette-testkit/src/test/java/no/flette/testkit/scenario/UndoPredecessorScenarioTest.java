@@ -159,6 +159,22 @@ class UndoPredecessorScenarioTest extends BaseHistoryScenarioTest {
   }
 
   @Test
+  void dryRunKnowsThatConflictCopiesLeaveANewDirectory() throws IOException {
+    undoCommands(
+        "pause; write a.dwg x; beta write a.dwg y; resume", "write N/n.dwg n; mv a.dwg N/a.dwg");
+  }
+
+  @Test
+  void restoresAFileBesideARestoredDirectoryOfItsName() throws IOException {
+    UndoStatus status =
+        undoCommands(null, "rm D/d.dwg; write D/d.dwg/n n; beta write D/d.dwg/y y; rm D");
+
+    assertThat(status.counts().skipped()).isZero();
+    cluster.awaitSynced();
+    assertThat(beta.readAllTexts().values()).containsExactlyInAnyOrder("a", "d", "y");
+  }
+
+  @Test
   void listsADamagedFileThatAColleagueGaveAnotherExtension() throws IOException {
     UndoStatus status =
         undoCommands(null, "write a.dwg x; pause; beta mv a.dwg a.dxf; write a.dwg y; resume");

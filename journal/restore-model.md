@@ -1,0 +1,26 @@
+# The model of undo and restore
+
+## Problem
+
+Testers found dozens of wrong undos and restores on 045537e3, most in combinations that no scenario had. A rule needs a check on histories that nobody has chosen.
+
+## The tests
+
+| Test | Work before the command | Requires |
+|---|---|---|
+| `UndoModelTest` | Two writers: edits, imports of up to 300 files, renames, `chmod`, offline conflicts | The tree and permissions of a model. A colleague edits, creates and renames during half of the undos. |
+| `RestoreModelTest`, restore | Few names that are reused: exchanges, files against directories, offline races | `--remove-new` to a time or milestone gives the recorded tree, or names each difference. A colleague saves during half of the runs. |
+| The same, outputs | The same | The outputs of the grid and of a backup, to a time and from a milestone, equal the recorded tree. |
+| The same, undo | The same | No text of others is lost. Without a skip, a single writer is reverted. |
+
+The dry run's counts equal the run's unless a colleague works meanwhile. Two thirds of `RestoreModelTest`'s seeds read the history in pages of 1 to 4 paths.
+Not covered: renames and deletes during a restore, milestones that are created in several pages, files on demand, and faults.
+
+## Runs
+
+| Commit | Seeds | Failed tests | Findings |
+|---|---|---|---|
+| 045537e3, with its own page size | 1 to 8 | 6 of 32 | All in `UndoModelTest`. |
+| 57d4a789 and 26803b6c, and their drafts | 1 to 299 | | A [temporary copy's name](bugs/interrupted-restore-loses-moved-file.md), [two lost restrictions](bugs/milestone-loses-inherited-owner-only.md), a [file beside a directory](bugs/undo-differs-from-its-plan.md), and four errors of the new checks. |
+| 7212d458 | 1,001 to 1,200 | 1 of 800 | The dry run renamed a file that its resolution had ended. |
+| 8ea4fd94 | 2,001 to 2,200 | 4 of 800 | The dry run left a conflict copy in a new directory. An undo restored a file where a restored directory was needed. A deleted directory on another page made its successor owner-only. One check compared the names of a conflict across devices. |
