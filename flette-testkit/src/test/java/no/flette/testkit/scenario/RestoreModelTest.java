@@ -287,9 +287,10 @@ class RestoreModelTest extends BaseMilestoneScenarioTest {
       String concurrentCommand = isOffline ? drawCommand(beta, "other") : "";
       if (!command.isEmpty() && !concurrentCommand.isEmpty()) {
         commands.add("pause; %s; %s; resume".formatted(command, concurrentCommand));
-        Set<String> texts = new TreeSet<>(beta.readAllTexts().values());
+        List<String> texts = new ArrayList<>(beta.readAllTexts().values());
         runCommandsWithoutSync("pause; %s; %s".formatted(command, concurrentCommand));
-        texts.removeAll(beta.readAllTexts().values());
+        // Racing renames that change the extension leave a text in two files.
+        beta.readAllTexts().values().forEach(texts::remove);
         concurrentlyRemovedTexts.addAll(texts);
         runCommands("resume");
       } else if (!command.isEmpty()) {
