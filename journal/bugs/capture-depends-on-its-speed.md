@@ -1,6 +1,6 @@
 # A slow capture gave another tree than a fast one
 
-**Found by.** `StoppedDevicePropertyScenarioTest`, whose new property freezes a daemon during its user's actions and then slows its workers: 9 of 150 seeds failed.
+**Found by.** `StoppedDevicePropertyScenarioTest`, whose new property freezes a daemon during its user's actions and then slows its workers: 9 of 150 seeds failed, and 9 of the 40 in CI do on 045537e3.
 The first row is from one loaded run of `large_move_publishes_deletes.py`, and the last two from a sweep of crashes after a report by an independent tester (a model).
 
 | Symptom | Cause | Fix | Test |

@@ -18,7 +18,7 @@ The user's files arrived at the new names, and the renamed versions left every w
 **Failed attempt.** Comparing only sizes and times made `cp -r` of the same bytes a re-creation, which conflicted with a colleague's edit (`TimestampScenarioTest#copyWithTheSameBytes*`).
 
 **Regressions,** found by an independent tester (a model). A re-created directory lost a colleague's concurrent `chmod 700`; it now names the replaced one as a source.
-The delete of a conflict's main file is a choice, so replaced and deleted versions returned (`slow_save_revives_conflict_versions.py`); the first two rules now omit a file in conflict, and a directory with one among its 32 sampled files.
+The delete of a conflict's main file is a choice, so replaced and deleted versions returned (`slow_save_revives_conflict_versions.py`); the first two rules now omit a file in conflict, and a directory with one. The first repair saw only the 32 sampled files.
 
 **Open.** The files that a bundle's save copies unchanged are new nodes too, so a colleague's concurrent delete, rename or other `chmod` of them is undone (`bundle_save_undoes_concurrent_changes.py`).
 Counting equal bytes as a sign of a save would fix that, and restore the loss for every directory that is copied from its template again.

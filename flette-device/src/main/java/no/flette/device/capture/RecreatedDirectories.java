@@ -256,8 +256,10 @@ public record RecreatedDirectories(FolderContext context, PathTable table) {
 
   /** A saved bundle with a conflict stays a save, because a delete there would be a choice. */
   private Predicate<String> getLossTest(String directory) {
-    return getFormerFiles().getSample(directory).keySet().stream()
-            .allMatch(path -> context.index().getEntry(path).copyPaths().isEmpty())
+    return context.index().listConflictPaths(directory + "/", 1).stream()
+                .noneMatch(path -> PathKeys.isWithin(path, directory))
+            && getFormerFiles().getSample(directory).keySet().stream()
+                .allMatch(path -> context.index().getEntry(path).copyPaths().isEmpty())
         ? this::isLostVersion
         : this::isLostFile;
   }

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Map;
+import java.util.TreeMap;
 import no.flette.device.history.HistoryApi;
 import no.flette.simulation.FileSystemProfile;
 import org.junit.jupiter.api.Test;
@@ -217,6 +218,28 @@ class OverwritingRenameScenarioTest extends BaseSpoolScenarioTest {
     }
 
     assertAfterReconnect(Schedule.ALPHA_OFFLINE, Map.of("D/plan.txt", "second save"));
+  }
+
+  @Test
+  void saveOfALargeBundleWithAConflictIsNoChoice() throws IOException {
+    createConflict("D/plan.txt");
+    Map<String, String> files = new TreeMap<>();
+    for (int index = 0; index < 40; index++) {
+      files.put("D/" + index, "first");
+    }
+    writeFiles(alpha, files);
+    runFor(SETTLE_SECONDS);
+    setPaused(alpha, true);
+    alpha.getDisk().deleteFile("D/plan.txt");
+    String copyPath = findPath(beta, "from alpha");
+    beta.getDisk().deleteRecursively("D");
+    beta.writeText(copyPath, "from alpha");
+    files.put("D/plan.txt", "second save");
+    for (Map.Entry<String, String> file : files.entrySet()) {
+      beta.writeText(file.getKey(), file.getValue());
+    }
+
+    assertAfterReconnect(Schedule.ALPHA_OFFLINE, files);
   }
 
   @Test
