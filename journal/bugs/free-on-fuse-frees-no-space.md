@@ -1,0 +1,9 @@
+# On FUSE, `flette free` reports space that it does not free
+
+**Found by.** An independent tester (a model), with `free_on_fuse_frees_no_space.py`. 0b4be7ca also fails within the script's 65 s.
+
+**Symptom.** On bindfs, the command prints "freed 1 files, 60.0 MiB", but the file stays in `.flette/files/`. Each further pin and free adds a copy. With 20 MiB of them on a large disk, `status` named none.
+
+**Cause.** An evicted file is retained like a replaced one. Since 77124081 no retained file is ever deleted on such a drive, so by reading the cache size limits nothing there either.
+
+**Fix.** Open.
