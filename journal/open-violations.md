@@ -47,6 +47,8 @@ These are open, beside the Open rows of [the items](#items). The fixed ones have
 | Wrong | [A copied root gives an uncaptured rename both names](bugs/recoveries-in-sequence.md) | `CopiedRootWithoutIndexScenarioTest#renameThatAnInvalidRule*` |
 | Hang | [Collection waits for a writer](bugs/collection-waits-for-writer.md) | `collection_waits_for_writer.py` |
 | Hang | [A milestone with lost pages stops the collection](bugs/lost-milestone-pages-stop-collection.md) | `MilestoneScenarioTest#lostPagesStop*` |
+| Wrong | The plan with users and damage, on 0b4be7ca: a directory was deleted while its rename was still being published, and one of its files returned (P4) | None |
+| Wrong | The plan with rebalancing, on 0b4be7ca: a renamed file was deleted, and a version that was saved after the rename was restored under the first name | None |
 
 Leads, by reading unless a seed is named:
 
@@ -281,12 +283,29 @@ Any change of a device's I/O changes which seeds fail, so replay a seed on its o
 | 286e7264 | 2,710,001 to 2,730,000 | 11 | 5 |
 | 9c1c8a67 | 2,730,001 to 2,736,000 | 12 | 11 |
 | 22288dac | 2,740,001 to 2,750,000 | 12 | 6 |
+| 0b4be7ca | 3,100,001 to 3,120,000 | 20 | 8 |
 
-Of the seeds of 286e7264, 2725754 was [the oracle's](bugs/oracle-misses-edit-under-earlier-name.md). These are not traced, and at least the last nine fail on 045537e3 too: 2710889, 2711753, 2712454, 2713299 (P3), 2721061, 2721740, 2725333, 2726047, 2726782 and 2729692.
-Of those of 9c1c8a67, 2731056 and [2731084](bugs/wait-accepts-forgotten-commit.md) are fixed, and three are an emptied root.
-2730169, 2730900, 2731079, 2732806, 2732868, 2733645 and 2734382 are not traced. **That rate is higher than before the fixes of stopped daemons and recovery.**
-Of those of 22288dac, 2743320 (P6) loses a file that was renamed under invalid rules, against a delete, across a restore with a lost index; it is not traced further. In 2741226, the simulator's reader
-fails on an unreadable displaced file; 2749405 and 2749729 have the same message. 2740048, 2741824, 2742188, 2745842, 2747468 (P5), 2747620, 2747685 and 2749502 are not traced.
+0b4be7ca has the product code of 22288dac. The seeds of both were replayed on it:
+
+| Seeds | Finding | State |
+|---|---|---|
+| 3105035, 3111254 (P1) | A wait missed files that were released while it ran. | Fixed, as is [2731084 of 9c1c8a67](bugs/wait-accepts-forgotten-commit.md) |
+| 2743320 (P6) | [Queued rules waited for their own download.](bugs/queued-rules-wait-for-their-download.md) | Fixed |
+| 3108508 | [A postponed rename was never examined.](bugs/postponed-rename-is-never-examined.md) | Fixed |
+| 2741226, 2749405, 2749729, 2747468, 3105839, 3106774, 3110148 | [Two faults outlasted their end.](bugs/simulator-faults-outlast-their-end.md) | Fixed in the simulator |
+| 2742188, 2745842, 2749502, 3108303, 3110689, 3110814, 3112717 (P2) | The user deletes most of a small folder, and the index is lost or damaged. The files [are downloaded again](bugs/start-over-empties-folder.md). | Open. The oracle has no exemption. |
+| 2740048, 2747620, 3103052, 3107428 | A delete precedes its new name, because no inode relates them: the file was saved just before its rename, or was restored. | Open |
+| 3103481 | Under invalid rules, a move into the successor of a renamed directory is published as a new file. | Open |
+| 2741824, 3107056, 3112143 | A rename is published as a new file: in a rebuild, across a power loss, or amid two renames of its directory. | Open; the causes are not traced |
+| 3103283 | A published save that stayed in `.flette` as a displaced file is published again after a lost index. Its segment was probably collected. | Open |
+| 3101554 (P2) | Two users each rename a file over another version of one conflict, one of them through a second name. Probably the oracle, which accepts this outcome of a single rename. | Open |
+| 2747685, 3104998 (P2) | A version returns under the old name of a directory that was renamed, and concurrently renamed or deleted. | Open; the causes are not traced |
+| 3118651 | A new directory that took over a colleague's is published as deleted and created again. | Open |
+| 3112224 | A released file of a cloned device is published without a user's action. | Open, not traced |
+
+These fail again on their own commits, and are not traced: 832344, 833166, 836301, 836821, 837378, 837915 and 838719 of 045537e3; 2710889, 2711753, 2712454, 2713299 (P3), 2721061, 2721740, 2725333, 2726047,
+2726782 and 2729692 of 286e7264, whose 2725754 was [the oracle's](bugs/oracle-misses-edit-under-earlier-name.md).
+Of those of 9c1c8a67, 2731056 is fixed, three are an emptied root, and 2730169, 2730900, 2731079, 2732806, 2732868, 2733645 and 2734382 are not traced.
 Seeds 94092 and 96451 of d659c3eb have [a fix and a scenario](bugs/stray-delayed-copy.md), but were not replayed.
 
 The later rows of seeds 1 to 20,000 follow fixes of those very seeds, so they understate the rate. On unused seeds it is about 1 in 1,000, and nearly every failure has its own cause.
