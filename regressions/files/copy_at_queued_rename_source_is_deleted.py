@@ -2,7 +2,7 @@
 
 Promise: BR6, BR9, CO4, WC37.
 
-Argument: optionally `--control`, which omits the move to another disk.
+Arguments: optionally `keep_times`, which uses `cp -a` for `Draft` too; optionally `--control`, which omits the move to another disk.
 
 Steps: on a paused device, `Draft` is renamed to `Issued`. With the daemon stopped, the user copies the working copy to another
 disk with `cp -a`, and runs `cp -r Issued Draft` to continue there. The daemon starts.
@@ -24,7 +24,7 @@ def copy_to_rename_source(cluster, laptop, desktop):
     if not is_control:
         original = laptop.root.rename(cluster.temporary_directory / "original")
         subprocess.run(["cp", "-a", original, laptop.root], check=True)
-    subprocess.run(["cp", "-r", "Issued", "Draft"], cwd=laptop.root, check=True)
+    subprocess.run(["cp", "-a" if "keep_times" in sys.argv[1:] else "-r", "Issued", "Draft"], cwd=laptop.root, check=True)
     cluster.start_nodes()
     laptop.run_command("resume")
     cluster.wait_for_sync()
