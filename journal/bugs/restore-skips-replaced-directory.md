@@ -1,0 +1,11 @@
+# A restore skips the files of a replaced directory
+
+**Found by.** An independent tester (a model), on real processes. 0b4be7ca restores both directories.
+
+**Symptom.** After `rm -r Current; mv Next Current`, `restore --at` exited with 1 and restored no file whose name both directories had. With `--remove-new` it restores all.
+
+**Cause.** By reading: since 53778111 such a file is a move and a delete. A restore leaves a moved file under its present name, and skips the deleted one whose name it has.
+
+**Fix.** Open.
+
+**Test.** `restore_skips_replaced_directory.py`.
