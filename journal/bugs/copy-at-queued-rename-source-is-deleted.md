@@ -6,6 +6,6 @@
 
 **Cause.** From reading the code: the rebuild matches the new file with the version that the queued rename has moved. `wasVacated` protects only the path of a queued delete.
 
-**Fix.** Open.
+**Fix.** That of [saves that repeat a former content](save-after-copy-matches-old-version.md). A copy with the old times, as by `cp -a`, still matches the moved version.
 
 **Test.** `copy_at_queued_rename_source_is_deleted.py`.

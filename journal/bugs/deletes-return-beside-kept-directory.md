@@ -6,6 +6,6 @@
 
 **Cause.** Since c71fcee4, `EmptiedRootCheck` counts top-level names whatever the survivors hold or show. `mayBeReset` is also true for an outdated index, although the manual says "missing".
 
-**Fix.** Open.
+**Fix.** While some top-level entry remains, a renamed file or an older index shows that no reset took place. `EmptiedRootScenarioTest.deletesBeside*` has both.
 
 **Test.** `deletes_return_beside_kept_directory.py`.

@@ -6,6 +6,6 @@
 
 **Cause.** From reading the code: since 0c5ecc90, `EditMatcher` decides for each side alone. `plan.bak` counts as exchanged and replaces its base. `plan.dwg` has a former content, so it counts as outdated and is overwritten.
 
-**Fix.** Open.
+**Fix.** Only files that the history does not match count as exchanged: `CopiedRootScenarioTest.exchangeWithAFormerVersion*`.
 
 **Test.** `exchange_after_copy_loses_version.py`.

@@ -14,7 +14,7 @@ status. `folder.a = '/data/x'` became a directory below the home. A no-break spa
 | Invisible characters and unusual spaces in a rule or selection | Removed or folded, in the paths too | Persian names and emoji contain them, so removing them from the rule alone would break rules that work. |
 | `(?d)`, `(?i)` | Removed | Neither changes what matches here. |
 | `- x`, `+ x`, `glob:x`, `#include FILE`, a byte-order mark inside a line | Refused | rsync's first match wins, and git's last. |
-| A rule below the root's absolute path, below another directory with the root's name, or like `/home/NAME/...` | Refused | The file is synced and roots differ, so shortening it on one device would leave the others publishing. |
+| A rule below the root's absolute path, below a directory with the root's name in `/data` or a similar one, or like `/home/NAME/...` | Refused | The file is synced and roots differ, so shortening it on one device would leave the others publishing. |
 | A root in quotes, or starting with `$HOME` | Resolved, unless a working copy is at the literal path | Earlier releases may have created one there. |
 | A folder's name that only looks like a shared one | The error shows the character | Two existing folders can differ in just that way. |
 

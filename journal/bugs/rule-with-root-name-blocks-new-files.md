@@ -6,6 +6,6 @@
 
 **Cause.** Since 37725e07, `IgnoreSyntax.isBelowRoot` refuses each anchored rule with an inner component that equals the name of the root.
 
-**Fix.** Open.
+**Fix.** Such a rule is refused only below `/data`, `/export`, `/opt`, `/root`, `/tmp`, `/usr` or `/var`. `PathFilterTest` has both kinds.
 
 **Test.** `rule_with_root_name_blocks_new_files.py`.

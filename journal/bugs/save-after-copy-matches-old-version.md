@@ -10,6 +10,8 @@ tells the cases apart: the copy's journal records a later version or no file, an
 
 **Fix.** In a whole copy that has kept the modification times, a file that was modified after the copy matches no version that the copy had already replaced. It is an edit of its recorded version, or a new file.
 
+**Regression.** That also let the part that an interrupted copy leaves replace its file. A file that may be such a part is a conflict again: `partOfAnInterruptedCopy*`.
+
 **Cost.** One optional marker record. A copy without times, or a file that is put back with its old time, still matches the old version.
 
 **Tests.** `CopiedRootScenarioTest.savesAfterTheCopy*`; `save_after_copy_matches_old_version.py`.

@@ -6,6 +6,6 @@
 
 **Cause.** Since c71fcee4, `EmptiedRootCheck.isEmptied` requires a vanished file.
 
-**Fix.** Open.
+**Fix.** A root without any recorded entry is emptied even if it had no file, unless one of its directories has a recorded inode. `EmptiedRootScenarioTest.treeWithoutFiles*` has both.
 
 **Test.** `start_over_deletes_empty_directories.py`.

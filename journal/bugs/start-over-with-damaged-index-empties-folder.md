@@ -6,6 +6,6 @@
 
 **Cause.** Since c82284c9, `IndexRecovery` skips `EmptiedRootCheck` after a `StoreDamagedException`. A partly removed store raises that too, and damage is itself a reason to start over.
 
-**Fix.** Open.
+**Fix.** A damaged index is checked like a missing one again: `EmptiedRootScenarioTest.resetBesideADamagedIndex*`.
 
 **Test.** `start_over_with_damaged_index_empties_folder.py`.

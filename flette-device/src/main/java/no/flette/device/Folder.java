@@ -137,6 +137,7 @@ final class Folder implements Closeable {
   }
 
   private void replaceIndex(KeyValueStore store) {
+    boolean hadIndex = !index.getMetadata().getRootMarkers().isEmpty();
     try {
       index =
           new FolderIndex(
@@ -144,6 +145,7 @@ final class Folder implements Closeable {
               store,
               shared.budgets().cachedEntries(),
               IndexMigration.createMigration(shared.environment().clock()));
+      index.getMetadata().setReplacesOlderIndex(hadIndex);
       massDeletes = massDeletesFactory.createMassDeletes(index);
       stoppedStatus = null;
     } catch (IOException e) {

@@ -40,6 +40,9 @@ final class IgnoreSyntax {
 
   private static final Pattern CHARACTER_CLASS_START = Pattern.compile("\\[:[a-z]{2}");
 
+  private static final Pattern SYSTEM_DIRECTORY =
+      Pattern.compile("/(data|export|opt|root|tmp|usr|var)(/[^*]*+)?");
+
   private static final String ABSOLUTE_PATH_MESSAGE =
       "looks like an absolute path; write the path from the folder's root without a leading '/', such as 'Render/cache/'";
 
@@ -111,21 +114,18 @@ final class IgnoreSyntax {
     return compileRule(pattern, isNegation);
   }
 
-  /**
-   * Another device's root has another parent directory, but usually the name of {@code rootPath}.
-   */
+  /** Another device's root usually has the name of {@code rootPath}, below a system directory. */
   private static boolean isBelowRoot(String pattern, String rootPath) {
-    if (rootPath.isEmpty() || !pattern.startsWith("/")) {
+    if (rootPath.isEmpty()) {
       return false;
+    } else if (pattern.startsWith(rootPath + "/")) {
+      return pattern.length() > rootPath.length() + 1;
     }
     String rootName = rootPath.substring(rootPath.lastIndexOf('/')) + "/";
-    int start =
-        pattern.startsWith(rootPath + "/")
-            ? rootPath.length() + 1 - rootName.length()
-            : pattern.indexOf(rootName, 1);
+    int start = pattern.indexOf(rootName, 1);
     return start >= 0
         && pattern.length() > start + rootName.length()
-        && !pattern.substring(0, start).contains("*");
+        && SYSTEM_DIRECTORY.matcher(pattern.substring(0, start)).matches();
   }
 
   /**

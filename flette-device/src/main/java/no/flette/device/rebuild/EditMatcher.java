@@ -153,7 +153,6 @@ public final class EditMatcher {
     FileStat stat = file.snapshot().stat();
     long modifiedMillis = TimeUnit.NANOSECONDS.toMillis(stat.modifiedNanos());
     if (records.hasQueuedSave(path, file.snapshot())
-        || rebuild.matcher().postdatesCopy(file)
         || (stat.size() > 0 && rebuild.records().hasRemovedContent(file.snapshot().hash()))
         || (index.getMetadata().isRootIntact()
             && modifiedMillis > index.getMetadata().getRebuildStartMillis())) {
@@ -165,10 +164,12 @@ public final class EditMatcher {
             && editedHashes.contains(Snapshot.getHash(base.item()));
     // A backup may have read the file before the journal, and an aborted restore leaves a part of
     // it.
+    boolean mayBePartial =
+        stat.size() % COPY_BLOCK_BYTES == 0 && stat.size() < base.item().getFileSize();
+    if (rebuild.matcher().postdatesCopy(file)) {
+      return mayBePartial;
+    }
     return hasFormerContent.test(entry)
-        || (!isExchanged
-            && (modifiedMillis <= base.timeMillis()
-                || (stat.size() % COPY_BLOCK_BYTES == 0
-                    && stat.size() < base.item().getFileSize())));
+        || (!isExchanged && (modifiedMillis <= base.timeMillis() || mayBePartial));
   }
 }

@@ -3,6 +3,7 @@ package no.flette.device.recovery;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.Deque;
@@ -56,6 +57,11 @@ public final class EmptiedRootCheck {
   /** An interrupted install can leave its path vacant. */
   private final Set<String> installingPaths = new HashSet<>();
 
+  /** The inode numbers of the directories at the root. The worker's listing fills it. */
+  private final List<Long> topLevelInodes = new ArrayList<>();
+
+  private boolean hasRenamedFile;
+  private long vanishedEntryCount;
   private long entryCount;
   private long fileCount;
   private long vanishedFileCount;
@@ -86,8 +92,8 @@ public final class EmptiedRootCheck {
   /** The first scan clears the mark of each entry that it finds. */
   private CompletableFuture<Void> markAllRows() {
     String warning =
-        "%d of %d files vanished together with the index, and are downloaded again; to remove them everywhere, delete them again"
-            .formatted(vanishedFileCount, fileCount);
+        "%d of %d entries vanished together with the index, and are downloaded again; to remove them everywhere, delete them again"
+            .formatted(vanishedEntryCount, entryCount);
     LoggerFactory.getLogger(EmptiedRootCheck.class).warn("folder {}: {}", folderName, warning);
     index.getMetadata().setReplayWarning(warning);
     scheduler.scheduleTask(WARNING_LIFETIME, () -> index.getMetadata().setReplayWarning(null));
@@ -112,10 +118,14 @@ public final class EmptiedRootCheck {
     if (!isCounted(path, row.isDirectory()) || installingPaths.contains(path)) {
       return;
     }
-    boolean hasSurvived =
-        Arrays.binarySearch(diskKeys, ShownVersion.hashPath(path)) >= 0
-            || (!row.isDirectory()
-                && Arrays.binarySearch(diskKeys, hashIdentity(row.snapshot().stat())) >= 0);
+    boolean hasPath = Arrays.binarySearch(diskKeys, ShownVersion.hashPath(path)) >= 0;
+    boolean isRenamed =
+        !hasPath
+            && !row.isDirectory()
+            && Arrays.binarySearch(diskKeys, hashIdentity(row.snapshot().stat())) >= 0;
+    boolean hasSurvived = hasPath || isRenamed;
+    hasRenamedFile |= isRenamed;
+    vanishedEntryCount += hasSurvived ? 0 : 1;
     hasSurvivorByName.merge(path.split("/", 2)[0], hasSurvived, Boolean::logicalOr);
     entryCount++;
     if (!row.isDirectory()) {
@@ -124,13 +134,20 @@ public final class EmptiedRootCheck {
     }
   }
 
-  /** The delete of one top-level entry counts only if it was the last, or had most files. */
+  /**
+   * A reset may leave some top-level entries, but it renames nothing, and leaves no index. Neither
+   * of those outweighs the absence of every entry, or of many files.
+   */
   private boolean isEmptied() {
     long nameCount = hasSurvivorByName.size();
     long vanishedNameCount = Collections.frequency(hasSurvivorByName.values(), false);
+    boolean hasRecordedDirectory =
+        topLevelInodes.stream()
+            .anyMatch(inode -> index.getMoves().inodes().findDirectory(inode) != null);
+    boolean mayBeReset = !hasRenamedFile && !index.getMetadata().replacesOlderIndex();
     return entryCount > 1
-        && vanishedFileCount > 0
-        && (2 * vanishedNameCount > nameCount
+        && ((vanishedNameCount == nameCount && (vanishedFileCount > 0 || !hasRecordedDirectory))
+            || (mayBeReset && vanishedFileCount > 0 && 2 * vanishedNameCount > nameCount)
             || (vanishedFileCount > MAX_DELETE_COUNT && 2 * vanishedFileCount > fileCount));
   }
 
@@ -153,6 +170,9 @@ public final class EmptiedRootCheck {
             keys.add(hashIdentity(stat));
           } else if (stat != null && !stat.isMountPoint() && isCounted(path, true)) {
             directories.push(diskPath);
+            if (directory.isEmpty() && stat.inode() != 0) {
+              topLevelInodes.add(stat.inode());
+            }
           }
         }
       } catch (IOException e) {

@@ -25,6 +25,7 @@ class PathFilterTest {
         "«Bygg A»",
         "Bygg\\ A/",
         "BYGG\u00a0A/*",
+        "/Archive/Prosjekt Øya/cache/\n*.dwg",
         "  # note\n*.dwg",
         "plan #2*",
         "plan \\#2*",

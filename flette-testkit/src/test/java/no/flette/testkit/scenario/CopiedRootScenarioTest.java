@@ -132,6 +132,21 @@ class CopiedRootScenarioTest extends BaseSpoolScenarioTest {
     assertThat(alpha.readAllTexts().values()).contains("first", "second");
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1024})
+  void partOfAnInterruptedCopyReplacesNothing(int copiedBytes) throws IOException {
+    String text = "x".repeat(4096);
+    writeAndSync(alpha, "plan", text);
+    runFor(SETTLE_SECONDS);
+    gamma.getNode().crashNode();
+    restoreRoot(gamma, new FileBackup(gamma.getDisk()));
+    gamma.writeText("plan", text.substring(0, copiedBytes));
+    runFor(SETTLE_SECONDS);
+    gamma.startProcess();
+    syncAfterDelay();
+    assertThat(alpha.readAllTexts()).containsValue(text);
+  }
+
   @Test
   void exchangeThatPrecedesTheCopyIsNoConflict() throws IOException {
     writeFiles(alpha, Map.of("east", "first", "west", "second"));

@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
+import no.flette.simulation.SimulatedNode;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -70,7 +71,7 @@ class EmptiedRootScenarioTest extends BaseSpoolScenarioTest {
     syncAfterDelay();
     assertEverywhere(files);
     assertThat(gamma.getFolderStatus().warnings())
-        .anyMatch(warning -> warning.toString().contains("3 of 3 files vanished"));
+        .anyMatch(warning -> warning.toString().contains("4 of 4 entries vanished"));
 
     gamma.getDisk().deleteRecursively("d");
     gamma.getDisk().deleteFile("top");
@@ -87,6 +88,35 @@ class EmptiedRootScenarioTest extends BaseSpoolScenarioTest {
     gamma.startProcess();
     syncAfterDelay();
     assertEverywhere(files);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"rm Plans, Plans", "mv Plans Drawings, Drawings"})
+  void treeWithoutFilesSurvivesAResetAndFollowsARename(String command, String expectedRoot)
+      throws IOException {
+    runCommands("mkdir Plans && mkdir Plans/Issued");
+    gamma.getNode().wipeStores();
+    runCommand(command);
+    gamma.startProcess();
+    syncAfterDelay();
+    assertThat(alpha.listEntries()).containsOnlyKeys(expectedRoot, expectedRoot + "/Issued");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void deletesBesideARenameOrAnOlderIndexArePublished(boolean hasOlderIndex) throws IOException {
+    SimulatedNode.Snapshot state = gamma.getNode().takeSnapshot();
+    runCommands("write brief a && write notes b && write Plans/site c");
+    if (hasOlderIndex) {
+      gamma.getNode().restoreStores(state);
+    } else {
+      gamma.getNode().wipeStores();
+      runCommand("mv Plans Drawings");
+    }
+    runCommandsWithoutSync("rm brief && rm notes");
+    gamma.startProcess();
+    syncAfterDelay();
+    assertThat(alpha.readAllTexts().values()).containsExactly("c");
   }
 
   @Test

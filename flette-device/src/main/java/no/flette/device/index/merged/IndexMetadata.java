@@ -52,6 +52,7 @@ public final class IndexMetadata {
   private boolean hasKeptLog;
   private boolean isRejected;
   private boolean isReplayUnchecked;
+  private boolean replacesOlderIndex;
   private @Nullable String replayWarning;
   private boolean hasLaterRecords;
   private long bootMillis;
@@ -203,6 +204,15 @@ public final class IndexMetadata {
 
   public void setReplayWarning(@Nullable String warning) {
     replayWarning = warning;
+  }
+
+  /** Returns whether this run has replayed the journal over an intact index. It is not stored. */
+  public boolean replacesOlderIndex() {
+    return replacesOlderIndex;
+  }
+
+  public void setReplacesOlderIndex(boolean hadIndex) {
+    replacesOlderIndex = hadIndex;
   }
 
   public void finishReplayCheck() {
