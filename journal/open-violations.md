@@ -43,6 +43,7 @@ These are open, beside the Open rows of [the items](#items). The fixed ones have
 | Wrong, caused | A copy of a claimed file that looks like a user's `chmod` stays read-only | `claim_lifts_read_only_of_new_file.py rsync` |
 | Wrong | A restore with `--remove-new` ends a renamed directory's pin; not attempted | `remove_new_loses_pin_of_renamed_directory.py` |
 | Wrong | A link to a decomposed name | `link_to_decomposed_name_dangles.py strict` |
+| Loss | [A reset that leaves the logs of an unflushed index](bugs/start-over-with-damaged-index-empties-folder.md) | `start_over_with_damaged_index_empties_folder.py` |
 | Wrong | [A copied root keeps a permission that a colleague has removed](bugs/copied-home-misses-colleagues-chmod.md) | `CopiedRootScenarioTest#colleaguesRemovalOf*` |
 | Wrong | [A copied root gives an uncaptured rename both names](bugs/recoveries-in-sequence.md) | `CopiedRootWithoutIndexScenarioTest#renameThatAnInvalidRule*` |
 | Hang | [Collection waits for a writer](bugs/collection-waits-for-writer.md) | `collection_waits_for_writer.py` |

@@ -6,6 +6,6 @@
 
 **Cause.** From reading the code: the rebuild matches the new file with the version that the queued rename has moved. `wasVacated` protects only the path of a queued delete.
 
-**Fix.** That of [saves that repeat a former content](save-after-copy-matches-old-version.md). A copy with the old times, as by `cp -a`, still matches the moved version.
+**Fix.** The rebuild of a whole copy records the paths that queued renames had vacated, and matches no file there with a moved version: `CopiedRootScenarioTest.copyAtTheSource*`.
 
 **Test.** `copy_at_queued_rename_source_is_deleted.py`.

@@ -6,6 +6,6 @@
 
 **Cause.** From reading the code: `cp` sets the modification time only after the last write, so `FileMatcher.postdatesCopy` of 57754231 takes the part for a save. `EditMatcher` asks that before its test for a partial file.
 
-**Fix.** Open.
+**Fix.** A file that may be a part of its version is a conflict, whatever its time: `CopiedRootScenarioTest.partOfAnInterruptedCopy*`.
 
 **Test.** `interrupted_copy_publishes_truncated_file.py`.

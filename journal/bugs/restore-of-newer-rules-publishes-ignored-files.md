@@ -1,10 +1,13 @@
-# A restore of `.fletteignore` with a newer modification time publishes ignored files
+# The undo of a copied ignore file published its ignored files
 
-**Found by.** An independent tester (a model), with `restore_of_newer_rules_publishes_ignored_files.py`. 045537e3 has it too.
+**Found by.** An independent tester (a model), on real processes.
 
-**Symptom.** A rule arrives in a copy that keeps an old modification time, such as a template. An undo of that device, or a `restore --at`, ends the rule.
-The files that it covered on other devices are published, and not withheld.
+**Symptom.** A template with an old modification time was copied over `.fletteignore`. An undo or restore of that copy published the files that only the template had ignored.
 
-**Cause.** `EndedRules.isEditOf` tells an edit from a restore only by the modification times. The restored version is the newer one here, so it counts as an edit.
+**Cause.** `EndedRules.isEditOf` compared modification times. The restored version was newer than the template, so it passed for an edit by someone who had seen the rule.
 
-**Fix.** Open.
+**Fix.** An edit must also follow the time at which its predecessor was saved.
+
+**Cost.** None measured. Rules that are replaced by a file from before their save withhold their files.
+
+**Tests.** `WithheldEntryScenarioTest.restoreOfRulesWithANewerTime*`; `restore_of_newer_rules_publishes_ignored_files.py`.

@@ -8,4 +8,7 @@
 
 **Fix.** A damaged index is checked like a missing one again: `EmptiedRootScenarioTest.resetBesideADamagedIndex*`.
 
+**Open.** A store that has never flushed its log recovers whole without its `.db` file. No index is lost then, so the deletes are ordinary ones. The script failed so in 3 of 5 runs.
+Treating that as damage was not attempted: the servers' stores share the code, and need the recovery.
+
 **Test.** `start_over_with_damaged_index_empties_folder.py`.

@@ -35,6 +35,7 @@ import no.flette.device.index.local.LocalNodes;
 import no.flette.device.index.local.MoveJournal;
 import no.flette.device.index.local.MoveTables;
 import no.flette.device.index.local.OnDemandTable;
+import no.flette.device.index.local.RebuildLookups;
 import no.flette.device.index.local.UnmatchedCopies;
 import no.flette.device.index.merged.Catalog;
 import no.flette.device.index.merged.CommitTable;
@@ -628,12 +629,24 @@ public final class FolderIndex implements FolderState, Closeable {
                     && getMoves().rebuildLookups().findOutdatedRow(entry.path()) == null) {
                   keepOutdatedRow(entry.path(), file);
                 }
+                markFormerPathsVacated(entry);
                 setLocal(entry.path(), null);
               } else if (entry.nodes().stream()
                   .anyMatch(node -> !node.queued().replacedDots().isEmpty())) {
                 getMoves().rebuildLookups().putVacatedPath(entry.path());
               }
             });
+  }
+
+  /** Marks the paths from which a queued rename has moved the nodes of {@code entry}. */
+  private void markFormerPathsVacated(Entry entry) {
+    RebuildLookups lookups = getMoves().rebuildLookups();
+    entry.nodes().stream()
+        .filter(node -> !node.queued().records().isEmpty())
+        .flatMap(node -> node.published().stream())
+        .map(record -> record.chain().getPath())
+        .filter(path -> !path.equals(entry.path()) && lookups.findOutdatedRow(path) == null)
+        .forEach(lookups::putVacatedPath);
   }
 
   /** A seal would not substitute the provisional dots of a stored row. */

@@ -148,6 +148,21 @@ class CopiedRootScenarioTest extends BaseSpoolScenarioTest {
   }
 
   @Test
+  void copyAtTheSourceOfAQueuedRenameIsPublished() throws IOException {
+    runCommands("write Draft/plan plan");
+    runCommandsWithoutSync("pause; mv Draft Issued");
+    gamma.getNode().crashNode();
+    restoreRoot(gamma, new FileBackup(gamma.getDisk()));
+    gamma.writeText("Draft/plan", "plan");
+    try (FileHandle file = gamma.getDisk().openFile("Draft/plan", OpenMode.READ_WRITE)) {
+      file.setAttributes(gamma.listEntries().get("Issued/plan").modifiedNanos(), false);
+    }
+    gamma.startProcess();
+    runCommands("resume");
+    assertEverywhere(Map.of("Draft/plan", "plan", "Issued/plan", "plan"));
+  }
+
+  @Test
   void exchangeThatPrecedesTheCopyIsNoConflict() throws IOException {
     writeFiles(alpha, Map.of("east", "first", "west", "second"));
     runFor(SETTLE_SECONDS);
