@@ -20,6 +20,7 @@ returning version above the save, which gave it the name.
 
 **Regression.** At first any new document brought back every unread one that was deleted in that stop, or even later, as a reviewer (a model) showed with
 `unrelated_file_revives_deleted_document.py`. Now only versions that were absent at the start return. A further restriction, to the only one in the new file's directory, left moves and several removals unprotected, and is gone.
+That let a directory that was moved in later revive them (`moved_in_directory_revives_deleted_document.py`), so the new file's directory must be in the first scan.
 
 **Cost.** A deliberate delete of an unread version, followed by a new file of that name, brings it back. So does any new file of its type in the same stop. It then has this device as its author. After a restart, "Save As" over an unread version can conflict.
 

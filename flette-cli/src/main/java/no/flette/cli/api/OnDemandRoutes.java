@@ -46,6 +46,15 @@ record OnDemandRoutes(DeviceApi device, LoopBridge loop) {
                         .getUnseenVersions()
                         .markPath(path)
                         .thenApply(_ -> new ApiMessages.Empty())),
+        "POST files/seen",
+        request ->
+            awaitResult(
+                request,
+                (files, path) ->
+                    files
+                        .getUnseenVersions()
+                        .unmarkPath(path)
+                        .thenApply(_ -> new ApiMessages.Empty())),
         "GET files/pins",
         this::listPins);
   }

@@ -111,6 +111,11 @@ final class AbsentTree {
     sendRequest("POST", "files/unseen", path, "", ApiMessages.Empty.class);
   }
 
+  /** Withdraws {@link #markUnseen}. */
+  void markSeen(String path) throws IOException {
+    sendRequest("POST", "files/seen", path, "", ApiMessages.Empty.class);
+  }
+
   void clearCache() {
     cache = new EntryCache();
   }

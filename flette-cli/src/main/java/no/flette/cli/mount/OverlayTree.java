@@ -66,6 +66,7 @@ final class OverlayTree {
   private final OpenFiles openFiles = new OpenFiles();
   private final FileLocks locks = new FileLocks();
   private final UnreadFiles unreadFiles = new UnreadFiles();
+  private final UnreadBackups unreadBackups;
 
   /** The absent links that an application has read, which takes no download. */
   private final Set<AbsentEntry> readLinks = ConcurrentHashMap.newKeySet();
@@ -77,6 +78,7 @@ final class OverlayTree {
       throws IOException {
     this.root = root;
     this.absent = absent;
+    this.unreadBackups = new UnreadBackups(absent);
     this.hiddenFiles = hiddenFiles;
     this.reportError = reportError;
     rootStatus = Objects.requireNonNull(FileStatus.readStatus(root));
@@ -181,7 +183,14 @@ final class OverlayTree {
   }
 
   void recordRead(int descriptor) {
-    unreadFiles.removeInode(openFiles.getInode(descriptor));
+    long inode = openFiles.getInode(descriptor);
+    unreadFiles.removeInode(inode);
+    try {
+      unreadBackups.removeBackup(inode);
+    } catch (IOException error) {
+      // The read needs no daemon, and a conflict keeps both versions.
+      reportError.accept(Errors.describeError(error));
+    }
   }
 
   /** Call before a write at {@code offset}. An append replaces nothing. */
@@ -265,12 +274,14 @@ final class OverlayTree {
         replaced != null && readLinks.contains(replaced) ? fetchPath(target) : fetchParent(target);
     Path sourceFile = fetchPath(source);
     // A save may begin by renaming the document to a backup.
-    protectUnreadVersion(source);
     FileStatus moved = findRealStatus(source);
-    if (moved != null
-        && hasOtherVersion(source)
-        && !PathKeys.getExtension(source).equals(PathKeys.getExtension(target))) {
-      documentPathsByBackupInode.put(moved.inode(), source);
+    if (moved != null && hasOtherVersion(source)) {
+      absent.markUnseen(source);
+      if (!PathKeys.getExtension(source).equals(PathKeys.getExtension(target))) {
+        documentPathsByBackupInode.put(moved.inode(), source);
+      }
+    } else if (moved != null && unreadFiles.containsFile(moved)) {
+      unreadBackups.prepareRename(moved.inode(), source, target);
     }
     protectUnreadVersion(target);
     callLibc("renameat2", AT_FDCWD, sourceFile, AT_FDCWD, targetFile, flags);
@@ -305,6 +316,10 @@ final class OverlayTree {
   private void prepareDelete(String path) throws IOException {
     var _ = absent.lookUpPath(path);
     protectUnreadVersion(path);
+    FileStatus real = findRealStatus(path);
+    if (real != null) {
+      unreadBackups.recordDelete(real.inode());
+    }
   }
 
   /** Call before a change that may be part of a save over the real file at {@code path}. */

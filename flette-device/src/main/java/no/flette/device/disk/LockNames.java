@@ -113,6 +113,11 @@ public final class LockNames {
     return changedDirectories.contains(PathKeys.getParent(path));
   }
 
+  /** Returns whether the first scan has ended. */
+  public boolean isScanned() {
+    return isScanned;
+  }
+
   public void markScanned() {
     isScanned = true;
   }

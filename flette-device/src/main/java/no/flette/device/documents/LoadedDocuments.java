@@ -14,6 +14,7 @@ import java.util.Optional;
 import java.util.SequencedMap;
 import java.util.SequencedSet;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
@@ -32,6 +33,7 @@ import no.flette.device.task.PathTable;
 import no.flette.device.task.PathTask;
 import no.flette.device.task.RenameSource;
 import no.flette.device.work.FolderContext;
+import no.flette.platform.fs.DirectoryEntry;
 import no.flette.platform.fs.FileStat;
 import no.flette.platform.fs.ReadMonitor;
 import org.jspecify.annotations.Nullable;
@@ -93,6 +95,13 @@ public final class LoadedDocuments implements Closeable {
   /** The unread versions that were absent at the start, until a save may explain that. */
   private final Set<String> vanishedPaths = new LinkedHashSet<>();
 
+  private volatile boolean hasVanishedPaths;
+
+  /** The directories of the first scan, if a version has vanished. Any other was moved in later. */
+  private final Set<String> initialDirectories = ConcurrentHashMap.newKeySet();
+
+  private final Set<String> listedDirectories = ConcurrentHashMap.newKeySet();
+
   public LoadedDocuments(
       FolderContext context, PathTable table, DeletedUnreadVersions deletedVersions) {
     this.deletedVersions = deletedVersions;
@@ -134,6 +143,7 @@ public final class LoadedDocuments implements Closeable {
     Stream.concat(phasesByPath.keySet().stream(), unreadVersions.streamPaths())
         .filter(path -> hasUnreadVersion(path) && unreadVersions.isAbsentDocument(path))
         .forEach(vanishedPaths::add);
+    hasVanishedPaths = !vanishedPaths.isEmpty();
     deletedVersions.resumeVersions(path ->
         unreadVersions.isOverwrittenBeforeBoot(context.index().getDiskPath(path), List.of()));
     try {
@@ -172,7 +182,8 @@ public final class LoadedDocuments implements Closeable {
    */
   private void observeNewDocument(String path, FileStat stat) {
     deletedVersions.observeSave(path);
-    if (TimeUnit.NANOSECONDS.toMillis(stat.getLastChangeNanos()) > startMillis) {
+    if (TimeUnit.NANOSECONDS.toMillis(stat.getLastChangeNanos()) > startMillis
+        || !isInitialDirectory(PathKeys.getParent(path))) {
       return;
     }
     // Nothing shows which of them it has replaced.
@@ -180,6 +191,33 @@ public final class LoadedDocuments implements Closeable {
         vanishedPaths.stream().filter(other -> !types.changesType(other, path)).toList();
     candidates.forEach(vanishedPaths::remove);
     candidates.forEach(deletedVersions::addReplacedPath);
+  }
+
+  /** Reports what a scan has found. Call on a worker. */
+  public void observeEntries(String diskDirectory, List<DirectoryEntry> entries) {
+    if (hasVanishedPaths && !context.lockNames().isScanned()) {
+      String directory = PathKeys.normalizePath(diskDirectory);
+      listedDirectories.add(directory);
+      initialDirectories.add(directory);
+      for (DirectoryEntry entry : entries) {
+        if (entry.stat() != null && entry.stat().type() == FileStat.Type.DIRECTORY) {
+          initialDirectories.add(
+              PathKeys.joinPath(directory, PathKeys.normalizePath(entry.name())));
+        }
+      }
+    }
+    watchDirectory(diskDirectory, entries.stream().map(DirectoryEntry::name));
+  }
+
+  /** The first scan finds a new directory, but may end before its listing. */
+  private boolean isInitialDirectory(String directory) {
+    if (initialDirectories.contains(directory)) {
+      return true;
+    }
+    String parent = PathKeys.getParent(directory);
+    return !directory.isEmpty()
+        && !listedDirectories.contains(parent)
+        && isInitialDirectory(parent);
   }
 
   /**

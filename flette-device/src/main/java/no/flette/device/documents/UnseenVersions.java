@@ -25,6 +25,12 @@ public record UnseenVersions(FolderIndex index) {
     return index.getTransactions().syncStore(Lane.INTERACTIVE);
   }
 
+  /** Does not wait for a sync, since a mark that returns only causes a conflict. */
+  public CompletableFuture<Void> unmarkPath(String path) {
+    var _ = index.getOnDemandTable().takeUnseenPath(path);
+    return CompletableFuture.completedFuture(null);
+  }
+
   /** Removes the mark with the row, as after a delete that no save has followed. */
   public void observeRow(Entry before, Entry after) {
     if (before.local() != null && after.local() == null) {

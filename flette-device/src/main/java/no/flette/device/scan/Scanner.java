@@ -199,9 +199,7 @@ public final class Scanner {
   private void monitorEntries(String diskDirectory, List<DirectoryEntry> entries) {
     hardLinks.recordEntries(diskDirectory, entries);
     context.lockNames().observeEntries(diskDirectory, entries);
-    engine
-        .getLoadedDocuments()
-        .watchDirectory(diskDirectory, entries.stream().map(DirectoryEntry::name));
+    engine.getLoadedDocuments().observeEntries(diskDirectory, entries);
   }
 
   /** Suspends scanning until the root marker is back, and then scans everything. */

@@ -36,6 +36,7 @@ class DeletedUnreadVersionScenarioTest extends BaseScenarioTest {
     "delete wait stop save:a.psd reboot start, unread saved",
     "delete wait stop reboot start save:a.psd, saved",
     "delete wait stop start wait, ''",
+    "stop delete save:x/y/z/a.psd start, unread saved",
     "pause delete wait save:a.psd wait stop start resume, unread saved",
     "pause remote-save delete wait stop start save:a.psd wait resume, saved later",
     "stop delete save:other/a.psd start stop start, unread saved",
@@ -135,6 +136,19 @@ class DeletedUnreadVersionScenarioTest extends BaseScenarioTest {
     assertThat(gamma.readAllTexts().values())
         .as("versions after the stale save")
         .containsExactlyInAnyOrder("unread", "saved");
+  }
+
+  @Test
+  void documentThatIsMovedInAfterTheStartIsNoSave() throws IOException {
+    beta.writeText(".flette/outside/b.psd", "other");
+    writeAndSync(alpha, "a.psd", "loaded");
+    runAction("read");
+    writeAndSync(alpha, "a.psd", "unread");
+    runActions("stop delete start wait");
+    beta.getDisk().renamePath(".flette/outside", "Textures");
+    runAction("wait");
+
+    assertEverywhere(Map.of("Textures/b.psd", "other"));
   }
 
   @Test
