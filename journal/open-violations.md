@@ -38,6 +38,8 @@ These are open, beside the Open rows of [the items](#items). The fixed ones have
 | Leak | [A rule with another device's root of another name](bugs/pasted-rules-and-paths.md) | `WithheldEntryScenarioTest#ruleWithTheRootOfAnotherDevice*` |
 | Loss | [An overwrite in the mount after an append or a rename](bugs/mount-backup-save-replaces-unread-version.md) | `mount_touch_hides_unread_version.py` |
 | Loss | [A first lock file and the stale save in two stops](bugs/deleted-unread-version.md): the rest of U22 | `DeletedUnreadVersionScenarioTest#staleSaveDuringASecondStop*` |
+| Wrong | [Equal files on two pages of an output are written twice](restore-model.md#runs) | `RestorePlanScenarioTest#equalFilesAcrossPages*` |
+| Wrong, caused | A restore skips the files of a replaced directory | `restore_skips_replaced_directory.py` |
 | Wrong, caused | [A bundle's save undoes concurrent changes of its files](bugs/replacement-removes-renamed-version.md) | `bundle_save_undoes_concurrent_changes.py` |
 | Wrong | [Nested renames with a reused name during a stop](bugs/capture-depends-on-its-speed.md) | None: seed 5094 of `StoppedDevicePropertyScenarioTest` fails on ed65a3c9, and depends on timing |
 | Wrong | [A colleague's new file stays in a directory that has replaced another](bugs/replacing-directory-leaves-edits.md) | `ReplacedDirectoryScenarioTest#newFileFollows*` |

@@ -11,6 +11,7 @@ import no.flette.device.history.HistoryApi;
 import no.flette.device.history.HistoryApi.RestoreStatus;
 import no.flette.platform.fs.FileStat;
 import no.flette.server.config.ServerConfig;
+import no.flette.testkit.ExpectedFailure;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -82,6 +83,19 @@ class RestorePlanScenarioTest extends BaseMilestoneScenarioTest {
     assertThat(entries.keySet().stream().filter(path -> path.startsWith("tree/")))
         .hasSize(2)
         .allSatisfy(path -> assertOwnerOnly(entries, path));
+  }
+
+  @Test
+  @ExpectedFailure(messagePart = "tree/c.conflict-")
+  void equalFilesAcrossPagesAreOneFile() throws IOException {
+    runCommands("write a same; write z same; pause; mv a c; beta mv z c; resume");
+    HistoryApi.Source time = markTime();
+    ((FolderHistory) getHistory(alpha)).setMaxPagePathCount(1);
+
+    restoreToOutput(alpha, "", time, "tree");
+
+    assertThat(alpha.getNode().getDisk(OUTPUT_DISK).listRecursively().keySet())
+        .containsExactly("tree", "tree/c");
   }
 
   @Test
