@@ -41,6 +41,7 @@ These are open, beside the Open rows of [the items](#items). The fixed ones have
 | Wrong | [Equal files on two pages of an output are written twice](restore-model.md#runs) | `RestorePlanScenarioTest#equalFilesAcrossPages*` |
 | Wrong, caused | A restore skips the files of a replaced directory | `restore_skips_replaced_directory.py` |
 | Wrong, caused | [A bundle's save undoes concurrent changes of its files](bugs/replacement-removes-renamed-version.md) | `bundle_save_undoes_concurrent_changes.py` |
+| Wrong, caused | [A restore skips the files of a replaced directory](bugs/replacing-directory-leaves-edits.md) | `restore_skips_replaced_directory.py` |
 | Wrong | [Nested renames with a reused name during a stop](bugs/capture-depends-on-its-speed.md) | None: seed 5094 of `StoppedDevicePropertyScenarioTest` fails on ed65a3c9, and depends on timing |
 | Wrong | [A colleague's new file stays in a directory that has replaced another](bugs/replacing-directory-leaves-edits.md) | `ReplacedDirectoryScenarioTest#newFileFollows*` |
 | Wrong, caused | A copy of a claimed file that looks like a user's `chmod` stays read-only | `claim_lifts_read_only_of_new_file.py rsync` |

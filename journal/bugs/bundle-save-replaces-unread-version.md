@@ -1,12 +1,11 @@
-# A stale save in a re-created directory replaces an unread version
+# A stale save in a new directory replaced an unread version
 
-**Found by.** An independent tester (a model), on real processes. 0b4be7ca has it too.
+**Found by.** An independent tester (a model): `bundle_save_replaces_unread_version.py`.
 
-**Symptom.** A user loaded `Project/facade.psd`, a colleague's edit was installed unread, and the user's save created `Project` again with the document in it.
-The colleague's edit left every working copy with no conflict. The history keeps it. Deleting and writing only the file gives a conflict.
+**Symptom.** An application saved a loaded document by creating its directory again. A colleague's unread version left every working copy, with no conflict.
 
-**Cause.** Not traced. Probably the record of the unread version ends with the watch of the removed directory.
+**Cause.** Only a write event showed that a pinned document was overwritten, and a new directory has no watch.
 
-**Fix.** Open.
+**Fix.** So does a read that finds another inode with other bytes.
 
-**Test.** `bundle_save_replaces_unread_version.py`.
+**Test.** `StaleBundleSaveScenarioTest`.

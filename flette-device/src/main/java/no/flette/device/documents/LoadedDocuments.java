@@ -498,7 +498,10 @@ public final class LoadedDocuments implements Closeable {
       return;
     }
     LocalFile pinned = findPinned(task.path);
-    boolean isOverwritten = phasesByPath.get(task.path) == Phase.OVERWRITTEN;
+    // A save in a new directory has no event, because that has no watch yet.
+    boolean isOverwritten =
+        phasesByPath.get(task.path) == Phase.OVERWRITTEN
+            || (installed != null && isOtherFile(installed.snapshot().stat(), capture.stat()));
     if (pinned != null
         && installed == null
         && !isOverwritten
@@ -528,6 +531,10 @@ public final class LoadedDocuments implements Closeable {
         table.setRow(task, createConcurrentRow(task.path, unread.loaded(), installed));
       }
     }
+  }
+
+  private static boolean isOtherFile(FileStat indexed, FileStat current) {
+    return indexed.inode() != current.inode() || RenameSource.isReusedInode(indexed, current);
   }
 
   private static boolean keepsContent(LocalFile installed, DiskState.Present capture) {
