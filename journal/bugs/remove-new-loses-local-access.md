@@ -8,9 +8,10 @@ In the same way, a device downloads an excluded directory, because its exclusion
 **Cause.** The restore creates a new node at the former path and deletes the renamed one. `FormerAccess` keeps a file's rights only under the path that it was deleted at.
 [The lost pin](remove-new-loses-pin-of-renamed-directory.md) has the same origin.
 
-**Fix, for a file that is restored to a time.** Its new node names the renamed one as its source, as after a change of the extension. Each device then copies the local rights.
+**Fix, for a file.** Its new node names the renamed one as its source, as after a change of the extension. Each device then copies the local rights.
+For a milestone, the history of its time supplies that node.
 
-**Open.** A milestone names no nodes. A directory is created without a source, so it loses its own rights, pin and exclusion. Exchanged files keep the rights of their paths.
+**Open.** That history may have expired. A directory is created without a source, so it loses its own rights, pin and exclusion. Exchanged files keep the rights of their paths.
 The complete fix is to rename nodes back, as the undo does. That was not attempted.
 
-**Test.** `remove_new_loses_local_access.py`; with `milestone` it is an expected failure.
+**Test.** `remove_new_loses_local_access.py`, also with `milestone`. The open cases are from reading; of those, only the pin has a script.

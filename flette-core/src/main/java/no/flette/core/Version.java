@@ -74,6 +74,11 @@ public record Version(
         dot, author, timeMillis, rank, newItem, holders, node, editCount, absorbed, resolver);
   }
 
+  public Version withNode(FileId newNode) {
+    return new Version(
+        dot, author, timeMillis, rank, item, holders, newNode, editCount, absorbed, resolver);
+  }
+
   public Version withDot(Dot newDot) {
     return new Version(
         newDot, author, timeMillis, rank, item, holders, node, editCount, absorbed, resolver);

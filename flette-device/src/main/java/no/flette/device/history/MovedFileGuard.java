@@ -47,6 +47,9 @@ final class MovedFileGuard {
   /** The sorted hashes of the unmoved nodes of each page of the history at a milestone's time. */
   private final List<long[]> unmovedNodeHashes = new ArrayList<>();
 
+  /** The files that have moved since a milestone, by their paths in it. */
+  private final Map<String, FileId> movedNodesByFormerPath = new HashMap<>();
+
   private long milestoneMillis;
   private boolean isMilestone;
   private boolean hasCompleteHistory = true;
@@ -77,9 +80,18 @@ final class MovedFileGuard {
             if (path != null
                 && !(path.equals(formerPath) && path.equals(version.node().homePath()))) {
               formerPathsByNode.put(version.node(), formerPath);
+              if (!path.equals(formerPath) && version.item() instanceof Item.File) {
+                movedNodesByFormerPath.put(formerPath, version.node());
+              }
             }
           }
         });
+  }
+
+  /** Returns a milestone's {@code version} with its moved file's node, whose rights it inherits. */
+  Version attachMovedNode(String formerPath, Version version) {
+    FileId node = movedNodesByFormerPath.get(formerPath);
+    return node != null && version.item() instanceof Item.File ? version.withNode(node) : version;
   }
 
   /** Protects the file {@code id}, which does not get its {@code formerPath} back. */

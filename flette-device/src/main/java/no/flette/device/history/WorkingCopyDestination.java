@@ -82,6 +82,11 @@ final class WorkingCopyDestination implements Destination {
 
   @Override
   public CompletableFuture<Boolean> writeFile(RestorePlanner.Step step, Lane lane) {
+    MovedFileGuard movedFiles = guard.findMovedFileGuard();
+    Version version =
+        movedFiles == null
+            ? step.version()
+            : movedFiles.attachMovedNode(step.path(), step.version());
     return replaceFile(
             step.path(),
             step.version(),
@@ -94,8 +99,7 @@ final class WorkingCopyDestination implements Destination {
               return applyChange(
                   step.path(),
                   step.version().item(),
-                  target ->
-                      target.restorePath(step.path(), step.version(), step.mayReplace(), lane));
+                  target -> target.restorePath(step.path(), version, step.mayReplace(), lane));
             })
         .thenCompose(isChanged ->
             isChanged ? completedFuture(true) : verifyContent(step, lane).thenApply(_ -> false));
