@@ -17,4 +17,6 @@ The tests of a lost queue, run with a rebuild, found three more. They are in `Co
 | A file that was installed just before the copy returned after its delete was collected. | Its row was not written yet. | The rebuild keeps the rows of interrupted installs. |
 | A rename that was not captured before the copy gets both names. | Without inode numbers it equals a duplicated file whose original the copy lacks. | Open. Both files are kept. |
 
+**Open.** Of seeds 1001 to 1200, run without checkpoints, 1068 fails: a restored home keeps a file owner-only after a colleague has replaced it by a readable one. It was not traced.
+
 **Tests.** `RecoveryPropertyScenarioTest.recoveriesChangeNothing`. `-Dflette.firstSeed` and `-Dflette.seedCount` select other random histories.
