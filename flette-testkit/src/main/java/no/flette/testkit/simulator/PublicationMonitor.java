@@ -13,6 +13,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import no.flette.core.Chain;
 import no.flette.core.Change;
 import no.flette.core.ChunkRef;
@@ -22,6 +23,7 @@ import no.flette.core.FileId;
 import no.flette.core.Hash;
 import no.flette.core.Item;
 import no.flette.core.LogRecord;
+import no.flette.core.ModeCounts;
 import no.flette.core.PackRange;
 import no.flette.core.Segment;
 import no.flette.grid.coding.ChunkDecoder;
@@ -59,6 +61,7 @@ final class PublicationMonitor implements SimulatedNetwork.FrameObserver {
   private final Map<ByteString, PreparedSegment> preparedById = new HashMap<>();
   private final Set<ByteString> committedIds = new HashSet<>();
   private final Set<FileId> directoryIds = new HashSet<>();
+  private final Map<FileId, ModeCounts> firstModesByDirectory = new HashMap<>();
   private final Set<FileId> fileIds = new HashSet<>();
   private final Map<PublishedMove, Long> sealSequencesByMove = new HashMap<>();
   private final Set<StoredShare> storedShares = new HashSet<>();
@@ -160,6 +163,7 @@ final class PublicationMonitor implements SimulatedNetwork.FrameObserver {
     Chain directory = item instanceof Item.Directory ? record.chain() : record.chain().parent();
     for (; directory != null; directory = directory.parent()) {
       directoryIds.add(directory.getNode());
+      firstModesByDirectory.putIfAbsent(directory.getNode(), directory.link().modes());
     }
     if (item != null && !(item instanceof Item.Directory)) {
       fileIds.add(record.getNode());
@@ -193,7 +197,7 @@ final class PublicationMonitor implements SimulatedNetwork.FrameObserver {
             Objects.requireNonNullElse(previousSequence, 0L));
       }
       // Like the SAVE of an implied directory, this needs an action below the directory.
-      case Change.Attribute _ when directoryIds.contains(record.getNode()) ->
+      case Change.Attribute _ when onlyRenewsAncestorNames(record) ->
           oracle.checkDirectory(path, false);
       case Change.Attribute _ -> oracle.checkAttribute(path);
       case Change.Remove remove
@@ -237,5 +241,12 @@ final class PublicationMonitor implements SimulatedNetwork.FrameObserver {
         .findFirst()
         .orElseThrow()
         .keys();
+  }
+
+  /** Returns whether {@code record} has its directory's earlier modes, below a renamed ancestor. */
+  private boolean onlyRenewsAncestorNames(LogRecord record) {
+    return record.chain().link().modes().equals(firstModesByDirectory.get(record.getNode()))
+        && Stream.iterate(record.chain().parent(), Objects::nonNull, Chain::parent)
+            .anyMatch(ancestor -> ancestor.link().moveCount() > 0);
   }
 }
