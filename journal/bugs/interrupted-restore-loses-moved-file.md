@@ -17,6 +17,9 @@ A repeated `--remove-new` removes a remaining copy as a new path. An undo derive
 **Regression,** found by `RestoreModelTest`. The first copies had the name under which a version is restored beside a directory. That write was then "unchanged", and
 the copy was removed (`RestorePlanScenarioTest#movedFileSurvivesADirectory*`).
 
+**Regression,** found by an independent tester (a model) with `undo_skips_file_with_ignored_root.py`. A rule that ignores the root's files prevented the copy, and so the undo. It then goes to
+the nearest directory that the undo neither renames nor removes (`#revertsARenameOverAFileIfTheRootIsIgnored`). If it is ignored there too, the file is skipped.
+
 **Cost.** One file of each cycle is published once more, without an upload, and other devices may download it. The command waits for that acknowledgement. Not measured.
 
 **Test.** `InterruptedRestoreScenarioTest`. `-Dinterrupted.stepInterval=1` tries every step.

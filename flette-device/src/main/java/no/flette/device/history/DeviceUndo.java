@@ -199,9 +199,27 @@ final class DeviceUndo {
     return addNeededPath(path);
   }
 
-  /** The root is the only directory that no undo renames or removes. */
-  private static String getCopyPath(Removal removal, Version version) {
-    return CopyNames.getConflictPath("undo-" + removal.chain().link().name(), version);
+  /**
+   * No undo renames or removes the root. If a rule ignores the copy there, it is beside its file.
+   */
+  private String getCopyPath(Removal removal, Version version) {
+    String name = CopyNames.getConflictPath("undo-" + removal.chain().link().name(), version);
+    if (context.filter().classifyPath(name, false) == PathFilter.Verdict.SYNCED) {
+      return name;
+    }
+    String directory = PathKeys.getParent(tree.resolveNode(removal.chain().getNode()));
+    while (PathKeys.findAncestor(directory, this::mayChangeDirectory) != null) {
+      directory = PathKeys.getParent(directory);
+    }
+    return PathKeys.joinPath(directory, name);
+  }
+
+  private boolean mayChangeDirectory(String path) {
+    Entry entry = restorations.getEntry(path);
+    return !path.isEmpty()
+        && (!entry.isLocalDirectory()
+            || entry.getLive().stream()
+                .anyMatch(version -> plan.isUndone(version.dot()) || tree.hasMove(version.node())));
   }
 
   private CompletableFuture<Void> undoEdit(Edit edit) {

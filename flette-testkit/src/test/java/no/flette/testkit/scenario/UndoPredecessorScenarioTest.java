@@ -175,6 +175,20 @@ class UndoPredecessorScenarioTest extends BaseHistoryScenarioTest {
   }
 
   @Test
+  void revertsARenameOverAFileIfTheRootIsIgnored() throws IOException {
+    UndoStatus status =
+        undoCommands(
+            "write D/n.txt n; write .fletteignore /*\n!/D/", "rm D/d.dwg; mv D/n.txt D/d.dwg");
+
+    assertThat(status.counts().skipped()).isZero();
+    cluster.awaitSynced();
+    assertThat(beta.readAllTexts())
+        .containsEntry("D/d.dwg", "d")
+        .containsEntry("D/n.txt", "n")
+        .hasSize(4);
+  }
+
+  @Test
   void listsADamagedFileThatAColleagueGaveAnotherExtension() throws IOException {
     UndoStatus status =
         undoCommands(null, "write a.dwg x; pause; beta mv a.dwg a.dxf; write a.dwg y; resume");
