@@ -1,5 +1,6 @@
 package no.flette.device.rebuild;
 
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -30,6 +31,12 @@ import org.jspecify.annotations.Nullable;
 
 /** Finds the version that an unmatched file shows. Only reads the index. */
 public final class FileMatcher {
+  /**
+   * A later change time shows that a tool has set the modification time, as an incremental mirror
+   * does.
+   */
+  private static final Duration MAX_SAVE_LAG = Duration.ofMillis(100);
+
   private final FolderIndex index;
   private final PreviousRecords records;
   private final LogReplay replay;
@@ -324,7 +331,7 @@ public final class FileMatcher {
         && identity != null
         && records.getTable().hasMarker(RootTraits.Marker.KEPT_TIMES)
         && modifiedNanos > identity.changeNanos()
-        && modifiedNanos <= file.snapshot().stat().changeNanos();
+        && Math.abs(file.snapshot().stat().changeNanos() - modifiedNanos) <= MAX_SAVE_LAG.toNanos();
   }
 
   /** Returns whether such a save only equals a {@code version} that the copy had replaced. */

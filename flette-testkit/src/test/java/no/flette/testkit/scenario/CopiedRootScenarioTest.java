@@ -163,6 +163,22 @@ class CopiedRootScenarioTest extends BaseSpoolScenarioTest {
   }
 
   @Test
+  void formerVersionInAnIncrementalMirrorReplacesNothing() throws IOException {
+    runCommands("write plan first; write plan second");
+    gamma.getNode().crashNode();
+    restoreRoot(gamma, new FileBackup(gamma.getDisk()));
+    gamma.writeText("plan", "first");
+    long modifiedNanos = gamma.listEntries().get("plan").modifiedNanos();
+    runFor(1);
+    try (FileHandle file = gamma.getDisk().openFile("plan", OpenMode.READ_WRITE)) {
+      file.setAttributes(modifiedNanos, false);
+    }
+    gamma.startProcess();
+    syncAfterDelay();
+    assertEverywhere(Map.of("plan", "second"));
+  }
+
+  @Test
   void exchangeThatPrecedesTheCopyIsNoConflict() throws IOException {
     writeFiles(alpha, Map.of("east", "first", "west", "second"));
     runFor(SETTLE_SECONDS);
