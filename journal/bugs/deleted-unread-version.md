@@ -9,7 +9,7 @@
 **Fix.** `DeletedUnreadVersions` publishes the stored content again if a save follows at its path, or if a new document of its type appeared in the stop in which it
 vanished. A plain delete stays a delete. The index has those versions until the next boot, and they return for half the retention. The first fix kept them in memory, so a restart inside the vacancy lost the conflict.
 
-**A first lock file during a stop** leaves only its directory's time. So a file that predates the start, in a directory that has changed since the boot, is treated as if it had had one. Using the boot
+**A first lock file during a stop** leaves only its directory's time. So a file that predates the start, in a directory that has changed since the boot, is treated as if it had had one. Its modification time counts too, since a claim sets the change time (`claim_hides_lock_gap_of_stop.py`). Using the boot
 and not the last stop needs no stored time, and covers several restarts. Such a save conflicts only if a lock file is seen before it, and nobody has read the installed version.
 
 **Open.** If that save falls into a second stop, Linux has no evidence of a reload, and none that a lock file ever existed. A conflict would flag every edit during a stop of a file that a

@@ -144,8 +144,11 @@ public final class UnreadVersions {
 
   /** Returns whether {@code row} may have been loaded under a lock file during a stop. */
   boolean mayHaveMissedLock(String path, LocalFile row) {
+    // A chmod, also that of a claim, sets only the change time.
+    FileStat stat = row.snapshot().stat();
     return context.lockNames().mayHaveMissedLock(path)
-        && TimeUnit.NANOSECONDS.toMillis(row.snapshot().stat().getLastChangeNanos()) < startMillis;
+        && TimeUnit.NANOSECONDS.toMillis(Math.min(stat.modifiedNanos(), stat.getLastChangeNanos()))
+            < startMillis;
   }
 
   /** Undoes {@link #prepareSwap} for an intent that was not applied. Call on a worker. */

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
+import no.flette.core.Permissions;
 import no.flette.platform.fs.FileHandle;
 import no.flette.platform.fs.FileSystem;
 import no.flette.simulation.FileSystemProfile;
@@ -149,6 +150,21 @@ class DeletedUnreadVersionScenarioTest extends BaseScenarioTest {
     runAction("wait");
 
     assertEverywhere(Map.of("Textures/b.psd", "other"));
+  }
+
+  /** A claim's protection also sets the change time. */
+  @Test
+  void chmodAfterTheStartKeepsAPossibleLockFile() throws IOException {
+    writeAndSync(alpha, "a.dwg", "loaded");
+    runActions("stop save:a.dwl read:a.dwg");
+    beta.getDisk().deleteFile("a.dwl");
+    runActions("start wait");
+    beta.getDisk().setPermissions("a.dwg", Permissions.of(Permissions.EXECUTABLE));
+    syncAfterDelay();
+    writeAndSync(alpha, "a.dwg", "unread");
+    runActions("save:a.dwl save:a.dwg wait");
+
+    assertThat(gamma.readAllTexts().values()).containsExactlyInAnyOrder("unread", "saved");
   }
 
   @Test
