@@ -203,7 +203,9 @@ final class DeviceUndo {
    * No undo renames or removes the root. If a rule ignores the copy there, it is beside its file.
    */
   private String getCopyPath(Removal removal, Version version) {
-    String name = CopyNames.getConflictPath("undo-" + removal.chain().link().name(), version);
+    String name =
+        CopyNames.getConflictPath(
+            TemporaryCopies.UNDO_PREFIX + removal.chain().link().name(), version);
     if (context.filter().classifyPath(name, false) == PathFilter.Verdict.SYNCED) {
       return name;
     }

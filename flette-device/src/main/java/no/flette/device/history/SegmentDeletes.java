@@ -79,7 +79,7 @@ public final class SegmentDeletes {
                 && live.stream()
                     .noneMatch(version -> record.survivors().containsDot(version.dot()));
       }
-      if (!isRename) {
+      if (!isRename && !(remove.isRestore() && TemporaryCopies.isCopyPath(path))) {
         deletes.add(
             new DeletedPath(
                 path,

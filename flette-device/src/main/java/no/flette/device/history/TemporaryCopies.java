@@ -4,6 +4,8 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import java.io.IOException;
 import java.util.concurrent.CompletableFuture;
+import no.flette.core.CopyNames;
+import no.flette.core.PathKeys;
 import no.flette.core.Version;
 import no.flette.device.engine.Restorations;
 import no.flette.device.index.rows.Entry;
@@ -15,6 +17,15 @@ import no.flette.platform.Lane;
  * one. So neither a crash nor a failed write leaves its content only in the history.
  */
 record TemporaryCopies(FolderContext context, Restorations restorations) {
+  static final String UNDO_PREFIX = "undo-";
+  static final String RESTORE_PREFIX = "restore-";
+
+  static boolean isCopyPath(String path) {
+    String name = PathKeys.getName(path);
+    return (name.startsWith(UNDO_PREFIX) || name.startsWith(RESTORE_PREFIX))
+        && CopyNames.hasMarker(name);
+  }
+
   /** Writes {@code version} to the vacant {@code path}; false if that already has the content. */
   CompletableFuture<Boolean> createCopy(String path, Version version) {
     return BusyRetry.runAttempts(

@@ -133,7 +133,7 @@ final class WorkingCopyDestination implements Destination {
     // A restored directory is absent only on demand, or if it was skipped.
     boolean hasDirectory = directory.isEmpty() || getEntry(directory).isLocalDirectory();
     // Without the prefix, it could be the path to which the version is restored beside a directory.
-    String name = "restore-" + PathKeys.getName(formerPath);
+    String name = TemporaryCopies.RESTORE_PREFIX + PathKeys.getName(formerPath);
     String copyPath =
         CopyNames.getConflictPath(
             PathKeys.joinPath(hasDirectory ? directory : "", name), displaced.version());

@@ -6,6 +6,8 @@ import java.io.IOException;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import no.flette.device.history.UndoStatus;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
@@ -186,6 +188,20 @@ class UndoPredecessorScenarioTest extends BaseHistoryScenarioTest {
         .containsEntry("D/d.dwg", "d")
         .containsEntry("D/n.txt", "n")
         .hasSize(4);
+  }
+
+  @Test
+  void temporaryCopiesAreNoMassDelete() throws IOException {
+    String writes =
+        IntStream.range(0, 120)
+            .mapToObj(index -> "write S/%d.dwg text%d".formatted(index, index))
+            .collect(Collectors.joining(" && "));
+
+    undoCommands(writes, "rm S; " + writes);
+
+    syncAfterDelay();
+    assertThat(beta.getProgram().listMassDeletes())
+        .noneMatch(notice -> notice.device().equals(alpha.getDeviceName()));
   }
 
   @Test
