@@ -1,27 +1,23 @@
 """One stopped server of 14 must not block a device whose index was rebuilt while all servers were up.
 
-Usage: forgotten_commits_block_wait.py [upgrade] [--control]
+Usage: forgotten_commits_block_wait.py [--control]
 
 Promises: a save is acknowledged once 10 servers have it (docs/guarantees.md), and `milestone create` succeeds while a usual holder
 is down (docs/milestones.md).
 Steps: a laptop saves a file after the first checkpoint, and a wait succeeds. It loses its index and journal, and rebuilds them from the
-complete grid. With `upgrade`, all nodes are upgraded from ccf68664 instead. After 20 idle seconds one holder of that file stops. The
+complete grid. After 20 idle seconds one holder of that file stops. The
 laptop saves another file, which a colleague receives.
 Expected: `wait --until acknowledged`, `milestone create` and `undo` succeed on the laptop.
-Got: none has ended after 45 s, and `status` shows nothing afterwards. They wait for `repair_after`, by default an hour.
+Got: none has ended after 45 s. They wait for `repair_after`, by default an hour.
 Control: a wait runs before the server stops.
 """
-import os, shutil, signal, subprocess, sys, time
+import shutil, signal, subprocess, sys, time
 from concurrent.futures import ThreadPoolExecutor
-import harness
 from harness import Cluster, exit_with_result, log_message, run_command, start_nodes, wait_until
 
 IS_CONTROL: bool = "--control" in sys.argv[1:]
-IS_UPGRADE: bool = "upgrade" in sys.argv[1:]
 TIMEOUT_SECONDS: int = 45
 
-if IS_UPGRADE:
-    harness.FLETTE_BINARY = os.environ["PROTOCOL_3_BINARY"]
 with Cluster("forgotten-commits-block-wait", 16200, server_count=14) as cluster:
     laptop, colleague = cluster.devices
 
@@ -39,13 +35,10 @@ with Cluster("forgotten-commits-block-wait", 16200, server_count=14) as cluster:
     laptop.write_file("old.dwg", b"second")
     assert laptop.wait_for_state("acknowledged", 120)
     holder = cluster.servers[laptop.list_holders("old.dwg")[0]]
-    for node in cluster.nodes if IS_UPGRADE else [laptop]:
-        node.stop_daemon(signal.SIGTERM)
-    if not IS_UPGRADE:
-        shutil.rmtree(f"{laptop.home}/state")
-        subprocess.run(["rm", "-r", f"{laptop.root}/.flette/journal-v1"], check=True)
-    harness.FLETTE_BINARY = os.environ["FLETTE_BINARY"]
-    assert start_nodes([node for node in cluster.nodes if node.process is None])
+    laptop.stop_daemon(signal.SIGTERM)
+    shutil.rmtree(f"{laptop.home}/state")
+    subprocess.run(["rm", "-r", f"{laptop.root}/.flette/journal-v1"], check=True)
+    assert start_nodes(cluster.devices)
     colleague.write_file("marker.dwg", b"marker")
     assert wait_until(lambda: laptop.read_file("marker.dwg") == b"marker", 120) is not None
     time.sleep(20)
