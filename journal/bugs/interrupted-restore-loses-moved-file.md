@@ -20,6 +20,7 @@ the copy was removed (`RestorePlanScenarioTest#movedFileSurvivesADirectory*`).
 **Regression,** found by an independent tester (a model) with `undo_skips_file_with_ignored_root.py`. A rule that ignores the root's files prevented the copy, and so the undo. It then goes to
 the nearest directory that the undo neither renames nor removes (`#revertsARenameOverAFileIfTheRootIsIgnored`). If it is ignored there too, the file is skipped.
 The same tester's `undo_reports_its_copies_as_mass_delete.py` showed that removing 100 copies raised a notice. `SegmentDeletes` now omits them (`#temporaryCopiesAreNoMassDelete`).
+And with `restore_copies_private_file_to_open_directory.py`, a restore's copy left an owner-only directory with its own mode. It is now owner-only (`RestorePlanScenarioTest#copyOfAFile*`).
 
 **Cost.** One file of each cycle, and in an undo each file that was deleted and created again with its content, is published once more, without an upload, and other devices may download it. The command waits for that acknowledgement. Not measured.
 

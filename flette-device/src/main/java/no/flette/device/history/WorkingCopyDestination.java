@@ -137,10 +137,15 @@ final class WorkingCopyDestination implements Destination {
     String copyPath =
         CopyNames.getConflictPath(
             PathKeys.joinPath(hasDirectory ? directory : "", name), displaced.version());
+    boolean isRestricted =
+        !hasDirectory
+            || PathKeys.findAncestor(
+                    path, ancestor -> getEntry(ancestor).view().getPermissions().isOwnerOnly())
+                != null;
     return copies
         .createCopy(
             copyPath,
-            hasDirectory ? displaced.version() : RestoreGuard.restrictVersion(displaced.version()))
+            isRestricted ? RestoreGuard.restrictVersion(displaced.version()) : displaced.version())
         .thenCompose(isCreated -> {
           if (isCreated && !isDryRun) {
             displacedByCopyPath.put(copyPath, displaced);

@@ -72,6 +72,20 @@ class RestorePlanScenarioTest extends BaseMilestoneScenarioTest {
   }
 
   @Test
+  void copyOfAFileInAnOwnerOnlyDirectoryIsOwnerOnly() throws IOException {
+    HistoryApi.Source time = markFormerTree();
+    runCommands(
+        "restrict A; mv A/a.dwg t.dwg; mv B/d.dwg A/a.dwg; mv t.dwg B/d.dwg; write A/a.dwg secret");
+    alpha.writeText("B/d.dwl", "lock");
+
+    restorePath(alpha, "", time);
+
+    cluster.awaitSynced();
+    String path = findPath(beta, "secret");
+    assertOwnerOnly(beta.listEntries(), path.startsWith("A/") ? "A" : path);
+  }
+
+  @Test
   void conflictAcrossPagesKeepsItsRestriction() throws IOException {
     runCommands("write a a; write z z; restrict z; pause; mv a c; beta mv z c; resume");
     HistoryApi.Source time = markTime();
