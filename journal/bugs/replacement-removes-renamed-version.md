@@ -23,6 +23,8 @@ The delete of a conflict's main file is a choice, so replaced and deleted versio
 **Open.** The files that a bundle's save copies unchanged are new nodes too, so a colleague's concurrent delete, rename or other `chmod` of them is undone (`bundle_save_undoes_concurrent_changes.py`).
 Counting equal bytes as a sign of a save would fix that, and restore the loss for every directory that is copied from its template again.
 
+The loss remains for every file of a directory with a conflict (`conflict_makes_recreated_directory_a_save.py`). Keeping only the conflicted files as saves was not tried.
+
 **Not changed.** A source that is younger than 1 s, or was never captured, is every atomic save. Keeping both files there would stop all such edits from following a rename.
 A directory without inode numbers that returns empty, or with a former name and its old birth time, equals ordinary deletes and edits.
 
