@@ -1,0 +1,11 @@
+# A stale file of an incremental backup replaces a newer version
+
+**Found by.** An independent tester (a model), on real processes.
+
+**Symptom.** A mirror by `rsync -a` read a file before a newer version arrived, and `.flette` afterwards. A daemon that starts on it publishes the old version everywhere, without a conflict. 0b4be7ca keeps the newer one.
+
+**Cause.** From reading the code: `FileMatcher.postdatesCopy` of 57754231 takes the change time of the identity file for the time of the copy. An incremental backup copies that file only in its first run, so every later file counts as a save after the copy.
+
+**Fix.** Open.
+
+**Test.** `mirror_reverts_newer_version.py`.
