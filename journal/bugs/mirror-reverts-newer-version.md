@@ -6,6 +6,6 @@
 
 **Cause.** From reading the code: `FileMatcher.postdatesCopy` of 57754231 takes the change time of the identity file for the time of the copy. An incremental backup copies that file only in its first run, so every later file counts as a save after the copy.
 
-**Fix.** Open.
+**Fix.** 5a9d86ef also requires that the change time of the file is within 100 ms of its modification time.
 
 **Test.** `mirror_reverts_newer_version.py`.
